@@ -2,6 +2,10 @@
 //!
 //! Each checks its ranges before it charges for their size. So one that traps, or a growth that is
 //! refused, pays only the fixed price, and no price exceeds what the largest memory or table costs.
+//!
+//! With large memory, an instruction that could be dearer than a step goes in *parts*. Each part
+//! rewrites the operands to those of the rest, and the instruction is then met again. The last part
+//! pays the fixed price, so the parts together cost what the whole would.
 
 use std::ops::Range;
 
@@ -11,24 +15,93 @@ use crate::exact::Step;
 use crate::host::Interrupt;
 use crate::limits::MAX_TABLE_ELEMENTS;
 use crate::machine::Instance;
+use crate::module::Parts;
 use crate::price;
 
 /// What `memory.grow` and `table.grow` give when they refuse: -1 as an `i32`.
 const REFUSED: u64 = u32::MAX as u64;
 
+/// The bytes that one part fills or copies.
+const PART_BYTES: u32 = 16 * 1024;
+/// The operand of `memory.grow` counts the pages that earlier parts have added above this bit.
+const GROWN_SHIFT: u32 = 32;
+
 impl Step<'_> {
+    /// Does a part of an instruction whose operands end at `end`, unless the rest is its last.
+    /// One that must trap or be refused has no parts.
+    pub(crate) fn part_of_bulk<S>(&mut self, bulk: Bulk, end: usize) -> Result<bool, Interrupt<S>> {
+        let Self { parts, source, stack, meter, .. } = self;
+        let Instance { memory, dropped, max_wasm_pages, .. } = self.instance;
+
+        if !matches!(
+            bulk,
+            Bulk::MemoryGrow | Bulk::MemoryFill | Bulk::MemoryCopy | Bulk::MemoryInit { .. }
+        ) {
+            return Ok(false);
+        }
+        let ([len], fixed) = (operands(&stack[..end]), u64::from(price::BULK));
+        if bulk == Bulk::MemoryGrow {
+            let size = memory.wasm_pages();
+            let is_large = (parts.ordinary_wasm_pages + 1..=*max_wasm_pages)
+                .contains(&size.saturating_add(len));
+            if len <= 1 || !is_large {
+                return Ok(false);
+            }
+            meter.charge(growth_price(parts, size, 1) - fixed)?;
+            memory.grow(1);
+            stack[end - 1] = stack[end - 1].wrapping_add((1 << GROWN_SHIFT) - 1);
+            return Ok(true);
+        }
+        if len <= PART_BYTES {
+            return Ok(false);
+        }
+        let [to, from, _] = operands(&stack[..end]);
+        memory.range(to.into(), len as usize)?;
+        // A copy to a higher address begins at its end, since the two ranges may overlap.
+        let goes_down = bulk == Bulk::MemoryCopy && to > from;
+        let part = |start: u32| {
+            let start = start as usize + if goes_down { (len - PART_BYTES) as usize } else { 0 };
+            start..start + PART_BYTES as usize
+        };
+        let price = price::bytes(PART_BYTES) - fixed;
+        match bulk {
+            Bulk::MemoryInit { segment } => {
+                let data = parts.data[segment as usize].items(dropped);
+                range(data, from, len).map_err(|_| Trap::MemoryOutOfBounds)?;
+                meter.charge(price)?;
+                memory.write(source, to.into(), &data[part(from)])?;
+            }
+            Bulk::MemoryCopy => {
+                memory.range(from.into(), len as usize)?;
+                meter.charge(price)?;
+                memory.copy(source, part(to), part(from))?;
+            }
+            _ => {
+                meter.charge(price)?;
+                memory.fill(source, part(to), from as u8)?;
+            }
+        }
+        let done = if goes_down { 0 } else { PART_BYTES };
+        let from = if bulk == Bulk::MemoryFill { from } else { from + done };
+        stack[end - 3..end].copy_from_slice(&[to + done, from, len - PART_BYTES].map(u64::from));
+        Ok(true)
+    }
+
     /// Carries out an instruction whose operands end at `end`.
     pub(crate) fn bulk<S>(&mut self, bulk: Bulk, end: usize) -> Result<(), Interrupt<S>> {
         let Self { parts, source, stack, meter, .. } = self;
-        let Instance { memory, tables, dropped, .. } = self.instance;
+        let Instance { memory, tables, dropped, max_wasm_pages, lacks_memory, .. } = self.instance;
         match bulk {
             Bulk::MemoryGrow => {
                 let ([more], size) = (operands(&stack[..end]), memory.wasm_pages());
-                stack[end - 1] = if more <= parts.max_wasm_pages - size {
-                    meter.charge(price::wasm_pages(more))?;
+                let wanted = size.saturating_add(more);
+                stack[end - 1] = if wanted <= *max_wasm_pages {
+                    meter.charge(growth_price(parts, size, more))?;
                     memory.grow(more);
-                    size.into()
+                    *lacks_memory &= more == 0;
+                    size.wrapping_sub((stack[end - 1] >> GROWN_SHIFT) as u32).into()
                 } else {
+                    *lacks_memory = parts.has_large_memory && wanted <= parts.declared_wasm_pages;
                     REFUSED
                 };
             }
@@ -105,6 +178,15 @@ impl Step<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// What `more` pages add to a memory of `size`. Parts see to it that all are ordinary, or all large.
+fn growth_price(parts: &Parts, size: u32, more: u32) -> u64 {
+    if size < parts.ordinary_wasm_pages {
+        price::wasm_pages(more)
+    } else {
+        price::LARGE_WASM_PAGE * u64::from(more)
     }
 }
 

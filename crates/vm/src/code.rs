@@ -4,6 +4,7 @@
 //! locals. Free instructions and dead code have none. A frame's values are numbered as *slots*:
 //! parameters, then locals, then operands. At a site, exactly the slots below its height are live.
 
+use crate::float::{FloatBinary, FloatUnary, Precision};
 use crate::numeric::{Binary, Compare, Load, Unary, Width};
 
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +52,8 @@ pub(crate) enum Instruction {
     Unary(Unary),
     Binary(Binary),
     Compare(Compare),
+    FloatUnary(FloatUnary, Precision),
+    FloatBinary(FloatBinary, Precision),
     Load(Load, u32),
     Store(Width, u32),
     MemorySize,

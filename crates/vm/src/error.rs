@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wasmparser::WasmFeatures;
 
+use crate::limits::{MAX_FRAMES, MAX_STACK_VALUES};
+
 /// A failure of this node, such as an unreadable disk. It must never become a call's result.
 pub type Fault = Box<dyn std::error::Error + Send + Sync>;
 
@@ -17,8 +19,8 @@ pub enum LoadError {
     )]
     TooLarge { bytes: usize, limit: usize },
     #[error(
-        "the module uses floating point at offset {offset:#x}, which contracts may not: compute \
-         with integers"
+        "the module uses floating point at offset {offset:#x}, which contracts may only \
+         from rules 4 on"
     )]
     Float { offset: u64 },
     #[error("the module uses SIMD at offset {offset:#x}: build it without the simd128 feature")]
@@ -99,8 +101,13 @@ pub enum Trap {
     WrongSignature,
     #[error("it divided by zero")]
     DivisionByZero,
-    #[error("a signed division overflowed")]
+    #[error("a signed division overflowed, or a float did not fit the integer it was converted to")]
     IntegerOverflow,
-    #[error("it ran out of stack: recurse less deeply")]
+    #[error(
+        "it ran out of stack, which holds {MAX_FRAMES} calls with {MAX_STACK_VALUES} locals and \
+         operands in all: recurse less deeply"
+    )]
     StackOverflow,
+    #[error("it converted a NaN to an integer")]
+    InvalidConversion,
 }

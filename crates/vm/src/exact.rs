@@ -110,6 +110,12 @@ impl Step<'_> {
             Instruction::Compare(compare) => {
                 stack[end - 2] = compare.holds(stack[end - 2], stack[end - 1]).into();
             }
+            Instruction::FloatUnary(unary, precision) => {
+                stack[end - 1] = unary.apply(precision, stack[end - 1])?;
+            }
+            Instruction::FloatBinary(binary, precision) => {
+                stack[end - 2] = binary.apply(precision, stack[end - 2], stack[end - 1]);
+            }
             Instruction::Load(load, offset) => {
                 stack[end - 1] = memory.load(self.source, load, address(stack[end - 1], offset))?;
             }
@@ -122,7 +128,13 @@ impl Step<'_> {
                 )?;
             }
             Instruction::MemorySize => stack[end] = memory.wasm_pages().into(),
-            Instruction::Bulk(bulk) => self.bulk(bulk, end)?,
+            Instruction::Bulk(bulk) => {
+                memory.check_allowance()?;
+                if self.parts.has_large_memory && self.part_of_bulk(bulk, end)? {
+                    return Ok(false);
+                }
+                self.bulk(bulk, end)?;
+            }
         }
         self.top.site += 1;
         Ok(false)
@@ -154,6 +166,7 @@ impl Step<'_> {
                 self.top = Frame { site: entry, base: base as u32 };
             }
             Body::Host(import) => {
+                self.instance.memory.check_allowance()?;
                 self.meter.charge(price::CALL_HOST)?;
                 let values = self.stack[base..end].iter().map(|&value| value as u32);
                 let (mut inline, spilled) = ([0; INLINE_ARGS], values.len() > INLINE_ARGS);

@@ -17,6 +17,9 @@ use crate::module::{Module, Parts};
 /// The first byte of a frozen state. It covers the encoding, the prices and the limits.
 pub const VERSION: u8 = 1;
 
+/// Ends the bytes of a call whose limit refused its last growth of memory.
+const LACKS_MEMORY: u8 = 1;
+
 /// What follows the version, in borsh.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Frozen {
@@ -38,7 +41,7 @@ impl Machine {
     /// If the call has ended.
     pub fn freeze(&self) -> Vec<u8> {
         assert!(!self.ended, "the call has ended");
-        let Instance { memory, globals, tables, dropped } = &self.instance;
+        let Instance { memory, globals, tables, dropped, lacks_memory, .. } = &self.instance;
         let sites = &self.module.0.code.sites;
         let frames = self.callers.iter().chain([&self.top]);
         let frozen = Frozen {
@@ -50,21 +53,25 @@ impl Machine {
             dropped: dropped.clone(),
             wasm_pages: memory.wasm_pages(),
         };
-        borsh::to_vec(&(VERSION, frozen)).expect("writing to memory cannot fail")
+        let mut bytes = borsh::to_vec(&(VERSION, frozen)).expect("writing to memory cannot fail");
+        bytes.extend(lacks_memory.then_some(LACKS_MEMORY));
+        bytes
     }
 
     /// Restores a call of `module`. No page is loaded until a step touches it.
     pub fn thaw(module: &Module, frozen: &[u8]) -> Result<Self, ThawError> {
         check(frozen.len() <= MAX_FROZEN_BYTES, "it is too long")?;
-        let body = match frozen {
+        let mut body = match frozen {
             [VERSION, body @ ..] => body,
             [version, ..] => return Err(ThawError::Version(*version)),
             [] => return Err(ThawError::Damaged("it is empty")),
         };
         let Frozen { fuel_used, offsets, values, globals, tables, dropped, wasm_pages } =
-            borsh::from_slice(body).map_err(|_| ThawError::Damaged("it does not decode"))?;
+            Frozen::deserialize(&mut body).map_err(|_| ThawError::Damaged("it does not decode"))?;
 
         let parts = &*module.0;
+        let lacks_memory = parts.has_large_memory && body == [LACKS_MEMORY];
+        check(body.is_empty() || lacks_memory, "it does not decode")?;
         check(fuel_used <= MAX_FUEL, "too much fuel")?;
         check(globals.len() == parts.globals.len(), "wrong number of globals")?;
         check(dropped.len() == parts.passive_segments, "wrong number of segments")?;
@@ -76,7 +83,9 @@ impl Machine {
         let live = top.base as usize + usize::from(parts.code.sites[top.site as usize].height);
         check(values.len() == live, "wrong number of values")?;
 
-        let instance = Instance { memory: Memory::new(wasm_pages), globals, tables, dropped };
+        let (memory, max_wasm_pages) =
+            (Memory::new(wasm_pages), parts.ordinary_wasm_pages.max(wasm_pages));
+        let instance = Instance { memory, globals, tables, dropped, max_wasm_pages, lacks_memory };
         let (module, last_step) = (module.clone(), Spent::default());
         Ok(Self { module, instance, callers, top, values, fuel_used, last_step, ended: false })
     }

@@ -67,6 +67,7 @@ impl From<AccessError> for GuestError {
     fn from(error: AccessError) -> Self {
         match error {
             AccessError::OutOfBounds => Self::OutOfBounds,
+            AccessError::OutOfPages => Self::OutOfFuel,
             AccessError::Fault(fault) => Self::Fault(fault),
         }
     }

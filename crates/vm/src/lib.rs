@@ -11,6 +11,7 @@ mod code;
 mod error;
 mod exact;
 mod fast;
+mod float;
 mod frozen;
 mod host;
 mod image;

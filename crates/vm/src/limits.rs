@@ -48,20 +48,32 @@ impl Features {
             .union(WasmFeatures::GC_TYPES)
             .union(WasmFeatures::EXTENDED_CONST),
     );
+
+    /// The same with floats. Every NaN that arithmetic gives is the canonical one.
+    pub const WITH_FLOATS: Self = Self(
+        Self::INTEGER.0.union(WasmFeatures::FLOATS).union(WasmFeatures::SATURATING_FLOAT_TO_INT),
+    );
 }
 
 /// The bounds that a chain chooses for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// The most linear memory that a call may have. It is rounded down to 64 KiB.
+    /// The most linear memory that a module may start with, and that an ordinary call may have.
+    /// It is rounded down to 64 KiB.
     pub max_memory_bytes: u32,
+    /// The most that [`crate::Machine::limit_memory`] can allow a call beyond that. If this is set,
+    /// growing, filling and copying memory go in parts, so that each part fits a step.
+    pub large_memory_bytes: Option<u32>,
     /// What a module may use.
     pub features: Features,
 }
 
 impl Limits {
-    pub(crate) const DEFAULT: Self =
-        Self { max_memory_bytes: 2 * 1024 * 1024, features: Features::INTEGER };
+    pub(crate) const DEFAULT: Self = Self {
+        max_memory_bytes: 2 * 1024 * 1024,
+        large_memory_bytes: None,
+        features: Features::INTEGER,
+    };
 
     pub(crate) const fn max_wasm_pages(self) -> u32 {
         self.max_memory_bytes / WASM_PAGE_BYTES as u32

@@ -13,6 +13,7 @@ use crate::code::{Body, Function};
 use crate::error::{Fault, Trap};
 use crate::exact::{Stack, Step};
 use crate::host::{Host, Interrupt, Meter};
+use crate::limits::WASM_PAGE_BYTES;
 use crate::memory::{Memory, Page, Pages, Source};
 use crate::module::{Export, Module};
 
@@ -56,6 +57,10 @@ pub(crate) struct Instance {
     pub(crate) tables: Vec<Vec<u32>>,
     /// For each passive segment, whether it was dropped.
     pub(crate) dropped: Vec<bool>,
+    /// The size to which this call's memory may grow. It is not frozen.
+    pub(crate) max_wasm_pages: u32,
+    /// Whether that size refused the last growth.
+    pub(crate) lacks_memory: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,7 +76,8 @@ pub(crate) struct Frame {
 pub enum Outcome<S> {
     /// The export returned these values.
     Returned(Vec<u64>),
-    /// The next operation does not fit the fuel left. It was neither charged nor begun.
+    /// The next operation does not fit the fuel left, or the pages that the step may touch. It was
+    /// neither charged nor begun.
     OutOfFuel,
     /// The Wasm ended the call.
     Trapped(Trap),
@@ -114,6 +120,8 @@ impl Machine {
             globals: parts.globals.clone(),
             tables: parts.tables.clone(),
             dropped: vec![false; parts.passive_segments],
+            max_wasm_pages: parts.ordinary_wasm_pages,
+            lacks_memory: false,
         };
         let mut machine = Self {
             module: module.clone(),
@@ -205,6 +213,45 @@ impl Machine {
         };
         SPARE_STACK.set(Some(stack));
         outcome
+    }
+
+    /// Lets the memory grow to `bytes`, if that is more than an ordinary call's and the module's
+    /// [`crate::Limits`] allow it. Set the same after every thaw.
+    pub fn limit_memory(&mut self, bytes: u32) {
+        let allowed = (bytes / WASM_PAGE_BYTES as u32).min(self.module.0.max_wasm_pages);
+        self.instance.max_wasm_pages = self.instance.max_wasm_pages.max(allowed);
+    }
+
+    /// The size of the memory.
+    pub fn memory_bytes(&self) -> u64 {
+        u64::from(self.instance.memory.wasm_pages()) * WASM_PAGE_BYTES as u64
+    }
+
+    /// The call's limit of memory in bytes, if that refused the last growth that it tried.
+    pub fn lacks_memory(&self) -> Option<u64> {
+        let limit = u64::from(self.instance.max_wasm_pages) * WASM_PAGE_BYTES as u64;
+        self.instance.lacks_memory.then_some(limit)
+    }
+
+    /// Once this many pages have been touched since the start or the thaw, a step ends before any
+    /// load or store that needs another, and before any bulk instruction or call to the host.
+    pub fn limit_pages(&mut self, allowance: u64) {
+        self.instance.memory.allowance = allowance;
+    }
+
+    /// The pages that have been read or written since the start or the thaw.
+    pub fn touched_pages(&self) -> u64 {
+        self.instance.memory.resident
+    }
+
+    /// Whether they have reached the limit.
+    pub fn is_out_of_pages(&self) -> bool {
+        self.instance.memory.check_allowance().is_err()
+    }
+
+    /// Lets go of every page, as freezing and thawing would, and gives those that were written.
+    pub fn unload_pages(&mut self) -> impl Iterator<Item = (u32, Box<Page>)> {
+        self.instance.memory.unload()
     }
 
     /// The price of every operation begun since the start, across thaws. One that trapped counts.

@@ -3,6 +3,9 @@
 //! A page comes from an earlier step if one saved it, and otherwise from the module's initial
 //! image. Every write goes through this module and marks its page dirty. An access that is out of
 //! bounds changes nothing.
+//!
+//! A step has an *allowance* of pages that it may bring in. Once that is used up, an operation that
+//! could need another page is not begun, like one that does not fit the fuel.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -61,6 +64,8 @@ impl Source<'_> {
 #[derive(Debug)]
 pub(crate) enum AccessError {
     OutOfBounds,
+    /// The step has used up its allowance of pages.
+    OutOfPages,
     Fault(Fault),
 }
 
@@ -70,16 +75,32 @@ struct Slot {
     dirty: bool,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Memory {
     slots: Vec<Slot>,
+    /// The pages that have been brought in.
+    pub(crate) resident: u64,
+    pub(crate) allowance: u64,
 }
 
 impl Memory {
     pub(crate) fn new(wasm_pages: u32) -> Self {
-        let mut memory = Self::default();
+        let mut memory = Self { slots: Vec::new(), resident: 0, allowance: u64::MAX };
         memory.grow(wasm_pages);
         memory
+    }
+
+    /// Fails if the allowance is used up.
+    #[inline]
+    pub(crate) fn check_allowance(&self) -> Result<(), AccessError> {
+        if self.resident < self.allowance { Ok(()) } else { Err(AccessError::OutOfPages) }
+    }
+
+    /// Lets go of every page, and gives those that were written.
+    pub(crate) fn unload(&mut self) -> impl Iterator<Item = (u32, Box<Page>)> {
+        self.resident = 0;
+        let slots = (0..).zip(&mut self.slots).map(|(index, slot)| (index, std::mem::take(slot)));
+        slots.filter_map(|(index, Slot { page, dirty })| Some((index, page.filter(|_| dirty)?)))
     }
 
     pub(crate) fn wasm_pages(&self) -> u32 {
@@ -117,7 +138,10 @@ impl Memory {
         let slot = &mut self.slots[address / PAGE_BYTES];
         let page = match &mut slot.page {
             Some(page) => page,
-            absent => absent.insert(source.fetch(address / PAGE_BYTES)?),
+            absent => {
+                self.resident += 1;
+                absent.insert(source.fetch(address / PAGE_BYTES)?)
+            }
         };
         slot.dirty |= writing;
         Ok(&mut page[address % PAGE_BYTES..])
@@ -220,6 +244,17 @@ impl Memory {
         Ok(())
     }
 
+    /// The range of a load or a store. One that lies in resident pages needs no allowance.
+    #[inline]
+    fn accessible(&self, address: u64, width: Width) -> Result<Range<usize>, AccessError> {
+        let range = self.range(address, width as usize)?;
+        let is_resident = |at: usize| self.slots[at / PAGE_BYTES].page.is_some();
+        if !is_resident(range.start) || !is_resident(range.end - 1) {
+            self.check_allowance()?;
+        }
+        Ok(range)
+    }
+
     /// Carries out a load instruction.
     #[inline]
     pub(crate) fn load(
@@ -228,8 +263,7 @@ impl Memory {
         load: Load,
         address: u64,
     ) -> Result<u64, AccessError> {
-        let range = self.range(address, load.width() as usize)?;
-        let (first, last, shift, mask) = words(range);
+        let (first, last, shift, mask) = words(self.accessible(address, load.width())?);
         let low = u64::from_le_bytes(*self.word(source, first, false)?);
         let high = u64::from_le_bytes(*self.word(source, last, false)?);
         let both = u128::from(high) << 64 | u128::from(low);
@@ -245,7 +279,7 @@ impl Memory {
         address: u64,
         value: u64,
     ) -> Result<(), AccessError> {
-        let (first, last, shift, mask) = words(self.range(address, width as usize)?);
+        let (first, last, shift, mask) = words(self.accessible(address, width)?);
         let bits = u128::from(value) << shift & mask;
         for (index, half) in [(first, 0), (last, 64)] {
             let word = self.word(source, index, true)?;

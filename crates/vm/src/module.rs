@@ -41,7 +41,13 @@ pub(crate) struct Parts {
     pub(crate) start: Option<u32>,
     pub(crate) start_price: u64,
     pub(crate) image: Image,
+    /// The size to which any call's memory may grow.
+    pub(crate) ordinary_wasm_pages: u32,
+    /// The size that no call's memory passes.
     pub(crate) max_wasm_pages: u32,
+    /// The maximum that the module gives its own memory.
+    pub(crate) declared_wasm_pages: u32,
+    pub(crate) has_large_memory: bool,
     /// The initial values of the mutable globals.
     pub(crate) globals: Vec<u64>,
     /// The initial elements of each table.

@@ -6,11 +6,16 @@
 use marrowgate_types::Fuel;
 
 use crate::code::{Body, Code, Instruction};
+use crate::float::{FloatBinary, FloatUnary};
 use crate::limits::{Limits, MAX_FRAME_VALUES, MAX_MODULE_BYTES, MAX_TABLE_ELEMENTS};
 
 const PLAIN: u16 = 1;
 const MEMORY_ACCESS: u16 = 3;
 const DIVISION: u16 = 4;
+/// Some processors take 40 ns over a subnormal operand, so these are well above the usual cost.
+const FLOAT: u16 = 3;
+/// Division, roots, rounding and conversions.
+const SLOW_FLOAT: u16 = 6;
 const BR_TABLE: u16 = 4;
 const CALL: u16 = 4;
 const ENTER: u16 = 2;
@@ -19,7 +24,7 @@ const CALL_INDIRECT: u16 = 10;
 /// Added for reaching the host, beside what the host charges.
 pub(crate) const CALL_HOST: u64 = 16;
 /// The fixed part of every table instruction, bulk memory instruction and `memory.grow`.
-const BULK: u16 = 20;
+pub(crate) const BULK: u16 = 20;
 
 const START: u64 = 256;
 
@@ -40,6 +45,9 @@ pub(crate) fn of(instruction: Instruction, code: &Code) -> u16 {
         },
         Instruction::CallIndirect { .. } => CALL_INDIRECT,
         Instruction::Binary(binary) if binary.divides() => DIVISION,
+        Instruction::FloatUnary(FloatUnary::Abs | FloatUnary::Neg, _) => PLAIN,
+        Instruction::FloatUnary(..) | Instruction::FloatBinary(FloatBinary::Div, _) => SLOW_FLOAT,
+        Instruction::FloatBinary(..) => FLOAT,
         Instruction::Load(..) | Instruction::Store(..) => MEMORY_ACCESS,
         Instruction::Bulk(_) => BULK,
         _ => PLAIN,
@@ -65,6 +73,10 @@ pub(crate) const fn elements(count: u32) -> u64 {
 pub(crate) const fn wasm_pages(count: u32) -> u64 {
     count as u64 * 1024
 }
+
+/// The same for one page beyond an ordinary call's memory. Fuel alone then bounds the pages that a
+/// call can have written by the end of its first run.
+pub(crate) const LARGE_WASM_PAGE: u64 = 32 * 1024;
 
 /// Instantiating a module, which every call does first.
 pub(crate) const fn start(module_bytes: usize, memory_pages: u32, table_elements: usize) -> u64 {

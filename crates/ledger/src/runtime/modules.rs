@@ -62,7 +62,8 @@ impl Modules {
     }
 
     fn limits(&self, rulebook: &Rulebook) -> Limits {
-        Limits { max_memory_bytes: self.max_memory_bytes, features: rulebook.features }
+        let (max_memory_bytes, features) = (self.max_memory_bytes, rulebook.features);
+        Limits { max_memory_bytes, large_memory_bytes: None, features }
     }
 
     /// Loads a module that is to be deployed under `rulebook`.

@@ -9,6 +9,7 @@ use std::hint::{cold_path, select_unpredictable};
 use super::{Exit, Failure, Mode, Op, Run, Slots};
 use crate::code::{Body, Instruction};
 use crate::exact::{fits, resolve};
+use crate::float::{FloatBinary, Precision};
 use crate::machine::Frame;
 use crate::numeric::{Binary, Compare, Load, Unary, Width, address};
 
@@ -184,6 +185,31 @@ impl<'r, 'a> Cursor<'r, 'a> {
             Ok(result) => self.give(result),
             Err(trap) => self.fail(Failure::Trap(trap)),
         }
+    }
+
+    /// These are many and rare, so the operation is read from the site.
+    #[inline(always)]
+    pub(super) fn float_unary(self, a: Mode) -> Exit {
+        let site = expect!(self.run.parts.code.sites.get(self.op.site as usize));
+        let Instruction::FloatUnary(unary, precision) = site.instruction else {
+            return Exit::Broken;
+        };
+        match unary.apply(precision, self.operand(a, self.op.a)) {
+            Ok(result) => self.give(result),
+            Err(trap) => self.fail(Failure::Trap(trap)),
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn float_binary(
+        self,
+        binary: FloatBinary,
+        precision: Precision,
+        a: Mode,
+        b: Mode,
+    ) -> Exit {
+        let (a, b) = self.operands(a, b);
+        self.give(binary.apply(precision, a, b))
     }
 
     #[inline(always)]

@@ -122,6 +122,15 @@ impl Fuser<'_> {
                 let operands = self.pop_two(height - 2);
                 self.compare(compare, height - 2, operands);
             }
+            Instruction::FloatUnary(..) => {
+                let value = self.pop(height - 1);
+                self.produce(height - 1, [value, UNUSED], |a, _| handler::float_unary(a));
+            }
+            Instruction::FloatBinary(binary, precision) => {
+                let operands = self.pop_two(height - 2);
+                let pick = |a, b| handler::float_binary(binary, precision, a, b);
+                self.produce(height - 2, operands, pick);
+            }
             Instruction::Select => {
                 let condition = self.pop(height - 1);
                 let condition = self.in_slot(height - 1, condition);

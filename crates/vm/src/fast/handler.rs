@@ -6,6 +6,7 @@
 
 use super::cursor::Cursor;
 use super::{Exit, Handler, Mode};
+use crate::float::{FloatBinary, Precision};
 use crate::numeric::{Binary, Compare, Load, Unary, Width};
 
 /// A handler that calls a method of [`Cursor`].
@@ -82,6 +83,19 @@ pub(super) fn binary(binary: Binary, a: Mode, b: Mode) -> Handler {
             Add32 Sub32 Mul32 Shl32 ShrU32 ShrS32 Rotl32 Rotr32
             Add64 Sub64 Mul64 Shl64 ShrU64 ShrS64 Rotl64 Rotr64
         ] = binary => pairs!(a, b, binary(OP, A, B))
+    )
+}
+
+pub(super) fn float_unary(a: Mode) -> Handler {
+    specialise!(A: Mode = a => handler!(float_unary(A)))
+}
+
+pub(super) fn float_binary(binary: FloatBinary, precision: Precision, a: Mode, b: Mode) -> Handler {
+    specialise!(
+        OP: FloatBinary[Add Sub Mul Div Min Max Copysign Eq Ne Lt Le Gt Ge] = binary => specialise!(
+            PRECISION: Precision[Single Double] = precision
+                => pairs!(a, b, float_binary(OP, PRECISION, A, B))
+        )
     )
 }
 

@@ -7,11 +7,13 @@
 //! A *trace* is the run of sites that execution falls through when it takes no branch. Fuel for
 //! the rest of a trace is taken on entering it, and a branch that leaves it settles the
 //! difference. When a trace does not fit the step, the exact interpreter takes over and finds the
-//! instruction at which the step ends.
+//! instruction at which the step ends. It also takes over at a load or a store for which the step
+//! has no pages left.
 
 mod cursor;
 mod fuse;
 mod handler;
+mod settle;
 mod trace;
 
 use std::cell::Cell;
@@ -162,6 +164,10 @@ impl Step<'_> {
             (Exit::Paused | Exit::Handover, _) => Ok(false),
             (Exit::Returned, _) => Ok(true),
             (Exit::Failed, Some(Failure::Trap(trap))) => Err(trap.into()),
+            (Exit::Failed, Some(Failure::Access(AccessError::OutOfPages))) => {
+                self.settle();
+                Ok(false)
+            }
             (Exit::Failed, Some(Failure::Access(error))) => Err(error.into()),
             (Exit::Failed | Exit::Broken, _) => unreachable!("an op points nowhere"),
         }

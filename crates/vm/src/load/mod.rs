@@ -3,6 +3,7 @@
 //! `wasmparser` validates each section before it is read here, so indexes are in range. The work
 //! is linear in the size of the binary, whatever it holds.
 
+mod float;
 mod function;
 mod operator;
 mod segment;
@@ -42,13 +43,14 @@ struct Loader {
     signatures: Vec<u32>,
     globals: Vec<Global>,
     validated_values: usize,
+    has_floats: bool,
 }
 
 pub(crate) fn load(wasm: &[u8], limits: Limits, imports: &[Import]) -> Result<Parts, LoadError> {
     if wasm.len() > MAX_MODULE_BYTES {
         return Err(LoadError::TooLarge { bytes: wasm.len(), limit: MAX_MODULE_BYTES });
     }
-    let mut loader = Loader::default();
+    let mut loader = Loader { has_floats: limits.features.0.floats(), ..Loader::default() };
     loader.parts.wasm_bytes = wasm.len();
     let mut parser = Parser::new(0);
     parser.set_features(limits.features.0);
@@ -188,7 +190,13 @@ impl Loader {
             return Err(LoadError::MemoryTooLarge { bytes, limit: limits.max_memory_bytes });
         }
         self.parts.image = Image::new(ty.initial as u32);
-        self.parts.max_wasm_pages = ty.maximum.unwrap_or(allowed).min(allowed) as u32;
+        let large = limits.large_memory_bytes.unwrap_or(0) / WASM_PAGE_BYTES as u32;
+        // Validation keeps a maximum within 65,536 pages.
+        let declared = ty.maximum.map_or(u32::MAX, |maximum| maximum as u32);
+        self.parts.declared_wasm_pages = declared;
+        self.parts.ordinary_wasm_pages = declared.min(limits.max_wasm_pages());
+        self.parts.max_wasm_pages = declared.min(limits.max_wasm_pages().max(large));
+        self.parts.has_large_memory = limits.large_memory_bytes.is_some();
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use wasmparser::Operator as O;
 
-use super::{Global, Loader};
+use super::{Global, Loader, float};
 use crate::code::{Bulk, Instruction};
 use crate::numeric::{Binary, Compare, Load, Unary, Width};
 
@@ -32,7 +32,8 @@ impl Loader {
                     .or_else(|| access(operator))
                     .or_else(|| compare(operator).map(Instruction::Compare))
                     .or_else(|| unary(operator).map(Instruction::Unary))
-                    .or_else(|| bulk(operator).map(Instruction::Bulk));
+                    .or_else(|| bulk(operator).map(Instruction::Bulk))
+                    .or_else(|| float::instruction(operator).filter(|_| self.has_floats));
             }
         })
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use marrowgate_types::Fuel;
 use marrowgate_vm::{
-    Export, Guest, Host, Import, Interrupt, Limits, LoadError, MAX_FROZEN_BYTES, Machine, Module,
-    Outcome, Page, StackFrame,
+    Export, Features, Guest, Host, Import, Interrupt, Limits, LoadError, MAX_FROZEN_BYTES, Machine,
+    Module, Outcome, Page, StackFrame,
 };
 
 pub(crate) const IMPORTS: &[Import] = &[
@@ -53,8 +53,15 @@ impl Host for Recorder {
     }
 }
 
+/// Those of a chain with the default genesis.
+pub(crate) const LIMITS: Limits = Limits {
+    max_memory_bytes: 2 << 20,
+    large_memory_bytes: Some(128 << 20),
+    features: Features::WITH_FLOATS,
+};
+
 pub(crate) fn load(wasm: &[u8]) -> Result<Module, LoadError> {
-    Module::load(wasm, &Limits::default(), IMPORTS)
+    Module::load(wasm, &LIMITS, IMPORTS)
 }
 
 pub(crate) fn module(text: &str) -> Module {
@@ -81,13 +88,25 @@ pub(crate) struct Call {
     pub(crate) pages: Saved,
     pub(crate) host: Recorder,
     pub(crate) thaws: u64,
+    /// The call's limit of memory, if it is more than an ordinary one's.
+    pub(crate) memory_bytes: u32,
+    /// The pages that each step may touch.
+    pub(crate) allowance: u64,
 }
 
 impl Call {
     pub(crate) fn new(module: &Module, export: Export, args: &[u64]) -> Self {
         let machine = Machine::start(module, export, args);
         let (pages, host) = Default::default();
-        Self { module: module.clone(), machine, pages, host, thaws: 0 }
+        Self {
+            module: module.clone(),
+            machine,
+            pages,
+            host,
+            thaws: 0,
+            memory_bytes: 0,
+            allowance: u64::MAX,
+        }
     }
 
     /// A call of the export `main`.
@@ -98,6 +117,8 @@ impl Call {
     /// Runs one step. If the call goes on, the machine is replaced by one thawed from its bytes.
     pub(crate) fn step(&mut self, fuel: u64) -> Outcome<u32> {
         let before = self.machine.fuel_used().0;
+        self.machine.limit_memory(self.memory_bytes);
+        self.machine.limit_pages(self.allowance);
         let outcome = self.machine.run(&mut self.host, &self.pages, Fuel(fuel)).unwrap();
         assert!(self.machine.fuel_used().0 - before <= fuel);
         if outcome == Outcome::OutOfFuel && self.machine.fuel_used().0 == before && self.thaws > 0 {
@@ -123,8 +144,10 @@ impl Call {
             (self.machine.fuel_used().0, self.machine.fuel_used().0.saturating_add(limit));
         for step in steps.iter().cycle() {
             offered = offered.saturating_add(*step).min(limit);
-            let outcome = self.step(offered - self.machine.fuel_used().0);
-            if outcome != Outcome::OutOfFuel || offered == limit {
+            let before = self.machine.fuel_used().0;
+            let outcome = self.step(offered - before);
+            let may_go_on = self.allowance != u64::MAX && self.machine.fuel_used().0 > before;
+            if outcome != Outcome::OutOfFuel || offered == limit && !may_go_on {
                 return outcome;
             }
         }

@@ -33,13 +33,11 @@ pub(crate) fn for_each_seed(usual: u64, mut check: impl FnMut(&mut ChaCha8Rng)) 
 /// A module that uses any of the accepted features.
 pub(crate) fn smith(rng: &mut ChaCha8Rng) -> Vec<u8> {
     let config = wasm_smith::Config {
-        allow_floats: false,
         compact_imports_enabled: false,
         exceptions_enabled: false,
         gc_enabled: false,
         memory64_enabled: false,
         relaxed_simd_enabled: false,
-        saturating_float_to_int_enabled: false,
         simd_enabled: false,
         tail_call_enabled: false,
         threads_enabled: false,

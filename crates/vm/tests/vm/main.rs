@@ -3,11 +3,11 @@
 mod calls;
 mod compiled;
 mod driver;
-mod floatless;
 mod generated;
 mod golden;
 #[path = "../../kernels/list.rs"]
 mod kernels;
+mod large;
 mod mutations;
 mod oracle;
 mod programs;

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use wasm_encoder::reencode::{Error, Reencode, utils};
 use wasm_encoder::{ExportKind, ExportSection, GlobalSection};
-use wasmi::{CompilationMode, Engine, Instance, Store, TrapCode, Val, ValType};
+use wasmi::{CompilationMode, Engine, F32, F64, Instance, Store, TrapCode, Val, ValType};
 use wasmparser::Parser;
 
 use crate::driver::{Call, Ending};
@@ -33,6 +33,8 @@ pub(crate) struct Oracle {
     limit: u64,
     /// The one argument of every call. Without it, arguments are random.
     pub(crate) argument: Option<u32>,
+    /// The calls' limit of memory, if it is more than an ordinary one's.
+    pub(crate) memory_bytes: u32,
     pub(crate) returned: u64,
     pub(crate) trapped: u64,
     pub(crate) endless: u64,
@@ -60,8 +62,9 @@ impl Oracle {
 
         let export = module.export(name).unwrap();
         let limit = module.start_price().0 + self.limit;
-        let mut run = |steps: &[u64]| {
+        let mut run = |steps: &[u64], allowance: u64| {
             let mut call = Call::new(module, export, &args);
+            (call.memory_bytes, call.allowance) = (self.memory_bytes, allowance);
             let outcome = call.run(steps, limit);
             self.thaws += call.thaws;
             let ending = call.clone().ending(outcome);
@@ -69,13 +72,15 @@ impl Oracle {
             if ending.outcome != Outcome::OutOfFuel {
                 call.machine.call_next(export, &args);
             }
-            (ending, Frozen::try_from_slice(&call.machine.freeze()).unwrap())
+            (ending, Frozen::deserialize(&mut &call.machine.freeze()[..]).unwrap())
         };
-        let whole = run(&[limit]);
-        assert_eq!(run(&[1]), whole, "frozen after every instruction");
+        let whole = run(&[limit], u64::MAX);
+        assert_eq!(run(&[1], u64::MAX), whole, "frozen after every instruction");
+        assert_eq!(run(&[limit], 1), whole, "frozen at every other page that it touches");
         for longest in [10, 100, 2000] {
             let steps: Vec<u64> = (0..16).map(|_| rng.random_range(1..=longest)).collect();
-            assert_eq!(run(&steps), whole, "steps of {steps:?}");
+            let allowance = [2, 3, u64::MAX][rng.random_range(0..3)];
+            assert_eq!(run(&steps, allowance), whole, "steps of {steps:?} and {allowance} pages");
         }
 
         match whole.0.outcome {
@@ -121,6 +126,8 @@ fn argument(ty: ValType, rng: &mut ChaCha8Rng) -> Val {
     match ty {
         ValType::I32 => Val::I32(value as i32),
         ValType::I64 => Val::I64(value),
+        ValType::F32 => Val::F32(F32::from_bits(rng.random())),
+        ValType::F64 => Val::F64(F64::from_bits(rng.random())),
         _ => Val::default_for_ty(ty),
     }
 }
@@ -130,6 +137,8 @@ fn bits(value: &Val) -> u64 {
     match value {
         Val::I32(value) => (*value as u32).into(),
         Val::I64(value) => *value as u64,
+        Val::F32(value) => value.to_bits().into(),
+        Val::F64(value) => value.to_bits(),
         Val::FuncRef(reference) => (!reference.is_null()).into(),
         Val::ExternRef(reference) => (!reference.is_null()).into(),
         _ => panic!("unexpected {value:?}"),
@@ -192,6 +201,7 @@ fn trapped(error: &wasmi::Error) -> Outcome<u32> {
         Some(TrapCode::BadSignature) => Trap::WrongSignature,
         Some(TrapCode::IntegerDivisionByZero) => Trap::DivisionByZero,
         Some(TrapCode::IntegerOverflow) => Trap::IntegerOverflow,
+        Some(TrapCode::BadConversionToInteger) => Trap::InvalidConversion,
         _ => panic!("wasmi failed: {error}"),
     })
 }

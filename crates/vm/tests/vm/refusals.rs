@@ -1,6 +1,6 @@
 //! What loading turns down, and what it says.
 
-use marrowgate_vm::{LoadError, MAX_MODULE_BYTES};
+use marrowgate_vm::{Limits, LoadError, MAX_MODULE_BYTES, Module};
 
 use crate::driver::{load, module};
 
@@ -9,7 +9,7 @@ fn refusal(fields: &str) -> LoadError {
 }
 
 #[test]
-fn floats_are_refused_wherever_they_appear() {
+fn before_floats_were_a_feature_they_were_refused_wherever_they_appeared() {
     for fields in [
         "(type (func (param f32)))",
         "(global f64 (f64.const 0))",
@@ -22,7 +22,10 @@ fn floats_are_refused_wherever_they_appear() {
         "(func (block (result f32) unreachable) drop)",
         "(memory 1) (func (drop (f32.load (i32.const 0))))",
     ] {
-        assert!(matches!(refusal(fields), LoadError::Float { .. }), "{fields}");
+        let wasm = wat::parse_str(format!("(module {fields})")).unwrap();
+        let refusal = Module::load(&wasm, &Limits::default(), &[]).unwrap_err();
+        assert!(matches!(refusal, LoadError::Float { .. }), "{fields}");
+        load(&wasm).unwrap();
     }
 }
 
