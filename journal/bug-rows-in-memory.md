@@ -8,4 +8,6 @@ The project's own records admitted it.
 
 **Test.** `known-bugs/cases/admitted/rows_in_memory.py`, which `known-bugs/run F31` runs.
 
-**Judged to be no bug.** The requirements give a frozen state 2 MB, and larger memory would be a feature. The call fails with its cause, changes nothing and is refunded. It stays among the known issues.
+**Judged to be no bug.** The requirements give a frozen state 2 MB, and larger memory would be a feature. The call fails with its cause, changes nothing and is refunded. It stayed among the known issues.
+
+**Fixed** under rules 4, as a feature: see [large-memory.md](large-memory.md). The test now sends its call with the command, which finds the memory by simulation.

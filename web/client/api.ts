@@ -177,6 +177,8 @@ export interface Call {
   value: Amount;
   max_units: Whole;
   tip: Amount;
+  /** The most memory that it may have, if that is more than every call has. */
+  max_memory_mib?: number;
 }
 
 export type Action =
@@ -303,6 +305,8 @@ export interface Simulation {
   failure: Failure | null;
   events: ContractEvent[];
   units: number;
+  memory_bytes: number;
+  max_memory_mib: number | null;
   fee: Amount;
   blocks: number;
   blocks_now: number;

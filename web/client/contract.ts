@@ -21,6 +21,8 @@ export interface CallOptions {
   value?: Amount;
   /** An addition to the price of each unit, which moves a long call up the queue. */
   tip?: Amount;
+  /** The most memory that it may have, if that is more than every call has. `prepare` finds it. */
+  max_memory_mib?: number;
 }
 
 export interface PreparedCall {
@@ -67,7 +69,7 @@ export class Contract {
     name: string,
     args: object,
     maxUnits: Whole,
-    { value = "0", tip = "0" }: CallOptions = {},
+    { value = "0", tip = "0", max_memory_mib }: CallOptions = {},
   ): Call {
     const method = this.methods.find((known) => known.name === name);
     if (!method) {
@@ -83,10 +85,14 @@ export class Contract {
       value,
       max_units: maxUnits,
       tip,
+      ...(max_memory_mib === undefined ? {} : { max_memory_mib }),
     };
   }
 
-  /** A call to sign that succeeds in simulation, and prepays those units, a tenth and 100 more. */
+  /**
+   * A call to sign that succeeds in simulation. It prepays those units, a tenth and 100 more, and
+   * asks for the memory that it needs.
+   */
   async prepare(
     caller: Address,
     method: string,
@@ -97,7 +103,11 @@ export class Contract {
     const simulation = await this.simulate(caller, method, args, options);
     if (simulation.failure) throw new WouldFail(simulation.failure);
     const max_units = simulation.units + Math.floor(simulation.units / 10) + 100;
-    return { action: { ...call, max_units }, simulation };
+    const { max_memory_mib } = simulation;
+    return {
+      action: { ...call, max_units, ...(max_memory_mib ? { max_memory_mib } : {}) },
+      simulation,
+    };
   }
 
   #run<T>(how: "view" | "simulate", at: Level, body: object): Promise<T> {

@@ -18,23 +18,28 @@ const FIRST_NONCES = { start: 2 ** 32, end: 2 ** 52 };
 /** Salts lie from here to twice this: as times, between the years 6000 and 11000. */
 export const FIRST_SALT = 2 ** 47;
 
+function encodeCall(call: Omit<Call, "type">): borsh.Bytes {
+  return concatBytes(
+    addressBytes(call.contract),
+    borsh.string(call.method),
+    borsh.sized(borsh.fromHex(call.input)),
+    borsh.integer("u128", call.value),
+    borsh.integer("u64", call.max_units),
+    borsh.integer("u128", call.tip),
+  );
+}
+
 function encodeAction(action: Action): borsh.Bytes {
-  const { fromHex, integer, list, option, sized, string, variant } = borsh;
+  const { fromHex, integer, list, option, sized, variant } = borsh;
   switch (action.type) {
     case "transfer":
       return variant(0, addressBytes(action.to), integer("u128", action.amount));
     case "deploy":
       return variant(1, sized(fromHex(action.code)), list(action.reads, addressBytes));
     case "call":
-      return variant(
-        2,
-        addressBytes(action.contract),
-        string(action.method),
-        sized(fromHex(action.input)),
-        integer("u128", action.value),
-        integer("u64", action.max_units),
-        integer("u128", action.tip),
-      );
+      return action.max_memory_mib === undefined
+        ? variant(2, encodeCall(action))
+        : variant(50, encodeCall(action), integer("u16", action.max_memory_mib));
     case "cancel":
       return variant(3, integer("u64", action.nonce));
     case "top_up":

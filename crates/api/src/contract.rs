@@ -203,6 +203,9 @@ pub struct CallRequest {
     /// The units after which it stops. By default, the node's limit.
     #[schema(value_type = Option<schema::Number>)]
     pub max_units: Option<Units>,
+    /// The most memory of a simulated call. By default, all that a call can have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_memory_mib: Option<u16>,
 }
 
 impl CallRequest {
@@ -243,6 +246,11 @@ pub struct Simulation {
     /// The least `max_units` with which it gets this far.
     #[schema(value_type = u64)]
     pub units: Units,
+    /// The size that its memory reaches.
+    #[serde(default)]
+    pub memory_bytes: u64,
+    /// The memory to send it with, a margin included, unless every call has enough.
+    pub max_memory_mib: Option<u16>,
     /// The fee for its size and those units, tip included.
     #[schema(value_type = schema::Amount)]
     pub fee: Amount,

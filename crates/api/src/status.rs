@@ -228,8 +228,7 @@ impl TransactionInfo {
         let body = transaction.body();
         let contract = match &body.action {
             Action::Deploy { .. } => Some(Address::of_contract(body.sender, body.nonce)),
-            Action::Call(call) => Some(call.contract),
-            _ => None,
+            action => action.call().map(|call| call.contract),
         };
         let outcome = Outcome::unpaid(transaction.id(), TxStatus::Pending, false);
         Self { contract, ..Self::bare(outcome, body.sender, body.nonce, height) }

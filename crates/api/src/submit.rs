@@ -84,6 +84,9 @@ pub enum JsonAction {
         /// An addition to the price of each unit.
         #[schema(value_type = schema::Amount)]
         tip: Amount,
+        /// The most memory that it may have, if that is more than every call has.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        max_memory_mib: Option<u16>,
     },
     /// Ends the sender's computation or waiting call with this nonce, or uses the nonce up.
     Cancel {
@@ -152,6 +155,7 @@ pub enum JsonAction {
 impl From<&Transaction> for JsonTransaction {
     fn from(transaction: &Transaction) -> Self {
         let Body { chain, sender, nonce, expires, key, action } = transaction.body().clone();
+        let max_memory_mib = action.max_memory_mib();
         let action = match action {
             Action::Transfer { to, amount } => JsonAction::Transfer { to, amount, memo: None },
             Action::TransferWithMemo { to, amount, memo } => {
@@ -160,8 +164,10 @@ impl From<&Transaction> for JsonTransaction {
             Action::Keys(change) => JsonAction::Keys { change },
             Action::Guard { motion, approves } => JsonAction::Guard { motion, approves },
             Action::Deploy { code, reads } => JsonAction::Deploy { code: Bytes(code), reads },
-            Action::Call(Call { contract, method, input, value, max_units, tip }) => {
-                JsonAction::Call { contract, method, input: Bytes(input), value, max_units, tip }
+            Action::Call(call) | Action::CallWithMemory { call, .. } => {
+                let Call { contract, method, input, value, max_units, tip } = call;
+                let input = Bytes(input);
+                JsonAction::Call { contract, method, input, value, max_units, tip, max_memory_mib }
             }
             Action::Cancel { nonce } => JsonAction::Cancel { nonce },
             Action::TopUp { nonce, max_units, tip } => JsonAction::TopUp { nonce, max_units, tip },
@@ -193,8 +199,9 @@ impl JsonTransaction {
             JsonAction::Keys { change } => Action::Keys(change),
             JsonAction::Guard { motion, approves } => Action::Guard { motion, approves },
             JsonAction::Deploy { code, reads } => Action::Deploy { code: code.0, reads },
-            JsonAction::Call { contract, method, input, value, max_units, tip } => {
-                Action::Call(Call { contract, method, input: input.0, value, max_units, tip })
+            JsonAction::Call { contract, method, input, value, max_units, tip, max_memory_mib } => {
+                Call { contract, method, input: input.0, value, max_units, tip }
+                    .with_memory(max_memory_mib)
             }
             JsonAction::Cancel { nonce } => Action::Cancel { nonce },
             JsonAction::TopUp { nonce, max_units, tip } => Action::TopUp { nonce, max_units, tip },

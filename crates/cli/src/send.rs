@@ -143,7 +143,8 @@ impl<'a> Session<'a> {
         Wait { level, timeout: self.args.timeout }
     }
 
-    /// A call that is ready to send. Unless `--max-units` is given, it must succeed in simulation.
+    /// A call that is ready to send. Unless `--max-units` is given, it must succeed in simulation,
+    /// which also finds the memory that it needs.
     pub(crate) async fn prepare_call(
         &self,
         contract: Address,
@@ -151,14 +152,20 @@ impl<'a> Session<'a> {
         input: Vec<u8>,
         value: Amount,
         args: &CallArgs,
-    ) -> anyhow::Result<Call> {
+        mut max_memory_mib: Option<u16>,
+    ) -> anyhow::Result<Action> {
         let tip = args.tip(&self.params)?.unwrap_or_default();
         let max_units = match args.max_units {
             Some(units) => units,
             None => {
                 let caller = Some(self.signer.address());
-                let request =
-                    CallRequest { caller, value, tip, ..CallRequest::new(method, input.clone()) };
+                let request = CallRequest {
+                    caller,
+                    value,
+                    tip,
+                    max_memory_mib,
+                    ..CallRequest::new(method, input.clone())
+                };
                 let latest = self.client.at(Level::Confirmed);
                 let simulation = latest.simulate(contract, &request).await?;
                 if let Some(failure) = &simulation.failure {
@@ -168,10 +175,12 @@ impl<'a> Session<'a> {
                         show::printable(&failure.to_string())
                     );
                 }
+                max_memory_mib = simulation.max_memory_mib;
                 with_margin(simulation.units)
             }
         };
-        Ok(Call { contract, method: method.into(), input, value, max_units, tip })
+        Ok(Call { contract, method: method.into(), input, value, max_units, tip }
+            .with_memory(max_memory_mib))
     }
 
     /// Signs and sends `action`, and follows it as far as `--wait` says.

@@ -22,9 +22,9 @@ fn cost(transaction: &Transaction, unit_price: Amount, nonce_units: Units) -> Op
     if body.key.is_some() {
         return Some(body.action.value());
     }
-    let prepaid = match &body.action {
-        Action::Call(call) => unit_price.checked_add(call.tip)?.checked_times(call.max_units)?,
-        _ => Amount::ZERO,
+    let prepaid = match body.action.call() {
+        Some(call) => unit_price.checked_add(call.tip)?.checked_times(call.max_units)?,
+        None => Amount::ZERO,
     };
     let for_size = unit_price.checked_times(transaction.size_units() + nonce_units)?;
     for_size.checked_add(prepaid)?.checked_add(body.action.value())

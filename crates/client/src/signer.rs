@@ -67,7 +67,7 @@ impl Signer {
     pub fn sign(&self, action: Action) -> Result<Transaction, Oversized> {
         let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
         let pays = match &action {
-            Action::Call(call) => call.value > Amount::ZERO,
+            action if let Some(call) = action.call() => call.value > Amount::ZERO,
             other => other.payment().is_some(),
         };
         self.sign_until(nonce, self.salt.filter(|_| pays), action)

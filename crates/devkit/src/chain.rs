@@ -5,7 +5,7 @@
 use marrowgate_abi::{Interface, Method};
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_ledger::{Failure, Receipt};
-use marrowgate_types::{Address, Amount, Call, Fuel, Params, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Fuel, Params, Units};
 use serde_json::Value;
 
 /// Far more than any fee, and so little of all the money that users never run out.
@@ -127,10 +127,16 @@ impl Chain {
         self.run(sender, self.prepare(contract, method, arguments))
     }
 
-    /// Sends a call, and makes blocks until it has ended.
+    /// Sends a call with the memory that it needs, as the command does, and makes blocks until it
+    /// has ended.
     pub fn run(&mut self, sender: Address, call: Call) -> Ended {
-        let receipt = self.sandbox.call(sender, call);
+        let receipt = self.sandbox.call(sender, self.with_memory(sender, call));
         self.describe(&receipt)
+    }
+
+    fn with_memory(&self, sender: Address, call: Call) -> Action {
+        let needed = sure(self.sandbox.state().simulate(sender, &call)).max_memory_mib;
+        call.with_memory(needed)
     }
 
     /// Runs a call in one block, freezing and thawing it after each of `cuts`, and then to its end.
@@ -143,7 +149,7 @@ impl Chain {
         call: Call,
         cuts: impl IntoIterator<Item = Fuel>,
     ) -> Ended {
-        let receipt = self.sandbox.call_with_cuts(sender, call, cuts);
+        let receipt = self.sandbox.call_with_cuts(sender, self.with_memory(sender, call), cuts);
         self.describe(&receipt)
     }
 

@@ -10,7 +10,7 @@ use axum::response::Response;
 use marrowgate_abi::{BadValue, Interface};
 use marrowgate_api::{Bytes, CallRequest, ErrorCode, Level, Simulation, View, schema};
 use marrowgate_ledger::{Burden, Cause, Failure, Fault, State};
-use marrowgate_types::{Address, Call, MAX_INPUT_BYTES, MAX_METHOD_BYTES, Units};
+use marrowgate_types::{Address, Call, MAX_INPUT_BYTES, MAX_MEMORY_MIB, MAX_METHOD_BYTES, Units};
 use tokio_util::sync::CancellationToken;
 
 use super::describe::Values;
@@ -29,6 +29,7 @@ struct Run {
     state: State,
     caller: Address,
     call: Call,
+    max_memory_mib: Option<u16>,
     /// Whether `call.max_units` is the node's limit rather than the client's.
     capped: bool,
     interface: Option<Interface>,
@@ -107,6 +108,7 @@ pub(super) async fn simulate(
         let simulated = run.state.simulate_within(
             run.caller,
             &Call { max_units, ..run.call.clone() },
+            run.max_memory_mib,
             run.hold(granted),
         )?;
         let step = Some(simulated.blocks.saturating_sub(1));
@@ -123,6 +125,8 @@ pub(super) async fn simulate(
             failure,
             events: values.events(&simulated.events)?,
             units: simulated.units,
+            memory_bytes: simulated.memory_bytes,
+            max_memory_mib: simulated.max_memory_mib,
             fee: simulated.fee,
             blocks: simulated.blocks,
             blocks_now: simulated.blocks_now,
@@ -192,7 +196,10 @@ impl Run {
         marrowgate_abi::check_unique_keys(&payload.bytes).map_err(|error| {
             Refused::bad_request(format!("the JSON body is not valid: {error}"))
         })?;
-        let CallRequest { method, input, args, caller, value, tip, max_units } = payload.json()?;
+        let CallRequest { method, input, args, caller, value, tip, max_units, max_memory_mib } =
+            payload.json()?;
+        let memory_mib = max_memory_mib.unwrap_or(0).into();
+        Refused::unless_within(memory_mib, MAX_MEMORY_MIB.into(), "MiB of memory")?;
         Refused::unless_within(method.len(), MAX_METHOD_BYTES, "bytes of method name")?;
         let interface = describe::interface(&contracts::existing(&state, contract)?);
         let wants_json = input.is_none();
@@ -217,7 +224,17 @@ impl Run {
         let call = Call { contract, method, input, value, tip, max_units: asked.unwrap_or(limit) };
         let caller = caller.unwrap_or(Address([0; 32]));
         let capped = asked.is_none();
-        Ok(Self { state, caller, call, capped, interface, wants_json, workspace, abandoned })
+        Ok(Self {
+            state,
+            caller,
+            call,
+            max_memory_mib,
+            capped,
+            interface,
+            wants_json,
+            workspace,
+            abandoned,
+        })
     }
 
     /// Whether an attempt with `units` failed only for want of the rest. Running into the node's

@@ -3,7 +3,7 @@
 
 use marrowgate_api::{ErrorCode, JsonTransaction, Level, SignedTransaction, schema};
 use marrowgate_index::{Found, Snapshot};
-use marrowgate_types::{Action, Height, Transaction, TxId};
+use marrowgate_types::{Height, Transaction, TxId};
 
 use super::describe::Values;
 use super::reply::{Refused, Reply, json};
@@ -46,7 +46,7 @@ fn logged(api: &Api, snapshot: &Snapshot, id: TxId) -> Reply<Transaction> {
 }
 
 fn show(api: &Api, snapshot: &Snapshot, transaction: &Transaction) -> Reply {
-    let call = if let Action::Call(call) = &transaction.body().action { Some(call) } else { None };
+    let call = transaction.body().action.call();
     let contract = call.map(|call| snapshot.confirmed.state.contract(call.contract)).transpose()?;
     let interface = contract.flatten().as_ref().and_then(describe::interface);
     let mut values = Values::of_large(interface.as_ref(), api.lanes.json_memory.share());

@@ -72,7 +72,7 @@ impl Checked {
 }
 
 fn is_call(action: &Action) -> bool {
-    matches!(action, Action::Call(_))
+    action.call().is_some()
 }
 
 /// Whether a node that is full may still have room for it, in a share of its own.

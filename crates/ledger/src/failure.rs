@@ -1,7 +1,7 @@
 //! Why a transaction failed. A failure is the same on every node.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Amount, Timestamp, TxId, Units};
+use marrowgate_types::{Address, Amount, MAX_MEMORY_MIB, Timestamp, TxId, Units};
 use marrowgate_vm::{StackFrame, Trap};
 
 /// A cause, and where in the contract it arose.
@@ -78,6 +78,22 @@ pub enum Cause {
     Denied { key: Address, why: Denial },
     #[error("{0}")]
     Keys(BadKeyChange),
+    #[error("it ran out of memory at its limit of {}: {}", size(*max_bytes), remedy(*max_bytes))]
+    OutOfMemory { max_bytes: u64 },
+}
+
+fn size(bytes: u64) -> String {
+    match bytes.is_multiple_of(1 << 20) {
+        true => format!("{} MiB", bytes >> 20),
+        false => format!("{} KiB", bytes >> 10),
+    }
+}
+
+fn remedy(max_bytes: u64) -> String {
+    match max_bytes >> 20 < MAX_MEMORY_MIB.into() {
+        true => format!("send it with a higher `max_memory_mib`, of up to {MAX_MEMORY_MIB}"),
+        false => "no call can have more, so hold less at once".to_owned(),
+    }
 }
 
 /// Why a key may not act for an account.
@@ -180,6 +196,7 @@ impl Cause {
             Self::NotSteward { .. } => "not_steward",
             Self::CannotReserve(_) => "cannot_reserve",
             Self::OverCap { .. } => "over_cap",
+            Self::OutOfMemory { .. } => "out_of_memory",
         }
     }
 

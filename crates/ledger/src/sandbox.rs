@@ -249,8 +249,8 @@ impl Sandbox {
     }
 
     /// Sends a call, and makes blocks until it has ended.
-    pub fn call(&mut self, sender: Address, call: Call) -> Receipt {
-        let id = self.send(sender, Action::Call(call));
+    pub fn call(&mut self, sender: Address, call: impl Into<Action>) -> Receipt {
+        let id = self.send(sender, call.into());
         self.wait(id)
     }
 
@@ -261,13 +261,14 @@ impl Sandbox {
     pub fn call_with_cuts(
         &mut self,
         sender: Address,
-        call: Call,
+        call: impl Into<Action>,
         cuts: impl IntoIterator<Item = Fuel>,
     ) -> Receipt {
-        let contract = call.contract;
+        let action = call.into();
+        let contract = action.call().expect("the action is a call").contract;
         assert!(self.queued.is_empty(), "make a block of the queued transactions first");
         assert!(!sound(self.state.would_wait(contract)), "the contract is locked or has a line");
-        let transaction = self.transaction(sender, Action::Call(call));
+        let transaction = self.transaction(sender, action);
         let mut cuts = cuts.into_iter();
         let mut next_cut = || cuts.next().unwrap_or(Fuel(u64::MAX));
         let mut block = self.begin().resume();

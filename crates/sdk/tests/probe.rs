@@ -202,7 +202,7 @@ fn freed_memory_is_used_again_and_running_out_is_reported() {
     probe.run("allocate", json!({ "bytes": 1_500_000, "times": 20 }));
     probe.run("allocate", json!({ "bytes": 50, "times": 100_000 }));
     let message = message(&probe.send("allocate", json!({ "bytes": 3_000_000, "times": 1 })));
-    assert!(message.contains("memory allocation of 3000000 bytes failed"), "{message}");
+    assert!(message.contains("out of memory at its limit of 2 MiB"), "{message}");
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 
 use marrowgate_treasury::{Basis, ImportPlan, Officers, Treasury, on};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, ChainId, MAX_INPUT_BYTES, Nonce, SecretKey, Transaction,
-    Units,
+    Action, Address, Amount, Body, Call, ChainId, MAX_INPUT_BYTES, Nonce, Rules, SecretKey,
+    Transaction, Units,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -155,6 +155,7 @@ impl Clients {
                 work.rounds = random.random_range(150..600);
                 work.payees = pick(random, &[0, 0, 0, 3, 20]);
                 work.traps = random.random_ratio(1, 10);
+                work.sprawls = work.salt.is_multiple_of(8) && setup.rules >= Rules::FOURTH;
                 // Over 256 credits are staged in a layer of their own.
                 if random.random_ratio(1, 25) {
                     (work.rounds, work.payees) = (300, 300);
@@ -168,6 +169,6 @@ impl Clients {
         if random.random_ratio(1, 12) {
             call.max_units = Units(call.max_units.0 / 2);
         }
-        self.body(sender, Action::Call(call))
+        self.body(sender, call.with_memory(work.max_memory_mib()))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_ledger::sandbox::{FAUCET, Sandbox};
 use marrowgate_ledger::{Simulation, State};
-use marrowgate_types::{Address, Amount, Call, Params, Units, encode};
+use marrowgate_types::{Address, Amount, Call, Nonce, Params, Units, encode};
 
 pub(crate) static CODE: LazyLock<Vec<u8>> =
     LazyLock::new(|| wat::parse_str(include_str!("worker.wat")).expect("the worker is valid"));
@@ -35,17 +35,25 @@ pub struct Work {
     pub payees: u32,
     /// Whether it traps once all is done.
     pub traps: bool,
+    /// Whether it keeps its salt on more pages than a step may touch, beyond an ordinary memory.
+    pub sprawls: bool,
 }
 
 impl Work {
     /// Work that pays nobody and succeeds.
     pub fn of(rounds: u32) -> Self {
-        Self { salt: rounds.into(), rounds, payees: 0, traps: false }
+        Self { salt: rounds.into(), rounds, payees: 0, traps: false, sprawls: false }
+    }
+
+    /// The memory to send it with.
+    pub fn max_memory_mib(self) -> Option<u16> {
+        self.sprawls.then_some(3)
     }
 
     /// The call, with enough units.
     pub fn call(self, contract: Address) -> Call {
-        let max_units = Units(100 + 3 * u64::from(self.rounds) + 7 * u64::from(self.payees));
+        let for_work = 100 + 3 * u64::from(self.rounds) + 7 * u64::from(self.payees);
+        let max_units = Units(for_work + 3_000 * u64::from(self.sprawls));
         let (method, input) = (METHOD.into(), encode(&self));
         Call { contract, method, input, value: Amount::ZERO, max_units, tip: Amount::ZERO }
     }
@@ -75,5 +83,12 @@ impl Work {
 pub(crate) fn uncut(call: &Call, has_digest: bool) -> Simulation {
     let (contract, states) = &*UNCUT;
     let call = Call { contract: *contract, ..call.clone() };
-    states[usize::from(has_digest)].simulate(FAUCET, &call).expect("memory does not fail")
+    let memory = Work::in_call(&call).and_then(Work::max_memory_mib);
+    let whole = states[usize::from(has_digest)].rerun(
+        FAUCET,
+        Nonce::ZERO,
+        &call.with_memory(memory),
+        u64::MAX,
+    );
+    whole.expect("memory does not fail").expect("it is a call")
 }

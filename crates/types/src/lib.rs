@@ -43,7 +43,7 @@ pub use ranges::Ranges;
 pub use signature::{Claim, SecretKey, Signature, Statement};
 pub use transaction::{
     Action, BYTES_PER_UNIT, Body, Call, MAX_CODE_BYTES, MAX_INPUT_BYTES, MAX_MEMO_BYTES,
-    MAX_METHOD_BYTES, MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES, Oversized,
-    Transaction, Transactions,
+    MAX_MEMORY_MIB, MAX_METHOD_BYTES, MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES,
+    Oversized, Transaction, Transactions,
 };
 pub use vote::{BadCertificate, Certificate, Phase, Vote};

@@ -34,6 +34,8 @@ pub const MAX_MEMO_BYTES: usize = 32;
 pub const MAX_READS: usize = 8;
 /// The most contracts that one reservation holds.
 pub const MAX_RESERVED_CONTRACTS: usize = 8;
+/// The most memory that a call can ask for, in MiB.
+pub const MAX_MEMORY_MIB: u16 = 128;
 /// No encoded transaction is larger.
 pub const MAX_TRANSACTION_BYTES: usize = MAX_CODE_BYTES + 1024;
 /// A transaction's size counts one unit for this many bytes, in its fee and at least that in its weight.
@@ -150,6 +152,13 @@ pub enum Action {
         /// Whether the officer approves it, or takes their approval back.
         approves: bool,
     } = Tag::Guard as u8,
+    /// A call that may use more memory than the genesis allows every call.
+    CallWithMemory {
+        /// The call.
+        call: Call,
+        /// The most memory that it may have. It waits until the chain has that much to spare.
+        max_memory_mib: u16,
+    } = Tag::CallWithMemory as u8,
 }
 
 /// A transaction without its signature.
@@ -208,6 +217,22 @@ pub struct Oversized {
     limit: usize,
 }
 
+impl From<Call> for Action {
+    fn from(call: Call) -> Self {
+        Self::Call(call)
+    }
+}
+
+impl Call {
+    /// The action that runs it with this much memory, or else with an ordinary call's.
+    pub fn with_memory(self, max_memory_mib: Option<u16>) -> Action {
+        match max_memory_mib {
+            Some(max_memory_mib) => Action::CallWithMemory { call: self, max_memory_mib },
+            None => Action::Call(self),
+        }
+    }
+}
+
 impl Action {
     /// A transfer, with a reference if there is one.
     pub fn transfer(to: Address, amount: Amount, memo: Option<String>) -> Self {
@@ -227,16 +252,40 @@ impl Action {
         }
     }
 
+    /// The call that it makes, if it runs a contract's code.
+    pub fn call(&self) -> Option<&Call> {
+        match self {
+            Action::Call(call) | Action::CallWithMemory { call, .. } => Some(call),
+            _ => None,
+        }
+    }
+
     /// A transfer's reference.
     pub fn memo(&self) -> Option<&str> {
         if let Self::TransferWithMemo { memo, .. } = self { Some(memo) } else { None }
+    }
+
+    /// The same, to change it.
+    pub fn call_mut(&mut self) -> Option<&mut Call> {
+        match self {
+            Action::Call(call) | Action::CallWithMemory { call, .. } => Some(call),
+            _ => None,
+        }
+    }
+
+    /// The memory that its call asks for, if that is not an ordinary call's.
+    pub fn max_memory_mib(&self) -> Option<u16> {
+        match *self {
+            Action::CallWithMemory { max_memory_mib, .. } => Some(max_memory_mib),
+            _ => None,
+        }
     }
 
     /// The sender's money that it moves: a transfer's amount, or what is attached to a call.
     pub fn value(&self) -> Amount {
         match self {
             Action::Transfer { amount, .. } | Action::TransferWithMemo { amount, .. } => *amount,
-            Action::Call(call) => call.value,
+            Action::Call(call) | Action::CallWithMemory { call, .. } => call.value,
             Action::Deploy { .. }
             | Action::Cancel { .. }
             | Action::TopUp { .. }
@@ -274,7 +323,9 @@ impl Action {
                 within("module", "bytes", code.len(), MAX_CODE_BYTES)?;
                 within("list of contracts to read", "entries", reads.len(), MAX_READS)
             }
-            Action::Call(call) => {
+            Action::Call(call) | Action::CallWithMemory { call, .. } => {
+                let memory = self.max_memory_mib().unwrap_or(0);
+                within("call's memory", "MiB", memory.into(), MAX_MEMORY_MIB.into())?;
                 within("method name", "bytes", call.method.len(), MAX_METHOD_BYTES)?;
                 within("input", "bytes", call.input.len(), MAX_INPUT_BYTES)
             }
@@ -351,7 +402,7 @@ impl Transaction {
                         + TOP_UP_UNITS
                         + Units(LISTED_UNITS * motion.order.length() as u64)
                 }
-                Action::Call(_) => self.size_units() + CALL_UNITS,
+                Action::Call(_) | Action::CallWithMemory { .. } => self.size_units() + CALL_UNITS,
                 Action::Deploy { .. } => Units(CODE_FACTOR * self.size_units().0),
                 Action::Cancel { .. }
                 | Action::Stop { .. }

@@ -7,7 +7,7 @@ It grows its memory to hold an address and two amounts for each of 400,000 membe
 from harness.case import CONTROL, verdict
 from harness.modules import module
 from harness.net import Net
-from harness.signing import COIN, Account, call
+from harness.signing import COIN, Account
 
 pages = (4_000 if CONTROL else 400_000) * 64 // 65_536 + 1
 net = Net()
@@ -17,5 +17,5 @@ contract = owner.deploy(
   (drop (memory.grow (i32.const {pages})))
   (i32.store (i32.const {pages * 65_536}) (i32.const 1)))""")
 )
-done = owner.do(call(contract, "hold", units=1_000_000))
-verdict(done["status"] != "succeeded", f"the call failed: {done.get('failure')}", "the rows fit")
+done = net.attempt("contract", "call", contract, "hold")
+verdict(done.returncode != 0, f"the call failed: {done.stderr}", "the rows fit")

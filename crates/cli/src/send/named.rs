@@ -65,10 +65,10 @@ pub(super) fn paid_nothing(user: &TransactionInfo, nonce: Nonce) -> bool {
     user.r#final && (user.status == TxStatus::Failed || is_cancel)
 }
 
-/// `action` without the units and the tip, which a rerun may choose anew.
+/// `action` without the units, the tip and the memory, which a rerun may choose anew.
 fn terms_of(action: Action) -> Action {
     match action {
-        Action::Call(call) => {
+        Action::Call(call) | Action::CallWithMemory { call, .. } => {
             Action::Call(Call { max_units: Units::ZERO, tip: Amount::ZERO, ..call })
         }
         other => other,

@@ -180,6 +180,7 @@ fn transactions(chain: ChainId) -> Vec<Signed> {
             sign(1, None, Action::Deploy { code: vec![1, 2], reads: vec![to, sender] }),
             true,
         ),
+        ("a call with memory", sign(2, None, call.clone().with_memory(Some(128))), true),
         (
             "a call that expires",
             sign((1 << 53) - 1, Some(Timestamp(1 << 41)), Action::Call(call)),

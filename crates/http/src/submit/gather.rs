@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use marrowgate_replica::{Lap, Refusal};
-use marrowgate_types::{Action, Transaction};
+use marrowgate_types::Transaction;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -49,7 +49,7 @@ pub(super) async fn take(api: &Arc<Api>, transactions: Vec<Transaction>) -> Answ
         // Boxed, so that the many small requests do not each carry room for this.
         return Box::pin(admit(api, transactions, Instant::now())).await;
     }
-    let has_call = transactions.iter().any(|it| matches!(it.body().action, Action::Call(_)));
+    let has_call = transactions.iter().any(|it| it.body().action.call().is_some());
     let (queue, (answer, answered)) = (usize::from(has_call), oneshot::channel());
     let start = || {
         api.upkeep.spawn(make_groups(api.clone(), queue));

@@ -76,7 +76,9 @@ impl Bill {
                     None => Some(Amount::ZERO),
                 }
             }
-            Action::Call(call) => prepayment(unit_price, call),
+            Action::Call(call) | Action::CallWithMemory { call, .. } => {
+                prepayment(unit_price, call)
+            }
             Action::Cancel { nonce } => {
                 let opens_word = world.accounts.nonce(body.sender, *nonce)? == NonceUse::OpensWord;
                 if opens_word && !share_word(*nonce, body.nonce) {

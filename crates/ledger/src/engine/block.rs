@@ -15,7 +15,8 @@ use crate::world::facts::Halt;
 use crate::{Outcome, Result};
 
 /// A first run can write to every page of its memory, and pays nothing for their hashing. This is
-/// 64 MiB, or 32 pages for each of 500 computations that start together.
+/// 64 MiB, or 32 pages for each of 500 computations that start together. With large memory, they
+/// have only what the steps leave of the block's pages.
 const NEW_FROZEN_PAGES: usize = 16_384;
 
 /// If fewer calls than this were released ahead of the slot, the rest follow the new transactions,
@@ -52,6 +53,8 @@ pub(crate) struct Block {
     pub(crate) free_places: u64,
     /// The memory pages that new computations may still freeze. Then no more places are given.
     pub(crate) pages_to_freeze: usize,
+    /// What calls may still take of the pool of memory. It is freed as places are.
+    pub(crate) free_pool_bytes: u64,
     pub(crate) effort: Effort,
     /// The effort that the lines have had ahead of the slot.
     pub(crate) lines_had: u64,
@@ -80,6 +83,7 @@ impl Block {
         let twice_staged =
             2 * params.block_units.to_fuel().0 / world.rulebook.prices.transfer.base.0;
         world.accounts.fold(twice_staged.min((procedures.most_folded)(params)))?;
+        let block_pages = world.rulebook.large_memory.as_ref().map(|it| it.block_pages(params));
         Ok(Self {
             ledger: ledger.clone(),
             procedures,
@@ -91,7 +95,9 @@ impl Block {
             fees: Amount::ZERO,
             first_step: (procedures.first_run)(params).to_fuel(),
             free_places: 0,
-            pages_to_freeze: NEW_FROZEN_PAGES,
+            pages_to_freeze: block_pages
+                .map_or(NEW_FROZEN_PAGES, |it| NEW_FROZEN_PAGES.min(it as _)),
+            free_pool_bytes: 0,
             effort: Effort::new(rates, 0),
             lines_had: 0,
             ahead_on_bytes: 0,

@@ -44,7 +44,11 @@ impl Block {
                 }
                 self.code.module(self.ledger.modules(), code, rulebook, &mut self.effort)
             })?;
-        let mut execution = match prepared {
+        let is_prepaid = |execution| match call.least_units() <= call.max_units {
+            true => Ok(execution),
+            false => Err(Cause::OutOfUnits { max_units: call.max_units }),
+        };
+        let mut execution = match prepared.and_then(is_prepaid) {
             Ok(execution) => execution,
             Err(cause) => {
                 return self
@@ -66,6 +70,8 @@ impl Block {
         self.pages_to_freeze = self.pages_to_freeze.saturating_sub(execution.dirty_pages());
         self.free_places =
             if self.pages_to_freeze == 0 { 0 } else { self.free_places.saturating_sub(1) };
+        let pooled_bytes = call.pooled_bytes(&self.world.charter.params);
+        self.free_pool_bytes = self.free_pool_bytes.saturating_sub(pooled_bytes);
         let group = self.world.schedule.join();
         self.freeze(call.clone(), group, Vec::new(), progress, execution)?;
         self.world.lines.set_turn(call.contract, Turn::Locked { computation: call.id })?;
@@ -141,7 +147,7 @@ impl Block {
         self.effort.spend_on_freezing(execution.dirty_pages());
         self.stage_credits(&mut execution.host.effects)?;
         let (transfers, last_step) = (execution.host.effects.transfers, self.world.height);
-        let (contract, frozen) = (call.contract, execution.freeze()?);
+        let (contract, frozen) = (call.contract, execution.freeze(self.world.rulebook)?);
         let hash = frozen.root();
         let live = Live { call, progress, last_step, transfers, group, frozen, stoppers };
         self.world.schedule.rows.set(contract.0, Some(live));
@@ -227,7 +233,7 @@ impl Block {
         status: Status,
         progress: Progress,
     ) -> Result<&mut Receipt> {
-        let (genesis, used) = (self.ledger.genesis(), progress.fuel.to_units());
+        let (genesis, used) = (self.ledger.genesis(), call.used(progress));
         self.fees += call.cost(genesis, used);
         let refund = call.cost(genesis, call.max_units - used);
         self.world.accounts.credit(call.payer(), refund)?;

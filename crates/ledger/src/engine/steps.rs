@@ -3,6 +3,10 @@
 //! The spare units go to one computation at a time, so that locks lift early. They may be more than
 //! any slot has time for at the worst, so a step also ends when its offer of effort is spent. A
 //! least step is never cut short.
+//!
+//! With large memory, each page that a step touches stands for a part of its offer, and the step
+//! takes its fuel or its pages, whichever is more. So the offers bound what a block loads and saves,
+//! whatever the code does, and no fee depends on it.
 
 use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
@@ -16,10 +20,14 @@ use crate::{Entry, Result};
 /// less is on offer.
 const SLICE: Units = Units(2_000);
 
+/// Steps leave this many of the block's pages, so that a few dozen small computations can start.
+const PAGES_KEPT_FOR_STARTS: usize = 256;
+
 /// What came of running a computation.
 pub(crate) struct Stepped {
     /// The new frozen hash, unless it ended.
     after: Option<Hash>,
+    /// The part of its offer that its fuel or its pages took.
     taken: Fuel,
     is_cut_short: bool,
 }
@@ -36,6 +44,8 @@ impl Block {
         if !is_favoured {
             self.effort.offer(self.effort.left() / members.max(1));
         }
+        let params = self.world.charter.params.clone();
+        let mut pooled_bytes: u64 = queue.iter().map(|it| it.call.pooled_bytes(&params)).sum();
         for live in queue {
             let units = if live.group == due { spare + step_units } else { spare };
             if units < step_units {
@@ -43,8 +53,10 @@ impl Block {
             }
             let (computation, step) = (live.call.id, live.progress.steps + 1);
             let (contract, before) = (live.call.contract, live.frozen.root());
+            let its_bytes = live.call.pooled_bytes(&params);
             let Stepped { after, taken, is_cut_short } =
                 self.step(live, step, units.to_fuel(), is_timed)?;
+            pooled_bytes -= if after.is_none() { its_bytes } else { 0 };
             if is_cut_short && is_favoured {
                 let (position, fuel) = (self.continuations.len(), units.to_fuel() - taken);
                 self.unfinished = Some(Unfinished { contract, position, fuel });
@@ -54,6 +66,8 @@ impl Block {
             self.continuations.push(Continuation { computation, step, units, before, after });
         }
         self.free_places = max_live.saturating_sub(self.world.schedule.count());
+        let pool = self.world.rulebook.large_memory.as_ref();
+        self.free_pool_bytes = pool.map_or(0, |it| it.pool_bytes.saturating_sub(pooled_bytes));
         Ok(())
     }
 
@@ -79,15 +93,19 @@ impl Block {
     /// Thaws a computation, runs it as step number `step`, and commits what came of it.
     pub(crate) fn step(
         &mut self,
-        live: Live,
+        mut live: Live,
         step: u64,
         offer: Fuel,
         is_timed: bool,
     ) -> Result<Stepped> {
         let row = self.world.contract(live.call.contract)?;
-        let mut execution = Execution::thaw(&live.frozen, live.call.prices(), |hash, rulebook| {
+        let mut execution = Execution::thaw(&live.frozen, &live.call, |hash, rulebook| {
             self.code.module(self.ledger.modules(), row.pinned(hash)?, rulebook, &mut self.effort)
         })?;
+        let (large, charter) =
+            (self.world.rulebook.large_memory.as_ref(), self.world.charter.clone());
+        let large = large.filter(|_| is_timed);
+        execution.limit_pages(large.map_or(u64::MAX, |it| it.allowance(&charter.params, offer)));
         let (ending, is_cut_short) = if is_timed {
             self.run_timed(&mut execution, offer, live.call.max_units)?
         } else {
@@ -95,7 +113,15 @@ impl Block {
         };
         self.ledger.in_step(live.call.id, step);
         let progress = Progress { steps: step, fuel: execution.fuel_used(), ..live.progress };
-        let taken = progress.fuel - live.progress.fuel;
+        let page_fuel = large.map_or(Fuel::ZERO, |it| it.page_fuel(&charter.params));
+        let paid = progress.fuel - live.progress.fuel;
+        let taken = paid.max(page_fuel.times(execution.touched_pages()).min(offer));
+        if large.is_some() && ending.is_none() {
+            live.call.needs.unpaid += taken - paid;
+            let kept = self.pages_to_freeze.min(PAGES_KEPT_FOR_STARTS);
+            self.pages_to_freeze =
+                self.pages_to_freeze.saturating_sub(execution.dirty_pages()).max(kept);
+        }
         Ok(Stepped {
             after: self.commit_step(live, progress, execution, ending)?,
             taken,
@@ -122,7 +148,7 @@ impl Block {
             let fuel = piece.min(left).min(left_of_slice);
             let ending = execution.run_in_block(fuel, max_units, &mut self.effort)?;
             let is_dear = execution.spend_on_slice(&mut self.effort);
-            if ending.is_some() || fuel == left {
+            if ending.is_some() || fuel == left || execution.is_out_of_pages() {
                 return Ok((ending, false));
             }
             if (fuel == left_of_slice || is_dear) && !self.effort.is_on_offer() {

@@ -78,7 +78,7 @@ impl Block {
             (None, Action::Deploy { code, reads }) => {
                 self.deploy(Address::of_contract(sender, nonce), sender, code, reads)?
             }
-            (None, Action::Call(call)) => {
+            (None, Action::Call(call) | Action::CallWithMemory { call, .. }) => {
                 self.fees += fee;
                 let now = (self.world.height, self.world.time);
                 let prepaid = Prepaid::new(transaction, call, bill.units, now);
@@ -229,19 +229,21 @@ impl Block {
             Action::Deploy { .. } => {
                 Kind::Deploy { contract: Address::of_contract(body.sender, body.nonce) }
             }
-            Action::Call(call) => Kind::Call(Box::new(CallReceipt {
-                contract: call.contract,
-                method: call.method.clone(),
-                held: self.world.height,
-                started: None,
-                steps: 0,
-                used: Units::ZERO,
-                prepaid: fee,
-                refund: Amount::ZERO,
-                output: Vec::new(),
-                events: Vec::new(),
-                payees: None,
-            })),
+            Action::Call(call) | Action::CallWithMemory { call, .. } => {
+                Kind::Call(Box::new(CallReceipt {
+                    contract: call.contract,
+                    method: call.method.clone(),
+                    held: self.world.height,
+                    started: None,
+                    steps: 0,
+                    used: Units::ZERO,
+                    prepaid: fee,
+                    refund: Amount::ZERO,
+                    output: Vec::new(),
+                    events: Vec::new(),
+                    payees: None,
+                }))
+            }
             &Action::Cancel { nonce } => Kind::Cancel { nonce, ended: None },
             &Action::TopUp { nonce, .. } => Kind::TopUp { nonce },
             &Action::Stop { computation, .. } => {

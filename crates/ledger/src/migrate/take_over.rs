@@ -1,6 +1,6 @@
 //! Has a new module convert the storage that an earlier one wrote.
 
-use marrowgate_types::{Address, Amount, Nonce, Units};
+use marrowgate_types::{Address, Amount, MAX_MEMORY_MIB, Nonce, Units};
 
 use crate::Result;
 use crate::runtime::execution::Execution;
@@ -30,6 +30,7 @@ pub(super) fn take_over(
         method,
         input: &[],
         value: Amount::ZERO,
+        max_memory_mib: MAX_MEMORY_MIB,
         held: world.height,
         held_at: world.time,
         cancels_when_held: None,

@@ -88,7 +88,7 @@ impl Admission {
     /// The position of the reservation that a call may use, which gives it a share of each block.
     pub fn reservation(&mut self, transaction: &Transaction) -> Result<Option<usize>> {
         let body = transaction.body();
-        let Action::Call(call) = &body.action else { return Ok(None) };
+        let Some(call) = body.action.call() else { return Ok(None) };
         self.world.reservation(call.contract, body.sender)
     }
 

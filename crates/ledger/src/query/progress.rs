@@ -118,7 +118,7 @@ impl State {
     pub fn claiming_tip(&self, contract: Address) -> Result<Option<Amount>> {
         Ok(match self.world().lines.rows.get(contract.0)?.map(|line| line.turn) {
             Some(Turn::Place { tip, .. }) => Some(tip),
-            Some(Turn::Open { claim, .. }) => claim.map(|rank| rank.tip),
+            Some(Turn::Open { claim, .. }) => claim.rank().map(|rank| rank.tip),
             _ => None,
         })
     }

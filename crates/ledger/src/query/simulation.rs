@@ -5,18 +5,19 @@
 //! each least step, and end with its error.
 
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Fuel, Nonce, Params, Signature, Timestamp, Transaction,
-    Units,
+    Action, Address, Amount, Body, Call, Fuel, MAX_MEMORY_MIB, Nonce, Params, Signature, Timestamp,
+    Transaction, Units,
 };
 
 use crate::query::forecast::Forecast;
+use crate::rules::memory::MIB;
 use crate::runtime::effort::FUEL_PER_FAR_LOAD;
 use crate::runtime::execution::{Ending, Execution};
 use crate::runtime::host::Effects;
 use crate::world::World;
 use crate::world::prepaid::{least_fuel, plain_fee};
 use crate::world::request::Request;
-use crate::{Event, Failure, Fault, Result, State};
+use crate::{Cause, Event, Failure, Fault, Result, State};
 
 /// What a call would do if it began in this state.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -27,6 +28,11 @@ pub struct Simulation {
     pub events: Vec<Event>,
     /// The units of execution.
     pub units: Units,
+    /// The size that its memory reaches.
+    pub memory_bytes: u64,
+    /// The memory to send it with, unless an ordinary call's is enough. If the simulation was given
+    /// none, this is what it used and a quarter more. The units and the fee are for this much.
+    pub max_memory_mib: Option<u16>,
     /// The fee for its size and execution.
     pub fee: Amount,
     /// The blocks that it spans when it is alone. It ends in step `blocks - 1`.
@@ -43,7 +49,8 @@ pub struct Simulation {
 /// What a run has so far asked of its node, beside its units.
 #[derive(Debug, Clone, Copy)]
 pub struct Burden {
-    /// The memory for its writes. They are never saved, so all are held until it ends.
+    /// Its own memory beyond an ordinary call's, and that for its writes. They are never saved, so all
+    /// are held until it ends.
     pub bytes: u64,
     /// What its far chunks are worth. Only a run that pays for too little depth has used fewer units.
     pub depth: Units,
@@ -54,6 +61,16 @@ struct DryRun {
     effects: Effects,
     units: Units,
     blocks: u64,
+    memory_bytes: u64,
+}
+
+/// The memory that a simulation has.
+#[derive(Clone, Copy)]
+enum Memory {
+    /// What a transaction asks for.
+    Asked(Option<u16>),
+    /// As much as any call can have, to find out what this one needs.
+    Ample,
 }
 
 /// Its error is a fault, or the refusal of a burden.
@@ -94,32 +111,36 @@ impl State {
         Ok(run.ending.map(|()| run.effects.output))
     }
 
-    /// Runs a call as if it began now, whether or not its sender can pay.
+    /// Runs a call as if it began now, whether or not its sender can pay, with the memory that it needs.
     pub fn simulate(&self, sender: Address, call: &Call) -> Result<Simulation> {
-        self.simulate_within(sender, call, unbounded)
+        self.simulate_within(sender, call, None, unbounded)
     }
 
-    /// [`Self::simulate`], for as long as `hold` bears it.
+    /// [`Self::simulate`], with no more than `max_memory_mib`, and for as long as `hold` bears it.
     pub fn simulate_within<E: From<Fault>>(
         &self,
         sender: Address,
         call: &Call,
+        max_memory_mib: Option<u16>,
         hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<Simulation, E> {
-        self.simulate_on(self.current_world()?, sender, Nonce::ZERO, call, hold)
+        let memory = max_memory_mib.map_or(Memory::Ample, |mib| Memory::Asked(Some(mib)));
+        self.simulate_on(self.current_world()?, (sender, Nonce::ZERO), call, memory, hold)
     }
 
     /// Runs a call that this state's block held, in one piece and under that block's rules, unless
-    /// it comes to hold more than `most_bytes`.
+    /// it comes to hold more than `most_bytes`, or the action is no call.
     pub fn rerun(
         &self,
         sender: Address,
         nonce: Nonce,
-        call: &Call,
+        action: &Action,
         most_bytes: u64,
     ) -> Result<Option<Simulation>> {
+        let Some(call) = action.call() else { return Ok(None) };
+        let memory = Memory::Asked(action.max_memory_mib());
         let hold = |Burden { bytes, .. }| if bytes > most_bytes { Err(None) } else { Ok(()) };
-        match self.simulate_on::<Option<Fault>>(self.world(), sender, nonce, call, hold) {
+        match self.simulate_on::<Option<Fault>>(self.world(), (sender, nonce), call, memory, hold) {
             Ok(simulation) => Ok(Some(simulation)),
             Err(fault) => fault.map_or(Ok(None), Err),
         }
@@ -139,6 +160,7 @@ impl State {
             method,
             input,
             value: Amount::ZERO,
+            max_memory_mib: MAX_MEMORY_MIB,
             held: self.height(),
             held_at: self.time(),
             cancels_when_held: None,
@@ -149,22 +171,42 @@ impl State {
     fn simulate_on<E: From<Fault>>(
         &self,
         world: World,
-        sender: Address,
-        nonce: Nonce,
+        (sender, nonce): (Address, Nonce),
         call: &Call,
+        memory: Memory,
         hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<Simulation, E> {
         let &Call { contract, ref method, ref input, value, max_units, tip } = call;
-        let request = Request { nonce, value, ..self.request(sender, contract, method, input) };
-        let DryRun { ending, effects, units, blocks } =
+        let mut request = Request { nonce, value, ..self.request(sender, contract, method, input) };
+        if let Memory::Asked(mib) = memory {
+            request.max_memory_mib = mib.unwrap_or(0);
+        }
+        let (params, rulebook) = (self.params(), world.rulebook);
+        let DryRun { mut ending, effects, units, blocks, memory_bytes } =
             self.dry_run(world, &request, (max_units, tip), false, hold)?;
-        let params = self.params();
+        let max_memory_mib = match memory {
+            Memory::Asked(mib) => mib,
+            Memory::Ample if memory_bytes <= params.max_memory_bytes => None,
+            Memory::Ample => {
+                Some((memory_bytes + memory_bytes / 4).div_ceil(MIB).min(MAX_MEMORY_MIB.into()) as _)
+            }
+        };
+        let least = rulebook.least_units(max_memory_mib.unwrap_or(0));
+        if least > max_units {
+            ending = Err(Cause::OutOfUnits { max_units }.into());
+        }
+        let units = units.max(least.min(max_units));
         let price = params.unit_price.0.saturating_add(tip.0);
-        let size_fee = plain_fee(params.unit_price, self.size_units(sender, call));
+        let size_fee = plain_fee(
+            params.unit_price,
+            self.size_units(sender, call.clone().with_memory(max_memory_mib)),
+        );
         Ok(Simulation {
             events: if ending.is_ok() { effects.events } else { Vec::new() },
             result: ending.map(|()| effects.output),
             units,
+            memory_bytes,
+            max_memory_mib,
             fee: Amount(price.saturating_mul(units.0.into()).saturating_add(size_fee.0)),
             blocks,
             blocks_now: Forecast::of(self)?.new_call(contract, sender, units, tip)?.max(blocks),
@@ -174,8 +216,8 @@ impl State {
     }
 
     /// A call that is too large for any transaction has no size to pay for.
-    fn size_units(&self, sender: Address, call: &Call) -> Units {
-        let (chain, action) = (self.ledger().chain(), Action::Call(call.clone()));
+    fn size_units(&self, sender: Address, action: Action) -> Units {
+        let chain = self.ledger().chain();
         let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, key: None, action };
         Transaction::new(body, Signature::ZERO).map_or(Units::ZERO, |sized| sized.size_units())
     }
@@ -198,7 +240,13 @@ impl State {
             Ok(execution) => execution,
             Err(cause) => {
                 let (ending, effects) = (Err(cause.into()), Effects::default());
-                return Ok(DryRun { ending, effects, units: least_units, blocks: 1 });
+                return Ok(DryRun {
+                    ending,
+                    effects,
+                    units: least_units,
+                    blocks: 1,
+                    memory_bytes: 0,
+                });
             }
         };
         execution.host.is_view = is_view;
@@ -209,17 +257,26 @@ impl State {
             let before = execution.fuel_used();
             if let Some(ending) = execution.run(left.min(slice), max_units)? {
                 let units = execution.fuel_used().to_units().max(least_units);
-                return Ok(DryRun { ending, effects: execution.host.effects, units, blocks });
+                let (memory_bytes, effects) = (execution.memory_bytes(), execution.host.effects);
+                return Ok(DryRun { ending, effects, units, blocks, memory_bytes });
             }
             // Nothing needs these, and millions of them would fill the memory.
             execution.host.effects.credits = Default::default();
             execution.host.lookups.marks.clear();
+            let large = execution.memory_bytes().saturating_sub(params.max_memory_bytes);
             let stores = &mut execution.host.stores;
             let depth = Fuel(stores.far_loads.saturating_mul(FUEL_PER_FAR_LOAD)).to_units();
-            hold(Burden { bytes: stores.held_bytes()?, depth })?;
+            hold(Burden { bytes: large + stores.held_bytes()?, depth })?;
             let used = execution.fuel_used() - before;
-            if left <= slice {
+            if left <= slice || execution.is_out_of_pages() {
                 (left, blocks) = (params.block_units.to_fuel(), blocks + 1);
+                // An ordinary call's pages all fit one block, and a view spans none.
+                if let Some(rules) =
+                    world.rulebook.large_memory.as_ref().filter(|_| large > 0 && !is_view)
+                {
+                    execution.put_pages_aside();
+                    execution.limit_pages(rules.allowance(params, left));
+                }
             } else {
                 left -= used;
             }

@@ -6,13 +6,15 @@
 
 pub mod costs;
 mod limits;
+pub(crate) mod memory;
 mod rates;
 
-use marrowgate_types::{Action, Rules};
+use marrowgate_types::{Action, Rules, Units};
 use marrowgate_vm::Features;
 
 use self::costs::Prices;
 pub(crate) use self::limits::Limits;
+use self::memory::LargeMemory;
 pub(crate) use self::rates::Rates;
 use crate::{Fault, Result};
 
@@ -27,6 +29,8 @@ pub(crate) struct Rulebook {
     pub(crate) limits: Limits,
     /// The parts of WebAssembly that a new module may use. They only grow.
     pub(crate) features: Features,
+    /// With it, a call may ask for more memory, and a step ends by the pages that it touches.
+    pub(crate) large_memory: Option<LargeMemory>,
     /// What work counts as in a block's effort.
     pub(crate) rates: Rates,
     /// How many of the host's functions a new module may import. Their list only grows at its end.
@@ -57,6 +61,7 @@ const FIRST: Rulebook = Rulebook {
     prices: costs::FIRST,
     limits: limits::FIRST,
     features: Features::INTEGER,
+    large_memory: None,
     rates: rates::FIRST,
     // Up to `hash`.
     imports: 16,
@@ -91,6 +96,8 @@ const THIRD: Rulebook = Rulebook {
 
 const FOURTH: Rulebook = Rulebook {
     rules: Rules::FOURTH,
+    features: Features::WITH_FLOATS,
+    large_memory: Some(memory::FOURTH),
     charges_large_losers: true,
     shows_the_end_of_a_halt: true,
     lists_payees: true,
@@ -106,6 +113,12 @@ pub(crate) const CURRENT: &Rulebook = &RULEBOOKS[RULEBOOKS.len() - 1];
 impl Rulebook {
     pub(crate) fn of(rules: Rules) -> Result<&'static Self> {
         RULEBOOKS.iter().find(|it| it.rules == rules).ok_or(BAD_RULES)
+    }
+
+    /// The least units that a call pays once it has begun, for asking for this much memory.
+    pub(crate) fn least_units(&self, max_memory_mib: u16) -> Units {
+        let each = self.large_memory.as_ref().map_or(0, |it| it.least_units_per_mib.0);
+        Units(each * u64::from(max_memory_mib))
     }
 
     /// Whether this version has the action. A block ignores a transaction whose action it lacks:
@@ -124,6 +137,7 @@ impl Rulebook {
             Action::TransferWithMemo { .. } | Action::Keys(_) | Action::Guard { .. } => {
                 Rules::FOURTH
             }
+            Action::CallWithMemory { .. } => Rules::FOURTH,
         };
         since <= self.rules
     }

@@ -7,11 +7,12 @@ mod pages;
 mod patch;
 
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Fuel, Hash, Rules, Units, encode};
-use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES};
+use marrowgate_types::{Fuel, Hash, Units, encode};
+use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES, Trap};
 
-use self::pages::SavedPages;
+use self::pages::{Bounds, SavedPages};
 use crate::rules::Rulebook;
+use crate::rules::memory::MIB;
 use crate::runtime::effort::Effort;
 use crate::runtime::host::{Context, Effects, Host, Origin, Outlook};
 use crate::runtime::lookups::Lookups;
@@ -19,6 +20,7 @@ use crate::runtime::stores::Stores;
 use crate::world::World;
 use crate::world::contracts::Code;
 use crate::world::facts::Facts;
+use crate::world::prepaid::Prepaid;
 use crate::world::request::Request;
 use crate::world::table::decode;
 use crate::world::terms::{Standing, cap};
@@ -50,6 +52,11 @@ pub(crate) struct Execution {
 
 fn entry(frozen: &Tree, key: &[u8]) -> Result<Value> {
     frozen.get(key)?.ok_or(Fault::Corrupt("frozen state"))
+}
+
+fn with_memory(mut machine: Machine, max_memory_mib: u16) -> Machine {
+    machine.limit_memory(u32::from(max_memory_mib).saturating_mul(MIB as u32));
+    machine
 }
 
 /// What a frozen call has done so far, without thawing it.
@@ -107,16 +114,17 @@ impl Execution {
             footprint: None,
             most_far_loads: u64::MAX,
         };
-        Ok(Ok(Self { machine: Machine::start(&module, method, &[]), pages, code_hash, host }))
+        let machine = with_memory(Machine::start(&module, method, &[]), request.max_memory_mib);
+        Ok(Ok(Self { machine, pages, code_hash, host }))
     }
 
     pub(crate) fn thaw(
         frozen: &Tree,
-        prices: Rules,
+        call: &Prepaid,
         module_of: impl FnOnce(Hash, &Rulebook) -> Result<Module>,
     ) -> Result<Self> {
         let (code_hash, context, input) = decode(&entry(frozen, START)?.bytes)?;
-        let rulebook = Rulebook::of(prices)?;
+        let rulebook = Rulebook::of(call.prices())?;
         let module = &module_of(code_hash, rulebook)?;
         let outlook = match frozen.get(OUTLOOK)? {
             Some(saved) => {
@@ -128,6 +136,7 @@ impl Execution {
         let saved = entry(frozen, MACHINE)?;
         let machine = Machine::thaw(module, &saved.blob(0)?.read()?)
             .map_err(|_| Fault::Corrupt("frozen machine"))?;
+        let machine = with_memory(machine, call.needs.max_memory_mib);
         let stores = Stores::thaw(&entry(frozen, STORES)?)?;
         let host = Host {
             rulebook,
@@ -144,13 +153,14 @@ impl Execution {
         Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, host })
     }
 
-    /// The frozen state. Only the pages that this step wrote are hashed.
-    pub(crate) fn freeze(self) -> Result<Tree> {
+    /// The frozen state, in a block of these rules. Only the pages that this step wrote are hashed.
+    pub(crate) fn freeze(self, rulebook: &Rulebook) -> Result<Tree> {
         let Self { machine, pages, code_hash, mut host } = self;
         host.effects.credits.merged();
         let store = pages.store().clone();
         let frozen = Value::default().with_blob(&store.blob(&machine.freeze())?);
-        let machine = pages.freeze(machine.dirty_pages(), frozen)?;
+        let bounds = if rulebook.large_memory.is_some() { Bounds::FOURTH } else { Bounds::NONE };
+        let machine = pages.freeze(machine.dirty_pages(), frozen, bounds)?;
         let mut frozen = store.tree();
         let outlook =
             host.outlook.map(|it| Value::new(encode(&(it.origin, it.cap))).with_tree(&it.facts.0));
@@ -166,6 +176,28 @@ impl Execution {
 
     pub(crate) fn dirty_pages(&self) -> usize {
         self.machine.dirty_pages().count()
+    }
+
+    /// Ends the step once it has touched this many pages.
+    pub(crate) fn limit_pages(&mut self, allowance: u64) {
+        self.machine.limit_pages(allowance);
+    }
+
+    pub(crate) fn touched_pages(&self) -> u64 {
+        self.machine.touched_pages()
+    }
+
+    pub(crate) fn is_out_of_pages(&self) -> bool {
+        self.machine.is_out_of_pages()
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.machine.memory_bytes()
+    }
+
+    /// Begins a step with no page at hand, as a thawed call does. It can never be frozen after this.
+    pub(crate) fn put_pages_aside(&mut self) {
+        self.pages.aside.extend(self.machine.unload_pages());
     }
 
     /// Counts the effort of its first run, of whose start `for_size` was for the module's size.
@@ -219,12 +251,23 @@ impl Execution {
         self.pages.check()?;
         let cause = match outcome.map_err(Fault::UnderContract)? {
             Outcome::Returned(_) => return Ok(Some(Ok(()))),
-            Outcome::OutOfFuel if offer < prepaid || self.host.is_winded() => return Ok(None),
+            Outcome::OutOfFuel
+                if offer < prepaid || self.host.is_winded() || self.is_out_of_pages() =>
+            {
+                return Ok(None);
+            }
             Outcome::OutOfFuel => {
                 cap.map_or(Cause::OutOfUnits { max_units }, |cap| Cause::OverCap { cap })
             }
             Outcome::Trapped(trap) => Cause::Trap(trap),
             Outcome::Stopped(cause) => cause,
+        };
+        // An allocator that is refused memory traps or panics, and neither says why.
+        let cause = match (self.machine.lacks_memory(), cause) {
+            (Some(max_bytes), Cause::Trap(Trap::Unreachable) | Cause::Message(_)) => {
+                Cause::OutOfMemory { max_bytes }
+            }
+            (_, cause) => cause,
         };
         Ok(Some(Err(self.failure(cause))))
     }

@@ -9,6 +9,7 @@ use marrowgate_types::{Hash, MAX_CODE_BYTES, Params, Rules};
 use marrowgate_vm::{Limits, LoadError, Module};
 use quick_cache::{Weighter, sync::Cache};
 
+use crate::rules::memory::MIB;
 use crate::rules::{self, Rulebook};
 use crate::runtime::effort::Effort;
 use crate::runtime::host::IMPORTS;
@@ -63,7 +64,9 @@ impl Modules {
 
     fn limits(&self, rulebook: &Rulebook) -> Limits {
         let (max_memory_bytes, features) = (self.max_memory_bytes, rulebook.features);
-        Limits { max_memory_bytes, large_memory_bytes: None, features }
+        let large = rulebook.large_memory.as_ref();
+        let large_memory_bytes = large.map(|it| u32::from(it.most_mib) * MIB as u32);
+        Limits { max_memory_bytes, large_memory_bytes, features }
     }
 
     /// Loads a module that is to be deployed under `rulebook`.

@@ -49,6 +49,9 @@ pub(crate) enum Queue {
     ByAge,
     ByTip,
     ByShare,
+    /// The lines that wait for a place and for memory. No tip moves one up, or small calls could
+    /// keep a large one waiting for ever.
+    MemoryByAge,
 }
 
 /// What the first call of a lane is ranked by.
@@ -81,6 +84,24 @@ pub(crate) struct Share {
     pub(crate) due: u64,
 }
 
+/// What the first long call of a line waits for. Its bytes begin as an `Option<Rank>`'s would.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Claim {
+    Nothing,
+    Place(Rank),
+    /// A place, and this many bytes of the pool.
+    Memory(Rank, u64),
+}
+
+impl Claim {
+    pub(crate) fn rank(self) -> Option<Rank> {
+        match self {
+            Self::Nothing => None,
+            Self::Place(rank) | Self::Memory(rank, _) => Some(rank),
+        }
+    }
+}
+
 /// What must happen before a line's calls run.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Turn {
@@ -97,13 +118,13 @@ pub(crate) enum Turn {
     /// It has calls that are ready to run, or one that claims a place, or both.
     Open {
         ready: Option<(Rank, Share)>,
-        claim: Option<Rank>,
+        claim: Claim,
     },
 }
 
 impl Turn {
     /// A line that is in no queue yet.
-    pub(crate) const UNFILED: Self = Self::Open { ready: None, claim: None };
+    pub(crate) const UNFILED: Self = Self::Open { ready: None, claim: Claim::Nothing };
 
     pub(crate) fn wait(self) -> Wait {
         match self {
@@ -136,9 +157,13 @@ impl Turn {
                         (rank.tip > Amount::ZERO).then(|| rank.by_tip(Queue::ByTip, contract)),
                     );
                 }
-                if let Some(rank) = claim {
-                    keys.push(rank.by_age(Queue::PlaceByAge, contract));
-                    keys.push(rank.by_tip(Queue::PlaceByTip, contract));
+                match claim {
+                    Claim::Nothing => {}
+                    Claim::Place(rank) => {
+                        keys.push(rank.by_age(Queue::PlaceByAge, contract));
+                        keys.push(rank.by_tip(Queue::PlaceByTip, contract));
+                    }
+                    Claim::Memory(rank, _) => keys.push(rank.by_age(Queue::MemoryByAge, contract)),
                 }
             }
         }
@@ -350,7 +375,15 @@ impl Lines {
         Ok(self.first(Queue::ByAge, &[])?.is_some())
     }
 
-    /// The line that gets the next free place.
+    /// What a contract's line claims.
+    pub(crate) fn claim(&mut self, contract: Address) -> Result<Claim> {
+        Ok(match self.rows.get(contract.0)?.map(|line| line.turn) {
+            Some(Turn::Open { claim, .. }) => claim,
+            _ => Claim::Nothing,
+        })
+    }
+
+    /// Of the lines that need no memory from the pool, the one that gets the next free place.
     pub(crate) fn next_claimant(&mut self) -> Result<Option<Address>> {
         self.first(if self.header.age_is_next { Queue::PlaceByAge } else { Queue::PlaceByTip }, &[])
     }

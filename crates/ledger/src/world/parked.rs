@@ -36,10 +36,8 @@ impl Parked {
 
     /// Its input is empty if that lies apart.
     fn from_row(value: &Value) -> Result<Self> {
-        let ((call, input), pins) = decode_grown::<(Prepaid, _), _>(&value.bytes)?;
-        let mut parked = Self { call, input };
-        parked.call.pins = pins;
-        Ok(parked)
+        let ((call, input), added) = decode_grown::<(Prepaid, _), _>(&value.bytes)?;
+        Ok(Self { call: call.with_added(added), input })
     }
 
     fn from_value(value: &Value) -> Result<Self> {
@@ -52,7 +50,7 @@ impl Parked {
 }
 
 fn row(call: &Prepaid, input: &[u8]) -> Value {
-    Value::new(encode_grown(&(call, input), call.pins))
+    Value::new(encode_grown(&(call, input), call.added()))
 }
 
 /// The calls are those of `tree` that are not `taken`, and then those of `back`.

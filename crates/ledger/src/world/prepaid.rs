@@ -3,12 +3,14 @@
 //! The sender's balance has lost the fee for the call's size, which is gone, and the reserve, which
 //! is in no balance until the call ends. So fee + refund = prepaid by construction.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use marrowgate_types::{
-    Address, Amount, Call, Fuel, Genesis, Hash, Height, Nonce, Rules, Timestamp, Transaction, TxId,
-    Units,
+    Address, Amount, Call, Fuel, Genesis, Hash, Height, Nonce, Params, Rules, Timestamp,
+    Transaction, TxId, Units,
 };
 
+use crate::rules::Rulebook;
+use crate::rules::memory::MIB;
 use crate::world::contracts::Code;
 use crate::world::request::Request;
 use crate::world::table::numbered;
@@ -67,6 +69,35 @@ impl Flags {
     }
 }
 
+/// What rules 4 added to a call. A row stores it if the call has pinned those rules or later ones.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Needs {
+    /// 0 stands for an ordinary call's memory.
+    pub(crate) max_memory_mib: u16,
+    /// The offers that its pages have used up, beyond the fuel that it pays for.
+    pub(crate) unpaid: Fuel,
+}
+
+/// The fields of a [`Prepaid`] that rules 1 lacked, as its row stores them.
+#[derive(Clone, Copy)]
+pub(crate) struct Added(Pins, Needs);
+
+impl BorshSerialize for Added {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        let Self(pins, needs) = self;
+        pins.serialize(out)?;
+        if pins.prices < Rules::FOURTH { Ok(()) } else { needs.serialize(out) }
+    }
+}
+
+impl BorshDeserialize for Added {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let pins = Pins::deserialize_reader(input)?;
+        let needs = (pins.prices >= Rules::FOURTH).then(|| Needs::deserialize_reader(input));
+        Ok(Self(pins, needs.transpose()?.unwrap_or_default()))
+    }
+}
+
 /// When a call came: its block, and its position there.
 pub(crate) type Arrival = (Height, u32);
 
@@ -90,6 +121,8 @@ pub(crate) struct Prepaid {
     /// holds the call stores them.
     #[borsh(skip)]
     pub(crate) pins: Option<Pins>,
+    #[borsh(skip)]
+    pub(crate) needs: Needs,
 }
 
 impl Prepaid {
@@ -112,7 +145,37 @@ impl Prepaid {
             held,
             held_at,
             pins: None,
+            needs: Needs {
+                max_memory_mib: transaction.body().action.max_memory_mib().unwrap_or(0),
+                ..Needs::default()
+            },
         }
+    }
+
+    pub(crate) fn added(&self) -> Option<Added> {
+        self.pins.map(|pins| Added(pins, self.needs))
+    }
+
+    pub(crate) fn with_added(self, added: Option<Added>) -> Self {
+        let (pins, needs) = added.map(|Added(pins, needs)| (pins, needs)).unzip();
+        Self { pins, needs: needs.unwrap_or_default(), ..self }
+    }
+
+    /// What it takes of the pool of memory as a computation.
+    pub(crate) fn pooled_bytes(&self, params: &Params) -> u64 {
+        (u64::from(self.needs.max_memory_mib) * MIB).saturating_sub(params.max_memory_bytes)
+    }
+
+    /// The least that it pays for its memory once it has begun, which it must have prepaid.
+    pub(crate) fn least_units(&self) -> Units {
+        let rulebook = Rulebook::of(self.prices());
+        rulebook.map_or(Units::ZERO, |it| it.least_units(self.needs.max_memory_mib))
+    }
+
+    /// The units of execution that it pays for.
+    pub(crate) fn used(&self, progress: Progress) -> Units {
+        let least = progress.started.map_or(Units::ZERO, |_| self.least_units());
+        progress.fuel.to_units().max(least.min(self.max_units))
     }
 
     /// Who prepaid its units, and gets the unused ones back.
@@ -144,6 +207,7 @@ impl Prepaid {
             method,
             input,
             value,
+            max_memory_mib: self.needs.max_memory_mib,
             held,
             held_at,
             cancels_when_held,
@@ -186,7 +250,7 @@ impl Prepaid {
         status: Status,
         progress: Progress,
     ) -> Receipt {
-        let used = progress.fuel.to_units();
+        let used = self.used(progress);
         let entry_fee = plain_fee(self.unit_price(genesis), self.entry_units);
         // The fee account gets its entry fee back, and can reserve that money again by a top-up.
         let with_entry = |units| Amount(entry_fee.0.saturating_add(self.cost(genesis, units).0));

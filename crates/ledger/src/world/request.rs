@@ -9,6 +9,8 @@ pub(crate) struct Request<'a> {
     pub(crate) method: &'a str,
     pub(crate) input: &'a [u8],
     pub(crate) value: Amount,
+    /// 0 stands for an ordinary call's memory.
+    pub(crate) max_memory_mib: u16,
     pub(crate) held: Height,
     pub(crate) held_at: Timestamp,
     /// The contract's cancelled computations when a block first held it, if one has.

@@ -29,16 +29,15 @@ impl Row for Live {
     fn to_value(&self) -> Value {
         let fields = (&self.call, self.progress, self.last_step, self.transfers, self.group);
         let has_more = self.call.pins.is_some() || !self.stoppers.is_empty();
-        Value::new(encode_grown(&fields, has_more.then_some((self.call.pins, &self.stoppers))))
+        Value::new(encode_grown(&fields, has_more.then_some((self.call.added(), &self.stoppers))))
             .with_tree(&self.frozen)
     }
 
     fn from_value(value: &Value) -> Result<Self> {
         let ((call, progress, last_step, transfers, group), added) = decode_grown(&value.bytes)?;
-        let ((pins, stoppers), frozen) = (added.unwrap_or_default(), value.tree(0)?);
-        let mut live = Self { call, progress, last_step, transfers, group, frozen, stoppers };
-        live.call.pins = pins;
-        Ok(live)
+        let ((added, stoppers), frozen) = (added.unwrap_or_default(), value.tree(0)?);
+        let call = Prepaid::with_added(call, added);
+        Ok(Self { call, progress, last_step, transfers, group, frozen, stoppers })
     }
 }
 

@@ -184,7 +184,7 @@ fn running_out_of_stack_leaves_no_write() {
 #[test]
 fn running_out_of_memory_leaves_no_write() {
     let receipt = leaves_nothing(|work| work.op(Op::Grow, &[1]).times(31), 100_000, None);
-    assert_eq!(*cause(&receipt), Cause::Trap(Trap::Unreachable));
+    assert_eq!(*cause(&receipt), Cause::OutOfMemory { max_bytes: 2 << 20 });
 }
 
 #[test]

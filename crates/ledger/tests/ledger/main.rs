@@ -13,6 +13,7 @@ mod fairness;
 mod golden;
 mod host;
 mod landing;
+mod large;
 mod losers;
 mod members;
 mod memory;

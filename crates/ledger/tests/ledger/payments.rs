@@ -160,7 +160,7 @@ fn a_bad_module_or_chain_gets_a_clear_refusal() {
     let mut chain = funded(1_000_000);
     let module = |text: &str| wat::parse_str(format!("(module {text})")).unwrap();
     for (code, words) in [
-        (module("(func (result f32) f32.const 1)"), "float"),
+        (module("(func (param v128))"), "SIMD"),
         (module(r#"(import "env" "clock" (func))"#), "clock"),
         (module(r#"(import "marrowgate" "transfer" (func))"#), "transfer"),
         (module("(memory 33)"), "memory"),

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 use marrowgate_replica::Message;
 use marrowgate_types::{
-    Action, BlockHash, BlockRef, Continuation, Genesis, Height, Transaction, TxId, Units,
+    BlockHash, BlockRef, Continuation, Genesis, Height, Transaction, TxId, Units,
 };
 
 use self::chain::Chain;
@@ -181,7 +181,7 @@ impl Audit {
 
     pub(crate) fn offered(&mut self, transactions: &[Transaction]) {
         for transaction in transactions {
-            if let Action::Call(call) = &transaction.body().action {
+            if let Some(call) = transaction.body().action.call() {
                 self.offered.insert(transaction.id(), call.max_units);
             }
         }

@@ -168,8 +168,9 @@ impl Money {
                 self.add(receipt.payer(), self.reserve(&new) - self.reserve(&old), -1);
                 self.open.insert(id, new);
             }
-            (Action::Call(call), Kind::Call(details))
-                if details.started.is_some() || !receipt.ended() =>
+            (action, Kind::Call(details))
+                if let Some(call) = action.call()
+                    && (details.started.is_some() || !receipt.ended()) =>
             {
                 fee = details.prepaid - self.reserve(call);
                 self.add(receipt.payer(), self.reserve(call), -1);

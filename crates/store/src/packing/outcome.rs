@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind::InvalidData};
 
 use hashbrown::HashMap;
 use marrowgate_ledger::{Entry, EntryByte, Kind, Outcome, Receipt, Status};
-use marrowgate_types::{Action, Address, Amount, Body, Nonce, Transaction, TxId, Units};
+use marrowgate_types::{Address, Amount, Body, Nonce, Transaction, TxId, Units};
 
 use super::{Reader, Writer};
 
@@ -64,10 +64,7 @@ pub(crate) struct Named {
 impl Named {
     pub(crate) fn of(transaction: &Transaction) -> Self {
         let &Body { sender, nonce, key, ref action, .. } = transaction.body();
-        let call = match action {
-            Action::Call(call) => Some(Box::new((call.contract, call.method.clone()))),
-            _ => None,
-        };
+        let call = action.call().map(|call| Box::new((call.contract, call.method.clone())));
         Self { id: transaction.id(), sender, nonce, has_key: key.is_some(), call }
     }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_ledger::{Kind, Outcome, Receipt, Result, State, Status};
 use marrowgate_treasury::{Page, Part, Payment, PaymentKind, Row, share_of};
-use marrowgate_types::{Action, Address, Amount, Height, Transaction, TxId, Units, encode};
+use marrowgate_types::{Address, Amount, Height, Transaction, TxId, Units, encode};
 use serde::Serialize;
 
 use super::Check;
@@ -148,8 +148,8 @@ impl Dividends {
 
     /// A call's value leaves its sender when a block first holds it, and arrives when it ends.
     fn attached_values(&mut self, transactions: &[&Transaction], outcome: &Outcome) -> Moves {
-        let value = |sent: &&Transaction| match &sent.body().action {
-            Action::Call(call) if call.value > Amount::ZERO => Some((sent.id(), call.value)),
+        let value = |sent: &&Transaction| match sent.body().action.call() {
+            Some(call) if call.value > Amount::ZERO => Some((sent.id(), call.value)),
             _ => None,
         };
         let (mut new, mut moves): (BTreeMap<_, _>, _) =

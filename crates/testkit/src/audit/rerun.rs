@@ -71,7 +71,7 @@ impl Reruns {
             return;
         };
         for (_, body) in self.live.values_mut() {
-            if let Action::Call(call) = &mut body.action
+            if let Some(call) = body.action.call_mut()
                 && (body.sender, body.nonce) == (receipt.sender, nonce)
             {
                 call.max_units = call.max_units.max(max_units);
@@ -86,8 +86,9 @@ impl Reruns {
         }
         self.ended += 1;
         let (Some((state, body)), Some(cut)) = (start, receipt.call()) else { return Ok(()) };
-        let Action::Call(call) = body.action else { return Ok(()) };
-        let Some(whole) = state.rerun(receipt.sender, receipt.nonce, &call, MAX_HELD_BYTES)? else {
+        let Some(whole) =
+            state.rerun(receipt.sender, receipt.nonce, &body.action, MAX_HELD_BYTES)?
+        else {
             return Ok(());
         };
         self.compared += 1;

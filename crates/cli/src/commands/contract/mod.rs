@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use marrowgate_abi::{Interface, lists_types};
 use marrowgate_client::Client;
 use marrowgate_client::api::{Bytes, CallRequest, Level};
-use marrowgate_types::{Action, Address, Amount, Hash, Units};
+use marrowgate_types::{Action, Address, Amount, Hash, MAX_MEMORY_MIB, Units};
 use serde_json::{Value, json};
 
 use crate::Global;
@@ -81,6 +81,11 @@ struct Payment {
     value: String,
     #[command(flatten)]
     units: CallArgs,
+    /// The most memory that the call may have, in MiB [default: what it needs in simulation and a
+    /// margin, or with --max-units what every call has]
+    #[arg(long, value_name = "MIB")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_MEMORY_MIB)))]
+    max_memory_mib: Option<u16>,
 }
 
 #[derive(clap::Args)]
@@ -173,8 +178,8 @@ async fn call(Call { target, payment, name, wait }: Call, global: &Global) -> an
     let input = target.encode_input(&session.client.at(Level::Confirmed)).await?;
     let (Target { address, method, .. }, value) = (target, session.amount(&payment.value)?);
     let prepare = async || {
-        let call = session.prepare_call(address, &method, input.clone(), value, &payment.units);
-        Ok(Action::Call(call.await?))
+        let Payment { units, max_memory_mib, .. } = &payment;
+        session.prepare_call(address, &method, input.clone(), value, units, *max_memory_mib).await
     };
     if value == Amount::ZERO && !name.is_given() {
         return session.send_and_report(prepare().await?).await;
@@ -199,6 +204,7 @@ async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyh
         value: parse_coins(&payment.value, params)?,
         tip: payment.units.tip(params)?.unwrap_or_default(),
         max_units: payment.units.max_units,
+        max_memory_mib: payment.max_memory_mib,
         ..view.request(global)?
     };
     let run = client.simulate(view.target.address, &request).await?;
@@ -207,9 +213,11 @@ async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyh
         format!("{blocks} block{}, {time}", if blocks == 1 { "" } else { "s" })
     };
     let paid = format!("{} to {} accounts", run.paid.to_coins(params.decimals), run.credits);
+    let memory = |most| format!("{} MiB, sent with {most}", run.memory_bytes.div_ceil(1 << 20));
     let mut fields = Fields::default();
     fields
         .add("units", run.units)
+        .add_each("memory", run.max_memory_mib.map(memory))
         .add("fee", run.fee.to_coins(params.decimals))
         .add("alone", span(run.blocks))
         .add("at this load", span(run.blocks_now))

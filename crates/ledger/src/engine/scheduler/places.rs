@@ -1,6 +1,10 @@
 //! Who gets a place, and who gets the spare units.
 //!
 //! Each reservation keeps one place for the calls that may use it. The others are open.
+//!
+//! A call that asks for more than ordinary memory also needs that much of the *pool*, unless it has
+//! a kept place. It holds the memory until it ends, so no growth depends on other calls. Such calls
+//! wait in a queue of their own, and so never keep an ordinary one from a place.
 
 use std::cmp::Reverse;
 
@@ -9,6 +13,7 @@ use marrowgate_types::{Address, Amount, Units};
 use crate::Result;
 use crate::engine::block::Block;
 use crate::world::World;
+use crate::world::lines::{Claim, Queue, Rank};
 use crate::world::prepaid::Prepaid;
 use crate::world::schedule::Live;
 
@@ -29,6 +34,21 @@ impl Priority {
         Self { is_unreserved: !is_reserved, tip: Reverse(tip), untipped_units }
     }
 
+    /// A computation whose pages use up its offers pays for only a part of them. It is ranked by
+    /// what it pays for the whole, or it could take every block's spare units for next to nothing.
+    fn of(is_reserved: bool, live: &Live) -> Self {
+        let (tip, units_left) = (live.call.tip, live.units_left());
+        let paid = u128::from(live.progress.fuel.0.max(1));
+        let taken = paid + u128::from(live.call.needs.unpaid.0);
+        if taken == paid {
+            return Self::new(is_reserved, tip, units_left);
+        }
+        // Rounding up, so that a tip always passes the calls that have none.
+        let tip = Amount(tip.0.saturating_mul(paid).div_ceil(taken));
+        let units_left = u64::try_from(u128::from(units_left.0).saturating_mul(taken) / paid);
+        Self::new(is_reserved, tip, Units(units_left.unwrap_or(u64::MAX)))
+    }
+
     pub(crate) fn is_reserved(self) -> bool {
         !self.is_unreserved
     }
@@ -39,7 +59,7 @@ pub(crate) fn ranked(world: &mut World) -> Result<Vec<(Priority, Live)>> {
     let mut queue = Vec::new();
     for live in world.schedule.all()? {
         let is_reserved = world.is_reserved(&live.call)?;
-        queue.push((Priority::new(is_reserved, live.call.tip, live.units_left()), live));
+        queue.push((Priority::of(is_reserved, &live), live));
     }
     queue.sort_by_key(|(priority, live)| (*priority, live.call.arrival()));
     Ok(queue)
@@ -90,11 +110,39 @@ pub(crate) fn has_open_place(world: &mut World) -> Result<bool> {
 }
 
 /// Whether a call that has proved long may become a computation. Unless it has been `granted` an
-/// open place, it takes one only if no call waits for one.
+/// open place, it takes one only if no call waits for what it needs.
 pub(crate) fn finds_place(block: &mut Block, call: &Prepaid, granted: bool) -> Result<bool> {
+    let (world, free_bytes) = (&mut block.world, block.free_pool_bytes);
+    if has_own_place(world, call.contract, call.sender)? {
+        return Ok(true);
+    }
+    let pooled_bytes = call.pooled_bytes(&world.charter.params);
+    let is_next = granted
+        || world.lines.next_claimant()?.is_none()
+            && match pooled_bytes {
+                0 => next_with_memory(world, free_bytes)?.is_none(),
+                _ => world.lines.first(Queue::MemoryByAge, &[])?.is_none(),
+            };
+    Ok(is_next && pooled_bytes <= free_bytes && block.free_places > 0 && has_open_place(world)?)
+}
+
+/// The line that has waited longest for memory, and its rank, if the pool has enough for it.
+fn next_with_memory(world: &mut World, free_bytes: u64) -> Result<Option<(Address, Rank)>> {
+    let Some(contract) = world.lines.first(Queue::MemoryByAge, &[])? else { return Ok(None) };
+    Ok(match world.lines.claim(contract)? {
+        Claim::Memory(rank, bytes) if bytes <= free_bytes => Some((contract, rank)),
+        _ => None,
+    })
+}
+
+/// The line that gets the next open place: by turns that of the highest tip, and the oldest.
+pub(crate) fn next_claimant(block: &mut Block) -> Result<Option<Address>> {
     let world = &mut block.world;
-    Ok(has_own_place(world, call.contract, call.sender)?
-        || block.free_places > 0
-            && has_open_place(world)?
-            && (granted || world.lines.next_claimant()?.is_none()))
+    let (ordinary, large) =
+        (world.lines.next_claimant()?, next_with_memory(world, block.free_pool_bytes)?);
+    let (Some(ordinary), Some((large, its))) = (ordinary, large) else {
+        return Ok(ordinary.or(large.map(|(contract, _)| contract)));
+    };
+    let is_older = world.lines.claim(ordinary)?.rank().is_some_and(|it| its.arrival < it.arrival);
+    Ok(Some(if world.lines.header.age_is_next && is_older { large } else { ordinary }))
 }

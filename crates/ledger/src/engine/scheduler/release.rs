@@ -7,10 +7,10 @@
 use marrowgate_types::{Address, Amount, Hash, Units};
 
 use super::estimates;
-use super::places::{finds_place, has_open_place, is_kept_free};
+use super::places::{finds_place, has_open_place, is_kept_free, next_claimant};
 use super::queues::refile;
 use crate::engine::block::Block;
-use crate::world::lines::{Lane, Queue, Turn};
+use crate::world::lines::{Claim, Lane, Queue, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Flags, Pins, Prepaid, Progress};
 use crate::{Entry, Result, Status, Wait};
@@ -193,8 +193,7 @@ pub(crate) fn serve_reserved(block: &mut Block, effort: u64) -> Result<()> {
         block.effort.offer(length);
         // Whoever sent the first call that waits for a place, it is tried: a removed officer's then
         // fails, and does not keep the board from the place.
-        while let Some(Turn::Open { claim: Some(_), .. }) =
-            block.world.lines.rows.get(contract.0)?.map(|it| it.turn)
+        while block.world.lines.claim(contract)? != Claim::Nothing
             && block.effort.is_on_offer()
             && is_kept_free(&mut block.world, contract)?
             && run_head(block, contract, Lane::Long, false)?
@@ -210,7 +209,7 @@ pub(crate) fn serve_reserved(block: &mut Block, effort: u64) -> Result<()> {
 /// Offers each open place once, by turns to the highest tip and to the longest wait.
 pub(crate) fn grant_places(block: &mut Block) -> Result<()> {
     for _ in 0..block.free_places {
-        let Some(contract) = block.world.lines.next_claimant()? else { break };
+        let Some(contract) = next_claimant(block)? else { break };
         if block.free_places == 0
             || !block.effort.is_on_offer()
             || !has_open_place(&mut block.world)?

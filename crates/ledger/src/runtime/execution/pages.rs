@@ -26,11 +26,28 @@ const PATCHES: usize = 2;
 
 const BAD_PAGE: Fault = Fault::Corrupt("frozen page");
 
+/// What one freeze may spend on patches. Without bounds, a large memory could have megabytes of them
+/// to store at every step, or have them all spent in one.
+#[derive(Clone, Copy)]
+pub(super) struct Bounds {
+    /// Once the patches take this much, a changed page is saved whole.
+    patch_bytes: usize,
+    /// The other spent patches wait for a later step.
+    spent_patches: usize,
+}
+
+impl Bounds {
+    pub(super) const NONE: Self = Self { patch_bytes: usize::MAX, spent_patches: usize::MAX };
+    pub(super) const FOURTH: Self = Self { patch_bytes: 32 * 1024, spent_patches: 8 };
+}
+
 pub(super) struct SavedPages {
     rows: Tree,
     /// By page. There are none under rules 1.
     patches: Option<BTreeMap<u32, Patch>>,
     read: RefCell<Read>,
+    /// The pages of a call that is only tried, and so saves none.
+    pub(super) aside: BTreeMap<u32, Box<Page>>,
 }
 
 /// What this step has read so far.
@@ -47,7 +64,7 @@ fn as_page(bytes: &Skimmed) -> Result<&Page> {
 
 impl Pages for SavedPages {
     fn load(&self, index: u32, out: &mut Page) -> std::result::Result<bool, marrowgate_vm::Fault> {
-        let Some(saved) = self.unpatched(index)? else { return Ok(false) };
+        let Some(saved) = self.unpatched(index)? else { return self.aside.load(index, out) };
         *out = *as_page(&saved)?;
         self.patches.iter().flat_map(|all| all.get(&index)).for_each(|patch| patch.apply(out));
         Ok(true)
@@ -62,7 +79,7 @@ impl SavedPages {
     fn of(rows: Tree, patches: Option<BTreeMap<u32, Patch>>) -> Self {
         let skimmer = rows.store().skimmer();
         let read = Read { skimmer, rows: BTreeMap::new(), pages: BTreeMap::new() };
-        Self { rows, patches, read: RefCell::new(read) }
+        Self { rows, patches, read: RefCell::new(read), aside: BTreeMap::new() }
     }
 
     /// Hashes the pages that have been loaded. Until then nothing may be made of what ran on them.
@@ -122,14 +139,16 @@ impl SavedPages {
         mut self,
         dirty: impl Iterator<Item = (u32, &'a Page)>,
         machine: Value,
+        bounds: Bounds,
     ) -> Result<Value> {
-        let mut whole = Vec::new();
+        let taken = self.patches.iter().flatten().map(|(_, patch)| patch.stored_bytes()).sum();
+        let (mut whole, mut room) = (Vec::new(), bounds.patch_bytes.saturating_sub(taken));
         for (index, page) in dirty {
-            if !self.patch(index, page)? {
+            if !self.patch(index, page, &mut room)? {
                 whole.push((index, page));
             }
         }
-        let spent = self.take_spent();
+        let spent = self.take_spent(bounds.spent_patches);
         self.check()?;
         let spent = spent?;
         whole.extend(spent.iter().map(|(index, page)| (*index, page)));
@@ -148,23 +167,27 @@ impl SavedPages {
     }
 
     /// Brings a page's patch up to date, or drops it and says that the page must be saved whole.
-    fn patch(&mut self, index: u32, page: &Page) -> Result<bool> {
+    fn patch(&mut self, index: u32, page: &Page, room: &mut usize) -> Result<bool> {
         let (saved, Some(patches)) = (self.unpatched(index)?, &mut self.patches) else {
             return Ok(false);
         };
-        let old = patches.remove(&index).unwrap_or_default();
+        let old = patches.remove(&index).inspect(|old| *room += old.stored_bytes());
+        let old = old.unwrap_or_default();
         let saved = saved.as_ref().map(as_page).transpose()?;
         let Some(new) = saved.and_then(|saved| old.renewed(saved, page)) else { return Ok(false) };
         if !new.is_empty() {
+            let Some(left) = room.checked_sub(new.stored_bytes()) else { return Ok(false) };
+            *room = left;
             patches.insert(index, new);
         }
         Ok(true)
     }
 
-    /// Drops the patches that are no longer worth keeping, and gives their pages.
-    fn take_spent(&mut self) -> Result<Vec<(u32, [u8; PAGE_BYTES])>> {
-        let patches = self.patches.iter_mut();
-        let spent = Vec::from_iter(patches.flat_map(|all| all.extract_if(.., |_, it| !it.carry())));
+    /// Drops up to `most` patches that are no longer worth keeping, and gives their pages.
+    fn take_spent(&mut self, most: usize) -> Result<Vec<(u32, [u8; PAGE_BYTES])>> {
+        let Some(patches) = &mut self.patches else { return Ok(Vec::new()) };
+        patches.values_mut().for_each(Patch::carry);
+        let spent = Vec::from_iter(patches.extract_if(.., |_, it| it.is_spent()).take(most));
         let patched = |(index, patch): (u32, Patch)| {
             let mut page = *as_page(&self.unpatched(index)?.ok_or(BAD_PAGE)?)?;
             patch.apply(&mut page);
@@ -182,14 +205,19 @@ mod tests {
     use super::*;
 
     /// Runs a step that fills `len` bytes from `at` in each of some pages.
-    fn step(saved: SavedPages, writes: &[(u32, usize, usize, u8)]) -> (Value, BTreeMap<u32, Page>) {
+    fn step(
+        saved: SavedPages,
+        bounds: Bounds,
+        writes: &[(u32, usize, usize, u8)],
+    ) -> (Value, BTreeMap<u32, Page>) {
         let mut dirty = BTreeMap::new();
         for &(index, at, len, byte) in writes {
             let page = dirty.entry(index).or_insert_with(|| read(&saved, index).unwrap_or([0; _]));
             page[at..PAGE_BYTES.min(at + len)].fill(byte);
         }
         let machine = Value::default().with_blob(&saved.store().blob(b"machine").unwrap());
-        (saved.freeze(dirty.iter().map(|(&index, page)| (index, page)), machine).unwrap(), dirty)
+        let pages = dirty.iter().map(|(&index, page)| (index, page));
+        (saved.freeze(pages, machine, bounds).unwrap(), dirty)
     }
 
     fn read(saved: &SavedPages, index: u32) -> Option<Page> {
@@ -201,13 +229,14 @@ mod tests {
         #[test]
         fn every_page_reads_as_it_was_last_written(
             has_patches: bool,
+            (patch_bytes, spent_patches) in (0..2_000usize, 0..4usize),
             steps in vec(vec((0..14u32, 0..PAGE_BYTES, 1..300usize, 0..3u8), 0..5), 1..60),
         ) {
             let mut saved = SavedPages::new(&Store::in_memory(), has_patches);
             let mut model = BTreeMap::new();
             for mut writes in steps {
                 writes.iter_mut().for_each(|write| write.0 *= 39);
-                let (machine, dirty) = step(saved, &writes);
+                let (machine, dirty) = step(saved, Bounds { patch_bytes, spent_patches }, &writes);
                 model.extend(dirty);
                 prop_assert_eq!(SavedPages::count(&machine).unwrap(), model.len() as u64);
                 saved = SavedPages::thaw(&machine).unwrap();
@@ -222,12 +251,14 @@ mod tests {
     #[test]
     fn a_few_changed_words_spare_their_page_until_keeping_them_has_cost_as_much() {
         let new = SavedPages::new(&Store::in_memory(), true);
-        let (first, _) = step(new, &[(7, 0, PAGE_BYTES, 1)]);
-        let (mut machine, written) = step(SavedPages::thaw(&first).unwrap(), &[(7, 16, 24, 2)]);
+        let (first, _) = step(new, Bounds::FOURTH, &[(7, 0, PAGE_BYTES, 1)]);
+        let (mut machine, written) =
+            step(SavedPages::thaw(&first).unwrap(), Bounds::FOURTH, &[(7, 16, 24, 2)]);
         let rows = |machine: &Value| machine.tree(ROWS).unwrap().root();
         let mut steps = 0;
         while rows(&machine) == rows(&first) {
-            (machine, steps) = (step(SavedPages::thaw(&machine).unwrap(), &[]).0, steps + 1);
+            (machine, steps) =
+                (step(SavedPages::thaw(&machine).unwrap(), Bounds::FOURTH, &[]).0, steps + 1);
         }
         let saved = SavedPages::thaw(&machine).unwrap();
         assert_eq!((steps, saved.patches.as_ref().unwrap().len()), (PAGE_BYTES / 40, 0));

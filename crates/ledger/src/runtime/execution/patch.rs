@@ -60,9 +60,17 @@ impl Patch {
         }
     }
 
-    /// Counts storing it once more, and says whether that is still worth it.
-    pub(super) fn carry(&mut self) -> bool {
-        self.carried += (OVERHEAD_BYTES + self.changes.len()) as u16;
-        usize::from(self.carried) <= PAGE_BYTES
+    pub(super) fn stored_bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.changes.len()
+    }
+
+    /// Counts storing it once more.
+    pub(super) fn carry(&mut self) {
+        self.carried = self.carried.saturating_add(self.stored_bytes() as u16);
+    }
+
+    /// Whether storing it has cost more than storing its page would.
+    pub(super) fn is_spent(&self) -> bool {
+        usize::from(self.carried) > PAGE_BYTES
     }
 }

@@ -334,7 +334,7 @@ impl Inbox {
     ) -> Result<Pending, Halt> {
         let bulky = self.pool.lock().is_bulky(transaction);
         let (awaited, urgent) = match &transaction.body().action {
-            Action::Call(call) => (
+            action if let Some(call) = action.call() => (
                 admission.would_wait(call.contract)?.then_some(call.contract),
                 if bulky { None } else { admission.reservation(transaction)?.map(Share::Callers) },
             ),

@@ -41,10 +41,7 @@ pub(crate) struct Pending {
 impl Pending {
     /// The locked contract that it calls.
     pub(crate) fn awaited(&self) -> Option<Address> {
-        match &self.transaction.body().action {
-            Action::Call(call) if self.waits => Some(call.contract),
-            _ => None,
-        }
+        self.transaction.body().action.call().filter(|_| self.waits).map(|call| call.contract)
     }
 }
 

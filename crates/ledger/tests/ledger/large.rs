@@ -1,0 +1,175 @@
+//! Calls with large memory: their results, the pool that they share, and the pages of a block.
+
+use std::sync::LazyLock;
+
+use marrowgate_ledger::sandbox::{self, SUPPLY, Sandbox};
+use marrowgate_ledger::{Cause, Status, Wait};
+use marrowgate_types::{Action, Address, Call, Fuel, Params, Rules, TxId, Units, encode};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use crate::puppet::*;
+
+static SPRAWL: LazyLock<Vec<u8>> =
+    LazyLock::new(|| wat::parse_str(include_str!("sprawl.wat")).unwrap());
+const PAGES_PER_MIB: u32 = 256;
+const ENDLESS: u32 = u32::MAX;
+
+fn sprawlers(chain: &mut Sandbox, count: usize) -> Vec<Address> {
+    puppets(chain, 0, 0);
+    let deploy = Action::Deploy { code: SPRAWL.clone(), reads: vec![] };
+    let deployed = (0..count).map(|_| {
+        let transaction = chain.transaction(alice(), deploy.clone());
+        let contract = Address::of_contract(alice(), transaction.body().nonce);
+        chain.submit(transaction);
+        contract
+    });
+    let contracts = deployed.collect();
+    chain.block();
+    contracts
+}
+
+fn sprawl(contract: Address, mib: u16, writes: u32, bytes: u32) -> Call {
+    let seed = u32::from_le_bytes(*contract.0.first_chunk().unwrap());
+    sandbox::call(contract, "run", encode(&(u32::from(mib) * PAGES_PER_MIB, writes, bytes, seed)))
+}
+
+fn send_large(chain: &mut Sandbox, call: Call, mib: u16) -> TxId {
+    chain.send(alice(), call.with_memory(Some(mib)))
+}
+
+fn status(chain: &Sandbox, id: TxId) -> &Status {
+    &chain.receipt(id).unwrap().status
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 12, rng_seed: RngSeed::Fixed(4), ..Default::default() })]
+
+    #[test]
+    fn result_and_fee_are_those_of_the_uncut_run_and_the_simulation_foretells_them(
+        mib in 3..40u16, writes in 1..30_000u32, bytes in prop_oneof![Just(0), 0..600u32],
+        cuts in vec(40_000..2_000_000u64, 0..40),
+    ) {
+        let mut chain = Sandbox::new();
+        let call = sprawl(sprawlers(&mut chain, 1)[0], mib, writes, bytes);
+        let foretold = chain.state().simulate(alice(), &call).unwrap();
+        prop_assert_eq!(foretold.memory_bytes, u64::from(mib) << 20);
+        let action = call.with_memory(foretold.max_memory_mib);
+        let ends = [
+            chain.clone().call_with_cuts(alice(), action.clone(), []),
+            chain.clone().call_with_cuts(alice(), action.clone(), cuts.into_iter().map(Fuel)),
+            chain.call(alice(), action),
+        ];
+        for receipt in &ends {
+            let call = receipt.call().unwrap();
+            prop_assert_eq!(Ok(&call.output), foretold.result.as_ref());
+            prop_assert_eq!((call.used, receipt.fee), (foretold.units, foretold.fee));
+        }
+        prop_assert_eq!(ends[2].call().unwrap().steps + 1, foretold.blocks);
+        prop_assert_eq!(chain.state().money().unwrap(), Some(SUPPLY));
+    }
+}
+
+#[test]
+fn running_out_of_memory_names_the_calls_limit() {
+    let mut chain = Sandbox::new();
+    let contract = sprawlers(&mut chain, 1)[0];
+    for (needed, asked, limit) in [(3, None, 2), (5, Some(4), 4), (129, Some(128), 128)] {
+        let receipt = chain.call(alice(), sprawl(contract, needed, 1, 0).with_memory(asked));
+        assert_eq!(cause(&receipt), &Cause::OutOfMemory { max_bytes: limit << 20 });
+        assert!(cause(&receipt).to_string().contains(&format!("limit of {limit} MiB")));
+    }
+}
+
+#[test]
+fn asking_for_memory_has_a_least_fee_that_must_be_prepaid() {
+    let mut chain = Sandbox::new();
+    let call = sprawl(sprawlers(&mut chain, 1)[0], 1, 1, 0);
+    let receipt = chain.call(alice(), call.clone().with_memory(Some(100)));
+    assert_eq!((receipt.failure(), receipt.call().unwrap().used), (None, Units(100_000)));
+    let receipt = chain.call(alice(), capped(call, 99_999).with_memory(Some(100)));
+    assert_eq!(cause(&receipt), &Cause::OutOfUnits { max_units: Units(99_999) });
+    assert_eq!(chain.state().money().unwrap(), Some(SUPPLY));
+}
+
+#[test]
+fn earlier_rules_ignore_a_call_with_memory_and_refuse_floats() {
+    let mut chain = Sandbox::under_first_rules(Params::default());
+    chain.go_on_under(Rules::THIRD);
+    let call = sprawl(sprawlers(&mut chain, 1)[0], 3, 1, 0);
+    let large = send_large(&mut chain, call.clone(), 4);
+    let code = wat::parse_str("(module (func (drop (f64.const 1))))").unwrap();
+    let floats = chain.send(bob(), Action::Deploy { code: code.clone(), reads: vec![] });
+    assert_eq!(cause(&chain.wait(floats)), &Cause::BadModule);
+    assert_eq!(chain.receipt(large), None);
+    assert_eq!(cause(&chain.call(alice(), call)).code(), "trap");
+    chain.upgrade();
+    chain.deploy(bob(), &code, &[]);
+}
+
+#[test]
+fn a_full_pool_keeps_out_no_ordinary_call_and_no_reserved_one_and_serves_the_oldest_first() {
+    let mut chain = Sandbox::new();
+    let contracts = sprawlers(&mut chain, 12);
+    chain.reserve(&contracts[11..]);
+    let endless = |at: usize, mib| sprawl(contracts[at], mib, ENDLESS, 0);
+    let holders = Vec::from_iter((0..8).map(|at| send_large(&mut chain, endless(at, 3), 128)));
+    let large = send_large(&mut chain, endless(8, 3), 128);
+    let small = send_large(&mut chain, tipped(endless(9, 3), 9), 3);
+    (0..12).for_each(|_| _ = chain.block());
+    assert!(holders.iter().all(|&id| status(&chain, id) == &Status::Running));
+    // The small one would fit what is left.
+    assert!([large, small].iter().all(|&id| status(&chain, id) == &Status::Waiting(Wait::Place)));
+
+    let ordinary = send(&mut chain, bob(), endless(10, 2));
+    let reserved = send_large(&mut chain, sprawl(contracts[11], 128, 1_000, 0), 128);
+    chain.block();
+    assert!([ordinary, reserved].iter().all(|&id| status(&chain, id) == &Status::Running));
+    assert_eq!(chain.wait(reserved).status, Status::Succeeded);
+
+    cancel(&mut chain, holders[0]);
+    (0..4).for_each(|_| _ = chain.block());
+    assert!([large, small].iter().all(|&id| status(&chain, id) == &Status::Running));
+    assert_eq!(chain.state().money().unwrap(), Some(SUPPLY));
+}
+
+#[test]
+fn a_call_that_touches_pages_cannot_outbid_others_with_units_that_it_never_pays_for() {
+    let mut chain = Sandbox::new();
+    let (contract, puppet) = (sprawlers(&mut chain, 1)[0], puppets(&mut chain, 1, 0)[0]);
+    let hog = send_large(&mut chain, tipped(sprawl(contract, 128, ENDLESS, 0), 20), 128);
+    (0..15).for_each(|_| _ = chain.block());
+    let honest = send(&mut chain, bob(), tipped(script().idle(100_000).on(puppet), 10));
+    let start = chain.state().height().0;
+    chain.wait(honest);
+    let blocks = chain.state().height().0 - start;
+    assert!(blocks < 30 && status(&chain, hog) == &Status::Running, "{blocks} blocks");
+}
+
+/// The most bytes that one of `blocks` makes, while 492 calls of 2 MiB and 8 of 128 MiB start and run.
+fn most_saved(bytes: u32, blocks: usize) -> u64 {
+    let mut chain = Sandbox::new();
+    for (at, contract) in sprawlers(&mut chain, 500).into_iter().enumerate() {
+        match at < 8 {
+            true => send_large(&mut chain, sprawl(contract, 16, ENDLESS, bytes), 128),
+            false => send(&mut chain, bob(), sprawl(contract, 2, ENDLESS, bytes)),
+        };
+    }
+    let made = (0..blocks).map(|_| {
+        let parent = chain.state().clone();
+        let before = parent.ledger().store().dirty_bytes();
+        chain.block();
+        parent.ledger().store().dirty_bytes().saturating_sub(before)
+    });
+    made.max().unwrap()
+}
+
+#[test]
+fn no_way_of_touching_pages_makes_a_block_save_more_than_24_mb() {
+    for bytes in [0, 320] {
+        let most = most_saved(bytes, 40);
+        println!("{most} bytes with writes of {bytes}");
+        assert!((12_000_000..24_000_000).contains(&most), "{most} bytes with writes of {bytes}");
+    }
+}
