@@ -43,12 +43,8 @@ seen: set[object] = set()
 
 
 def stall(data: bytes) -> None:
-    """Holds up TypeScript's question for the last vote's date, or the status that the command reads."""
-    asks = b"last_cast_ms" in data and len(data) < 1000
-    is_status = "asked" in seen and b'"confirmed_height"' in data
-    if asks:
-        seen.add("asked")
-    if (asks if "--typescript" in sys.argv else is_status) and "stalled" not in seen and not CONTROL:
+    """Holds up the question for the member's last vote."""
+    if b"last_vote" in data and len(data) < 1000 and "stalled" not in seen and not CONTROL:
         seen.add("stalled")
         time.sleep(15)
 

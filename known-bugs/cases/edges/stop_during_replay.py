@@ -16,11 +16,11 @@ net = Net(1, 1, block_time="2s")
 net.json(
     "treasury", "create", sheet([(f"m{i}", someone(str(i)), 1) for i in range(100_000)])
 )  # Something to replay.
+payee = net.payee("payee")
 assert net.ready(1) == "ready"
 time.sleep(2)
 net.kill(0)
 time.sleep(4)
-payee = someone("payee")
 paid = net.json("transfer", payee, 5, "--wait", "none", api=net.api(1))["id"]
 say("the follower has acknowledged", paid, "while the producer is down")
 net.kill(1)
@@ -39,6 +39,6 @@ say(f"SIGTERM: {net.state(1)}, and its log has {len(log.splitlines())} lines", n
 time.sleep(14)
 seen = net.get(f"/v1/transactions/{paid}")
 say("14 s later the producer says:", seen.get("status") or seen)
-if net.balance(payee) == 0 and "pending transactions" not in log:
+if net.balance(payee) == 1 and "pending transactions" not in log:
     verdict(True, "the node stopped on SIGTERM without handing over an acknowledged transfer, or a warning")
 verdict(False, "the transfer was handed over, or the node warned")

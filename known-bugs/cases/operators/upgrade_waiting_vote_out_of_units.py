@@ -32,7 +32,10 @@ assert until(lambda: net.get(f"/v1/transactions/{vote}").get("status") == "waiti
 time.sleep(0.4)
 net.upgrade()
 until(lambda: net.get(f"/v1/transactions/{vote}").get("status") in ("failed", "succeeded"), 30)
-net.run("status", vote)
+if "it is unknown for whom" in net.run("status", vote).stdout and not CONTROL:
+    # 0.1.0 recorded too little of a corrected id. The vote had the units to find that out, and to say so.
+    net.json("treasury", "link", treasury, right, ann_at, "--old-id", typo)
+    net.json("treasury", "ballot", "vote", treasury, "--id", "agm-2027", "yes", key=ann)
 net.json("treasury", "ballot", "close", treasury, "--id", "agm-2027")
 tally = {
     it["choice"]: int(it["shares"])
