@@ -174,8 +174,20 @@ impl Archive {
                 Some((method, needs));
             return;
         }
+        tracing::debug!(segment, awaited = ?next.item, "a fill has failed");
         self.fills.unfilled.entry(segment).or_default().fail(context.uptime_ms);
-        if next.stripe.is_none() {
+        let is_unanchored = matches!(method, Method::Patch(_)) && next.item.segment != segment;
+        if is_unanchored && !self.obtainable().contains(next.item.segment) {
+            tracing::warn!(
+                "blocks up to {} lie before a hole, so nothing proves another producer's copy of them. \
+                 `marrowgate restore` that producer's backup into {} producers in all, and they will \
+                 seal them",
+                store.segment_store.heights_of(segment).end(),
+                store.segment_store.code.seal_quorum,
+            );
+        }
+        // A survey's patch goes first. If a patch that failed led to another, nothing else would be tried.
+        if next.stripe.is_none() && matches!(method, Method::Fill(_)) {
             self.begin_survey(context, segment, sources);
         }
         let work = move || {
@@ -190,8 +202,12 @@ impl Archive {
         let restorable = self.holders.restorable(segment_store).with(&segment_store.own_shares());
         let offered = fills.best(&self.store, &restorable, now_ms);
         let unsealed = self.obtainable().without(&self.holders.sealed()).without(&restorable);
-        let scattered =
-            offered.is_none().then(|| fills.best(&self.store, &unsealed, now_ms)).flatten();
+        // A patch is checked against the block that follows it, so each run is patched from its end.
+        let runs = unsealed.clone().within(&fills.segments);
+        let ends = runs.ranges().map(|run| *run.end()..=*run.end()).collect();
+        let best_unsealed =
+            || [ends, unsealed].iter().find_map(|it| fills.best(&self.store, it, now_ms));
+        let scattered = offered.is_none().then(best_unsealed).flatten();
         let chosen =
             offered.or(scattered).or_else(|| fills.best(&self.store, &fills.segments, now_ms));
         let Some(segment) = chosen else {

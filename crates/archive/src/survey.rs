@@ -97,7 +97,10 @@ impl Survey {
         let work = move || {
             answers.extend(outlines(&signer.store, segment)?.map(|own| (signer.me, own)));
             let may_be_few = have_all_answered && answers.len() >= signer.final_quorum;
-            Ok(Patch::agreed(&signer, segment, &answers, may_be_few))
+            let patch = Patch::agreed(&signer, segment, &answers, may_be_few);
+            let (answers, agree) = (answers.len(), patch.is_some());
+            tracing::debug!(segment, answers, have_all_answered, agree, "a survey has ended");
+            Ok(patch)
         };
         context.run(TaskKind::Upkeep, work, move |archive, patch| {
             patch.into_iter().for_each(|patch| archive.fills.patch(segment, patch));

@@ -1,5 +1,6 @@
 //! What the holders' ranges decide: what is fetched first, who waits, and who may delete.
 
+use marrowgate_archive::ArchiveMessage;
 use marrowgate_disk::{COPY_MARK, Disk, MemDisk};
 use marrowgate_replica::{Lookup, Message};
 use marrowgate_types::{Height, Ranges};
@@ -128,9 +129,9 @@ fn a_producer_with_no_room_for_its_share_still_mends_a_damaged_piece_at_once() {
     assert!(net.view(3).history.is_rebuilding && !has_piece(&net, 3, 12));
 }
 
-/// Only producer 0 has the first three segments, in its log and with no seal, as where the others
+/// Only producer 0 has the first `segments`, in its log and with no seal, as where the others
 /// ran disk format 1 with `keep_blocks`. All are stopped.
-fn kept_by_one_producer() -> Net {
+fn kept_by_one_producer(segments: u64) -> Net {
     let mut net = Net::set_up(4, 0, |setup| {
         (setup.segment_blocks, setup.settings.checkpoint_blocks) = (4, 2);
         (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(1), 4);
@@ -141,7 +142,7 @@ fn kept_by_one_producer() -> Net {
     net.pay(1, ALICE, 50);
     net.run_slots(30);
     (0..4).for_each(|at| net.kill(at));
-    (0..4).for_each(|at| lose(&net, at, 0..3));
+    (0..4).for_each(|at| lose(&net, at, 0..segments));
     net
 }
 
@@ -153,7 +154,7 @@ pub(crate) fn is_unverified(net: &mut Net, at: usize, height: u64) -> bool {
 
 #[test]
 fn blocks_that_one_producer_has_kept_are_shared_out_and_their_receipts_are_marked_for_good() {
-    let mut net = kept_by_one_producer();
+    let mut net = kept_by_one_producer(3);
     (0..4).for_each(|at| net.start(at));
     (0..4).for_each(|at| until_settled(&mut net, at));
     net.run_slots(10);
@@ -167,8 +168,27 @@ fn blocks_that_one_producer_has_kept_are_shared_out_and_their_receipts_are_marke
 }
 
 #[test]
+fn such_blocks_are_shared_out_though_the_first_survey_of_the_newest_comes_too_soon() {
+    let mut net = kept_by_one_producer(5);
+    // Disk format 1 kept no hash of a deleted block, so each segment is checked against the next.
+    for at in 1..4 {
+        net.files(at, "hashes-").iter().for_each(|it| net.nodes[at].disk.remove(it).unwrap());
+    }
+    net.tamper = Some(Box::new(|_, _, message| match message {
+        Message::Archive(ArchiveMessage::Outlines(4, _)) => {
+            Some(Message::Archive(ArchiveMessage::Outlines(4, None)))
+        }
+        other => Some(other),
+    }));
+    (0..4).for_each(|at| net.start(at));
+    net.run_ms(3_000);
+    net.tamper = None;
+    net.until("they have the oldest", 60_000, |net| (0..4).all(|at| has_piece(net, at, 0)));
+}
+
+#[test]
 fn a_producer_on_a_tight_disk_takes_no_share_of_such_blocks_and_says_so_until_room_is_made() {
-    let mut net = kept_by_one_producer();
+    let mut net = kept_by_one_producer(3);
     net.nodes[3].disk.set_capacity(Some(160 << 20));
     (0..4).for_each(|at| net.start(at));
     (0..3).for_each(|at| until_settled(&mut net, at));
