@@ -1,6 +1,6 @@
 //! What became of a transaction.
 
-use std::fmt;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Action, Address, Amount, Height, Nonce, Transaction, TxId, Units};
@@ -57,18 +57,7 @@ impl fmt::Display for TxStatus {
 }
 
 /// The short form of a transaction's status.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    ToSchema,
-    BorshSerialize,
-    BorshDeserialize,
-)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Outcome {
     /// The transaction.
     #[schema(value_type = schema::Hex)]
@@ -84,10 +73,31 @@ pub struct Outcome {
     #[schema(value_type = schema::Amount)]
     pub fee: Amount,
     /// Present and true if this comes from an old receipt that nothing but a checksum, or too few
-    /// producers, vouch for. The binary encoding leaves it out.
+    /// producers, vouch for.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[borsh(skip)]
     pub unverified: bool,
+}
+
+/// In borsh, this is added to the byte of `final` if the outcome is unverified. An earlier client then
+/// fails to read it, and is not misled.
+const UNVERIFIED: u8 = 2;
+
+impl BorshSerialize for Outcome {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.r#final) + UNVERIFIED * u8::from(self.unverified);
+        BorshSerialize::serialize(&(self.id, self.status, flags, self.units, self.fee), writer)
+    }
+}
+
+impl BorshDeserialize for Outcome {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, status, flags, units, fee): (_, _, u8, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if flags > 1 + UNVERIFIED {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "an outcome has unknown flags"));
+        }
+        Ok(Self { id, status, r#final: flags & 1 > 0, units, fee, unverified: flags >= UNVERIFIED })
+    }
 }
 
 impl Outcome {

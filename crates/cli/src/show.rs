@@ -101,6 +101,8 @@ fn stop(StopCount { computation, approvals, threshold }: &StopCount) -> String {
     }
 }
 
+const UNVERIFIED: &str = "this receipt is unverified, so its status and fee may be wrong";
+
 /// A transaction's whole status.
 pub(crate) fn transaction(info: &TransactionInfo, decimals: u8) -> Fields {
     let refund = (info.refund > Amount::ZERO).then(|| info.refund.to_coins(decimals));
@@ -114,6 +116,7 @@ pub(crate) fn transaction(info: &TransactionInfo, decimals: u8) -> Fields {
         .add_each("contract", info.contract)
         .add("fee", format_args!("{} for {} units", info.fee.to_coins(decimals), info.units))
         .add_each("refund", refund)
+        .add_each("warning", info.unverified.then_some(UNVERIFIED))
         .add_each("stop", info.stop.as_ref().map(stop))
         .add_effects(result, &info.events, info.failure.as_ref());
     fields

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::old_data::{read_json, start_changed_copy};
+use crate::program::{Ran, command};
 use crate::support::{block_on, client, json, until};
 
 pub(crate) const FOLDER: &str =
@@ -49,12 +50,17 @@ fn chain_of(devnet: &Path, node: usize) -> PathBuf {
 /// serves, and whether that is marked as unverified.
 fn served_after(bits: u128, damaged: &[usize]) -> (Amount, bool) {
     let paid = Paid::first();
-    let (_scratch, devnet) = start_changed_copy(FOLDER, |dir| {
+    let (scratch, devnet) = start_changed_copy(FOLDER, |dir| {
         damaged.iter().for_each(|&node| paid.damage(&chain_of(dir, node), bits));
     });
     let client = client(devnet.node(0).api());
     let served = until("the receipt", || block_on(client.transaction(paid.id)).ok()?);
     assert!(devnet.node(0).log().contains("corrected a flipped bit"));
+    let binary = block_on(client.outcomes(&[paid.id])).unwrap();
+    assert_eq!(binary, [Some(served.outcome())]);
+    let status = format!("status {} --api {}", paid.id, devnet.node(0).api());
+    let shown = Ran::success(&mut command(scratch.path(), &status)).out;
+    assert_eq!(shown.contains("unverified"), served.unverified, "{shown}");
     (served.fee, served.unverified)
 }
 
