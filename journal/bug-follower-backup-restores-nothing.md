@@ -20,3 +20,5 @@ That costs each producer one run of the chain and a second state, begun anew aft
 It takes a segment from one peer that has all of it, and needs every earlier block.
 
 **Tests.** `crates/sim/tests/cluster/restored_followers.rs`, and `known-bugs/run F180`.
+
+**Since then** what was left open has been fixed by [holders' ranges and an offline restore](restore.md).

@@ -13,3 +13,5 @@
 **Cost, and what is left.** Such a producer is not ready until room is made, however small its share. Each segment that it will not ask for also holds up the mending of older ones for 60 s (`--mend`). There was no time for that.
 
 **A second reading**, model-run and of the code alone, adds this. Failures at other segments still add up, and after 30 s of those every awaited segment is excused, also one that only lacked room.
+
+**Since then** what was left open has been fixed by [holders' ranges and an offline restore](restore.md).

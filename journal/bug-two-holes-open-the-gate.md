@@ -8,3 +8,5 @@
 
 **Open.** It came too late, and no fix was tried. Waiting for every untried segment would keep a producer unready for 3 s for each segment of a hole, which can be days. Trying new segments before old failures passes only holes of under ten.
 A fix needs producers to tell each other which ranges have seals. `lacking_segments` does stay above 0. `known-bugs/run F402` shows it.
+
+**Since then** what was left open has been fixed by [holders' ranges and an offline restore](restore.md).

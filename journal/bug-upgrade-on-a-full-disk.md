@@ -22,3 +22,5 @@ So a producer that had pruned gets its share of that history, and needs the room
 
 **Left.** If every node had deleted block 1, the chain cannot be run again, and nothing can prove what one producer says of the later blocks that only it kept.
 Those are [counted apart](bug-pruned-producer-unready-at-every-start.md), and last as long as that disk, as they did under 0.1.0. The script shows it with `--all`.
+
+**Since then** what was left open has been fixed by [holders' ranges and an offline restore](restore.md).

@@ -112,6 +112,17 @@ class Net:
         wait_for(lambda: self.height() > height + 1)
         say("upgraded at height", height)
 
+    def restore(self, i: int, *words: object) -> None:
+        """Restores a stopped node from the backups among `words`."""
+        assert self.run("restore", "--home", self.home(i), *words).returncode == 0
+
+    def forget_missing(self, *nodes: int) -> None:
+        """Gives up, on those nodes, the blocks that producer 0 says that nobody has."""
+        wait_for(lambda: self.get("/v1/holdings").get("missing"), 60, "a report of missing blocks")
+        for first, last in self.get("/v1/holdings")["missing"]:
+            for i in nodes:
+                self.json("history", "forget", "--home", self.home(i), "--from", first, "--to", last)
+
     def alive(self, i: int) -> bool:
         return self.nodes[i].poll() is None
 

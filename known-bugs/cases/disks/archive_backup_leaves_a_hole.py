@@ -13,7 +13,7 @@ import json
 import shutil
 
 from harness.addresses import someone
-from harness.case import CONTROL, WORK, capture, say, until, verdict, wait_for
+from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.load import bulk
 from harness.operators import Operators
 
@@ -35,8 +35,13 @@ shutil.copytree(WORK / "backup", net.home(3 if CONTROL else 4) / "data")
 net.start(4)
 for i in range(4):
     net.start(i, trust_disk=True)
+if not until(lambda: net.get("/v1/status").get("ready"), 30):
+    say("they wait, since a jump would skip blocks", net.log(0, 3))
+    assert any("`restore`" in net.whole_log(i) for i in range(4)), "no producer says how to go on"
+    net.stop(0)
+    net.restore(0, WORK / "backup")
+    net.start(0, trust_disk=True)
 wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(4)), 90)
-say("producer 0 jumped to block", capture(r"fetched a final state height=(\d+)", net.whole_log(0)))
 until(lambda: all(net.metrics(i).get("lacking_segments") == 0 for i in range(4)), 90)
 say(net.states(), "lacking:", [net.metrics(i).get("lacking_segments") for i in range(5)], net.log(0))
 say(f"they answer for block {first} with", answers := [net.block(first, i)[0] for i in range(5)])

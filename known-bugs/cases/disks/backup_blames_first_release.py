@@ -27,7 +27,8 @@ if not CONTROL:
     net.kill(0, 1, 2, 3)
     for i in range(4):
         shutil.rmtree(net.home(i) / "data")
-    shutil.copytree(WORK / "old", net.home(0) / "data")
+    net.json("backup", "--partial", "--home", net.home(4), WORK / "window")
+    net.restore(0, "--partial", WORK / "old", WORK / "window")
     for i in range(4):
         net.start(i, trust_disk=True)
     wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(5)), 120)

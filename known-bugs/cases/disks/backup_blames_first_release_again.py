@@ -19,6 +19,9 @@ assert net.height() < 128 and net.reach(520, 4)
 net.kill(0, 1, 2, 3)
 for i in range(4):
     shutil.rmtree(net.home(i) / "data")
+net.json("backup", "--partial", "--home", net.home(4), WORK / "window")
+net.restore(0, "--partial", WORK / "window")
+for i in range(4):
     net.start(i, trust_disk=True)
 wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(5)), 120)
 done = net.run("backup", "--home", net.home(0), WORK / "backup", api=net.api(0))

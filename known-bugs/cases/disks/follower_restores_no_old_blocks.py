@@ -22,6 +22,8 @@ net.stop()
 for i in range(5):
     shutil.rmtree(net.home(i) / "data")
 shutil.copytree(net.dir / "backup", net.home(0 if CONTROL else 4) / "data")
+if partial:
+    net.restore(0, "--partial", net.dir / "backup")
 net.start(4)
 for i in range(4):
     net.start(i, trust_disk=True)

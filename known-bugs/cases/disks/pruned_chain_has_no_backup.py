@@ -5,7 +5,8 @@ ones, meets the first that is gone, and leaves BACKUP-UNFINISHED, on which no no
 another while the node runs, which it does. `--partial` has only pieces of the blocks since, so it restores no
 chain.
 
-Right: a backup with every block that the network still has. With --control 0.1.0 keeps all blocks.
+Right: a backup with every block that the network still has, once the operator has given the rest up.
+With --control 0.1.0 keeps all blocks.
 """
 
 from harness.case import CONTROL, first_release, say, verdict
@@ -22,6 +23,8 @@ for i in range(4):
     net.set(i, "keep_blocks", 50)
 net.upgrade()
 assert net.reach(net.height() + 300)
+if not CONTROL:
+    net.forget_missing(0)
 made = [net.run("backup", "--home", net.home(0), net.dir / f"backup{it}").returncode for it in range(2)]
 say(net.states(), sorted(it.name for it in (net.dir / "backup1").iterdir()))
 verdict(all(made), "every backup of the running, healthy producer fails", "the backup was made")

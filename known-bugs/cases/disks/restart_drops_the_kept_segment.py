@@ -6,10 +6,14 @@ notes in memory that it must keep them, and only while a producer seeks the chai
 ready, forgets that, and cuts its log. Those blocks are then on no node, and without their headers no earlier
 segment can be salvaged either.
 
+Now producers that would skip those blocks wait, and say that the follower's blocks are to be restored into
+one of them. The follower is restarted first, and its own disk is all that they get.
+
 With --control it is not restarted.
 """
 
 import shutil
+import time
 
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.operators import Operators
@@ -27,11 +31,19 @@ net.start(FOLLOWER)
 wait_for(lambda: "not ready" in net.whole_log(FOLLOWER))
 for i in range(4):
     net.start(i, trust_disk=True)
-assert all(net.reach(last + 5, i) for i in range(5))
-wait_for(lambda: not net.files(FOLLOWER, "COPY"))
+goes_on = net.reach(last + 5, FOLLOWER, 25)
+wait_for(lambda: not goes_on or not net.files(FOLLOWER, "COPY"))
 if not CONTROL:
     net.stop(FOLLOWER)
     net.start(FOLLOWER)
+if not goes_on:
+    assert any("`restore`" in net.whole_log(i) for i in range(4)), "no producer says how to go on"
+    time.sleep(5)
+    net.json("backup", "--partial", "--home", net.home(FOLLOWER), WORK / "follower")
+    net.stop(0)
+    net.restore(0, WORK / "follower")
+    net.start(0, trust_disk=True)
+assert all(net.reach(last + 5, i) for i in range(5))
 
 
 def lacking() -> list[float | None]:

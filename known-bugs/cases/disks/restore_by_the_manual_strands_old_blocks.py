@@ -28,12 +28,14 @@ assert net.reach(140 + is_pruned * height)
 net.upgrade()
 follower = net.join(net.port + 1)
 assert net.ready(follower) == "ready" and net.reach(330 + is_pruned * height, follower)
+if is_pruned:
+    net.forget_missing(follower)
 api = net.api(0 if is_pruned else follower)
 assert net.run("backup", "--home", net.home(follower), WORK / "backup", api=api).returncode == 0
 net.kill(*range(5))
 for i in range(5):
     shutil.rmtree(net.home(i) / "data")
-shutil.copytree(WORK / "backup", net.home(3) / "data")
+net.restore(3, WORK / "backup")
 if not CONTROL:
     for i in (3, 0, 1, 2):
         net.start(i)

@@ -148,3 +148,50 @@ impl BlockLog {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use marrowgate_disk::MemDisk;
+    use marrowgate_types::{Block, Certificate, Phase};
+    use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+
+    use super::*;
+    use crate::LoggedBlock;
+    use crate::packing::samples::{CHAIN, varied};
+
+    struct NothingIsLogged;
+
+    impl<S: tracing::Subscriber> Layer<S> for NothingIsLogged {
+        fn on_event(&self, event: &tracing::Event<'_>, _: Context<'_, S>) {
+            panic!("{event:?}");
+        }
+    }
+
+    #[test]
+    fn a_certificate_that_has_left_the_window_before_its_block_is_not_called_damaged() {
+        let (log, _) = BlockLog::open(&(Arc::new(MemDisk::new()) as _), CHAIN, 0, 0).unwrap();
+        let block = varied(&[]);
+        let (height, parent) = (block.reference.height, block.reference.hash);
+        let child = Arc::new(Block { height: height.next(), parent, ..Block::clone(&block.block) });
+        let reference = child.reference(block.reference.state_root);
+        for block in [block.clone(), LoggedBlock { block: child, reference, ..block.clone() }] {
+            log.confirm(&block, log.write_block(block.block.clone(), &[], false).unwrap()).unwrap();
+            log.roll().unwrap();
+        }
+        log.finalize(&Certificate::new(Phase::Finalize, block.reference, [])).unwrap();
+        log.roll().unwrap();
+        let entry = log.entry(height).unwrap().unwrap();
+        assert!(log.final_certificate(entry).unwrap().is_some());
+
+        log.trim(Window::Blocks(0), Height(99), log.last_segment(), None, |it| {
+            !it.contains(&height)
+        })
+        .unwrap();
+        let _strict =
+            tracing::subscriber::set_default(tracing_subscriber::registry().with(NothingIsLogged));
+        assert_eq!(log.entry(height).unwrap().map(|it| it.body), Some(entry.body));
+        assert!(log.final_certificate(entry).unwrap().is_none());
+    }
+}
