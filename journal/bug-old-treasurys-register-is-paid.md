@@ -17,3 +17,6 @@ That deleted the test of whether an address is like a key's, and the nonces that
 
 A rule by which such a transfer fails in its block was turned down, because a credit must never fail. A producer that still reaches half of an even number of producers could tell a halt from being cut off, but no other node could,
 so that was not built. `a_node_that_is_cut_off_takes_a_payment_only_to_an_address_that_it_knows` is the test. The cases that pay in a halt now give their payee one base unit first.
+
+The case made its treasury with the command of 0.2.0, which can create none under rules 4. It now makes treasuries with the present command, until one has an address that is like a key's.
+With the `transfer` of 0.3.0 it still strands the money.

@@ -67,5 +67,6 @@ A model that had not written these changes, or those of the other answers that c
   as it must to be of use in a halt. The docs now list it among the routes that are always served.
 - With three of seven paused, so that blocks were confirmed and not final, none of the same reads with `max_age_ms=0` was answered stale, and no status doubted the time.
 - Ten addresses were watched through 12 commands, among them dividends and grants to 3, 256 and 257 members. Whenever a balance changed, that address's stream listed an outcome.
+- Three producers and a follower went through eight stages of clocks that were a minute or an hour out, with outages and restarts. No status showed a wrong time without a warning, and the warning ended once all was mended.
 
-It did not try wrong clocks, a jump with no proof, or the time that a call sees after a halt. Those rest on their own tests.
+It did not try a jump with no proof or the time that a call sees after a halt. Those rest on their own tests.
