@@ -14,6 +14,8 @@ import { pause, type Transport } from "./transport.ts";
 
 /** A call that waits or runs has blocks ahead of it, and many others may wait with it. */
 const LOOK_MS = { pending: 200, held: 1_000 };
+/** Looks at one that stays pending grow rarer: they are this share of its wait apart. */
+const LOOK_SHARE = 1 / 16;
 const MAX_REMEMBERED = 65_536;
 
 export interface WaitOptions {
@@ -84,7 +86,8 @@ export class Delivery {
     const resend = sent ?? (known?.isAcknowledged ? known.transaction : undefined);
     const { level = "final", signal, onProgress } = options;
     const path = transactionPath(id);
-    let lastKnown = performance.now();
+    const began = performance.now();
+    let lastKnown = began;
     for (;;) {
       let info: TransactionInfo | null;
       try {
@@ -103,8 +106,10 @@ export class Delivery {
       }
       if (info) lastKnown = performance.now();
       else if (resend) await this.#resend(id, resend, lastKnown, signal);
-      await pause(LOOK_MS[info?.waiting || info?.progress ? "held" : "pending"], signal).catch(
-        (error) => Promise.reject(new OutcomeUnknown(id, error)),
+      const least = LOOK_MS[info?.waiting || info?.progress ? "held" : "pending"];
+      const grown = Math.min((performance.now() - began) * LOOK_SHARE, LOOK_MS.held);
+      await pause(Math.max(least, grown), signal).catch((error) =>
+        Promise.reject(new OutcomeUnknown(id, error)),
       );
     }
   }

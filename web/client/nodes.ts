@@ -64,7 +64,8 @@ export class Nodes {
     const check = node
       .ask<{ age_ms: number }>({
         path: "/v1/health",
-        query: {},
+        // A stall of finality is no reason to leave a node.
+        query: { at: "confirmed" },
         signal: new AbortController().signal,
         silenceMs: HEALTH_MS,
         onStanding: (standing) => this.hear(node, standing),

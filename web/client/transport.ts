@@ -9,7 +9,7 @@ import { BadValue, messageOf, OtherChain, Refused, Unreachable } from "./errors.
 import type { Nodes } from "./nodes.ts";
 import { refusalOf } from "./refusal.ts";
 
-const RETRY_MS = { first: 250, most: 2_000 };
+const RETRY_MS = { first: 100, most: 2_000 };
 /** While a request is out, its node's health is checked this often. */
 const CHECK_MS = 250;
 /** A healthy node that has not answered by now has the next one asked as well. */
@@ -173,7 +173,7 @@ export class Transport {
         if (remedy(error) !== "none") onFailure();
         const told = error instanceof Refused || error instanceof ProxyReply;
         // Clients that were turned away together should not come back together.
-        const wait = ((told && error.retryAfterMs) || backOff) * (1 + Math.random() / 4);
+        const wait = Math.max((told && error.retryAfterMs) || 0, backOff) * (1 + Math.random() / 4);
         if (remedy(error) !== "again" || performance.now() + wait > deadline) throw error;
         await pause(wait, signal);
       }

@@ -12,6 +12,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use crate::endpoint::Endpoint;
+use crate::names::Names;
 use crate::nodes::Nodes;
 use crate::{Error, Result, tls};
 
@@ -20,7 +21,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Shorter than the time after which a node closes an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// Pauses double up to the first of these. Beyond it they are at most a quarter of the time that the
+/// request has been failing, so a short fault costs little and a long one brings few tries.
+const USUAL_PAUSE: Duration = Duration::from_millis(400);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Connections to one or more nodes of a chain. Clones share them, and all that they have seen.
 #[derive(Debug, Clone)]
@@ -66,8 +70,10 @@ impl Backoff {
         if !error.is_temporary() || failing_for >= patience {
             return Err(error);
         }
-        let pause = error.retry_after().unwrap_or(self.pause);
-        self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        let pause = self.pause.max(error.retry_after().unwrap_or_default());
+        self.pause = (2 * self.pause).min((failing_for / 4).clamp(USUAL_PAUSE, LONGEST_PAUSE));
+        // Clients that were turned away together should not come back together.
+        let pause = pause + pause / 1_024 * (getrandom::u32().unwrap_or(0) % 256);
         Ok(pause.min(patience - failing_for))
     }
 }
@@ -83,10 +89,13 @@ impl Client {
     pub fn trusting(urls: &str, roots_pem: Option<&[u8]>) -> Result<Self> {
         let endpoints = Endpoint::list(urls)?;
         let tls = tls::config(roots_pem, endpoints.iter().any(Endpoint::is_secure))?;
+        let names = Arc::new(Names::of_the_system());
         let http = || {
-            reqwest::Client::builder()
+            let proxies = endpoints.iter().filter_map(Endpoint::proxy);
+            proxies
+                .fold(reqwest::Client::builder().no_proxy(), reqwest::ClientBuilder::proxy)
                 .tls_backend_preconfigured(tls.clone())
-                .no_proxy()
+                .dns_resolver(names.clone())
                 .redirect(reqwest::redirect::Policy::none())
                 .connect_timeout(CONNECT_TIMEOUT)
                 .pool_idle_timeout(IDLE_TIMEOUT)
@@ -217,6 +226,20 @@ mod tests {
     use marrowgate_api::Problem;
 
     use super::*;
+
+    #[test]
+    fn pauses_grow_and_differ_though_the_node_names_a_short_one() {
+        let busy = || Problem::new(ErrorCode::Busy, "full").retry_after_ms(100).into();
+        let mut backoff = Client::new("http://127.0.0.1:1").unwrap().backoff();
+        let (mut failing_for, mut pauses) = (Duration::ZERO, Vec::new());
+        while failing_for < PATIENCE * 2 / 3 {
+            backoff.failing_since = Instant::now().checked_sub(failing_for);
+            failing_for += *pauses.push_mut(backoff.after(busy()).unwrap());
+        }
+        assert!(pauses.len() < 25 && pauses[0] >= Duration::from_millis(100), "{pauses:?}");
+        assert!(pauses.iter().all(|&it| it <= LONGEST_PAUSE * 5 / 4));
+        assert!(pauses.windows(2).skip(16).any(|pair| pair[0] != pair[1]));
+    }
 
     #[test]
     fn a_wait_that_has_sat_out_a_halt_still_sits_out_a_restart() {

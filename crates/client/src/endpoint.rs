@@ -2,10 +2,15 @@
 //!
 //! A gateway may want a password, or a key in the path or the query. All are sent with every
 //! request, and none is ever shown.
+//!
+//! A node is reached through the proxy that `https_proxy`, `http_proxy` or `all_proxy` names, unless
+//! `no_proxy` excepts it or it is on this machine.
 
 use std::fmt;
+use std::net::IpAddr;
 
-use reqwest::Url;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use reqwest::{Proxy, Url};
 
 use crate::{Error, Result};
 
@@ -14,6 +19,8 @@ pub(crate) struct Endpoint {
     url: Url,
     /// The scheme, host and port.
     pub(crate) shown: String,
+    /// The proxy that the environment names for it.
+    proxy: Option<Intercept>,
 }
 
 impl Endpoint {
@@ -38,13 +45,39 @@ impl Endpoint {
                     true => format!("{}://…", url.scheme()),
                     false => url.origin().ascii_serialization(),
                 };
-                Ok(Self { shown, url })
+                let origin = url.origin().ascii_serialization().parse().ok();
+                let proxy = origin.and_then(|origin| Matcher::from_env().intercept(&origin));
+                Ok(Self { shown, url, proxy })
             }
             _ => {
                 let rest = text.split_once("://").map_or(text, |(_, rest)| rest);
                 let may_be_secret = rest.contains(['@', '/', '?', '#']);
                 Err(Error::BadUrl(if may_be_secret { "…".into() } else { text.into() }))
             }
+        }
+    }
+
+    fn is_local(&self) -> bool {
+        let host = self.url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        let is_local = |ip: IpAddr| ip.is_loopback() || ip.is_unspecified();
+        host == "localhost" || host.parse().is_ok_and(is_local)
+    }
+
+    /// The proxy for this node's requests, and no other's.
+    pub(crate) fn proxy(&self) -> Option<Proxy> {
+        let named = self.proxy.as_ref().filter(|_| !self.is_local())?;
+        let (origin, address) = (self.url.origin(), named.uri().to_string());
+        let proxy = Proxy::custom(move |url| (url.origin() == origin).then(|| address.clone()));
+        Some(named.basic_auth().cloned().into_iter().fold(proxy, Proxy::custom_http_auth))
+    }
+
+    /// Its address and the way there, for an error.
+    pub(crate) fn described(&self) -> String {
+        let shown = &self.shown;
+        match self.proxy.as_ref().and_then(|proxy| proxy.uri().authority()) {
+            None => shown.clone(),
+            Some(_) if self.is_local() => format!("{shown} on this machine, with no proxy"),
+            Some(proxy) => format!("{shown} through the proxy {proxy}, which `no_proxy` can avoid"),
         }
     }
 

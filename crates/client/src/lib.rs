@@ -18,6 +18,7 @@ mod endpoint;
 mod error;
 mod events;
 mod funds;
+mod names;
 mod nodes;
 mod proof;
 mod reads;

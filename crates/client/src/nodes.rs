@@ -27,6 +27,7 @@ use crate::submit::{Abroad, Uplink};
 /// Together these notice a silent node within a second, if it is near.
 const PROBE_GAP: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
+const LONGEST_SEARCH_GAP: Duration = Duration::from_secs(1);
 /// A new connection with TLS takes this many round trips, which a far node is given besides.
 const PROBE_TRIPS: u32 = 3;
 /// A node whose distance is not known yet gets this long, if no other answers.
@@ -86,8 +87,9 @@ pub(crate) struct Nodes {
     distances: Mutex<Vec<Option<Duration>>>,
     chosen: watch::Sender<usize>,
     vigil: Mutex<Weak<AbortOnDropHandle<()>>>,
-    /// When the last search for a better node failed. It is held during a search.
-    searched: tokio::sync::Mutex<Option<Instant>>,
+    /// When the searches for a better node began to fail, and when the last one did. It is held
+    /// during a search.
+    searched: tokio::sync::Mutex<Option<(Instant, Instant)>>,
 }
 
 impl Nodes {
@@ -167,13 +169,18 @@ impl Nodes {
         self.distances.lock()[node]
     }
 
+    /// Whether the node answers a small request at all.
+    pub(crate) async fn answers(&self, node: usize) -> bool {
+        self.probe(node).await > Fitness::Silent
+    }
+
     async fn probe(&self, node: usize) -> Fitness {
         let trips = self.distance(node).unwrap_or_default() * PROBE_TRIPS;
         self.probe_within(node, LONGEST_PROBE.min(PROBE_TIMEOUT + trips)).await
     }
 
     async fn probe_within(&self, node: usize, limit: Duration) -> Fitness {
-        let request = self.http.get(self.endpoints[node].join("/v1/health"));
+        let request = self.http.get(self.endpoints[node].join("/v1/health?at=confirmed"));
         let asked = Instant::now();
         let Ok(reply) = request.timeout(limit).send().await else { return Fitness::Silent };
         let took = asked.elapsed();
@@ -225,7 +232,12 @@ impl Nodes {
             return false;
         }
         let mut searched = self.searched.lock().await;
-        if self.chosen() == node && searched.is_none_or(|at| at.elapsed() >= PROBE_GAP) {
+        // A search asks every node, so while none is better they grow rarer.
+        let gap = |(first, last): (Instant, Instant)| {
+            ((last - first) / 8).clamp(PROBE_GAP, LONGEST_SEARCH_GAP)
+        };
+        let failing = searched.filter(|it| it.1.elapsed() < 2 * LONGEST_SEARCH_GAP);
+        if self.chosen() == node && failing.is_none_or(|it| it.1.elapsed() >= gap(it)) {
             let others = (0..self.endpoints.len()).filter(|&other| other != node);
             let mut probes: FuturesUnordered<_> =
                 others.map(async |other| (self.probe(other).await, other)).collect();
@@ -238,7 +250,8 @@ impl Nodes {
             if best.0 == Fitness::Silent {
                 best = self.first_from_afar(node).await.unwrap_or(best);
             }
-            *searched = (best.1 == node).then(Instant::now);
+            let now = Instant::now();
+            *searched = (best.1 == node).then(|| (failing.map_or(now, |it| it.0), now));
             self.chosen.send_if_modified(|chosen| std::mem::replace(chosen, best.1) != best.1);
         }
         self.chosen() != node

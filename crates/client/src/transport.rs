@@ -28,6 +28,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// long is made on another too. A larger one may just be slow to send.
 const SECOND_TRY_BYTES: usize = 16 << 10;
 const SECOND_TRY_AFTER: Duration = Duration::from_secs(10);
+/// A request that is larger than this fills a packet.
+const PACKET_BYTES: usize = 1_000;
+const ONLY_SMALL: &str = "it answers small requests, so the link may be too slow for this one, or \
+    may lose full-size packets, as a tunnel with a wrong MTU does";
 /// What a try gets once the caller's limit has been spent on silence.
 const LAST_CHANCE: Duration = Duration::from_millis(500);
 /// How often a node that runs a view or a simulation is asked whether it is still there.
@@ -153,8 +157,20 @@ impl Client {
             None => http.get(url),
         };
         let timeout = run_time.unwrap_or_else(|| self.reply_time());
-        let response =
-            self.exchange(node, sent.header(ACCEPT, media_type).timeout(timeout)).await?;
+        let response = match self
+            .exchange(node, sent.header(ACCEPT, media_type).timeout(timeout))
+            .await
+        {
+            Err(Error::Unreachable { url, cause })
+                if body.as_ref().is_some_and(|body| body.len() > PACKET_BYTES)
+                    && run_time.is_none()
+                    && self.nodes.seen.has_timed_out.load(Relaxed)
+                    && self.nodes.answers(node).await =>
+            {
+                return Err(Error::Unreachable { url, cause: format!("{cause}: {ONLY_SMALL}") });
+            }
+            response => response?,
+        };
         // A denial may be as old as an answer.
         let is_dated = !ALWAYS_SERVED.contains(&route);
         if self.requires_mark && is_dated && is_unmarked_but_older(response.headers(), lived) {
@@ -272,7 +288,7 @@ impl Client {
     }
 
     fn shown(&self, node: usize) -> String {
-        self.nodes.endpoints[node].shown.clone()
+        self.nodes.endpoints[node].described()
     }
 
     pub(crate) fn bad_reply(&self, cause: impl ToString) -> Error {

@@ -7,18 +7,21 @@
 //! files that the process may open.
 //!
 //! A task runs after every other that is ready, which among thousands of busy connections takes a good
-//! part of a second. An event stream must run many times for each block, so it moves to other threads.
+//! part of a second. So a connection moves to the threads that suit its latest request. An event stream
+//! must run many times for each block, and status, health and metrics must answer however busy the
+//! node is. Those three have a thread of their own, which also accepts connections.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -30,6 +33,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
@@ -58,6 +62,35 @@ const NODE_FILES: usize = 2_048;
 /// Marks a request on a one-shot connection, which must not stay open.
 #[derive(Clone, Copy)]
 pub(super) struct OneShot;
+
+/// The kinds of request that have threads of their own.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Traffic {
+    #[default]
+    Monitoring,
+    Streams,
+    Requests,
+}
+
+impl Traffic {
+    fn of(path: &str) -> Self {
+        match path {
+            "/v1/status" | "/v1/health" | "/metrics" => Self::Monitoring,
+            "/v1/events" => Self::Streams,
+            _ => Self::Requests,
+        }
+    }
+}
+
+/// Where the API listens, and the threads that serve its clients.
+pub struct Listener {
+    /// It must belong to `monitoring`.
+    pub socket: TcpListener,
+    /// For accepting, and for status, health and metrics.
+    pub monitoring: Handle,
+    /// For all other requests but streams.
+    pub requests: Handle,
+}
 
 /// How many connections of each kind there may be.
 #[derive(Debug, PartialEq, Eq)]
@@ -96,8 +129,8 @@ struct Server {
     /// Tells one of the one-shot connections that has sent nothing to leave.
     evict: Notify,
     stop: CancellationToken,
-    /// The threads for streams.
-    streams: Handle,
+    /// By kind of traffic.
+    threads: [Handle; 3],
     tasks: TaskTracker,
 }
 
@@ -107,7 +140,7 @@ struct Client {
     keep_alive: OnceLock<OwnedSemaphorePermit>,
     one_shot: Mutex<Option<OwnedSemaphorePermit>>,
     last_request: Mutex<Option<Instant>>,
-    is_stream: AtomicBool,
+    traffic: Mutex<Traffic>,
 }
 
 impl Client {
@@ -144,10 +177,10 @@ impl Client {
     }
 }
 
-/// Serves `fast_path` until `stop`, and then until the requests under way are answered. Those run on
-/// `requests`, and streams on the caller's threads.
+/// Serves `fast_path` until `stop`, and then until the requests under way are answered. Streams run on
+/// the caller's threads.
 pub(super) async fn serve(
-    (listener, requests): (TcpListener, Handle),
+    Listener { socket, monitoring, requests }: Listener,
     fast_path: FastPath,
     max_connections: usize,
     stop: CancellationToken,
@@ -167,12 +200,11 @@ pub(super) async fn serve(
         crowded: Notify::new(),
         evict: Notify::new(),
         stop: stop.clone(),
-        streams: Handle::current(),
+        threads: [monitoring.clone(), Handle::current(), requests],
         tasks: TaskTracker::new(),
     });
-    let accepting =
-        stop.run_until_cancelled_owned(accept(listener, server.clone(), bounds.pending));
-    server.tasks.spawn_on(accepting, &requests);
+    let accepting = stop.run_until_cancelled_owned(accept(socket, server.clone(), bounds.pending));
+    server.tasks.spawn_on(accepting, &monitoring);
     server.tasks.close();
     server.tasks.wait().await;
 }
@@ -183,6 +215,13 @@ async fn accept(listener: TcpListener, server: Arc<Server>, pending: usize) {
     while let Ok(waiting) = pending.clone().acquire_owned().await {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        // Otherwise every request would wait for this one thread to notice it.
+        let Ok(stream) = stream.into_std().and_then(|stream| {
+            let _inside = server.threads[Traffic::Requests as usize].enter();
+            TcpStream::from_std(stream)
+        }) else {
             continue;
         };
         let (server, client) = (server.clone(), Client::default());
@@ -208,21 +247,32 @@ async fn accept(listener: TcpListener, server: Arc<Server>, pending: usize) {
     }
 }
 
-/// Serves a connection here until it ends, or until it has asked for a stream.
 async fn serve_connection(stream: TcpStream, server: Arc<Server>, client: Arc<Client>) {
     let (its_server, its_client) = (server.clone(), client.clone());
     // A bug in a stream, whose reply has begun, closes the connection.
-    let mut talk =
-        Box::pin(contain_async(
-            async move { answer_requests(stream, &its_server, &its_client).await },
-        ));
-    let has_ended = poll_fn(|context| match talk.as_mut().poll(context) {
-        Poll::Pending if client.is_stream.load(Ordering::Relaxed) => Poll::Ready(false),
-        polled => polled.map(|_| true),
-    });
-    if !has_ended.await {
-        server.tasks.spawn_on(talk, &server.streams);
-    }
+    let talk =
+        contain_async(async move { answer_requests(stream, &its_server, &its_client).await });
+    stay(Box::pin(talk.map(drop)), server, client).await;
+}
+
+/// Drives a connection on these threads until it ends, or has asked for something that others serve.
+fn stay(
+    mut talk: BoxFuture<'static, ()>,
+    server: Arc<Server>,
+    client: Arc<Client>,
+) -> impl Future<Output = ()> + Send {
+    let here = *client.traffic.lock();
+    poll_fn(move |context| {
+        let polled = talk.as_mut().poll(context);
+        let wanted = *client.traffic.lock();
+        if polled.is_ready() || wanted == here {
+            return polled;
+        }
+        let talk = std::mem::replace(&mut talk, Box::pin(async {}));
+        let rest: BoxFuture<'static, ()> = Box::pin(stay(talk, server.clone(), client.clone()));
+        server.tasks.spawn_on(rest, &server.threads[wanted as usize]);
+        Poll::Ready(())
+    })
 }
 
 async fn answer_requests(mut stream: TcpStream, server: &Server, client: &Client) -> Option<()> {
@@ -234,12 +284,16 @@ async fn answer_requests(mut stream: TcpStream, server: &Server, client: &Client
     let answer = |mut request: Request<Incoming>| {
         *part.lock() = Part::Body;
         *client.last_request.lock() = Some(Instant::now());
-        client.is_stream.store(request.uri().path() == "/v1/events", Ordering::Relaxed);
+        let traffic = Traffic::of(request.uri().path());
+        let moves = std::mem::replace(&mut *client.traffic.lock(), traffic) != traffic;
         let stays = client.try_keep_alive(server);
         if !stays {
             request.extensions_mut().insert(OneShot);
         }
         async move {
+            if moves {
+                yield_now().await;
+            }
             let mut response = server.fast_path.answer(request).await;
             *part.lock() = Part::Head(0);
             if !stays {

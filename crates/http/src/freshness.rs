@@ -58,6 +58,8 @@ pub(super) struct Freshness {
     /// The time in the last confirmed block, and when this node confirmed it.
     block_time: Timestamp,
     confirmed_at: Moment,
+    /// When a block last became final here, or none was waiting to.
+    saved_at: Moment,
 }
 
 impl Freshness {
@@ -77,6 +79,7 @@ impl Freshness {
             final_as_of: AsOf::Never,
             doubts_finality: false,
             block_time: view.confirmed.state.time(),
+            saved_at: moment(),
             confirmed_at: moment(),
         }
     }
@@ -177,6 +180,18 @@ impl Freshness {
             .or_else(|| self.is_rebuilding.then(|| REBUILDING.into()))
     }
 
+    /// Why nothing is being saved, if blocks go on while none has become final for a good while.
+    pub(super) fn stall(&self) -> Option<String> {
+        let (still_ms, last) = (moment().ms_since(self.saved_at), self.final_height);
+        (self.height.0 >= last.0 + UNFINAL_BLOCKS && still_ms > 2 * self.window_ms).then(|| {
+            self.with_hindrance(format!(
+                "nothing is being saved: blocks are confirmed, but none has become final since \
+                 block {last}, {} s ago. Too few producers are voting: see `marrowgate producers`",
+                still_ms / 1_000
+            ))
+        })
+    }
+
     /// Refuses unless the node is current.
     pub(super) fn require_current(&self) -> Reply<()> {
         self.doubt().map_or(Ok(()), |cause| Err(not_ready(&cause).into()))
@@ -228,6 +243,11 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
         };
         if confirmed.block.height != freshness.height {
             freshness.confirmed_at = moment();
+        }
+        if finalized.block.height != freshness.final_height
+            || freshness.final_height == freshness.height
+        {
+            freshness.saved_at = moment();
         }
         api.freshness.send_replace(Freshness {
             window_ms: window_ms(&view.epoch().params),
@@ -428,6 +448,7 @@ mod tests {
             final_as_of: AsOf::Never,
             doubts_finality: false,
             block_time: marrowgate_process::now(),
+            saved_at: moment(),
             confirmed_at: moment(),
         };
         let (plain, doubted) = (Demand::default(), freshness.at(Level::Final));
@@ -435,5 +456,10 @@ mod tests {
         assert!(doubted.require(Demand { max_age_ms: Some(u64::MAX), ..plain }, moment()).is_err());
         assert!(Freshness { height: Height(11), ..doubted }.require(plain, moment()).is_err());
         assert!(!freshness.at(Level::Confirmed).shows_stale());
+
+        let stalled = Freshness { saved_at: Moment(moment().0 - 1_300_000), ..freshness };
+        assert!(freshness.stall().is_none() && stalled.ailment().is_none());
+        assert!(stalled.stall().is_some_and(|it| it.contains("since block 10, 1300 s ago")));
+        assert!(Freshness { height: Height(11), ..stalled }.stall().is_none());
     }
 }

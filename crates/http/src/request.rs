@@ -80,8 +80,10 @@ impl FromRequest<Arc<Api>> for Payload {
         let seconds = BODY_TIMEOUT.as_secs();
         // The fault may be the link's, or this node may have been paused, so it is not for good.
         let slow = |_| {
-            let message =
-                format!("the body did not arrive in {seconds} s: try again, or send less");
+            let message = format!(
+                "the body did not arrive in {seconds} s: try again, or send less. A link that \
+                 loses full-size packets, as a tunnel with a wrong MTU does, has this effect too"
+            );
             Refused::from(Problem::new(ErrorCode::Busy, message).retry_after_ms(SLOW_RETRY_MS))
         };
         tokio::time::timeout(BODY_TIMEOUT, receiving).await.map_err(slow)??;

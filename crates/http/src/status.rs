@@ -7,6 +7,7 @@ use marrowgate_api::{
 use super::App;
 use super::freshness::not_ready;
 use super::reply::{Reply, json};
+use super::request::{At, Query};
 
 const TIME_IN_DOUBT: &str = "the chain's time is in doubt: the clocks of too few producers bear it \
     out, so blocks may be dated early or late. Check NTP on the producers, or start more of them";
@@ -48,13 +49,13 @@ pub(super) async fn status(api: App) -> Reply {
     }))
 }
 
-/// A success only if the node is current and the chain moves, for balancers and for clients.
-#[utoipa::path(get, path = "/v1/health", responses((status = OK, body = Health)))]
-pub(super) async fn health(api: App) -> Reply {
+/// A success only if the node is current and its blocks become final. With `at=confirmed` it is
+/// enough that they are confirmed.
+#[utoipa::path(get, path = "/v1/health", params(At), responses((status = OK, body = Health)))]
+pub(super) async fn health(api: App, Query(At { at }): Query<At>) -> Reply {
     let freshness = api.freshness();
-    freshness
-        .ailment()
-        .map_or_else(|| Ok(json(&freshness.health())), |it| Err(not_ready(&it).into()))
+    let ailment = freshness.ailment().or_else(|| freshness.stall().filter(|_| at == Level::Final));
+    ailment.map_or_else(|| Ok(json(&freshness.health())), |it| Err(not_ready(&it).into()))
 }
 
 /// Which blocks this node holds, and which nobody does.

@@ -16,11 +16,31 @@ pub struct Endpoint(String);
 #[error("{0:?} is not HOST:PORT, such as node.example.org:7401 or [2001:db8::1]:7401")]
 pub struct BadEndpoint(String);
 
+/// An endpoint that no other node could dial.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no other node can dial {0}: advertise the name or the address by which they know this \
+     machine, and the port that it listens on"
+)]
+pub struct Undiallable(Endpoint);
+
 impl Endpoint {
     /// The port.
     pub fn port(&self) -> u16 {
         let port = self.0.rsplit(':').next().and_then(|port| port.parse().ok());
         port.expect("an endpoint ends in a port")
+    }
+
+    /// Refuses an address that a node can listen on, but that leads nobody else to it.
+    pub fn check_advertised(&self) -> Result<(), Undiallable> {
+        let is_any = self.0.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
+        if is_any || self.port() == 0 { Err(Undiallable(self.clone())) } else { Ok(()) }
+    }
+
+    /// Whether it leads each machine to itself.
+    pub fn is_loopback(&self) -> bool {
+        self.0.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
+            || self.0.to_ascii_lowercase().starts_with("localhost:")
     }
 
     /// Where a node listens to be reached here: on every interface, in the address's own family,
@@ -71,6 +91,13 @@ impl std::fmt::Display for Endpoint {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_address_for_listening_cannot_be_advertised() {
+        let passes = |text: &str| text.parse::<Endpoint>().unwrap().check_advertised().is_ok();
+        assert_eq!(["0.0.0.0:1", "[::]:1", "a.example:0"].map(passes), [false; 3]);
+        assert_eq!(["127.0.0.1:1", "192.0.2.1:1", "a.example:1"].map(passes), [true; 3]);
+    }
 
     #[test]
     fn only_a_loopback_endpoint_narrows_where_a_node_listens() {

@@ -43,6 +43,8 @@ pub(super) enum HandshakeError {
     NotAProducer,
     #[error("it did not answer in time")]
     Silent,
+    #[error("full-size packets get lost on the way")]
+    LosesLargePackets(std::net::SocketAddr),
     #[error(transparent)]
     Tls(#[from] rustls::Error),
     #[error(transparent)]

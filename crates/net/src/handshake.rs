@@ -5,14 +5,14 @@
 //! linked already.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use marrowgate_types::Address;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::connect::{connect_any, look_up};
 use super::greeting::{Greeting, HandshakeError};
 use super::link::LinkId;
+use super::path::{PROBE_TIME, Path, await_adoption, probe};
 use super::tls::Connection;
 use super::{LANES, Transport};
 
@@ -29,6 +30,8 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// and the head starts of a few addresses that are silent. The handler turns to another node by itself.
 const MESH_CONNECT_TIME: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const NARROW_PATH: &str = "full-size packets got lost between this node and a peer, so their link now \
+    uses small ones: check the MTU of any tunnel, and let ICMP through firewalls";
 
 /// Who asked for a dial. The handler is told the endpoint only of its own.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -54,8 +57,19 @@ impl Transport {
         let began = Instant::now();
         let attempt = async {
             let addresses = look_up(endpoint).await?;
-            let dial = timeout(HANDSHAKE_TIME, self.try_dial(endpoint, &addresses, caller)).await;
-            dial.unwrap_or(Err(HandshakeError::Silent))
+            let limit = if caller == Caller::Mesh { MESH_CONNECT_TIME } else { HANDSHAKE_TIME };
+            let first = async { timeout(limit, connect_any(&addresses)).await? };
+            match self.dial_in_time(endpoint, first, caller).await {
+                Err(HandshakeError::LosesLargePackets(address)) => {
+                    let narrow = Path { address, is_narrow: true }.connect();
+                    let key = self.dial_in_time(endpoint, narrow, caller).await?;
+                    if self.may_warn() {
+                        tracing::warn!(?endpoint, "{NARROW_PATH}");
+                    }
+                    Ok(key)
+                }
+                dialled => dialled,
+            }
         };
         let note = |error: &HandshakeError| {
             let lasting = self.failing.lock().note(endpoint, began);
@@ -68,23 +82,35 @@ impl Transport {
         attempt.await.inspect_err(note).inspect(|_| self.failing.lock().clear(endpoint)).ok()
     }
 
+    async fn dial_in_time(
+        self: &Arc<Self>,
+        endpoint: &str,
+        first: impl Future<Output = io::Result<TcpStream>>,
+        caller: Caller,
+    ) -> Result<Address, HandshakeError> {
+        let dial = async { self.try_dial(endpoint, first.await?, caller).await };
+        match timeout(HANDSHAKE_TIME + PROBE_TIME, dial).await {
+            Ok(Err(HandshakeError::Io(error))) if error.kind() == io::ErrorKind::TimedOut => {
+                Err(HandshakeError::Silent)
+            }
+            dialled => dialled.unwrap_or(Err(HandshakeError::Silent)),
+        }
+    }
+
     async fn try_dial(
         self: &Arc<Self>,
         endpoint: &str,
-        addresses: &[SocketAddr],
+        first: TcpStream,
         caller: Caller,
     ) -> Result<Address, HandshakeError> {
-        let dial = self.dials.fetch_add(1, Ordering::Relaxed);
-        let limit = if caller == Caller::Mesh { MESH_CONNECT_TIME } else { HANDSHAKE_TIME };
-        let first = timeout(limit, connect_any(addresses)).await;
-        let first = first.map_err(|_| HandshakeError::Silent)??;
-        let (address, mut first) = (first.peer_addr()?, Some(first));
+        let (dial, began) = (self.dials.fetch_add(1, Ordering::Relaxed), Instant::now());
+        let (path, mut first) = (Path::of(&first)?, Some(first));
         let open = |lane| {
             let made = first.take();
             async move {
                 let socket = match made {
                     Some(socket) => socket,
-                    None => TcpStream::connect(address).await?,
+                    None => path.connect().await?,
                 };
                 self.tls.connect(socket, self.greeting.opening(dial, lane)).await
             }
@@ -101,6 +127,10 @@ impl Transport {
         let dialled = (caller == Caller::Handler).then(|| endpoint.to_owned());
         if self.report_if_linked(&theirs, &dialled) {
             return Ok(theirs.key);
+        }
+        let is_doubted = !path.is_narrow && self.once_linked.lock().contains(&theirs.key);
+        if is_doubted && !probe(&mut lanes[0], PROBE_TIME + began.elapsed()).await? {
+            return Err(HandshakeError::LosesLargePackets(path.address));
         }
         for connection in &mut lanes {
             connection.write_u8(1).await?;
@@ -149,7 +179,7 @@ impl Transport {
     async fn answer(self: Arc<Self>, socket: TcpStream) -> Option<(Connection, Greeting)> {
         let handshake = async {
             let (mut connection, theirs) = self.tls.accept(socket, self.greeting).await?;
-            connection.read_u8().await?;
+            await_adoption(&mut connection).await?;
             Ok((connection, theirs))
         };
         let result = timeout(HANDSHAKE_TIME, handshake).await;

@@ -26,6 +26,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout, timeout_at}
 use tokio_util::sync::CancellationToken;
 
 use super::limits::GuestPermit;
+use super::path::Path;
 use super::striping::{
     HEARTBEAT, HEARTBEAT_INTERVAL, LaneReader, LaneWriter, WIDE_LANE, WIDENING_TIME, Widening,
     split_lane,
@@ -138,7 +139,7 @@ impl Link {
         let in_mesh = transport.is_producer(peer) && transport.is_producer(transport.greeting.key);
         let (widening, queues, closed) = Default::default();
         let mut link = Self { link_id, guest, pace, in_mesh, widening, queues, closed };
-        let address = connections[WIDE_LANE].get_ref().0.peer_addr()?;
+        let path = Path::of(connections[WIDE_LANE].get_ref().0)?;
         let mut tasks = JoinSet::new();
         for (lane, mut connection) in connections.into_iter().enumerate() {
             let pool = transport.pools.of(lane, link.guest.is_some());
@@ -161,7 +162,7 @@ impl Link {
         if let Some(widening) = link.widening.as_ref().filter(|_| link_id.dialler != peer) {
             let (transport, load) = (transport.clone(), widening.load.clone());
             pool.spawn(closed.clone().run_until_cancelled_owned(async move {
-                transport.widen_when_busy((peer, link_id, address), &load).await;
+                transport.widen_when_busy((peer, link_id, path), &load).await;
             }));
         }
         pool.spawn(async move {

@@ -15,7 +15,6 @@
 //! An idle stripe carries heartbeats, and a reader gives up on a stripe that stays silent.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -25,12 +24,12 @@ use futures_util::future::try_join_all;
 use marrowgate_replica::{Lane, Pace, wide_connections};
 use marrowgate_types::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::greeting::HandshakeError;
 use super::link::{LinkId, move_to};
+use super::path::Path;
 use super::tls::Connection;
 use super::{LANES, Transport};
 
@@ -257,7 +256,7 @@ impl Transport {
     /// At the end that dialled: waits until the lane is busy, and widens it.
     pub(super) async fn widen_when_busy(
         &self,
-        (peer, link_id, address): (Address, LinkId, SocketAddr),
+        (peer, link_id, path): (Address, LinkId, Path),
         load: &LaneLoad,
     ) {
         let (sample_ms, least_percent) = if self.is_in_mesh(peer) {
@@ -272,7 +271,7 @@ impl Transport {
             if bytes < BUSY_BYTES_PER_MS * sample_ms || us / 10 < least_percent * sample_ms {
                 continue;
             }
-            let opened = timeout(WIDENING_TIME, self.open_stripes(peer, link_id, address)).await;
+            let opened = timeout(WIDENING_TIME, self.open_stripes(peer, link_id, path)).await;
             match opened.unwrap_or(Err(HandshakeError::Silent)) {
                 Ok(stripes) => return self.add_stripes(peer, link_id, stripes),
                 Err(error) => tracing::debug!(%peer, "cannot widen a link: {error}"),
@@ -285,11 +284,11 @@ impl Transport {
         &self,
         peer: Address,
         link_id: LinkId,
-        address: SocketAddr,
+        path: Path,
     ) -> Result<Vec<Connection>, HandshakeError> {
         let open = async |lane: usize| {
             let greeting = self.greeting.opening(link_id.dial, lane as u8);
-            let socket = TcpStream::connect(address).await?;
+            let socket = path.connect().await?;
             let (mut connection, theirs) = self.tls.connect(socket, greeting).await?;
             if (theirs.key, theirs.incarnation) != (peer, link_id.incarnation) {
                 return Err(HandshakeError::Scattered);

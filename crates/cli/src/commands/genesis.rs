@@ -121,6 +121,14 @@ fn assemble(args: Assemble, global: &Global) -> anyhow::Result<()> {
             );
         }
     }
+    let (local, remote): (Vec<_>, Vec<_>) =
+        cards.iter().flat_map(|card| &card.endpoint).partition(|it| it.is_loopback());
+    if let (Some(local), Some(remote)) = (local.first(), remote.first()) {
+        eprintln!(
+            "warning: one card advertises {local}, which only its own machine can dial, and another \
+             {remote}. Unless they share a machine, change `endpoint` in the first."
+        );
+    }
     write_genesis(&args.out, &genesis)?;
 
     let seeds: Vec<_> =
@@ -164,7 +172,9 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
     if let Some(endpoint) = &settings.peers.advertise {
         settings.peers.listen = endpoint.listen_address();
     }
-    home.join(&genesis, &assign(&settings, &args.setting)?)?;
+    let settings = assign(&settings, &args.setting)?;
+    settings.peers.advertise.iter().try_for_each(Endpoint::check_advertised)?;
+    home.join(&genesis, &settings)?;
 
     let role = producer.map_or("a follower".into(), |id| format!("producer {id}"));
     let text = format!(

@@ -42,13 +42,17 @@ impl Card {
 
     pub(super) fn read(path: &Path) -> anyhow::Result<Self> {
         let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        serde_json::from_slice(&bytes).with_context(|| {
+        let card: Self = serde_json::from_slice(&bytes).with_context(|| {
             format!("{} is not the {CARD_FILE} that `marrowgate init` writes", path.display())
-        })
+        })?;
+        let advertised = card.endpoint.iter().try_for_each(Endpoint::check_advertised);
+        advertised.with_context(|| format!("change `endpoint` in {}", path.display()))?;
+        Ok(card)
     }
 }
 
 pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    args.advertise.iter().try_for_each(Endpoint::check_advertised)?;
     let folder = args.home.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let home = Home::new(args.home);
     let (name, file) = (args.name.unwrap_or(folder), Card::file_in(&home));

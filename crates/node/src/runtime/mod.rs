@@ -14,6 +14,7 @@
 //! | `guests` | every lane of every guest | low on a producer, normal on a follower |
 //! | `follower-checks` | the signatures from every follower but the upstream | low |
 //! | `api` | clients' requests | low |
+//! | `api-monitoring` | accepting clients, and their requests for status, health and metrics | low |
 //! | `api-upkeep` | the index, streams of events, and gathering submissions | low |
 //! | `client-checks` | the signatures of clients' transactions | low |
 //!
@@ -35,7 +36,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use marrowgate_disk::DiskError;
-use marrowgate_http::Handle;
+use marrowgate_http::{Handle, Listener};
 use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use marrowgate_process::{Checker, Gather, Priority, clocks, ignore_hangups, pool};
@@ -196,6 +197,10 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
     if !is_founder && settings.peers.seeds.is_empty() {
         return Err(NodeError::NoSeeds);
     }
+    // A network in which every pair has one end that can be dialled works all the same.
+    if let Some(Err(error)) = settings.peers.advertise.as_ref().map(Endpoint::check_advertised) {
+        tracing::error!("change `peers.advertise` in the settings: {error}");
+    }
     home.prepare_start()?;
     let mut config = home.replica_config(&settings)?;
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
@@ -231,7 +236,8 @@ async fn serve(
         true => Some(listen(&handshakes, settings.peers.listen, "peers.listen").await?),
         false => None,
     };
-    let api_listener = listen(&clients, settings.api.listen, "api.listen").await?;
+    let monitoring = pool("api-monitoring", 1, Priority::Background)?;
+    let socket = listen(&monitoring, settings.api.listen, "api.listen").await?;
     let view = replica.view();
     let (driver, handle, inputs) = parts.wire(replica)?;
 
@@ -262,7 +268,7 @@ async fn serve(
     let api = pool("api-upkeep", threads, Priority::Background)?.spawn(marrowgate_http::serve(
         handle,
         checker,
-        (api_listener, clients),
+        Listener { socket, monitoring, requests: clients },
         history,
         settings.api.clone(),
         stop.clone(),
