@@ -54,7 +54,8 @@ api = balancer(servers, f"proxy_buffering off; proxy_next_upstream error timeout
 withdraw = ("treasury", "withdraw", treasury, payee, 100)
 height = net.height()
 wait_for(lambda: net.height() > height)
-net.json("transfer", someone("savings"), "99.9999", "--wait", "none", key=key)
+nearly_all = f"{(net.balance(officer) - 100) / 10**6:.6f}"
+net.json("transfer", someone("savings"), nearly_all, "--wait", "none", key=key)
 first = net.run(*withdraw, api=api, key=key)
 assert first.returncode != 0 and not net.alive(1)
 net.json("transfer", officer, 100)
