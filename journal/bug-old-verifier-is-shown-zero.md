@@ -21,3 +21,5 @@ Where the product can tell, it refuses. An honest node's proof for a namesake le
 The case with `--first` is a `limit` in the table, as the record of that.
 
 A model that had not written this argument checked it, and found no gap: the wrong answer comes from released code, and no change to a node binds a node that lies.
+
+A second, model-run reading of the argument for the limit found no gap in it.

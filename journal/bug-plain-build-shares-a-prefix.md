@@ -24,3 +24,5 @@ no types at all. So no check can tell a right read from a wrong one of the same 
 What can be told is that there is no list. So `contract deploy --reads` names each contract whose types are unknown, in `unchecked_reads`. `a_deployment_says_which_of_its_reads_cannot_be_checked` is the test.
 
 **Since then** the check reads [records after linking](collection-records.md), and follows no rules of the compiler by hand. Plain `cargo build` works again, and `contract deploy` checks its module.
+
+A second, model-run reading of the argument for the limit found no gap in it.

@@ -44,3 +44,22 @@ Three places took a receipt to mean "used its nonce": the index by nonce, the au
 | a large transaction needs a deposit that takes some blocks to withdraw | this works, but every deployment and import would need a step before it. It fits best with sponsors, whose money is set aside anyway |
 
 Small losers and copies are free too, within the bounds that [the limits](../docs/limits.md#what-has-no-bound) give.
+
+## An independent try
+
+A model that had not written this tried to make a sender pay twice, or to get two answers for one transaction. It used four producers and a follower, upgraded from 0.3.0, and calls of 20 to 65 KB.
+It compared each status on all five nodes, and the fees with the change in the balance. It found no loss and no wrong answer.
+
+| Try | Result |
+| --- | --- |
+| a winner of 0.3.0 sent again to every node, and a late rival for its nonce | nothing is charged |
+| one large call through five nodes | it pays once |
+| three rivals, each acknowledged by another node in a halt | one wins, and each pays once |
+| a large call at three nodes and its cancel; a cancel of a cancel; a call that expires in the halt | each ends once, alike on every node |
+| both nodes killed after they had acknowledged a call and its cancel | both end |
+| all of those sent again after every node had restarted | nothing is charged |
+| a large waiting call that is cancelled and sent again | it pays once |
+
+The account's history added up to its balance, and the audit found no violation. Floods of cancels were not tried.
+
+It agrees that a cut-off cancel cannot be made to win (F280). It does not count the emptied key among what no design can fix, since the deposit above would. That loses no data and gives no wrong answer, and stays a known issue.

@@ -88,3 +88,23 @@ to finalize needed an anchor, on which a witness is locked. Without a horizon th
 | both devices put back | final block replaced | the same: see the [fault model](../docs/consensus.md#what-no-node-can-notice) |
 | copies from before the first start, on the same machine or a day later on others | the chain begins again | wait |
 | a copy and two restarted producers of four, on `--trust-disk` | no block in 80 s | go on |
+
+## An independent try
+
+A model that had not written this tried to get an old disk trusted. It used a lone producer, and three producers of four, with their homes on a loop device whose image was copied and put back.
+It found no loss and no wrong answer.
+
+| Try | Result |
+| --- | --- |
+| a snapshot from before the upgrade from 0.3.0, from before a start with `--trust-disk`, or from after one | they wait, and name the snapshot |
+| a second start on a snapshot; a second rollback after it had been noticed; a start with the clock a day back | they wait |
+| the lone producer's home reached through a link, renamed, or renamed back | it waits |
+| only the vote record rolled back, or everything else | they wait |
+| `restore` run over a snapshot | they still wait |
+| the real disk put back after those starts on snapshots | they go on with no option |
+| 20 kills at random moments of a start, on one and on four producers | no disk was called old |
+
+A disk that was put back after the two partial rollbacks waited too. Those starts had used a copy of its vote record and had probably moved the mark on, which was not traced. It costs only `--trust-disk`.
+
+It also read the arguments for what cannot be fixed, and agrees with those for a rollback of whole machines (F2), a hidden pause (F61), twins (F36), and a wiped disk among an odd number (F21).
+The even case of F21 is weaker than it reads. Its second past needs a snapshot that no mark shows, which now means a whole machine. So that wait is the price of surviving a liar beside a lost disk, and is not forced on a design that would give that up.
