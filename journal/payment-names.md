@@ -85,7 +85,7 @@ A model that had not written this ran `transfer` and `treasury withdraw` against
 A transfer whose output was a full disk, and one that was refused for want of money and run again, also paid once.
 
 - **F520.** A withdrawal that was run again with its id in another case was refused, rightly, but with the advice to "use a clearly different one". Whoever follows that pays twice.
-  Only the fund knows the earlier spelling, so the cure is in its message, which must first advise giving that id exactly.
+  Only the fund knows the earlier spelling, so the cure is in its message, which now first advises giving that id exactly. The test of ids in `crates/treasury/tests/sandbox/guards.rs` failed without that.
 - Transfers that race with one name sign the same bytes, so each reports the one payment with `sent_before` false. None can tell that it was not the first.
 
 The try also checked the two arguments above. The first holds as written. The second holds for the hash that 0.2.0 left, since a name of 64 letters has too many spacings for any search.

@@ -14,7 +14,11 @@ pub fn check(id: &str) {
         fail!("an id {why}");
     }
     if let Some(twin) = TAKEN.get(&key_of(skeleton(id))) {
-        fail!("the id \"{id}\" looks like \"{twin}\", which is taken: use a clearly different one");
+        // Whoever is repeating a payment would pay twice under a new id.
+        fail!(
+            "the id \"{id}\" looks like \"{twin}\", which is taken. If you mean that one, give its \
+             id exactly. Otherwise use a clearly different one"
+        );
     }
 }
 

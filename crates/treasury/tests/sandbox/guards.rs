@@ -80,6 +80,7 @@ fn an_id_that_looks_like_a_taken_one_is_refused() {
         ("2027-Q1 A\r", "control character"),
         ("\u{feff}2027-Q1 A", "invisible"),
         ("2027-q1 a", "looks like"),
+        ("2027-q1 a", "If you mean that one, give its id exactly"),
         ("2027\u{2013}Q1  A", "looks like"),
         ("2027-Q\u{200b}1 \u{410}", "looks like"),
     ] {
