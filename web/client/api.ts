@@ -27,6 +27,7 @@ export interface Problem {
     | "expired"
     | "call_failed"
     | "internal"
+    | "denied"
     | "in_doubt";
   message: string;
   retry_after_ms?: number;
@@ -181,8 +182,91 @@ export interface Call {
   max_memory_mib?: number;
 }
 
+export interface AccountKeys {
+  height: number;
+  /** The contract that its address names, such as a treasury's register. */
+  guardian: Address | null;
+  number: number;
+  /** None until it is claimed. */
+  keys: Address[];
+  waiting: WaitingChange[];
+  delay_ms: Whole;
+  has_objected: boolean;
+  /** The most fees that its sponsor would pay for it now. */
+  sponsorship: Amount;
+  /** Why the invitation that the request asked about cannot claim it. */
+  denial: { code: string; message: string } | null;
+}
+
+export interface WaitingChange {
+  /** The key that asked for `key` to be dropped. If null, the board is making `key` the only one. */
+  dropped_by: Address | null;
+  key: Address;
+  due: Whole;
+}
+
+export interface Guardian {
+  height: number;
+  time: number;
+  sponsor: Address;
+  allowance: Amount;
+  period_ms: Whole;
+  motions: { id: Hex; motion: Motion; approvers: Address[]; revocations: [Address, number][] }[];
+}
+
+export interface AccountHistory {
+  height: number;
+  address: Address;
+  entries: AccountEntry[];
+  /** Where to go on, now or at any later time. */
+  cursor: string;
+  more: boolean;
+  /** In answer to `before`, the `before` of the entries that precede these, if there are any. */
+  earlier?: string;
+}
+
+export interface AccountEntry {
+  height: number;
+  time: number;
+  transaction: Hex | null;
+  reason: "genesis" | "fee" | "fees" | "transfer" | "value" | "payment" | "taken_back";
+  /** In base units, with a minus sign if money left. */
+  amount: string;
+  counterparty: Address | null;
+  memo?: string;
+}
+
+export type KeyChange =
+  | { type: "claim"; inviter: Address; invitation: Hex; key: Address }
+  | { type: "add" | "drop"; key: Address }
+  | { type: "object" | "withdraw_objection" };
+
+/** It names each account by its number. */
+export type Order =
+  | {
+      type: "invite";
+      inviter: Address;
+      members: [number, number][];
+      expires: Whole;
+      delay_ms: Whole;
+    }
+  | { type: "void_batch"; inviter: Address }
+  | { type: "void_invitations"; members: number[] }
+  | { type: "replace_keys"; member: number; key: Address }
+  | { type: "take_back"; inviter: Address; members: number[]; to: Address }
+  | { type: "set_allowance"; amount: Amount; period_ms: Whole }
+  | { type: "empty_sponsor"; to: Address };
+
+export interface Motion {
+  guardian: Address;
+  until: Whole;
+  order: Order;
+}
+
 export type Action =
-  | { type: "transfer"; to: Address; amount: Amount }
+  | { type: "transfer"; to: Address; amount: Amount; memo?: string }
+  | { type: "keys"; change: KeyChange }
+  | { type: "guard"; motion: Motion; approval: number | null }
   | { type: "deploy"; code: Hex; reads: Address[] }
   | Call
   | { type: "cancel"; nonce: Whole }
@@ -197,6 +281,8 @@ export interface Body {
   sender: Address;
   nonce: Whole;
   expires: Whole | null;
+  /** The key that signs, if the sender is a member's account. */
+  key?: Address;
   action: Action;
 }
 
@@ -287,6 +373,8 @@ export interface TransactionInfo {
   units: number;
   fee: Amount;
   refund: Amount;
+  /** Who paid the fee, if that was not the sender. */
+  payer?: Address;
   started_height: number | null;
   ended_height: number | null;
   waiting: Waiting | null;

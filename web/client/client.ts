@@ -6,7 +6,7 @@ import { Contract } from "./contract.ts";
 import { Delivery, transactionPath, type WaitOptions } from "./delivery.ts";
 import { Refused, unlessNotFound } from "./errors.ts";
 import { chainId } from "./genesis.ts";
-import type { Key } from "./key.ts";
+import type { SigningKey } from "./key.ts";
 import { Nodes } from "./nodes.ts";
 import { type VerifiedBalance, verifyBalance } from "./proof.ts";
 import { randomWord, Signer } from "./transaction.ts";
@@ -95,6 +95,27 @@ export class Client {
     return this.#read(`/v1/accounts/${segment(address)}`);
   }
 
+  /** The keys of a member's account. With an `inviter`, also whether its invitation can claim it. */
+  async accountKeys(address: api.Address, inviter?: api.Address): Promise<api.AccountKeys> {
+    return this.#read(`/v1/accounts/${segment(address)}/keys`, inviter ? { inviter } : {});
+  }
+
+  /** A contract's sponsor and allowance, and the motions before its board. */
+  async guardian(address: api.Address): Promise<api.Guardian> {
+    return this.#read(`/v1/guardians/${segment(address)}`);
+  }
+
+  /**
+   * A page of all that has changed a final balance, the oldest first. It starts at the genesis, at
+   * a `cursor` or at a time, or ends `before` a cursor or `"now"`. Only an archive node has it.
+   */
+  async history(
+    address: api.Address,
+    query: { cursor?: string; from_time?: number; before?: string; limit?: number } = {},
+  ): Promise<api.AccountHistory> {
+    return this.#http.request(`/v1/accounts/${segment(address)}/history`, { query });
+  }
+
   /** The first page of the sender's calls that wait or run. */
   async openCalls(address: api.Address): Promise<api.OpenCalls> {
     return this.#http.request(`/v1/accounts/${segment(address)}/calls`);
@@ -137,18 +158,21 @@ export class Client {
     return info && new Contract(info, this.#http, this.#level);
   }
 
-  /** A signer for this chain. It draws again if an earlier signer of the key had its word. */
-  async signer(key: Key): Promise<Signer> {
+  /**
+   * A signer for this chain, and for the key's own account or a member's. It draws again if an
+   * earlier signer for that account had its word.
+   */
+  async signer<K extends SigningKey>(key: K, account = key.address): Promise<Signer<K>> {
     const [chain, first] = [chainId(await this.genesis()), randomWord()];
     // In a halt no node can tell, and signing must not wait for that.
     const signal = AbortSignal.timeout(2_000);
     const isUsed = await this.#http
-      .request(`/v1/accounts/${key.address}/nonces/${first}`, { signal })
+      .request(`/v1/accounts/${segment(account)}/nonces/${first}`, { signal })
       .then(
         () => true,
         (error) => error instanceof Refused && error.code === "history_unavailable",
       );
-    return new Signer(chain, key, isUsed ? randomWord() : first, true);
+    return new Signer(chain, key, isUsed ? randomWord() : first, true).forAccount(account);
   }
 
   /** Gives the transaction's id once a node has it on disk. */

@@ -1,9 +1,9 @@
-// Refusing a transaction that its sender cannot pay for, before it leaves.
+// Refusing a transaction that its sender cannot pay for, or that its key may not sign, before it leaves.
 //
 // Once it has left, `cannot_pay` shows nothing: a proxy may have left a copy at a node that took it
 // while the money was there, and that copy is paid when money comes again.
 
-import type { Account, Amount, Genesis, Hex, Transaction } from "./api.ts";
+import type { Account, AccountKeys, Amount, Genesis, Hex, Transaction } from "./api.ts";
 import { Refused, unlessNotFound } from "./errors.ts";
 import { leastBalance, NONCES_PER_WORD, transactionId } from "./transaction.ts";
 import type { Transport } from "./transport.ts";
@@ -43,19 +43,31 @@ export class Funds {
       (await unlessNotFound(this.#http.request(path, { query: { at: "confirmed" }, signal }))) ===
       null;
     if (transaction.chain !== terms.chain) return null;
-    if ((await read()) >= leastBalance(transaction, unitPrice, true)) return null;
+    const { key, action } = transaction;
+    const query = { at: "confirmed", max_age_ms: 0 };
+    const member =
+      key && (await this.#http.request<AccountKeys>(`${account}/keys`, { query, signal }));
+    const isClaim = action.type === "keys" && action.change.type === "claim";
+    const isDenied = !!member && !isClaim && !member.keys.includes(key);
+    const least = (opensWord: boolean) =>
+      leastBalance(transaction, unitPrice, opensWord, BigInt(member ? member.sponsorship : 0));
+    if (!isDenied && (await read()) >= least(true)) return null;
     // Only a refusal needs all that is confirmed by now, which takes a node longer.
     const balance = await read({ max_age_ms: 0 });
     const opensWord =
       nonce > 0n &&
       nonce % BigInt(NONCES_PER_WORD) === 0n &&
       (await isUnknown(`${account}/nonces/${nonce + 1n}`));
-    const needed = leastBalance(transaction, unitPrice, opensWord);
+    const needed = least(opensWord);
     // An earlier run may have sent it, and the money may be gone for that very reason.
     const isShort =
-      balance < needed &&
+      (isDenied || balance < needed) &&
       (await isUnknown(`/v1/transactions/${transactionId(transaction)}`)) &&
       (await isUnknown(`${account}/nonces/${nonce}`));
+    if (isShort && isDenied) {
+      const message = "the key that signed is not one of the account's keys";
+      return new Refused({ code: "denied", message });
+    }
     const message = `it needs at least ${needed} base units, and the sender has ${balance}: add money, or send less`;
     return isShort ? new Refused({ code: "cannot_pay", message }) : null;
   }

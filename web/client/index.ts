@@ -16,7 +16,8 @@ export {
   WouldFail,
 } from "./errors.ts";
 export { chainId, finalQuorum, genesisHash, verifyCertificate } from "./genesis.ts";
-export { Key } from "./key.ts";
+export { Key, type SigningKey } from "./key.ts";
+export { Invitation, MAX_MEMO_BYTES, memberAddress, memberNumber } from "./members.ts";
 export { provenBalance, type VerifiedBalance, verifyBalance } from "./proof.ts";
 export { type SealedKey, sealKey, unsealKey } from "./sealed.ts";
 export {

@@ -27,6 +27,12 @@ export function signsNothing(address: Address): boolean {
   );
 }
 
+/** Anything that signs, such as a key that the browser keeps and will not hand over. */
+export interface SigningKey {
+  readonly address: Address;
+  sign(message: Bytes): Hex | Promise<Hex>;
+}
+
 /** A key that signs. Logging it or turning it into JSON shows only its address. */
 export class Key {
   readonly address: Address;

@@ -4,7 +4,8 @@ import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { addressBytes } from "./address.ts";
 import type { Action, Address, Amount, Body, Call, Hex, Transaction, Whole } from "./api.ts";
 import * as borsh from "./borsh.ts";
-import { holds, type Key, statement } from "./key.ts";
+import { holds, type Key, type SigningKey, statement } from "./key.ts";
+import { encodeKeyChange, encodeMotion, invites } from "./members.ts";
 
 export const NONCES_PER_WORD = 256;
 const NONCE_WORD_UNITS = 12;
@@ -13,6 +14,7 @@ const SIGNATURE_BYTES = 64;
 /** The chain, the sender, the nonce, no expiry, and the signature. */
 const ENVELOPE_BYTES = 16 + 32 + 8 + 1 + SIGNATURE_BYTES;
 const SALT_BYTES = 8;
+const KEY_BYTES = 32;
 /** Above those who count from zero, and far enough below 2^53 to stay exact. */
 const FIRST_NONCES = { start: 2 ** 32, end: 2 ** 52 };
 /** Salts lie from here to twice this: as times, between the years 6000 and 11000. */
@@ -32,8 +34,19 @@ function encodeCall(call: Omit<Call, "type">): borsh.Bytes {
 function encodeAction(action: Action): borsh.Bytes {
   const { fromHex, integer, list, option, sized, variant } = borsh;
   switch (action.type) {
-    case "transfer":
-      return variant(0, addressBytes(action.to), integer("u128", action.amount));
+    case "transfer": {
+      const terms = [addressBytes(action.to), integer("u128", action.amount)];
+      if (action.memo === undefined) return variant(0, ...terms);
+      return variant(16, ...terms, borsh.string(action.memo));
+    }
+    case "keys":
+      return variant(17, encodeKeyChange(action.change));
+    case "guard":
+      return variant(
+        18,
+        encodeMotion(action.motion),
+        option(action.approval, (count) => integer("u32", count)),
+      );
     case "deploy":
       return variant(1, sized(fromHex(action.code)), list(action.reads, addressBytes));
     case "call":
@@ -62,11 +75,14 @@ function encodeAction(action: Action): borsh.Bytes {
 
 /** The borsh form of a transaction, without the signature that follows it. */
 export function encodeBody(body: Body): borsh.Bytes {
+  const expiry = body.expires == null ? [] : [borsh.integer("u64", body.expires)];
   return concatBytes(
     borsh.fromHex(body.chain, 16),
     addressBytes(body.sender),
     borsh.integer("u64", body.nonce),
-    borsh.option(body.expires, (time) => borsh.integer("u64", time)),
+    Uint8Array.of((expiry.length > 0 ? 1 : 0) | (body.key ? 2 : 0)),
+    ...expiry,
+    ...(body.key ? [addressBytes(body.key)] : []),
     encodeAction(body.action),
   );
 }
@@ -80,19 +96,30 @@ function pays(action: Action): boolean {
 }
 
 /** The most that a signer's call can cost. A node refuses it from a sender who has less. */
-export function maxFee(call: Call, unitPrice: Amount): Amount {
-  const bytes = ENVELOPE_BYTES + (pays(call) ? SALT_BYTES : 0) + encodeAction(call).length;
+export function maxFee(call: Call, unitPrice: Amount, isMember = false): Amount {
+  const bytes =
+    ENVELOPE_BYTES +
+    (pays(call) ? SALT_BYTES : 0) +
+    (isMember ? KEY_BYTES : 0) +
+    encodeAction(call).length;
   const size = Math.ceil(bytes / BYTES_PER_UNIT);
   return `${BigInt(size + NONCE_WORD_UNITS) * BigInt(unitPrice) + prepaid(call, unitPrice)}`;
 }
 
-/** What a sender must hold for a node to take anything but a cancel. */
-export function leastBalance(body: Body, unitPrice: Amount, opensWord: boolean): bigint {
+/** What a sender must hold for a node to take anything but a cancel, if a sponsor pays up to `sponsorship`. */
+export function leastBalance(
+  body: Body,
+  unitPrice: Amount,
+  opensWord: boolean,
+  sponsorship = 0n,
+): bigint {
   const { action } = body;
   const size = Math.ceil((encodeBody(body).length + SIGNATURE_BYTES) / BYTES_PER_UNIT);
   const fee = BigInt(size + (opensWord ? NONCE_WORD_UNITS : 0)) * BigInt(unitPrice);
-  if (action.type === "call") return fee + prepaid(action, unitPrice) + BigInt(action.value);
-  return action.type === "transfer" ? fee + BigInt(action.amount) : fee;
+  const fees = fee + (action.type === "call" ? prepaid(action, unitPrice) : 0n);
+  const value =
+    action.type === "call" ? action.value : action.type === "transfer" ? action.amount : 0;
+  return (fees > sponsorship ? fees : 0n) + BigInt(value);
 }
 
 function prepaid(call: Call, unitPrice: Amount): bigint {
@@ -109,7 +136,11 @@ export function signBody(body: Body, key: Key): Transaction {
 
 /** Whether a node would accept the signature. */
 export function isSigned(transaction: Transaction): boolean {
-  return holds(transaction.sender, message(transaction), transaction.signature);
+  const { chain, sender, key = sender, action, signature } = transaction;
+  const claim = action.type === "keys" && action.change.type === "claim" ? action.change : null;
+  return (
+    holds(key, message(transaction), signature) && (!claim || invites(chain, claim, sender, key))
+  );
 }
 
 /** A u64 as the API writes it. It refuses a number that JavaScript has already rounded. */
@@ -132,16 +163,17 @@ export function randomWord(): number {
  * share the key do not pick the same ones. If they do, a random expiry after the year 6000, its
  * salt, keeps two like payments from being one transaction: one of them fails, and says so.
  */
-export class Signer {
+export class Signer<K extends SigningKey = Key> {
   readonly #chain: Hex;
-  readonly #key: Key;
+  readonly #key: K;
+  #account: Address | undefined;
   readonly #salt: number | null;
   #nonce: bigint;
 
   /** A `firstNonce` is for a key's only user, who needs no salt. */
   constructor(
     chain: Hex,
-    key: Key,
+    key: K,
     firstNonce?: Whole | bigint,
     isSalted = firstNonce === undefined,
   ) {
@@ -151,19 +183,36 @@ export class Signer {
     this.#nonce = BigInt(whole(firstNonce ?? randomWord()));
   }
 
+  /** From now on it signs for a member's account that has its key among its keys. */
+  forAccount(account: Address): this {
+    this.#account = account === this.#key.address ? undefined : account;
+    return this;
+  }
+
+  /** The account for which it signs. */
   get address(): Address {
-    return this.#key.address;
+    return this.#account ?? this.#key.address;
   }
 
   /** `expires` is the latest time, in milliseconds since 1970, at which a block may first hold it. */
-  sign(action: Action, expires: Whole | bigint | null = null): Transaction {
-    const body = {
+  sign(this: Signer<Key>, action: Action, expires: Whole | bigint | null = null): Transaction {
+    return signBody(this.#body(action, expires), this.#key);
+  }
+
+  /** The same with any kind of key. */
+  async signAsync(action: Action, expires: Whole | bigint | null = null): Promise<Transaction> {
+    const body = this.#body(action, expires);
+    return { ...body, signature: await this.#key.sign(message(body)) };
+  }
+
+  #body(action: Action, expires: Whole | bigint | null): Body {
+    return {
       chain: this.#chain,
       sender: this.address,
       nonce: whole(this.#nonce++),
       expires: expires !== null ? whole(expires) : pays(action) ? this.#salt : null,
+      ...(this.#account ? { key: this.#key.address } : {}),
       action,
     };
-    return signBody(body, this.#key);
   }
 }

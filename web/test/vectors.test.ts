@@ -85,6 +85,14 @@ test("transactions have the listed bytes, ids and signatures", () => {
   }
 });
 
+test("a member's address follows from its guardian and its number", () => {
+  const guard = vectors.transactions.find(({ transaction }) => transaction.action.type === "guard");
+  assert.ok(guard?.transaction.action.type === "guard");
+  const { sender, action } = guard.transaction;
+  assert.equal(mg.memberAddress(action.motion.guardian, 0x01020304), sender);
+  assert.deepEqual([sender, key.address].map(mg.memberNumber), [0x01020304, null]);
+});
+
 test("only the listed certificates and proofs hold", () => {
   for (const [genesis, hash, quorum] of vectors.geneses) {
     assert.deepEqual([mg.genesisHash(genesis), mg.finalQuorum(genesis)], [hash, quorum]);

@@ -9,6 +9,7 @@ mod chain;
 mod contract;
 mod freshness;
 pub mod limits;
+mod members;
 mod problem;
 mod producers;
 pub mod schema;
@@ -29,6 +30,10 @@ pub use contract::{
     LineSummary, Lines, Simulation, View,
 };
 pub use freshness::{Beat, Demand, Health, header};
+pub use members::{
+    AccountKeys, Claimed, Denial, Guardian, InvitationBatch, Invitations, MotionCount, OpenMotion,
+    WaitingChange,
+};
 pub use problem::{ErrorCode, Problem};
 pub use producers::{ProducerInfo, Producers, distinct_names};
 pub use statement::{AccountEntry, AccountHistory, Change, Reason};

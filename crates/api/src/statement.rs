@@ -24,6 +24,9 @@ pub struct AccountHistory {
     pub cursor: String,
     /// Whether more may follow up to this height.
     pub more: bool,
+    /// In answer to `before`, the `before` of the entries that precede these, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier: Option<String>,
 }
 
 /// One change of a balance. A transaction counts in the block in which it ended.

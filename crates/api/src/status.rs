@@ -191,6 +191,13 @@ pub struct TransactionInfo {
     pub events: Vec<ContractEvent>,
     /// What came of it, if it is a stop that succeeded.
     pub stop: Option<StopCount>,
+    /// Where a board's motion stands, if this was an officer's word on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub motion: Option<crate::MotionCount>,
+    /// Who paid the fee, once it has ended, if that was not the sender.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Address>)]
+    pub payer: Option<Address>,
 }
 
 /// How many of a contract's authority have asked to stop its computation.
@@ -230,6 +237,8 @@ impl TransactionInfo {
             result: None,
             events: Vec::new(),
             stop: None,
+            motion: None,
+            payer: None,
         }
     }
 

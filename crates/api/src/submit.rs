@@ -147,8 +147,8 @@ pub enum JsonAction {
         /// The order.
         #[schema(value_type = schema::Motion)]
         motion: Motion,
-        /// Whether the officer approves it, or takes their approval back.
-        approves: bool,
+        /// To approve it, how often the officer has revoked it so far. Null is a revocation.
+        approval: Option<u32>,
     },
 }
 
@@ -162,7 +162,7 @@ impl From<&Transaction> for JsonTransaction {
                 JsonAction::Transfer { to, amount, memo: Some(memo) }
             }
             Action::Keys(change) => JsonAction::Keys { change },
-            Action::Guard { motion, approves } => JsonAction::Guard { motion, approves },
+            Action::Guard { motion, approval } => JsonAction::Guard { motion, approval },
             Action::Deploy { code, reads } => JsonAction::Deploy { code: Bytes(code), reads },
             Action::Call(call) | Action::CallWithMemory { call, .. } => {
                 let Call { contract, method, input, value, max_units, tip } = call;
@@ -197,7 +197,7 @@ impl JsonTransaction {
         let action = match action {
             JsonAction::Transfer { to, amount, memo } => Action::transfer(to, amount, memo),
             JsonAction::Keys { change } => Action::Keys(change),
-            JsonAction::Guard { motion, approves } => Action::Guard { motion, approves },
+            JsonAction::Guard { motion, approval } => Action::Guard { motion, approval },
             JsonAction::Deploy { code, reads } => Action::Deploy { code: code.0, reads },
             JsonAction::Call { contract, method, input, value, max_units, tip, max_memory_mib } => {
                 Call { contract, method, input: input.0, value, max_units, tip }
@@ -307,7 +307,7 @@ mod tests {
                     until: Timestamp(u64::MAX),
                     order: marrowgate_types::Order::SetAllowance { amount, period_ms: u64::MAX },
                 },
-                approves: true,
+                approval: Some(0),
             },
         ] {
             let (chain, expires) = (ChainId([7; 16]), Some(Timestamp(5)));

@@ -2,16 +2,16 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 
 use anyhow::Context;
 use marrowgate_client::Client;
-use marrowgate_types::SecretKey;
+use marrowgate_types::{Address, SecretKey};
 use serde::Serialize;
 
 use crate::send::Note;
-use crate::show;
+use crate::{passphrase, show};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -37,6 +37,12 @@ pub(crate) struct Global {
     /// The key file that signs
     #[arg(long, global = true, env = "MARROWGATE_KEY", value_name = "FILE")]
     pub(crate) key: Option<PathBuf>,
+    /// That file's key, once it has been read, so that its passphrase is asked for once.
+    #[arg(skip)]
+    secret_key: OnceLock<SecretKey>,
+    /// The member's account for which --key signs [default: the key's own address]
+    #[arg(long, global = true, env = "MARROWGATE_ACCOUNT", value_name = "ADDRESS")]
+    pub(crate) account: Option<Address>,
     /// Print one JSON object on standard output
     #[arg(long, global = true)]
     pub(crate) json: bool,
@@ -57,10 +63,22 @@ impl Global {
 
     /// The key that `--key` names.
     pub(crate) fn secret_key(&self) -> anyhow::Result<SecretKey> {
-        let path = self.key.as_deref().context(
+        if let Some(key) = self.secret_key.get() {
+            return Ok(key.clone());
+        }
+        let key = passphrase::read_key(self.key_file()?)?;
+        Ok(self.secret_key.get_or_init(|| key).clone())
+    }
+
+    fn key_file(&self) -> anyhow::Result<&Path> {
+        self.key.as_deref().context(
             "this command signs with a key: name its file with --key FILE or MARROWGATE_KEY",
-        )?;
-        Ok(marrowgate_keyfile::read(path)?)
+        )
+    }
+
+    /// The account that `--account` or `--key` names. That needs no passphrase.
+    pub(crate) fn sender(&self) -> anyhow::Result<Address> {
+        self.account.map_or_else(|| Ok(marrowgate_keyfile::address(self.key_file()?)?), Ok)
     }
 
     /// How old the answers are that this command shows, if they are stale.

@@ -21,6 +21,7 @@ mod commands;
 mod global;
 mod memory;
 mod overflow;
+mod passphrase;
 mod progress;
 #[cfg(test)]
 mod reference;

@@ -112,7 +112,7 @@ impl<'a> Session<'a> {
         let key = global.secret_key()?;
         let client = args.connect(global).await?;
         let params = client.genesis().await?.params.clone();
-        let signer = client.signer(key).await?;
+        let signer = client.signer_for(global.account.unwrap_or(key.address()), key).await?;
         Ok(Self { signer, client, params, global, args: *args })
     }
 

@@ -122,6 +122,14 @@ pub(crate) fn transaction(info: &TransactionInfo, decimals: u8) -> Fields {
     fields
 }
 
+/// A time of the chain's, in UTC.
+pub(crate) fn time(time: marrowgate_types::Timestamp) -> impl Display {
+    /// The end of the year 9999.
+    const LAST_MS: u64 = 253_402_300_799_999;
+    let since = std::time::Duration::from_millis(time.0.min(LAST_MS));
+    humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + since)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

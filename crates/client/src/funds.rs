@@ -1,13 +1,13 @@
-//! Refusing a transaction that its sender cannot pay for, before it leaves.
+//! Refusing a transaction that its sender cannot pay for, or that its key may not sign, before it leaves.
 //!
 //! Once it has left, `cannot_pay` shows nothing: a proxy may have left a copy at a node that took it
 //! while the money was there, and that copy is paid when money comes again.
 
 use std::time::Duration;
 
-use marrowgate_api::{Account, ErrorCode, Level, Problem};
+use marrowgate_api::{Account, AccountKeys, ErrorCode, Level, Problem};
 use marrowgate_types::{
-    Action, Amount, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce, Transaction, Units,
+    Action, Amount, KeyChange, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce, Transaction, Units,
 };
 
 use crate::{Client, NonceUse, Result};
@@ -15,19 +15,22 @@ use crate::{Client, NonceUse, Result};
 /// A node that cannot tell in this time is sent the transaction, and judges it itself.
 const CHECK_TIME: Duration = Duration::from_secs(5);
 
-/// What the sender must hold at least, if the nonce costs `nonce_units`.
-fn cost(transaction: &Transaction, unit_price: Amount, nonce_units: Units) -> Option<Amount> {
+/// What the sender must hold at least, if the nonce costs `nonce_units` and a sponsor pays fees of up
+/// to `sponsorship`.
+fn cost(
+    transaction: &Transaction,
+    unit_price: Amount,
+    nonce_units: Units,
+    sponsorship: Amount,
+) -> Option<Amount> {
     let body = transaction.body();
-    // A sponsor may pay the fees of a member.
-    if body.key.is_some() {
-        return Some(body.action.value());
-    }
     let prepaid = match body.action.call() {
         Some(call) => unit_price.checked_add(call.tip)?.checked_times(call.max_units)?,
         None => Amount::ZERO,
     };
     let for_size = unit_price.checked_times(transaction.size_units() + nonce_units)?;
-    for_size.checked_add(prepaid)?.checked_add(body.action.value())
+    let fees = Some(for_size.checked_add(prepaid)?).filter(|&fees| fees > sponsorship);
+    fees.unwrap_or_default().checked_add(body.action.value())
 }
 
 impl Client {
@@ -45,10 +48,18 @@ impl Client {
         let (body, genesis) = (transaction.body(), self.genesis().await?);
         let (sender, nonce) = (body.sender, body.nonce);
         let unit_price = self.params().await?.unit_price;
-        let cost =
-            |nonce_units| cost(transaction, unit_price, nonce_units).unwrap_or(Amount(u128::MAX));
+        let (mut sponsorship, mut is_denied) = (Amount::ZERO, false);
+        if let Some(key) = body.key {
+            let found: AccountKeys =
+                self.get(&format!("/v1/accounts/{sender}/keys?max_age_ms=0")).await?;
+            let is_claim = matches!(body.action, Action::Keys(KeyChange::Claim { .. }));
+            (sponsorship, is_denied) = (found.sponsorship, !is_claim && !found.keys.contains(&key));
+        }
+        let cost = |nonce_units| {
+            cost(transaction, unit_price, nonce_units, sponsorship).unwrap_or(Amount(u128::MAX))
+        };
         if body.chain != genesis.chain()
-            || self.account(sender).await?.balance >= cost(NONCE_WORD_UNITS)
+            || !is_denied && self.account(sender).await?.balance >= cost(NONCE_WORD_UNITS)
         {
             return Ok(None);
         }
@@ -62,9 +73,13 @@ impl Client {
             nonce.0 > 0 && nonce.0 % NONCES_PER_WORD == 0 && is_unused(Nonce(nonce.0 + 1)).await?;
         let needed = cost(if opens_word { NONCE_WORD_UNITS } else { Units::ZERO });
         // An earlier run may have sent it, and the money may be gone for that very reason.
-        let is_short = balance < needed
+        let is_short = (is_denied || balance < needed)
             && self.transaction(transaction.id()).await?.is_none()
             && is_unused(nonce).await?;
+        if is_denied {
+            let message = "the key that signed is not one of the account's keys";
+            return Ok(is_short.then(|| Problem::new(ErrorCode::Denied, message)));
+        }
         let message = format!(
             "it needs at least {needed} base units, and the sender has {balance}: add money, or \
              send less"

@@ -128,6 +128,25 @@ impl Client {
         self.get(&format!("/v1/accounts/{address}/history?cursor={cursor}&limit={limit}")).await
     }
 
+    /// Every change of a final balance in a stretch of time, and the height up to which that is all.
+    pub async fn entries_between(
+        &self,
+        address: Address,
+        times: std::ops::RangeInclusive<marrowgate_types::Timestamp>,
+    ) -> Result<(Vec<marrowgate_api::AccountEntry>, Height)> {
+        let (route, mut all) = (format!("/v1/accounts/{address}/history?limit=1000"), Vec::new());
+        let mut start = format!("from_time={}", times.start());
+        loop {
+            let page: AccountHistory = self.get(&format!("{route}&{start}")).await?;
+            let is_past = page.entries.last().is_some_and(|it| it.time > *times.end());
+            all.extend(page.entries.into_iter().filter(|it| times.contains(&it.time)));
+            if is_past || !page.more {
+                return Ok((all, page.height));
+            }
+            start = format!("cursor={}", page.cursor);
+        }
+    }
+
     /// Any number of balances, all of one state.
     pub async fn balances(&self, addresses: &[Address]) -> Result<Balances> {
         let start = Instant::now();

@@ -3,9 +3,10 @@
 use std::sync::LazyLock;
 
 use marrowgate_ledger::Outcome;
-use marrowgate_ledger::sandbox::{self, FAUCET, FEE_ACCOUNT, Sandbox};
+use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Fuel, Nonce, Params, Signature, Transaction, Units, encode,
+    Action, Address, Amount, Body, Call, Fuel, KeyChange, Motion, Nonce, Order, Params, SecretKey,
+    Signature, Timestamp, Transaction, Units, encode,
 };
 use marrowgate_vm::{Guest, Host, Interrupt, Limits, Machine, Module, NoPages};
 
@@ -56,10 +57,50 @@ pub(crate) fn sample_transactions() -> Vec<Transaction> {
 }
 
 pub(crate) fn transactions() -> Vec<Vec<u8>> {
-    vec![encode(&sample_transactions())]
+    vec![encode(&sample_transactions()), encode(&of_members())]
 }
 
-/// No transaction fails a block, and the accounts that can be named never hold more than all.
+/// A member is invited, sponsored and paid. They claim and spend, and their keys change.
+fn of_members() -> Vec<Transaction> {
+    let (guardian, chain) = (first_contract(), Sandbox::new().state().ledger().genesis().chain());
+    let [inviter, own, other] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]).address());
+    let (account, never) = (Address::of_member(guardian, 1), Timestamp(u64::MAX));
+    let order = |order| Action::Guard {
+        motion: Motion { guardian, until: never, order },
+        approval: Some(0),
+    };
+    let by_board = [
+        order(Order::Invite { inviter, members: vec![(1, 2)], expires: never, delay_ms: 1 }),
+        order(Order::SetAllowance { amount: Amount(9_000), period_ms: 1 }),
+        Action::transfer(account.sponsor(), Amount(50_000), None),
+        Action::transfer(account, Amount(500), Some("memo".into())),
+    ];
+    let by_member = [
+        Action::Keys(KeyChange::Claim { inviter, invitation: Signature::ZERO, key: own }),
+        Action::Call(call(guardian)),
+        Action::TopUp { nonce: Nonce(6), max_units: Units(3_000), tip: Amount(1) },
+        Action::Keys(KeyChange::Add { key: other }),
+        Action::Keys(KeyChange::Drop { key: other }),
+        Action::Keys(KeyChange::Object),
+    ];
+    let at_last = [
+        Order::ReplaceKeys { member: 1, key: inviter },
+        Order::TakeBack { inviter, members: vec![2], to: FAUCET },
+        Order::VoidInvitations { members: vec![2] },
+        Order::VoidBatch { inviter },
+        Order::EmptySponsor { to: FAUCET },
+    ];
+    let all = by_board.map(|it| (FAUCET, None, it)).into_iter();
+    let all = all.chain(by_member.map(|it| (account, Some(own), it)));
+    let all = all.chain(at_last.map(|it| (FAUCET, None, order(it))));
+    let transaction = |((sender, key, action), nonce)| {
+        let body = Body { chain, sender, nonce: Nonce(nonce), expires: None, key, action };
+        Transaction::new(body, Signature::ZERO).unwrap()
+    };
+    all.zip(1..).map(transaction).collect()
+}
+
+/// No transaction fails a block, and money is conserved.
 pub(crate) fn check_transactions(bytes: &[u8]) -> bool {
     static DEPLOYED: LazyLock<Sandbox> = LazyLock::new(|| {
         let params = Params { block_units: Units(500), max_live: 1, ..Params::default() };
@@ -70,7 +111,10 @@ pub(crate) fn check_transactions(bytes: &[u8]) -> bool {
     let Some(transactions) = canonical::<Vec<Transaction>>(bytes) else { return false };
     let mut chain = DEPLOYED.clone();
     // Nobody has a contract's key.
-    for transaction in transactions.into_iter().filter(|it| it.body().sender != first_contract()) {
+    let parties = |it: &Transaction| [it.body().sender, it.body().signer()];
+    for transaction in
+        transactions.into_iter().filter(|it| !parties(it).contains(&first_contract()))
+    {
         let _ = chain.state().admit(&transaction, chain.state().time()).unwrap();
         chain.submit(transaction);
     }
@@ -80,8 +124,7 @@ pub(crate) fn check_transactions(bytes: &[u8]) -> bool {
         chain.state().open_calls().map(Result::unwrap).for_each(|call| {
             chain.state().open_call(call.sender, call.nonce).unwrap().unwrap();
         });
-        let balances = [FAUCET, FEE_ACCOUNT, first_contract()].map(|it| chain.balance(it));
-        assert!(balances.into_iter().try_fold(Amount::ZERO, Amount::checked_add).is_some());
+        assert_eq!(chain.state().money().unwrap(), Some(sandbox::SUPPLY));
     }
     true
 }

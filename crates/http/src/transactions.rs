@@ -205,6 +205,7 @@ fn ended(
     let step = receipt.call().and_then(|call| call.started.map(|_| call.steps));
     let mut info = TransactionInfo {
         refund: receipt.refund(),
+        payer: Some(receipt.payer()).filter(|it| *it != receipt.sender),
         started_height: receipt.call().map_or(Some(height), |call| call.started),
         ended_height: Some(height),
         failure: receipt.failure().map(|failure| describe::failure(failure, step)),
@@ -218,6 +219,12 @@ fn ended(
         Kind::Deploy { contract } if info.failure.is_none() => info.contract = Some(*contract),
         &Kind::Stop { computation, approvals, threshold } if info.failure.is_none() => {
             info.stop = Some(marrowgate_api::StopCount { computation, approvals, threshold });
+        }
+        Kind::Guard(guard) if info.failure.is_none() => {
+            let (is_done, approvals, threshold) = (guard.is_done, guard.approvals, guard.threshold);
+            let taken_back = guard.moved.iter().map(|&(_, _, amount)| amount).sum();
+            info.motion =
+                Some(marrowgate_api::MotionCount { is_done, approvals, threshold, taken_back });
         }
         Kind::Call(call) => {
             info.contract = Some(call.contract);

@@ -151,6 +151,8 @@ pub enum BadKeyChange {
     PastExpiry,
     #[error("money can be taken back only from accounts whose invitation has expired unused")]
     TooEarly,
+    #[error("the officer has revoked this order since they signed the approval")]
+    Revoked,
 }
 
 /// Why a reservation cannot be made or ended.

@@ -7,6 +7,7 @@ use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units, encode};
 
+use crate::accounts::{give_accounts, lacks_address};
 use crate::plan::check;
 use crate::reader::ATTEMPTS;
 use crate::{
@@ -102,6 +103,26 @@ pub async fn found(sender: Sender<'_>, first: Option<&ImportPlan>) -> Result<Tre
     }
 }
 
+/// Deploys a treasury, and approves the import of `members`, which [`load_import`] can then load.
+pub async fn found_for(
+    sender: Sender<'_>,
+    members: &[Member],
+) -> Result<(Treasury, ImportPlan), Error> {
+    check(members)?;
+    check_payable(sender.client, members).await?;
+    let first_run = first_run(sender.client).await?;
+    if !members.iter().any(lacks_address) {
+        let plan = ImportPlan::first(members)?.fitted(first_run);
+        return Ok((found(sender, Some(&plan)).await?, plan));
+    }
+    // Accounts follow from the register's address, which is certain only once it is deployed.
+    let treasury = found(sender.in_passing(), None).await?;
+    let members = give_accounts(treasury.register, &Register::default(), members, 1)?;
+    let plan = ImportPlan::first(&members)?.fitted(first_run);
+    sender.send_all(&sender.sign([on(treasury.begin_import(&plan), Basis::FIRST)])?, drop).await?;
+    Ok((treasury, plan))
+}
+
 async fn found_in_stages(
     sender: Sender<'_>,
     first: Option<&ImportPlan>,
@@ -137,11 +158,9 @@ pub async fn create(
     members: &[Member],
     progress: impl FnMut(u64, u64),
 ) -> Result<Treasury, Error> {
-    let plan = ImportPlan::first(members)?.fitted(first_run(sender.client).await?);
-    check_payable(sender.client, members).await?;
     // With no chunk to follow, the founding itself must be waited for.
     let founder = if members.is_empty() { sender } else { sender.in_passing() };
-    let treasury = found(founder, Some(&plan)).await?;
+    let (treasury, plan) = found_for(founder, members).await?;
     // The treasury exists whatever comes of the reservation, so its caller must hear of it.
     let (loaded, _) =
         tokio::join!(load_import(sender, treasury, &plan, progress), sender.reserve(treasury));
@@ -165,7 +184,8 @@ pub async fn plan_import(
     check_payable(client, sheet).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
     let (register, unfinished) = read_register(&reader).await?;
-    let plan = ImportPlan::between(&register, sheet, replaced)?;
+    let sheet = give_accounts(treasury.register, &register, sheet, 1)?;
+    let plan = ImportPlan::between(&register, &sheet, replaced)?;
     let first_run = first_run(client).await?;
     Ok(match unfinished {
         Some((import, loaded)) => Some(plan.resuming_or_fitted(&import, &loaded, first_run)),

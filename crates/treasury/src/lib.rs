@@ -5,6 +5,7 @@
 //! Ask [`next_attempt`], and then look [`Ahead`], before sending a payment that may have been sent before.
 //! Bind an approval with [`on`] to what its officer saw, and sign it with its [`approval_nonce`].
 
+mod accounts;
 mod ahead;
 mod attempt;
 mod basis;
@@ -24,6 +25,7 @@ mod table;
 pub mod units;
 mod voting;
 
+pub use accounts::{NEW_ACCOUNT, UNSTATED, account_number, give_accounts};
 pub use ahead::{Ahead, RunningPayout, only_approves, sent};
 pub use attempt::{Attempt, approval_nonce, deciding_call, is_taken, next_attempt, paying_call};
 pub use basis::{on, without_basis};
@@ -31,7 +33,7 @@ pub use calls::{Part, Treasury};
 pub use error::Error;
 pub use export::Dividend;
 pub use import::{
-    Sender, create, deploy, found, import, load_import, plan_import, proposed_import,
+    Sender, create, deploy, found, found_for, import, load_import, plan_import, proposed_import,
 };
 pub use marrowgate_treasury_types::{
     BadName, Ballot, BallotAction, Basis, Cause, Change, Chunk, Decision, Digest, Former,
@@ -45,4 +47,5 @@ pub use reader::{Proposals, Reader};
 pub use retirement::Replaced;
 pub use review::{Large, Review, RowChange, Totals};
 pub use stranding::{check_payable, strands, strands_money};
+pub use table::escape as escape_cell;
 pub use voting::SeenVotes;

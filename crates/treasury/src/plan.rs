@@ -11,6 +11,7 @@ use std::collections::{HashMap, HashSet};
 use marrowgate_treasury_types::{Digest, leaf_of, parent_of, proof_len};
 use marrowgate_types::{Address, Units};
 
+use crate::accounts::lacks_address;
 use crate::packing::Packing;
 use crate::retirement::{Replaced, Retirements};
 use crate::{
@@ -36,6 +37,18 @@ pub enum BadMembers {
     RepeatedAddress(Address),
     #[error("the members have {} of the addresses that are retired: give others", .0.len())]
     Retired(Vec<Former>),
+    #[error(
+        "member {id:?} has no address, and may be {earlier:?}, who {state} {address}. If they are, \
+         write that address in their row. If they are someone else, write `new` there{}",
+        if *.others > 0 { format!(". {} more rows are like that", .others) } else { String::new() }
+    )]
+    MayBeEarlier {
+        id: String,
+        earlier: String,
+        state: &'static str,
+        address: Address,
+        others: usize,
+    },
 }
 
 /// How much an import has left to change, by kind.
@@ -98,6 +111,9 @@ impl ImportPlan {
         replaced: Replaced,
     ) -> Result<Self, BadMembers> {
         check(sheet)?;
+        if let Some(Member { id, .. }) = sheet.iter().find(|it| lacks_address(it)) {
+            return Err(BadMembers::Strands { id: id.clone(), what: "not chosen yet" });
+        }
         let Retirements { retired, restored, brought_back } =
             Retirements::of(register, sheet, replaced)?;
         let review = Review::of(register, sheet, &brought_back);
@@ -255,14 +271,16 @@ impl ImportPlan {
 /// The register refuses these too, but only after it has been left half loaded.
 pub(crate) fn check(members: &[Member]) -> Result<(), BadMembers> {
     let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
-    for Member { id, address, .. } in members {
+    for member @ Member { id, address, .. } in members {
         if let Err(why) = check_name(id) {
             return Err(BadMembers::Id(id.clone(), why));
         } else if *address == NOBODY {
             return Err(BadMembers::Strands { id: id.clone(), what: "the zero address" });
         } else if !ids.insert(id) {
             return Err(BadMembers::RepeatedId(id.clone()));
-        } else if !addresses.insert(address) {
+        } else if address.as_member().is_some_and(|(_, number)| number == 0) {
+            return Err(BadMembers::Strands { id: id.clone(), what: "a sponsor's" });
+        } else if !lacks_address(member) && !addresses.insert(address) {
             return Err(BadMembers::RepeatedAddress(*address));
         }
     }

@@ -6,6 +6,7 @@ use marrowgate_client::api::{CallRequest, ErrorCode};
 use marrowgate_treasury_types::{MAX_PAGE, Recovery, proposal_id};
 use marrowgate_types::{Address, Amount, Call, encode};
 
+use crate::accounts::account_number;
 use crate::{
     Ballot, BallotAction, Basis, Digest, Dividend, Error, Former, FundAction, Identity, Import,
     LastVote, LoadedChunk, Member, Officers, Order, Page, Payment, PaymentKind, Proposal,
@@ -123,6 +124,42 @@ impl Reader {
     /// Every address that a member has left, in order.
     pub async fn former(&self) -> Result<Vec<Former>> {
         self.whole(self.treasury.register, "former", &()).await
+    }
+
+    /// One more than the highest number of an account that the register has had. Its lists can be read
+    /// only forwards, so that is found by halving.
+    pub async fn next_account(&self) -> Result<u32> {
+        let (client, register) = (&self.client, self.treasury.register);
+        let (mut next, mut beyond) = (1, u32::MAX);
+        while next < beyond {
+            let middle = next.midpoint(beyond).min(next.saturating_mul(16));
+            let from = (Some(Address::of_member(register, middle)), Some(1u32));
+            let present: Page<Member> = view(client, register, "members", &from).await?;
+            let former: Page<Former> = view(client, register, "former", &from).await?;
+            let found = present
+                .items
+                .iter()
+                .map(|it| it.address)
+                .chain(former.items.iter().map(|it| it.address));
+            match found.filter_map(|it| account_number(register, it)).max() {
+                Some(number) => next = number.saturating_add(1),
+                None => beyond = middle,
+            }
+        }
+        Ok(next)
+    }
+
+    /// A page of the members who have an account of the register's, each with its number, from the
+    /// number `from` on. Then the number at which to go on.
+    pub async fn account_holders(&self, from: u32) -> Result<(Vec<(u32, Member)>, Option<u32>)> {
+        let register = self.treasury.register;
+        let from = (Some(Address::of_member(register, from)), Some(MAX_PAGE));
+        let page: Page<Member> = view(&self.client, register, "members", &from).await?;
+        let holders = page
+            .items
+            .into_iter()
+            .filter_map(|it| Some((account_number(register, it.address)?, it)));
+        Ok((holders.collect(), page.next.and_then(|it| account_number(register, it))))
     }
 
     /// The loaded chunks of the latest import.

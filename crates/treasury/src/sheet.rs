@@ -3,18 +3,22 @@
 //! A sheet is read whole or not at all, and nothing is guessed. A row that cannot be right is a
 //! [`Mistake`]. A row whose bytes have two meanings is a [`Doubt`]. A sheet with doubts loads only if
 //! its importer has [`Stated`] both control totals, and exactly one reading has them.
+//!
+//! A row of totals has no address, and nor has a member who is to get an account. So such a row is a
+//! doubt, unless its id is that of a present member.
 
 mod doubt;
 mod error;
 mod members;
 
+use std::collections::HashSet;
 use std::fmt;
 
 pub use self::doubt::{Doubt, Doubts};
 pub use self::error::{BadRow, Mistake, SheetErrors};
 use self::members::{Outcome, Reading};
 pub use crate::table::number::BadNumber;
-use crate::table::{Column, Table};
+use crate::table::{ABSENT, Column, Table};
 pub use crate::table::{Flaw, TableError};
 use crate::{Former, Member, Totals};
 
@@ -38,6 +42,8 @@ pub struct Options {
     pub worksheet: Option<String>,
     /// The control totals.
     pub stated: Stated,
+    /// The ids of the register's present members.
+    pub present: HashSet<String>,
 }
 
 /// A sheet's control totals, from the importer's own records. Each is checked if it is given.
@@ -69,7 +75,7 @@ impl fmt::Display for Stated {
     }
 }
 
-/// The members of a sheet, in its order.
+/// The members of a sheet, in its order. One who has no address has [`UNSTATED`](crate::UNSTATED).
 pub fn read(bytes: &[u8]) -> Result<Vec<Member>, SheetErrors> {
     read_with(bytes, &Options::default(), &[])
 }
@@ -80,13 +86,31 @@ pub fn read_with(
     options: &Options,
     retired: &[Former],
 ) -> Result<Vec<Member>, SheetErrors> {
-    let columns = std::array::from_fn(|at| {
-        let (name, also) = COLUMNS[at];
-        Column { name, also, chosen: options.columns[at].as_deref() }
-    });
-    let mut table = Table::open(bytes, &columns, options.worksheet.as_deref())?;
+    let columns = |is_address_optional| {
+        std::array::from_fn(|at| {
+            let (name, also) = COLUMNS[at];
+            Column {
+                name,
+                also,
+                chosen: options.columns[at].as_deref(),
+                is_optional: name == "address" && is_address_optional,
+            }
+        })
+    };
+    let mut table = Table::open(bytes, &columns(true), options.worksheet.as_deref())?;
+    let lacks_addresses = table.header.positions[1] == ABSENT;
     let mut read = |reading| members::read(&mut table, reading, options, retired);
-    let Outcome { members, doubts } = read(Reading::AsWritten)?;
+    let Outcome { members, doubts } = read(Reading::FIRST)?;
+    let may_have_them = match &members {
+        Err(SheetErrors::BadRows(rows)) => {
+            rows.iter().any(|it| it.mistake == Mistake::AddressElsewhere)
+        }
+        other => *other == Err(SheetErrors::NoMembers),
+    };
+    if lacks_addresses && may_have_them {
+        // This fails with the headings, and with the option that names one.
+        Table::<3>::open(bytes, &columns(false), options.worksheet.as_deref())?;
+    }
     let stated = options.stated;
     if !(doubts.is_empty() || stated.is_complete()) {
         return Err(members.err().unwrap_or(SheetErrors::Doubtful(doubts)));
@@ -100,7 +124,7 @@ pub fn read_with(
     let mut chosen = None;
     for reading in Reading::others_for(&doubts) {
         if let Some(other) = read(reading)?.members.ok().filter(has_totals) {
-            if chosen.is_some() {
+            if chosen.as_ref().is_some_and(|chosen| *chosen != other) {
                 return Err(SheetErrors::Undecided(doubts));
             }
             chosen = Some(other);

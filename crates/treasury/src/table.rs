@@ -16,10 +16,11 @@ use std::borrow::Cow;
 
 pub use self::error::TableError;
 pub(crate) use self::error::quoted;
-pub(crate) use self::header::{Column, Header};
+pub(crate) use self::header::{ABSENT, Column, Header};
 pub use self::row::Flaw;
 pub(crate) use self::row::Row;
-pub(crate) use self::text::{DELIMITERS, escape, unescape};
+pub use self::text::escape;
+pub(crate) use self::text::{DELIMITERS, unescape};
 use self::workbook::Workbook;
 
 /// How many rows of title and notes may stand above the header.
@@ -48,7 +49,7 @@ impl<'a, const N: usize> Table<'a, N> {
             let text = text::decode(bytes);
             let top = |delimiter| text::rows(&text, delimiter).take(MAX_TITLE_ROWS).collect();
             let tops = DELIMITERS.map(|delimiter| (delimiter, top(delimiter)));
-            let (delimiter, header) = Header::find_all(tops, columns)?.swap_remove(0);
+            let (delimiter, header) = Header::find_all(&tops, columns)?.swap_remove(0);
             return Ok(Self { source: Source::Text { text, delimiter }, header });
         }
         let (mut workbook, mut tops) = (Box::new(Workbook::open(bytes)?), Vec::new());
@@ -58,7 +59,7 @@ impl<'a, const N: usize> Table<'a, N> {
             tops.push((name, top));
         }
         let [(name, header)] =
-            Header::find_all(tops, columns)?.try_into().map_err(|all: Vec<_>| {
+            Header::find_all(&tops, columns)?.try_into().map_err(|all: Vec<_>| {
                 TableError::SeveralWorksheets(all.into_iter().map(|(name, _)| name).collect())
             })?;
         Ok(Self { source: Source::Worksheet { workbook, name }, header })

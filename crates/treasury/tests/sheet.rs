@@ -7,7 +7,7 @@ use marrowgate_treasury::sheet::{
     BadNumber, BadRow, Doubt, Flaw, Mistake, Options, SheetErrors, Stated, TableError, read,
     read_with,
 };
-use marrowgate_treasury::{Dividend, Member, Row, Totals, check_name, share_of};
+use marrowgate_treasury::{Dividend, Member, Row, Totals, UNSTATED, check_name, share_of};
 use marrowgate_types::{Address, Amount, ParseAddressError};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -110,9 +110,9 @@ fn every_bad_row_is_named_with_its_line() {
     let text = sheet("member,address,shares\nd,@1,1,234\ne,,10\nf,@3,1,x\ng\n");
     let expected = [
         (2, Doubt::SplitNumber("1,234".into())),
-        (3, Doubt::MayBeTotal),
-        (5, Doubt::MayBeTotal),
+        (3, Doubt::NoAddress),
         (4, Doubt::ExtraCells(',')),
+        (5, Doubt::MayBeTotal),
     ];
     assert_eq!(doubts(text.as_bytes()), expected);
 }
@@ -401,12 +401,40 @@ fn a_row_with_no_address_is_skipped_only_if_the_stated_totals_leave_it_out() {
         ",bea,,",
     ] {
         let text = format!("name,member,address,shares\nAnn,1,@1,10\n{row}\nBob,3,@2,10\n");
-        assert_eq!(doubts(sheet(&text).as_bytes()), [(3, Doubt::MayBeTotal)], "{row}");
-        assert_eq!(shares_stating(&text, 3, 30), None, "{row}");
+        let doubt = if row.starts_with("Bea") { Doubt::NoAddress } else { Doubt::MayBeTotal };
+        assert_eq!(doubts(sheet(&text).as_bytes()), [(3, doubt)], "{row}");
+        // A row that has an id of its own and shares is a member if the totals count it.
+        let may_be_member = !row.contains(",1,") && !row.starts_with(",,") && row.ends_with("10");
+        assert_eq!(shares_stating(&text, 3, 30), may_be_member.then(|| vec![10; 3]), "{row}");
         assert_eq!(shares_stating(&text, 2, 20), Some(vec![10, 10]), "{row}");
     }
-    let keyless = b"member,address,shares\na,,1\nb,,2\n";
-    assert_eq!(read(keyless), Err(SheetErrors::NoAddresses));
+}
+
+#[test]
+fn members_without_addresses_load_only_as_the_stated_totals_say() {
+    for text in [
+        "member,address,shares\na,,1\nSuma,,2\n",
+        "member;shares\na;1\nSuma;2\nInsgesamt;3\n",
+        "Our members\nName,Member No.,Shares held\nAnn,a,1\nSu,Suma,2\n,,3\n",
+    ] {
+        assert!(!doubts(text.as_bytes()).is_empty());
+        let members = read_stating(text.as_bytes(), 2, 3).unwrap();
+        let rows = Vec::from_iter(members.iter().map(|it| (&*it.id, it.address, it.shares)));
+        assert_eq!(rows, [("a", UNSTATED, 1), ("Suma", UNSTATED, 2)], "{text}");
+        assert!(read_stating(text.as_bytes(), 3, 3).is_err());
+    }
+    let present = Options { present: ["a".into(), "Suma".into()].into(), ..Options::default() };
+    assert_eq!(read_with(b"member,shares\na,1\nSuma,2\n", &present, &[]).unwrap().len(), 2);
+}
+
+#[test]
+fn a_row_gets_no_account_if_its_address_is_unread_or_its_id_may_have_moved() {
+    let unread = read_stating(sheet("member,konto,shares\na,@1,1\n").as_bytes(), 1, 1);
+    assert!(unread.unwrap_err().to_string().ends_with("--address-column"));
+    let beside = sheet("member,address,note,shares\na,@1,,1\nb,,@2,1\n");
+    assert_eq!(mistakes(beside.as_bytes()), [(3, Mistake::AddressElsewhere)]);
+    let cut = b"shares,name,member\n1,Doe, Jo,17\n";
+    assert_eq!(mistakes(cut), [(2, Mistake::TooManyCells(','))]);
 }
 
 #[test]

@@ -149,8 +149,9 @@ pub enum Action {
     Guard {
         /// The order.
         motion: Motion,
-        /// Whether the officer approves it, or takes their approval back.
-        approves: bool,
+        /// To approve it, how often the officer has revoked it so far, so that an approval which arrives
+        /// late cannot undo a revocation. `None` is a revocation.
+        approval: Option<u32>,
     } = Tag::Guard as u8,
     /// A call that may use more memory than the genesis allows every call.
     CallWithMemory {

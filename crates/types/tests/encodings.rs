@@ -115,7 +115,7 @@ fn each_action_keeps_its_tag_and_every_other_tag_is_refused() {
     let of_members = [
         Action::transfer(contract, value, Some(String::new())),
         Action::Keys(marrowgate_types::KeyChange::Object),
-        Action::Guard { motion, approves: true },
+        Action::Guard { motion, approval: Some(0) },
     ];
     let call = by_tag[2].call().unwrap().clone();
     let of_contracts = [call.with_memory(Some(3))];

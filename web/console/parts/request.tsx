@@ -19,6 +19,24 @@ interface Prepaid {
   tip: Amount;
 }
 
+const KEY_CHANGES = {
+  claim: "Claims the account for the key",
+  add: "Adds the key",
+  drop: "Drops the key",
+  object: "Objects to any change",
+  withdraw_objection: "Withdraws the objection to a change",
+};
+
+const ORDERS = {
+  invite: "approve invitations",
+  void_batch: "void a batch of invitations",
+  void_invitations: "void some members' invitations",
+  replace_keys: "replace an account's keys",
+  take_back: "take back money that was never claimed",
+  set_allowance: "set the allowance for fees",
+  empty_sponsor: "take the sponsor's money",
+};
+
 function Units({ max_units, tip }: Prepaid) {
   return (
     <>
@@ -54,6 +72,26 @@ function describe(
             <Coins amount={action.amount} />
           </Fact>
           <Party name="To" address={action.to} />
+          {action.memo && (
+            <Fact name="Reference">
+              <Text>{action.memo}</Text>
+            </Fact>
+          )}
+        </>
+      );
+    case "keys":
+      return (
+        <Fact name={KEY_CHANGES[action.change.type]}>
+          {"key" in action.change ? <code>{action.change.key}</code> : "of the account's keys"}
+        </Fact>
+      );
+    case "guard":
+      return (
+        <>
+          <Fact name={action.approval === null ? "Revokes the order to" : "Approves the order to"}>
+            {ORDERS[action.motion.order.type]}
+          </Fact>
+          <Party name="For members of" address={action.motion.guardian} />
         </>
       );
     case "deploy":

@@ -33,7 +33,7 @@ struct Balance {
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let address = match args.address {
         Some(address) => address,
-        None => global.secret_key()?.address(),
+        None => global.sender()?,
     };
     let genesis_file = args.genesis.filter(|_| args.at == Level::Final);
     let trusted = genesis_file.as_deref().map(marrowgate_node::read_genesis).transpose()?;

@@ -6,12 +6,16 @@ use marrowgate_node::Home;
 use marrowgate_types::Ranges;
 use serde_json::json;
 
+use super::{block_on, entries};
 use crate::Global;
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub(crate) struct Args {
     #[command(subcommand)]
-    command: Command,
+    command: Option<Command>,
+    #[command(flatten)]
+    entries: entries::Entries,
 }
 
 #[derive(clap::Subcommand)]
@@ -33,8 +37,10 @@ enum Command {
     },
 }
 
-pub(crate) fn run(Args { command }: Args, global: &Global) -> anyhow::Result<()> {
-    let Command::Forget { home, from, to } = command;
+pub(crate) fn run(Args { command, entries }: Args, global: &Global) -> anyhow::Result<()> {
+    let Some(Command::Forget { home, from, to }) = command else {
+        return block_on(entries::run(entries, global));
+    };
     anyhow::ensure!(from <= to, "--from {from} is after --to {to}");
     let forgotten = marrowgate_node::forget(&Home::new(home), &Ranges::from(from..=to))?;
     let text = match forgotten.is_empty() {

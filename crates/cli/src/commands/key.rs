@@ -1,10 +1,11 @@
 //! `marrowgate key`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use marrowgate_types::{Address, SecretKey};
 use serde_json::json;
 
-use crate::Global;
+use crate::{Global, passphrase};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -18,6 +19,19 @@ enum Action {
     New {
         /// Where to keep it. An existing file is never overwritten
         file: PathBuf,
+        /// Encrypt it with a passphrase, which you type or set in MARROWGATE_PASSPHRASE
+        #[arg(long)]
+        passphrase: bool,
+    },
+    /// Copy a key to a new file, to give it a passphrase, change that or take it off
+    Copy {
+        /// The key file
+        file: PathBuf,
+        /// The new file. An existing one is never overwritten
+        copy: PathBuf,
+        /// Encrypt the copy with a passphrase
+        #[arg(long)]
+        passphrase: bool,
     },
     /// Show the address of the key in a file
     Show {
@@ -27,9 +41,22 @@ enum Action {
 }
 
 pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let key = match args.action {
-        Action::New { file } => marrowgate_keyfile::create(&file)?,
-        Action::Show { file } => marrowgate_keyfile::read(&file)?,
+    let address = match args.action {
+        Action::New { file, passphrase } => {
+            save(&file, &marrowgate_keyfile::generate(), passphrase)?
+        }
+        Action::Copy { file, copy, passphrase } => {
+            save(&copy, &passphrase::read_key(&file)?, passphrase)?
+        }
+        Action::Show { file } => marrowgate_keyfile::address(&file)?,
     };
-    global.print(&json!({ "address": key.address() }), key.address())
+    global.print(&json!({ "address": address }), address)
+}
+
+fn save(file: &Path, key: &SecretKey, is_sealed: bool) -> anyhow::Result<Address> {
+    match is_sealed {
+        true => marrowgate_keyfile::write_sealed(file, key, &passphrase::choose()?)?,
+        false => marrowgate_keyfile::write(file, key)?,
+    }
+    Ok(key.address())
 }

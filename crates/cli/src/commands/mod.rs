@@ -1,5 +1,6 @@
 //! The commands, one to a file.
 
+mod account;
 mod audit;
 mod backup;
 mod balance;
@@ -9,6 +10,7 @@ mod completions;
 mod contract;
 mod demo;
 mod devnet;
+mod entries;
 mod genesis;
 mod history;
 mod init;
@@ -41,7 +43,7 @@ pub(crate) enum Command {
     Backup(backup::Args),
     /// Restore a stopped node from one or more backups
     Restore(restore::Args),
-    /// Look after a node's old blocks
+    /// List all that changed an account's balance, as CSV, or look after a node's old blocks
     History(history::Args),
     /// Make a home and a key for a new node
     Init(init::Args),
@@ -49,6 +51,10 @@ pub(crate) enum Command {
     Genesis(genesis::Args),
     /// Show an account's balance, and check its proof
     Balance(balance::Args),
+    /// Make your key that of the member's account to which a link invites you
+    Claim(account::Claim),
+    /// Show or change the keys of a member's account
+    Account(account::Args),
     /// Send money
     Transfer(transfer::Args),
     /// Show the state of the chain, or of one transaction
@@ -84,6 +90,8 @@ impl Command {
             Command::Genesis(args) => genesis::run(args, global),
             Command::Balance(args) => block_on(balance::run(args, global)),
             Command::Transfer(args) => block_on_and_leave(transfer::run(args, global)),
+            Command::Claim(args) => block_on(account::claim(args, global)),
+            Command::Account(args) => block_on(account::run(args, global)),
             Command::Producers => block_on(producers::run(global)),
             Command::Status(args) => block_on(status::run(args, global)),
             Command::Cancel(args) => block_on(cancel::run(args, global)),

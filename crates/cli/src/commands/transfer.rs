@@ -6,7 +6,7 @@ use anyhow::{Context, bail};
 use marrowgate_client::api::{ErrorCode, Level};
 use marrowgate_client::{Client, Error};
 use marrowgate_treasury::strands;
-use marrowgate_types::{Action, Address, Amount};
+use marrowgate_types::{Action, Address, Amount, MAX_MEMO_BYTES};
 
 use crate::Global;
 use crate::send::{NameArgs, Session, WaitArgs};
@@ -17,18 +17,30 @@ pub(crate) struct Args {
     address: Address,
     /// How much, in coins, such as 12.50
     amount: String,
+    /// A reference for the recipient, of at most 32 bytes. Anyone can read it, for good
+    #[arg(long, value_name = "TEXT", value_parser = memo)]
+    memo: Option<String>,
     #[command(flatten)]
     name: NameArgs,
     #[command(flatten)]
     wait: WaitArgs,
 }
 
+fn memo(text: &str) -> Result<String, String> {
+    match text.len() {
+        ..=MAX_MEMO_BYTES => Ok(text.into()),
+        length => Err(format!("it has {length} bytes, and the limit is {MAX_MEMO_BYTES}")),
+    }
+}
+
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let session = Session::open(global, &args.wait).await?;
     let (to, amount) = (args.address, session.amount(&args.amount)?);
     refuse_stranding(&session, to).await?;
-    let words = format!("transfer {} to {to}", amount.to_coins(session.params.decimals));
-    session.pay(args.name, words, Action::Transfer { to, amount }, async |it| Ok(it)).await
+    let memo = args.memo.filter(|it| !it.is_empty());
+    let reference = memo.as_ref().map(|it| format!(" for {it:?}")).unwrap_or_default();
+    let words = format!("transfer {} to {to}{reference}", amount.to_coins(session.params.decimals));
+    session.pay(args.name, words, Action::transfer(to, amount, memo), async |it| Ok(it)).await
 }
 
 /// What a node that is cut off, or whose chain has halted, can say of `to`. A contract that it knows

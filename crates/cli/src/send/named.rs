@@ -195,8 +195,8 @@ impl Session<'_> {
         action: Action,
     ) -> anyhow::Result<Transaction> {
         let marked = self.signer.sign_until(nonce, Some(mark), action.clone())?;
-        match action {
-            Action::Transfer { amount, .. }
+        match action.payment() {
+            Some((_, amount))
                 if action == self.stub_action()
                     || self.lacks(amount, marked.size_units()).await =>
             {

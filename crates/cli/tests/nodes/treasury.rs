@@ -1,5 +1,6 @@
 //! A treasurer, officers and a member at the command line, against real nodes.
 
+mod accounts;
 mod boards;
 mod reruns;
 mod safety;

@@ -88,7 +88,7 @@ fn transactions_have_the_listed_bytes_ids_and_signatures() {
     for Signed { name, transaction, id, bytes, valid, contract } in transactions {
         let (body, signature) = transaction.into_parts();
         let transaction = Transaction::new(body.clone(), signature).unwrap();
-        let found = (transaction.id(), encode(&transaction), transaction.claim().holds());
+        let found = (transaction.id(), encode(&transaction), transaction.is_signed());
         assert_eq!(found, (id, bytes.0, valid), "{name}");
         assert_eq!(Address::of_contract(body.sender, body.nonce), contract);
         if valid && body.sender == key.address() {

@@ -8,8 +8,9 @@ use marrowgate_client::api::{BalanceProof, Bytes};
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_types::{
     Action, Address, Allocation, Amount, BlockHash, BlockRef, Body, Call, Certificate, ChainId,
-    Epochs, Genesis, Hash, Height, Nonce, Params, Phase, Producer, ProducerId, Round, SecretKey,
-    Signature, Timestamp, Transaction, Units, Vote, encode,
+    Epochs, Genesis, Hash, Height, KeyChange, Motion, Nonce, Order, Params, Phase, Producer,
+    ProducerId, Round, SecretKey, Signature, Timestamp, Transaction, Units, Vote, encode,
+    invitation,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha512};
@@ -203,7 +204,53 @@ fn transactions(chain: ChainId) -> Vec<Signed> {
         contract: Address::of_contract(transaction.body().sender, transaction.body().nonce),
         transaction: (&transaction).into(),
     };
-    cases.map(signed).into()
+    cases.into_iter().chain(of_members(chain)).map(signed).collect()
+}
+
+/// Every action that concerns members' accounts, and a key that signs for one.
+fn of_members(chain: ChainId) -> Vec<(&'static str, Transaction, bool)> {
+    let (guardian, inviter, other) = (key(2).address(), key(3).address(), key(1).address());
+    let (account, members) = (Address::of_member(guardian, 0x0102_0304), vec![1, u32::MAX]);
+    let sign = |expires, action| {
+        let (nonce, signer) = (Nonce(7), Some(key(0).address()));
+        Body { chain, sender: account, nonce, expires, key: signer, action }.sign(&key(0)).unwrap()
+    };
+    let claim = |signer: Address| {
+        let invitation = key(3).sign(&invitation(chain, account, signer));
+        sign(None, Action::Keys(KeyChange::Claim { inviter, invitation, key: other }))
+    };
+    let memo = Action::transfer(other, Amount(5), Some("März".into()));
+    let mut cases = vec![
+        ("a member's transfer with a memo", sign(Some(Timestamp(9)), memo), true),
+        ("a claim", claim(key(0).address()), true),
+        ("a claim with another's invitation", claim(other), false),
+    ];
+    let changes = [
+        KeyChange::Add { key: other },
+        KeyChange::Drop { key: other },
+        KeyChange::Object,
+        KeyChange::WithdrawObjection,
+    ];
+    cases.extend(changes.map(|it| ("a change of keys", sign(None, Action::Keys(it)), true)));
+    let orders = [
+        Order::Invite {
+            inviter,
+            members: vec![(1, 2), (4, 9)],
+            expires: Timestamp(1 << 60),
+            delay_ms: 3,
+        },
+        Order::VoidBatch { inviter },
+        Order::VoidInvitations { members: members.clone() },
+        Order::ReplaceKeys { member: 4, key: other },
+        Order::TakeBack { inviter, members, to: other },
+        Order::SetAllowance { amount: Amount(u128::MAX), period_ms: u64::MAX },
+        Order::EmptySponsor { to: other },
+    ];
+    for (order, approval) in orders.into_iter().zip([Some(2), None].into_iter().cycle()) {
+        let motion = Motion { guardian, until: Timestamp(8), order };
+        cases.push(("a word on a motion", sign(None, Action::Guard { motion, approval }), true));
+    }
+    cases
 }
 
 fn certify(

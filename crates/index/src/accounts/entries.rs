@@ -4,12 +4,13 @@
 //! and to what its open calls have set aside. The fee account's income counts as it arrives.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
 use marrowgate_api::{AccountEntry, Change, Reason};
 use marrowgate_ledger::{CallReceipt, Kind, Landing, Receipt, State, Status};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Amount, Height, Transaction};
+use marrowgate_types::{Address, Amount, Height, Timestamp, Transaction};
 
 use crate::index::{Hints, Key, Location};
 use crate::{BlockReader, IndexError};
@@ -104,6 +105,20 @@ pub(super) fn landed(landing: &Landing, receipt: &Receipt) -> BTreeMap<Address, 
     rows
 }
 
+type Places = (BTreeSet<Location>, BTreeMap<Location, Vec<Moved>>);
+
+/// The least number in `range` that `holds`, which all greater ones then do, or else the range's end.
+fn first_of(
+    mut range: Range<u64>,
+    holds: impl Fn(u64) -> Result<bool, IndexError>,
+) -> Result<u64, IndexError> {
+    while !range.is_empty() {
+        let middle = range.start.midpoint(range.end);
+        if holds(middle)? { range.end = middle } else { range.start = middle + 1 }
+    }
+    Ok(range.start)
+}
+
 /// The index at one height.
 pub struct Statements {
     /// The last block that it covers.
@@ -114,27 +129,74 @@ pub struct Statements {
 }
 
 impl Statements {
-    /// The entries of up to `limit` transactions, starting at the cursor `from`. Then the cursor at
-    /// which to go on, now or later, and whether there may be more now.
-    pub fn page(
+    /// The cursor of the first block whose time is `time` or later.
+    pub fn cursor_at(&self, reader: &BlockReader, time: Timestamp) -> Result<u64, IndexError> {
+        if time <= self.state.ledger().genesis().time {
+            return Ok(0);
+        }
+        let height = first_of(1..self.height.0 + 1, |height| {
+            let found = reader.reference(Height(height))?;
+            Ok(found.ok_or(IndexError::Fetching(Height(height)))?.1 >= time)
+        })?;
+        Ok(Location { height: Height(height), ordinal: 0 }.pack())
+    }
+
+    /// The cursor from which one page holds an account's latest entries `before` another, and whether
+    /// it has any earlier ones. The index reads only forwards, so the place is found by halving.
+    pub fn start_of_latest(
         &self,
-        reader: &BlockReader,
         address: Address,
-        from: u64,
+        before: u64,
         limit: usize,
-    ) -> Result<(Vec<AccountEntry>, u64, bool), IndexError> {
-        let (start, end) =
-            (Location::unpack(from), Location { height: self.height.next(), ordinal: 0 });
+    ) -> Result<(u64, bool), IndexError> {
+        let end = self.end(before);
+        let start = first_of(0..end.pack(), |from| {
+            let (places, _) = self.places(address, Location::unpack(from)..end, limit)?;
+            let heights = BTreeSet::from_iter(places.iter().map(|place| place.height));
+            Ok(places.len() <= limit && heights.len() <= PAGE_BLOCKS)
+        })?;
+        Ok((start, start > 0))
+    }
+
+    fn end(&self, before: u64) -> Location {
+        Location::unpack(before).min(Location { height: self.height.next(), ordinal: 0 })
+    }
+
+    /// The places in `range` at which the balance may have changed: all, or over `limit` of the first.
+    /// Then what calls moved at those.
+    fn places(
+        &self,
+        address: Address,
+        range: Range<Location>,
+        limit: usize,
+    ) -> Result<Places, IndexError> {
         let mut paid = BTreeMap::new();
-        for row in self.payments.range(&address.0, &payment_key(address, start)).take(limit + 1) {
+        for row in
+            self.payments.range(&address.0, &payment_key(address, range.start)).take(limit + 1)
+        {
             let (key, value) = row?;
             let place = key.last_chunk().map(|&place| Location::unpack(u64::from_be_bytes(place)));
             let row = place.zip(borsh::from_slice::<Vec<Moved>>(&value.bytes).ok());
             paid.extend([row.ok_or(IndexError::Diverged(self.height))?]);
         }
-        let mut places: BTreeSet<_> = self.hints.from(Key::Account(address), start, limit + 1)?;
+        let mut places: BTreeSet<_> =
+            self.hints.from(Key::Account(address), range.start, limit + 1)?;
         places.extend(paid.keys());
-        places.retain(|&place| place < end);
+        places.retain(|&place| place < range.end);
+        Ok((places, paid))
+    }
+
+    /// The entries of up to `limit` transactions, between two cursors. Then the cursor at
+    /// which to go on, now or later, and whether there may be more now.
+    pub fn page(
+        &self,
+        reader: &BlockReader,
+        address: Address,
+        Range { start: from, end }: Range<u64>,
+        limit: usize,
+    ) -> Result<(Vec<AccountEntry>, u64, bool), IndexError> {
+        let end = self.end(end);
+        let (mut places, mut paid) = self.places(address, Location::unpack(from)..end, limit)?;
         let heights: BTreeSet<_> = places.iter().take(limit).map(|place| place.height).collect();
         let cut = heights.iter().nth(PAGE_BLOCKS).map(|&height| Location { height, ordinal: 0 });
         let rest = cut.or(places.iter().nth(limit).copied());

@@ -3,7 +3,7 @@
 //! The ledger counts the approvals itself, as it does for a stop. So an order runs no code, waits for
 //! no lock, and is checked and carried out within the transaction of its last approval.
 
-use marrowgate_types::{Address, Amount, Body, Motion, Order};
+use marrowgate_types::{Address, Amount, Motion, Order};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
@@ -13,12 +13,12 @@ use crate::{BadKeyChange, Cause, GuardReceipt, Result};
 type Moved = Vec<(Address, Address, Amount)>;
 
 impl Block {
-    /// Records an officer's word. Of two words by one officer, that with the higher nonce stands.
+    /// Records an officer's approval, or else their revocation.
     pub(super) fn guard(
         &mut self,
-        &Body { sender, nonce, .. }: &Body,
+        sender: Address,
         motion: &Motion,
-        approves: bool,
+        approval: Option<u32>,
     ) -> Result<Verdict<GuardReceipt>> {
         let board = match self.deciders(sender, motion.guardian)? {
             Ok(board) => board,
@@ -32,14 +32,16 @@ impl Block {
             Some(_) => return Ok(Ok(receipt)),
             None => OpenMotion { motion: motion.clone(), words: Vec::new() },
         };
+        let approves = approval.is_some();
         if approves && let Some(why) = self.obstacle(motion)? {
             return Ok(Err(Cause::Keys(why)));
         }
-        if !open.words.iter().any(|&(officer, later, _)| officer == sender && later > nonce) {
-            open.words
-                .retain(|(officer, ..)| *officer != sender && board.members.contains(officer));
-            open.words.push((sender, nonce, approves));
+        let revocations = open.revocations().find(|it| it.0 == sender).map_or(0, |it| it.1);
+        if approval.is_some_and(|named| named != revocations) {
+            return Ok(Err(Cause::Keys(BadKeyChange::Revoked)));
         }
+        open.words.retain(|(officer, ..)| *officer != sender && board.members.contains(officer));
+        open.words.push((sender, revocations.saturating_add((!approves).into()), approves));
         let approvals = open.approvers().filter(|it| board.members.contains(it)).count();
         receipt.approvals = u8::try_from(approvals).unwrap_or(u8::MAX);
         receipt.is_done = approves && receipt.approvals >= threshold;

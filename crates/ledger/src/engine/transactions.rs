@@ -104,8 +104,8 @@ impl Block {
                 })
             }
             (None, Action::Keys(change)) => self.change_keys(body, change)?.map_err(Cause::Keys),
-            (None, Action::Guard { motion, approves }) => {
-                self.guard(body, motion, *approves)?.map(|it| kind = Some(Kind::Guard(it.into())))
+            (None, Action::Guard { motion, approval }) => {
+                self.guard(sender, motion, *approval)?.map(|it| kind = Some(Kind::Guard(it.into())))
             }
             (None, Action::Reserve { contracts }) => self.reserve(sender, contracts)?,
             (None, &Action::Unreserve { contract }) => self.unreserve(sender, contract),

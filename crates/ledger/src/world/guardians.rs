@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Amount, Height, Motion, Nonce, Params, Timestamp, Units};
+use marrowgate_types::{Address, Amount, Height, Motion, Params, Timestamp, Units};
 
 use crate::Result;
 use crate::world::prepaid::plain_fee;
@@ -53,11 +53,16 @@ impl Batch {
 pub struct OpenMotion {
     /// The motion.
     pub motion: Motion,
-    /// Each officer's latest word: its nonce, and whether it approves.
-    pub(crate) words: Vec<(Address, Nonce, bool)>,
+    /// Each officer who has had a say: how often they have revoked it, and whether they now approve.
+    pub(crate) words: Vec<(Address, u32, bool)>,
 }
 
 impl OpenMotion {
+    /// Those who have revoked it, and how often.
+    pub fn revocations(&self) -> impl Iterator<Item = (Address, u32)> {
+        self.words.iter().map(|&(officer, count, _)| (officer, count)).filter(|it| it.1 > 0)
+    }
+
     /// Those who approve it. One who has left the board no longer counts.
     pub fn approvers(&self) -> impl Iterator<Item = Address> {
         self.words.iter().filter(|(_, _, approves)| *approves).map(|&(officer, ..)| officer)

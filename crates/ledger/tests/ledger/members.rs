@@ -52,7 +52,7 @@ impl Coop {
 
     fn order(&mut self, order: Order) -> Receipt {
         let motion = Motion { guardian: self.guardian, until: self.later(1), order };
-        let id = self.chain.send(alice(), Action::Guard { motion, approves: true });
+        let id = self.chain.send(alice(), Action::Guard { motion, approval: Some(0) });
         self.chain.wait(id)
     }
 
@@ -308,25 +308,26 @@ fn an_order_needs_enough_present_officers_and_is_carried_out_once() {
     seat(&mut chain, guardian, &officers, 2);
     let (sponsor, until) = (Address::of_member(guardian, 0), chain.state().time().after_ms(DAY_MS));
     let motion = Motion { guardian, until, order: Order::EmptySponsor { to: key(8) } };
-    let say = |chain: &mut Sandbox, officer, approves| {
+    let say = |chain: &mut Sandbox, officer, approval| {
         chain.fund(sponsor, Amount(1));
-        let id = chain.send(officer, Action::Guard { motion: motion.clone(), approves });
+        let id = chain.send(officer, Action::Guard { motion: motion.clone(), approval });
         match chain.wait(id) {
             Receipt { status: Status::Succeeded, kind: Kind::Guard(it), .. } => Ok(it.is_done),
             failed => Err(cause(&failed).clone()),
         }
     };
-    assert_eq!(say(&mut chain, alice(), true), Err(Cause::NotAuthority));
-    for (officer, approves) in [(0, true), (0, true), (0, false), (1, true)] {
-        assert_eq!(say(&mut chain, officers[officer], approves), Ok(false));
+    assert_eq!(say(&mut chain, alice(), Some(0)), Err(Cause::NotAuthority));
+    for (officer, approval) in [(0, Some(0)), (0, Some(0)), (0, None), (1, Some(0))] {
+        assert_eq!(say(&mut chain, officers[officer], approval), Ok(false));
     }
+    assert_eq!(say(&mut chain, officers[0], Some(0)), Err(Cause::Keys(BadKeyChange::Revoked)));
     seat(&mut chain, guardian, &[officers[0], officers[2]], 2);
-    assert_eq!(say(&mut chain, officers[2], true), Ok(false));
+    assert_eq!(say(&mut chain, officers[2], Some(0)), Ok(false));
     assert_eq!(chain.state().guardian(guardian).unwrap().motions.len(), 1);
     for officer in [0, 0, 2] {
-        assert_eq!(say(&mut chain, officers[officer], true), Ok(true));
+        assert_eq!(say(&mut chain, officers[officer], Some(1)), Ok(true));
     }
-    assert_eq!([key(8), sponsor].map(|it| chain.balance(it)), [Amount(7), Amount(2)]);
+    assert_eq!([key(8), sponsor].map(|it| chain.balance(it)), [Amount(8), Amount(2)]);
     assert_eq!(chain.state().guardian(guardian).unwrap().motions, []);
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::mem::discriminant;
 
-use super::error::{NO_KEY_YET, ROWS_SHOWN};
+use super::error::ROWS_SHOWN;
 use crate::table::quoted;
 
 /// Why a row has a second reading. Each such reading has another count or sum.
@@ -33,10 +33,11 @@ pub enum Doubt {
     )]
     JoinedRows,
     #[error(
-        "this row has no address, so it may be a total or a note, which is skipped, or a member. \
-         {NO_KEY_YET}"
+        "this row has no address, so it may be a total or a note, which is skipped, or a member"
     )]
     MayBeTotal,
+    #[error("this row has no address, so it may be a member who gets a new account, or a total")]
+    NoAddress,
     #[error(
         "the shares are a formula whose saved result is 0, which may never have been computed: \
          enter the value"
@@ -83,6 +84,11 @@ impl Doubts {
     /// The first few of each kind, with their lines.
     pub fn iter(&self) -> impl Iterator<Item = &(usize, Doubt)> {
         self.0.iter().flat_map(|kind| &kind.first)
+    }
+
+    /// Whether knowing the register's present members might settle some.
+    pub fn may_be_of_present_members(&self) -> bool {
+        self.iter().any(|(_, doubt)| matches!(doubt, Doubt::NoAddress | Doubt::MayBeTotal))
     }
 
     pub(super) fn add(&mut self, line: usize, doubt: Doubt) {

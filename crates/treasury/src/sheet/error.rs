@@ -13,9 +13,6 @@ use crate::{BadName, Cause, Former, Totals};
 pub(super) const ROWS_SHOWN: usize = 5;
 const STRETCHES_SHOWN: usize = 20;
 
-pub(super) const NO_KEY_YET: &str = "For a member who has no key yet, make one to hold for them with \
-    `marrowgate key new FILE`, and put its address here";
-
 /// Why a sheet cannot be used.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -24,8 +21,6 @@ pub enum SheetErrors {
     Table(#[from] TableError),
     #[error("the sheet has a header but no members")]
     NoMembers,
-    #[error("no row below the header has an address. {NO_KEY_YET}")]
-    NoAddresses,
     #[error("the sheet has mistakes:{}", summary(.0))]
     BadRows(Vec<BadRow>),
     #[error(
@@ -65,8 +60,11 @@ impl fmt::Display for BadRow {
 pub enum Mistake {
     #[error("the {0} cell is empty")]
     Empty(&'static str),
-    #[error("the address cell is empty. {NO_KEY_YET}")]
-    NoAddress,
+    #[error(
+        "the row has an address, but not in the column of addresses: move it there, or name its \
+         column with --address-column"
+    )]
+    AddressElsewhere,
     #[error("the {0} cell {1}")]
     Flawed(&'static str, Flaw),
     #[error("member {} is not UTF-8: save the sheet as \"CSV UTF-8\" or .xlsx", quoted(.0))]

@@ -1,6 +1,6 @@
 //! One reading of a table's rows as members, with its mistakes and its doubts.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use marrowgate_types::Address;
 use unicode_normalization::UnicodeNormalization;
@@ -8,8 +8,8 @@ use unicode_normalization::UnicodeNormalization;
 use super::{BadRow, COLUMNS, Doubt, Doubts, Mistake, Options, SheetErrors, TableError};
 use crate::export::Recogniser;
 use crate::table::number::{self, DECIMAL_MARKS, Marks};
-use crate::table::{DELIMITERS, Flaw, Header, Row, Table, shape, unescape};
-use crate::{Former, Member, check_name};
+use crate::table::{ABSENT, DELIMITERS, Flaw, Header, Row, Table, shape, unescape};
+use crate::{Former, Member, NEW_ACCOUNT, UNSTATED, check_name};
 
 /// Words that label a row of totals. They only ever raise a doubt, since they are also names.
 const TOTALS: [&str; 12] = [
@@ -20,7 +20,21 @@ const TOTALS: [&str; 12] = [
 /// One way to read a whole sheet. None mixes two ways, since among the many mixtures some wrong
 /// one might have the right sum.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Reading {
+pub(super) struct Reading(Numbers, Keyless);
+
+/// Which of the rows that have an id and shares, and no address, are members.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Keyless {
+    /// Those that have no word for a total.
+    Unlabelled,
+    All,
+    /// The last is a total, in whatever language.
+    AllButLast,
+    None,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Numbers {
     /// Each cell stands under its heading, and the mark of `1,200` or `1.200` groups thousands.
     AsWritten,
     /// This mark is a decimal one, so `12.000` is twelve.
@@ -30,17 +44,26 @@ pub(super) enum Reading {
 }
 
 impl Reading {
+    pub(super) const FIRST: Self = Self(Numbers::AsWritten, Keyless::Unlabelled);
+
     /// The further readings that could be loaded. The other doubts have none: their second reading
     /// has a member or a value that the sheet does not give.
     pub(super) fn others_for(doubts: &Doubts) -> Vec<Self> {
         let others = doubts.iter().filter_map(|(_, doubt)| match doubt {
-            Doubt::Mark { mark, .. } => Some(Self::DecimalMark(*mark)),
-            Doubt::SplitNumber(_) => Some(Self::Joined),
+            Doubt::Mark { mark, .. } => Some(Numbers::DecimalMark(*mark)),
+            Doubt::SplitNumber(_) => Some(Numbers::Joined),
             _ => None,
         });
-        let mut others: Vec<_> = others.collect();
-        others.dedup();
-        others
+        let mut numbers: Vec<_> = [Numbers::AsWritten].into_iter().chain(others).collect();
+        numbers.dedup();
+        let keyless = [Keyless::Unlabelled, Keyless::All, Keyless::AllButLast, Keyless::None];
+        let has_keyless =
+            doubts.iter().any(|(_, it)| matches!(it, Doubt::NoAddress | Doubt::MayBeTotal));
+        let keyless = &keyless[..if has_keyless { keyless.len() } else { 1 }];
+        let all = numbers
+            .into_iter()
+            .flat_map(|it| keyless.iter().map(move |&keyless| Self(it, keyless)));
+        all.skip(1).collect()
     }
 }
 
@@ -58,6 +81,8 @@ pub(super) fn read(
     let header = table.header.clone();
     let mut members = Members {
         reading,
+        present: &options.present,
+        last_keyless: None,
         delimiter: table.delimiter(),
         retired: retired.iter().map(|it| (it.address, it)).collect(),
         good: Vec::new(),
@@ -82,6 +107,9 @@ pub(super) fn read(
 
 struct Members<'a> {
     reading: Reading,
+    present: &'a HashSet<String>,
+    /// A row with no address that is a member if another member follows.
+    last_keyless: Option<Row>,
     header: Header<3>,
     /// Only a CSV file has one.
     delimiter: Option<char>,
@@ -111,7 +139,7 @@ impl Members<'_> {
         let is_labelled_total = || row.filled().any(|cell| has_word(cell, &TOTALS));
         let is_blank = || !row.filled().any(|cell| cell.contains(char::is_alphanumeric));
         if row.line < self.header.row.line {
-            if resembles_member(row) {
+            if resembles_member(row) || self.present.contains(id) && !shares.is_empty() {
                 self.refuse(row.line, Mistake::AboveHeader(self.header.row.line));
             }
         } else if row.swallows_cells {
@@ -122,8 +150,13 @@ impl Members<'_> {
         {
             self.add_member(row);
         } else if is_blank() || self.header.is_repeated_by(row) {
-        } else if address.contains(char::is_alphabetic) && !id.is_empty() && !is_labelled_total() {
+        } else if address.contains(char::is_alphabetic) && !id.is_empty() && !is_labelled_total()
+            || is_new(address)
+            || address.is_empty() && self.present.contains(unescape(id))
+        {
             self.add_member(row);
+        } else if address.is_empty() && self.may_be_keyless_member(id, shares) {
+            self.add_keyless(row, is_labelled_total());
         } else if !shares.is_empty()
             || lacks_shares
             || lacks_address
@@ -134,6 +167,31 @@ impl Members<'_> {
         } else {
             self.notes.push(row.line);
         }
+    }
+
+    /// Where other members have addresses, a row whose shares are no number is as likely a note.
+    fn may_be_keyless_member(&self, id: &str, shares: &str) -> bool {
+        let has_addresses = self.header.positions[1] != ABSENT;
+        let is_number = || number::parse(shares, None).is_ok();
+        !id.is_empty() && !shares.is_empty() && (!has_addresses || is_number())
+    }
+
+    fn add_keyless(&mut self, row: &Row, is_labelled_total: bool) {
+        let doubt = if is_labelled_total { Doubt::MayBeTotal } else { Doubt::NoAddress };
+        self.doubts.add(row.line, doubt);
+        match self.reading.1 {
+            Keyless::Unlabelled if is_labelled_total => {}
+            Keyless::Unlabelled | Keyless::All => self.add_member(row),
+            Keyless::AllButLast => {
+                self.add_last_keyless();
+                self.last_keyless = Some(row.clone());
+            }
+            Keyless::None => {}
+        }
+    }
+
+    fn add_last_keyless(&mut self) {
+        self.last_keyless.take().iter().for_each(|row| self.add_member(row));
     }
 
     /// Takes a row of another worksheet, once all members are known.
@@ -170,8 +228,7 @@ impl Members<'_> {
         });
         let members = match (self.bad_rows.is_empty(), self.good.is_empty()) {
             (false, _) => Err(SheetErrors::BadRows(self.bad_rows)),
-            (true, true) if self.doubts.is_empty() => Err(SheetErrors::NoMembers),
-            (true, true) => Err(SheetErrors::NoAddresses),
+            (true, true) => Err(SheetErrors::NoMembers),
             (true, false) => Ok(self.good),
         };
         Outcome { members, doubts: self.doubts }
@@ -186,17 +243,18 @@ impl Members<'_> {
     }
 
     fn add_member(&mut self, row: &Row) {
+        self.add_last_keyless();
         let (line, [_, address, shares]) = (row.line, self.header.positions);
         self.doubt_notes();
         self.last_member_line = line;
         // A cut to the left of the address would have moved the address.
-        let may_be_cut = self.delimiter == Some(',') && shares > address;
+        let may_be_cut = self.delimiter == Some(',') && Some(shares) > self.anchor(row);
         let joined = may_be_cut.then(|| shape::with_number_joined(row, shares)).flatten();
         let joined = joined.filter(|joined| !joined.value(self.header.positions[0]).is_empty());
         if let Some(joined) = &joined {
             self.doubts.add(line, Doubt::SplitNumber(joined.value(shares).into()));
         }
-        let row = joined.as_ref().filter(|_| self.reading == Reading::Joined).unwrap_or(row);
+        let row = joined.as_ref().filter(|_| self.reading.0 == Numbers::Joined).unwrap_or(row);
         if let Some(delimiter) = self.delimiter {
             self.check_shape(row, delimiter, joined.is_some());
         }
@@ -204,6 +262,9 @@ impl Members<'_> {
             let others = (0..row.cells.len()).filter(|at| !self.header.positions.contains(at));
             let others = others.flat_map(|at| addresses_in(row.value(at)));
             self.unread_addresses.extend(others.map(|it| (line, it.parse().ok())));
+        } else if self.anchor(row).is_none() && row.filled().flat_map(addresses_in).next().is_some()
+        {
+            return self.refuse(line, Mistake::AddressElsewhere);
         }
         let id = self.cell(row, 0).and_then(|cell| self.new_id(line, cell));
         let address = self.cell(row, 1).and_then(|cell| self.new_address(line, cell));
@@ -216,14 +277,23 @@ impl Members<'_> {
         }
     }
 
-    /// Looks for cells of a CSV file that may have moved. The address is in its place, so only those
-    /// to its right can have. Totals cannot show a wrong id, so an id that may have moved is refused.
+    /// The position of the row's address, if it has one. That is in its place, so only the cells to
+    /// its right can have moved.
+    fn anchor(&self, row: &Row) -> Option<usize> {
+        Some(self.header.positions[1])
+            .filter(|&at| !row.value(at).is_empty() && !is_new(row.value(at)))
+    }
+
+    /// Looks for cells of a CSV file that may have moved.
+    /// Totals cannot show a wrong id, so an id that may have moved is refused.
     fn check_shape(&mut self, row: &Row, delimiter: char, may_be_cut: bool) {
         let (line, width, named) = (row.line, row.cells.len(), self.header.row.cells.len());
-        let [id, address, shares] = self.header.positions;
-        let (last, is_filled) = (id.max(address).max(shares), |at| !row.value(at).is_empty());
+        let ([id, _, shares], anchor) = (self.header.positions, self.anchor(row));
+        let first_free = anchor.map_or(0, |address| address + 1);
+        let (last, is_filled) =
+            (id.max(anchor.unwrap_or(0)).max(shares), |at| !row.value(at).is_empty());
         self.has_unlike_lengths |= width != named;
-        if id > address && (id + 1..=id + width.saturating_sub(named)).any(is_filled) {
+        if id >= first_free && (id + 1..=id + width.saturating_sub(named)).any(is_filled) {
             self.refuse(line, Mistake::TooManyCells(delimiter));
         } else if (named..width).any(is_filled) && !may_be_cut {
             self.doubts.add(line, Doubt::ExtraCells(delimiter));
@@ -236,7 +306,7 @@ impl Members<'_> {
             self.doubts.add(line, Doubt::JoinedRows);
         }
         let is_other_number = |at| at != shares && number::parse(row.value(at), None).is_ok();
-        if shares > address + 1 && (address + 1..width).any(is_other_number) {
+        if shares > first_free && (first_free..width).any(is_other_number) {
             self.doubts.add(line, Doubt::ShiftedShares(delimiter));
         }
     }
@@ -250,15 +320,14 @@ impl Members<'_> {
             (None, _) if name == "member" && row.zero_formulas.contains(&at) => {
                 Err(Mistake::Flawed(name, Flaw::Uncomputed))
             }
-            (None, "") if name == "address" => Err(Mistake::NoAddress),
-            (None, "") => Err(Mistake::Empty(name)),
+            (None, "") if name != "address" => Err(Mistake::Empty(name)),
             (None, value) => Ok(value),
         }
     }
 
     fn shares(&mut self, row: &Row, cell: &str) -> Result<u64, Mistake> {
         let at = self.header.positions[2];
-        let mark = if let Reading::DecimalMark(mark) = self.reading { Some(mark) } else { None };
+        let mark = if let Numbers::DecimalMark(mark) = self.reading.0 { Some(mark) } else { None };
         let number = number::parse(cell, mark).map_err(|why| Mistake::Shares(cell.into(), why))?;
         self.marks.add(cell, number);
         self.export.add(number.value, row.value(at + 1));
@@ -293,6 +362,9 @@ impl Members<'_> {
     }
 
     fn new_address(&mut self, line: usize, cell: &str) -> Result<Address, Mistake> {
+        if cell.is_empty() || is_new(cell) {
+            return Ok(if cell.is_empty() { UNSTATED } else { NEW_ACCOUNT });
+        }
         let address = cell.parse().map_err(|why| Mistake::Address(cell.into(), why))?;
         if let Some(&retired) = self.retired.get(&address) {
             return Err(Mistake::RetiredAddress(retired.clone()));
@@ -304,6 +376,11 @@ impl Members<'_> {
             Err(Mistake::RepeatedAddress { address, first_line })
         }
     }
+}
+
+/// Whether an address's cell asks for a new account.
+fn is_new(cell: &str) -> bool {
+    cell.eq_ignore_ascii_case("new")
 }
 
 /// Whether the text is meant as an address, even a mistyped one.

@@ -10,7 +10,12 @@ pub(crate) struct Column<'a> {
     pub(crate) also: &'static [&'static str],
     /// The heading that the user has named instead of all those.
     pub(crate) chosen: Option<&'a str>,
+    /// Whether a table may lack it.
+    pub(crate) is_optional: bool,
 }
+
+/// The position of a column that the table lacks. Every cell there is empty.
+pub(crate) const ABSENT: usize = usize::MAX / 2;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Header<const N: usize> {
@@ -21,19 +26,36 @@ pub(crate) struct Header<const N: usize> {
 
 impl<const N: usize> Header<N> {
     /// The header of each table that has one, given the first rows of each. At least one has.
-    pub(super) fn find_all<T>(
-        tables: impl IntoIterator<Item = (T, Vec<Row>)>,
+    ///
+    /// A row that lacks an optional column counts only if no row has them all.
+    pub(super) fn find_all<T: Clone>(
+        tables: &[(T, Vec<Row>)],
         columns: &[Column<'_>; N],
+    ) -> Result<Vec<(T, Self)>, TableError> {
+        match Self::find_with(tables, columns, false) {
+            Err(TableError::NoHeader { .. }) => Self::find_with(tables, columns, true),
+            found => found,
+        }
+    }
+
+    fn find_with<T: Clone>(
+        tables: &[(T, Vec<Row>)],
+        columns: &[Column<'_>; N],
+        may_lack: bool,
     ) -> Result<Vec<(T, Self)>, TableError> {
         let names = columns.each_ref().map(|column| column.name);
         let (mut found, mut closest) = (Vec::new(), (names.to_vec(), Vec::new()));
         for (table, rows) in tables {
             for row in rows {
-                let matches = columns.each_ref().map(|column| candidates(&row, column));
+                let matches = columns.each_ref().map(|column| {
+                    let found = candidates(row, column);
+                    let is_absent = may_lack && column.is_optional && column.chosen.is_none();
+                    if found.is_empty() && is_absent { vec![ABSENT] } else { found }
+                });
                 let lacks = names.into_iter().zip(&matches).filter(|(_, at)| at.is_empty());
                 let missing: Vec<_> = lacks.map(|(name, _)| name).collect();
                 if missing.is_empty() {
-                    found.push((table, Self::new(row, names, &matches)?));
+                    found.push((table.clone(), Self::new(row.clone(), names, &matches)?));
                     break;
                 }
                 let headings: Vec<_> = row.filled().map(str::to_owned).collect();
@@ -61,7 +83,7 @@ impl<const N: usize> Header<N> {
             if matches[index].len() > 1 {
                 return Err(TableError::RepeatedColumn { line: row.line, column });
             }
-            if positions[..index].contains(&positions[index]) {
+            if positions[index] != ABSENT && positions[..index].contains(&positions[index]) {
                 return Err(TableError::SharedColumn(column));
             }
         }

@@ -86,7 +86,7 @@ fn examine_quotes(row: &mut Row, mut rest: &[u8], delimiter: u8) {
 /// A cell that no spreadsheet runs as a formula.
 ///
 /// A CSV library would quote only for commas, but some spreadsheets split at semicolons and tabs too.
-pub(crate) fn escape(text: &str) -> Cow<'_, str> {
+pub fn escape(text: &str) -> Cow<'_, str> {
     let mark = if needs_apostrophe(text) { "'" } else { "" };
     if mark.is_empty() && text.chars().all(|c| c.is_alphanumeric() || "-_. /".contains(c)) {
         return text.into();

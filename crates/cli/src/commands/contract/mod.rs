@@ -261,7 +261,7 @@ impl Target {
 impl View {
     fn request(&self, global: &Global) -> anyhow::Result<CallRequest> {
         let caller = match self.caller {
-            None if global.key.is_some() => Some(global.secret_key()?.address()),
+            None if global.key.is_some() => Some(global.sender()?),
             caller => caller,
         };
         let Target { method, arguments, input, .. } = &self.target;

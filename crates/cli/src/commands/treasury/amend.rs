@@ -1,7 +1,7 @@
 //! `officers`, `move` and `link`.
 
 use anyhow::{bail, ensure};
-use marrowgate_treasury::{Cause, Change, Officers, Who, strands};
+use marrowgate_treasury::{Cause, Change, NEW_ACCOUNT, Officers, Who, account_number, strands};
 use marrowgate_types::Address;
 
 use super::books::Books;
@@ -29,7 +29,9 @@ pub(super) struct Move {
     send: SendArgs,
     /// The member's id
     member: String,
-    /// Their new address, or an earlier one to undo a move. Money at the old one stays there
+    /// Their new address, `new` for a new account, or an earlier address to undo a move. Money at the
+    /// old one stays there
+    #[arg(value_parser = |text: &str| if text == "new" { Ok(NEW_ACCOUNT) } else { text.parse() })]
     address: Address,
     #[command(flatten)]
     despite: Despite,
@@ -90,9 +92,26 @@ async fn report_unchanged(desk: &Desk<'_>, wish: Wish<'_>) -> anyhow::Result<()>
     desk.report_earlier(None, sheet::describe, desk.books.reader.summary().await?).await
 }
 
+/// An account that the register has never had, unless the member's own has never been claimed. So
+/// running the command again does not move them again.
+async fn new_account(desk: &Desk<'_>, id: &str) -> anyhow::Result<Address> {
+    let (reader, register) = (&desk.books.reader, desk.treasury.register);
+    if let Some(member) = reader.member(&Who::Id(id.into())).await?
+        && account_number(register, member.address).is_some()
+        && desk.books.client.account_keys(member.address, None).await?.keys.is_empty()
+    {
+        return Ok(member.address);
+    }
+    Ok(Address::of_member(register, reader.next_account().await?))
+}
+
 pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
     let desk = args.send.open(global).await?;
-    let (reader, id, address) = (&desk.books.reader, args.member, args.address);
+    let (reader, id, mut address) = (&desk.books.reader, args.member, args.address);
+    if address == NEW_ACCOUNT {
+        address = new_account(&desk, &id).await?;
+        eprintln!("the new account is {address}. `marrowgate treasury invite` makes its link");
+    }
     if let Some(what) = strands(&desk.books.client, address).await? {
         bail!("nothing was sent: {address} is {what}, and money that is paid to it is stranded");
     }

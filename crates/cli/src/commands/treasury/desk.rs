@@ -316,7 +316,7 @@ impl Desk<'_> {
 }
 
 /// Waits until the state that has been read, up to block `seen`, is final, if the session asks for that.
-pub(super) async fn await_what_was_read(session: &Session<'_>, seen: Height) -> anyhow::Result<()> {
+pub(crate) async fn await_what_was_read(session: &Session<'_>, seen: Height) -> anyhow::Result<()> {
     if session.is_hasty() || session.wait().level != Level::Final {
         return Ok(());
     }

@@ -16,7 +16,7 @@ use super::desk::{Desk, SendArgs, await_what_was_read, under_way};
 use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
 use super::review::{self, Consent, ROWS_SHOWN};
-use super::{amend, ballot, pay, rescue, sheet};
+use super::{amend, ballot, motions, pay, rescue, sheet};
 use crate::{Global, show};
 
 const UNSEEN: &str = "the rows of this import are not published, or are not the ones that it loads. \
@@ -98,6 +98,7 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
             .add("approvers", json!(approvers));
         list.push(facts.json);
     }
+    motions::list(&books, &mut notes, &mut list).await?;
     notes.text.add("pending", list.len());
     notes.json.insert("proposals".into(), list.into());
     if !unlisted.is_empty() {
@@ -111,6 +112,16 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
 pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()> {
     let Approve { which, consent, despite } = args;
     let desk = which.send.open(global).await?;
+    if let Some(motion) = motions::find(&desk.books, which.proposal).await? {
+        let action = motions::in_words(&desk.books, &motion.order).await?;
+        if consent.dry_run {
+            return Notes::default().add("action", action).print(global);
+        }
+        eprintln!("approving: {}", show::printable(&action));
+        return motions::answer(desk.session, desk.treasury.fund, motion, true)
+            .await?
+            .print(global);
+    }
     // A payout's proposal lapses if the register changes, though the payout that it began runs on.
     let paying = desk.treasury.approve(Part::Fund, which.proposal.0, 0);
     if !consent.dry_run
@@ -214,6 +225,11 @@ async fn report_done(
 
 pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> {
     let desk = args.send.open(global).await?;
+    if let Some(motion) = motions::find(&desk.books, args.proposal).await? {
+        return motions::answer(desk.session, desk.treasury.fund, motion, false)
+            .await?
+            .print(global);
+    }
     let (id, (all, unlisted)) = (args.proposal.0, pending(&desk.books).await?);
     let (part, action) = match all.into_iter().find(|pending| pending.id == id) {
         Some(Pending { part, action, .. }) => (part, action),

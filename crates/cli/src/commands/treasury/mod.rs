@@ -1,11 +1,14 @@
 //! `marrowgate treasury`.
 
+mod accounts;
 mod amend;
 mod ballot;
 mod books;
 mod cost;
 mod desk;
 mod govern;
+mod invite;
+mod motions;
 mod notes;
 mod old_keys;
 mod pay;
@@ -21,6 +24,7 @@ mod undo;
 
 use anyhow::Context;
 
+pub(super) use self::desk::await_what_was_read;
 use crate::{Global, show};
 
 #[derive(clap::Args)]
@@ -57,6 +61,20 @@ enum Command {
     Move(amend::Move),
     /// Say that dividends and ballots of 0.1.0, under an earlier id or address, are a member's
     Link(amend::Link),
+    /// Print a link for each member who has no key, with which they claim their account
+    Invite(invite::Invite),
+    /// Put your own money towards members' fees
+    Sponsor(accounts::Sponsor),
+    /// Set how much of each member's fees the sponsor pays
+    Allowance(accounts::Allowance),
+    /// Stop links from working
+    Void(accounts::Void),
+    /// Give a member's account a new key, or an heir's, unless the member objects in time
+    ReplaceKey(accounts::ReplaceKey),
+    /// Move into the treasury the money of accounts whose invitations have expired unused
+    TakeBack(accounts::TakeBack),
+    /// Show how many accounts are claimed, the sponsor's money and the batches of invitations
+    Accounts(books::ReadArgs),
     /// Stop a running payout or tally, whoever sent it. Enough officers must each run this
     Stop(rescue::Stop),
     /// Move money that was sent to the register or the ballots into the treasury
@@ -82,6 +100,13 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Officers(args) => amend::set_officers(args, global).await,
         Command::Move(args) => amend::move_member(args, global).await,
         Command::Link(args) => amend::link(args, global).await,
+        Command::Invite(args) => invite::invite(args, global).await,
+        Command::Sponsor(args) => accounts::sponsor(args, global).await,
+        Command::Allowance(args) => accounts::allowance(args, global).await,
+        Command::Void(args) => accounts::void(args, global).await,
+        Command::ReplaceKey(args) => accounts::replace_key(args, global).await,
+        Command::TakeBack(args) => accounts::take_back(args, global).await,
+        Command::Accounts(args) => accounts::show(args, global).await,
         Command::Stop(args) => rescue::stop(args, global).await,
         Command::Recover(args) => rescue::recover(args, global).await,
         Command::Show(args) => report::show(args, global).await,

@@ -80,9 +80,7 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
 pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Result<()> {
     let who = match args.member {
         Some(text) => text.parse().map_or(Who::Id(text), Who::Address),
-        None => {
-            Who::Address(global.secret_key().context("name a member, or give a key")?.address())
-        }
+        None => Who::Address(global.sender().context("name a member, or give a key")?),
     };
     let books = args.read.open(global).await?;
     let (identity, mut notes) = (books.reader.identity(&who).await?, Notes::default());

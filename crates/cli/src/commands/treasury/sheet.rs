@@ -19,6 +19,9 @@ use crate::Global;
 use crate::progress::Progress;
 use crate::send::{Session, WaitArgs};
 
+const PUBLIC: &str =
+    "note: each member's id, address and shares become public for good. No other column is sent";
+
 #[derive(clap::Args)]
 pub(super) struct Create {
     #[command(flatten)]
@@ -49,13 +52,15 @@ pub(super) async fn create(
     global: &Global,
 ) -> anyhow::Result<()> {
     let members = sheet.read(Ask::Always)?;
-    let plan = ImportPlan::first(&members)?;
     let session = Session::open(global, &wait).await?;
-    treasury::check_payable(&session.client, &members).await.context("nothing was sent")?;
-    let plan = plan.fitted(session.params.first_run_units());
-    let treasury = session
-        .unless_stalled(&Notify::new(), treasury::found(sender(&session), Some(&plan)))
-        .await?;
+    eprintln!("{PUBLIC}");
+    let (treasury, plan) = session
+        .unless_stalled(&Notify::new(), treasury::found_for(sender(&session), &members))
+        .await
+        .map_err(|error| match error.downcast_ref() {
+            Some(treasury::Error::BadMembers(_)) => error.context("nothing was sent"),
+            _ => error,
+        })?;
     eprintln!("deployed. If loading is interrupted, {}", remedy(treasury, &sheet));
     let mut notes = Notes::default();
     notes.add("treasury", treasury.fund.to_string());
@@ -73,7 +78,12 @@ pub(super) async fn create(
 }
 
 pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<()> {
-    let members = args.sheet.read(Ask::InDoubt)?;
+    let present = async || {
+        let client = args.wait.connect(global).await?.at(Level::Confirmed);
+        let members = Reader::open(&client, args.treasury).await?.members().await?;
+        Ok(members.into_iter().map(|it| it.id).collect())
+    };
+    let members = args.sheet.read_for_import(present).await?;
     let client = args.wait.connect(global).await?.at(Level::Confirmed);
     let reader = Reader::open(&client, args.treasury).await?;
     let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
@@ -109,6 +119,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     }
     let books = Books::open(client, args.treasury).await?;
     let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
+    eprintln!("{PUBLIC}");
     args.consent.ask(&plan, replaced)?;
     let session = Session::open(global, &args.wait).await?;
     load(&session, reader.treasury(), &plan, &args.sheet, &mut notes).await?;

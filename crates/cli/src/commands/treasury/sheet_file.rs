@@ -1,5 +1,6 @@
 //! The sheet that `create` and `import` are given, its options, and the question for its totals.
 
+use std::collections::HashSet;
 use std::io::{self, BufRead, IsTerminal};
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -10,7 +11,7 @@ use marrowgate_treasury::{Former, Member};
 
 #[derive(clap::Args)]
 pub(super) struct Sheet {
-    /// ALL the members, as CSV or .xlsx with the columns member, address and shares
+    /// ALL the members, as CSV or .xlsx with the columns member, shares and, if any have one, address
     #[arg(value_name = "SHEET")]
     path: PathBuf,
     /// The heading of the column of ids, if it is not "member"
@@ -31,6 +32,9 @@ pub(super) struct Sheet {
     /// The sum of their shares. A sheet that can be read in two ways needs both totals
     #[arg(long, value_name = "S")]
     total_shares: Option<u128>,
+    /// The ids of the register's members, if the sheet has rows without an address.
+    #[arg(skip)]
+    present: HashSet<String>,
 }
 
 /// When to ask, on a terminal, for the totals that were not given.
@@ -47,6 +51,21 @@ impl Sheet {
     pub(super) fn read(&mut self, ask: Ask) -> anyhow::Result<Vec<Member>> {
         let is_terminal = io::stdin().is_terminal() && io::stderr().is_terminal();
         self.read_asking(ask, is_terminal.then(|| io::stdin().lock()))
+    }
+
+    /// The same for an import, where a row with no address may be that of a `present` member.
+    pub(super) async fn read_for_import(
+        &mut self,
+        present: impl AsyncFnOnce() -> anyhow::Result<HashSet<String>>,
+    ) -> anyhow::Result<Vec<Member>> {
+        match sheet::read_with(&self.bytes()?, &self.options(), &[]) {
+            Ok(members) => return Ok(members),
+            Err(SheetErrors::Doubtful(doubts)) if doubts.may_be_of_present_members() => {
+                self.present = present().await?;
+            }
+            Err(_) => {}
+        }
+        self.read(Ask::InDoubt)
     }
 
     fn read_asking(
@@ -104,7 +123,8 @@ impl Sheet {
     fn options(&self) -> Options {
         let columns = [&self.member_column, &self.address_column, &self.shares_column];
         let stated = Stated { members: self.members, total_shares: self.total_shares };
-        Options { columns: columns.map(Clone::clone), worksheet: self.worksheet.clone(), stated }
+        let (worksheet, present) = (self.worksheet.clone(), self.present.clone());
+        Options { columns: columns.map(Clone::clone), worksheet, stated, present }
     }
 
     fn named(&self, members: Result<Vec<Member>, SheetErrors>) -> anyhow::Result<Vec<Member>> {
@@ -151,6 +171,7 @@ mod tests {
             worksheet,
             members,
             total_shares,
+            present: HashSet::new(),
         }
     }
 
@@ -164,6 +185,7 @@ mod tests {
             worksheet: Some("B".into()),
             members: Some(2),
             total_shares: Some(30),
+            present: HashSet::new(),
         };
         let words = r"'Ann'\''s list.xlsx' --member-column=No. --address-column=Wallet --shares-column='Shares 2027' --worksheet=B --members=2 --total-shares=30";
         assert_eq!(sheet.arguments(), words);

@@ -70,8 +70,7 @@ impl DryRun {
         args: &CallArgs,
         global: &Global,
     ) -> anyhow::Result<Self> {
-        let sender = global.key.is_some().then(|| global.secret_key()).transpose()?;
-        let sender = sender.map(|key| key.address());
+        let sender = global.key.is_some().then(|| global.sender()).transpose()?;
         let caller = match sender {
             Some(sender) => sender,
             None => books.reader.officers().await?.addresses[0],

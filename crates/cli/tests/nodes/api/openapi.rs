@@ -51,7 +51,13 @@ async fn every_documented_route_answers_as_documented() {
     for (route, item) in document["paths"].as_object().unwrap() {
         let (method, operation) = item.as_object().unwrap().iter().next().unwrap();
         assert!(operations.insert(operation["operationId"].to_string()), "{route}");
-        let address = if route.contains("/contracts/") { contract } else { counted.sender };
+        let address = if route.contains("/contracts/") {
+            contract
+        } else if route.ends_with("/keys") {
+            marrowgate_types::Address::of_member(contract, 1)
+        } else {
+            counted.sender
+        };
         let body = (method == "post").then(|| match route.rsplit('/').next().unwrap() {
             "transactions" => json!(sent),
             "outcomes" => json!({ "ids": [counted.id, waiting.id, "0".repeat(64)] }),

@@ -1,0 +1,160 @@
+//! Members' accounts, and what their guardians' boards have decided.
+
+use marrowgate_types::{Address, Amount, Hash, Height, Motion, Timestamp, json_number};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::schema;
+
+/// The keys of a member's account.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountKeys {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The contract that its address names, such as a treasury's register. Null if there is none.
+    #[schema(value_type = Option<schema::Address>)]
+    pub guardian: Option<Address>,
+    /// Its number among that contract's members. Number 0 is their sponsor.
+    pub number: u32,
+    /// The keys that sign for it: none until it is claimed.
+    #[schema(value_type = Vec<schema::Address>)]
+    pub keys: Vec<Address>,
+    /// The changes of those that wait. Any of the keys can object to them.
+    pub waiting: Vec<WaitingChange>,
+    /// How long such a change waits.
+    #[serde(with = "json_number")]
+    #[schema(value_type = schema::Number)]
+    pub delay_ms: u64,
+    /// Whether the member has stopped the board from replacing the keys.
+    pub has_objected: bool,
+    /// The most fees that its sponsor would pay for it now.
+    #[schema(value_type = schema::Amount)]
+    pub sponsorship: Amount,
+    /// If the request named an `inviter` whose invitation cannot claim the account, why not.
+    pub denial: Option<Denial>,
+}
+
+/// Why an invitation does not work.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Denial {
+    /// `not_invited`, `invitation_used`, `invitation_expired` or `invitation_void`.
+    pub code: String,
+    /// The cause and the remedy, for people.
+    pub message: String,
+}
+
+/// A change of an account's keys that has not taken effect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WaitingChange {
+    /// The key that asked for `key` to be dropped. If null, the board is making `key` the only one.
+    #[schema(value_type = Option<schema::Address>)]
+    pub dropped_by: Option<Address>,
+    /// The key that is to go, or to come.
+    #[schema(value_type = schema::Address)]
+    pub key: Address,
+    /// When it takes effect, unless the chain is halted then.
+    #[schema(value_type = schema::Number)]
+    pub due: Timestamp,
+}
+
+/// A contract as the guardian of its members' accounts.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Guardian {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// That block's time.
+    #[schema(value_type = u64)]
+    pub time: Timestamp,
+    /// The account that pays its members' fees. Anyone may send it money.
+    #[schema(value_type = schema::Address)]
+    pub sponsor: Address,
+    /// The most that it pays for one member in one period.
+    #[schema(value_type = schema::Amount)]
+    pub allowance: Amount,
+    /// The length of a period.
+    #[serde(with = "json_number")]
+    #[schema(value_type = schema::Number)]
+    pub period_ms: u64,
+    /// The motions that wait for more approvals: the 1,000 that lapse first.
+    pub motions: Vec<OpenMotion>,
+}
+
+/// A motion that waits for more approvals.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OpenMotion {
+    /// Its hash.
+    #[schema(value_type = schema::Hex)]
+    pub id: Hash,
+    /// What an officer signs to approve it.
+    #[schema(value_type = schema::Motion)]
+    pub motion: Motion,
+    /// Those who approve it. One who has left the board no longer counts.
+    #[schema(value_type = Vec<schema::Address>)]
+    pub approvers: Vec<Address>,
+    /// Those who have revoked it, and how often. Their next approval names that number.
+    #[schema(value_type = Vec<(String, u32)>)]
+    pub revocations: Vec<(Address, u32)>,
+}
+
+/// What came of an officer's word on a motion.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MotionCount {
+    /// Whether its order has been carried out, now or earlier.
+    pub is_done: bool,
+    /// The present officers who approve it.
+    pub approvals: u8,
+    /// How many must.
+    pub threshold: u8,
+    /// The money that this transaction took back.
+    #[schema(value_type = schema::Amount)]
+    pub taken_back: Amount,
+}
+
+/// A page of a guardian's batches of invitations, in the order of their keys.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Invitations {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The batches.
+    pub batches: Vec<InvitationBatch>,
+    /// The `from` of the next page, if there is one.
+    #[schema(value_type = Option<schema::Address>)]
+    pub next: Option<Address>,
+}
+
+/// The invitations that one key has signed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InvitationBatch {
+    /// That key.
+    #[schema(value_type = schema::Address)]
+    pub inviter: Address,
+    /// The first and the last number of each range of accounts that they may claim.
+    pub members: Vec<(u32, u32)>,
+    /// When they stop working.
+    #[schema(value_type = schema::Number)]
+    pub expires: Timestamp,
+    /// Whether the board has voided them.
+    pub is_void: bool,
+}
+
+impl InvitationBatch {
+    /// Whether its invitations may claim the account with this number.
+    pub fn covers(&self, number: u32) -> bool {
+        self.members.iter().any(|&(first, last)| (first..=last).contains(&number))
+    }
+}
+
+/// A page of a guardian's accounts that have a key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Claimed {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// Their numbers, in order.
+    pub numbers: Vec<u32>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u32>,
+}

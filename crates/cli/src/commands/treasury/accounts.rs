@@ -1,0 +1,225 @@
+//! Looking after members' accounts: `accounts`, `sponsor`, `allowance`, `void`, `replace-key` and `take-back`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use marrowgate_client::api::InvitationBatch;
+use marrowgate_types::{Action, Address, Amount, MAX_ORDER_MEMBERS, Order};
+use serde_json::json;
+
+use super::books::{Books, ReadArgs};
+use super::motions::{Board, BoardArgs};
+use super::notes::Notes;
+use crate::commands::account;
+use crate::send::{NameArgs, Session, WaitArgs};
+use crate::{Global, show};
+
+#[derive(clap::Args)]
+pub(super) struct Sponsor {
+    /// The treasury's address
+    treasury: Address,
+    /// How much of your own money to put towards members' fees, in coins
+    amount: String,
+    #[command(flatten)]
+    name: NameArgs,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Allowance {
+    #[command(flatten)]
+    board: BoardArgs,
+    /// The most that the sponsor pays for one member in one period, in coins
+    amount: String,
+    /// The length of a period
+    #[arg(long, value_name = "DURATION", default_value = "30days", value_parser = humantime::parse_duration)]
+    period: Duration,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Void {
+    #[command(flatten)]
+    board: BoardArgs,
+    /// Void every link that these members have had so far
+    #[arg(value_name = "MEMBER", required_unless_present = "batch", conflicts_with = "batch")]
+    members: Vec<String>,
+    /// Void all the links of one run of `invite`. `treasury accounts` lists the batches
+    #[arg(long, value_name = "KEY")]
+    batch: Option<Address>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct ReplaceKey {
+    #[command(flatten)]
+    board: BoardArgs,
+    /// The member's id, or their account if they have left
+    member: String,
+    /// The address of their new key, or of their heir's
+    #[arg(value_name = "KEY")]
+    new_key: Address,
+}
+
+#[derive(clap::Args)]
+pub(super) struct TakeBack {
+    #[command(flatten)]
+    board: BoardArgs,
+    /// The members' ids, or the accounts of those who have left
+    #[arg(value_name = "MEMBER", required_unless_present_any = ["all", "sponsor"])]
+    members: Vec<String>,
+    /// Every account whose invitations have all expired unused
+    #[arg(long, conflicts_with_all = ["members", "sponsor"])]
+    all: bool,
+    /// The sponsor's money instead
+    #[arg(long, conflicts_with = "members")]
+    sponsor: bool,
+}
+
+pub(super) async fn show(args: ReadArgs, global: &Global) -> anyhow::Result<()> {
+    let books = args.open(global).await?;
+    let (client, register, decimals) =
+        (&books.client, books.reader.treasury().register, books.params.decimals);
+    let (guardian, mut notes) = (client.guardian(register).await?, Notes::default());
+    notes.add("accounts", books.reader.next_account().await? - 1);
+    notes.add("claimed", client.claimed(register).await?.len());
+    notes.add("sponsor", guardian.sponsor.to_string());
+    notes.add_money("sponsor_balance", books.balance(guardian.sponsor).await?, decimals);
+    notes.add_money("allowance", guardian.allowance, decimals);
+    notes.text.add("period", humantime::format_duration(Duration::from_millis(guardian.period_ms)));
+    notes.json.insert("period_ms".into(), guardian.period_ms.into());
+    let mut batches = client.invitations(register).await?;
+    batches.sort_by_key(|it| it.expires);
+    for InvitationBatch { inviter, expires, is_void, .. } in &batches {
+        let state = match (is_void, *expires < guardian.time) {
+            (true, _) => "void".into(),
+            (false, true) => format!("expired at {}", show::time(*expires)),
+            (false, false) => format!("works until {}", show::time(*expires)),
+        };
+        notes.text.add("batch", format_args!("{inviter}, {state}"));
+    }
+    notes.json.insert("batches".into(), json!(batches));
+    notes.print(global)
+}
+
+pub(super) async fn sponsor(args: Sponsor, global: &Global) -> anyhow::Result<()> {
+    let session = Session::open(global, &args.wait).await?;
+    let books = Books::confirmed(&session.client, args.treasury).await?;
+    let guardian = books.client.guardian(books.reader.treasury().register).await?;
+    let (to, amount) = (guardian.sponsor, session.amount(&args.amount)?);
+    let period = humantime::format_duration(Duration::from_millis(guardian.period_ms));
+    eprintln!(
+        "the sponsor pays up to {} for each member in {period}",
+        books.coins(guardian.allowance)
+    );
+    let words = format!("transfer {} to {to}", books.coins(amount));
+    session.pay(args.name, words, Action::Transfer { to, amount }, async |it| Ok(it)).await
+}
+
+pub(super) async fn allowance(args: Allowance, global: &Global) -> anyhow::Result<()> {
+    let period_ms = u64::try_from(args.period.as_millis()).ok().filter(|&ms| ms > 0);
+    let period_ms = period_ms.context("the period must be longer than nothing, and not endless")?;
+    let board = args.board.open(global).await?;
+    let amount = board.session.amount(&args.amount)?;
+    board.propose(Order::SetAllowance { amount, period_ms }).await?.print(global)
+}
+
+/// In order, so that officers who name them in another approve the same motion.
+async fn numbers_of(board: &Board<'_>, members: &[String]) -> anyhow::Result<Vec<u32>> {
+    let mut numbers = Vec::new();
+    for member in members {
+        numbers.push(board.number_of(member).await?);
+    }
+    numbers.sort_unstable();
+    numbers.dedup();
+    Ok(numbers)
+}
+
+pub(super) async fn void(args: Void, global: &Global) -> anyhow::Result<()> {
+    let board = args.board.open(global).await?;
+    let order = match args.batch {
+        Some(inviter) => Order::VoidBatch { inviter },
+        None => Order::VoidInvitations { members: numbers_of(&board, &args.members).await? },
+    };
+    let named =
+        if let Order::VoidInvitations { members } = &order { members.clone() } else { Vec::new() };
+    let mut notes = board.propose(order).await?;
+    let mut claimed = Vec::new();
+    for account in named.into_iter().map(|number| Address::of_member(board.register, number)) {
+        let keys = board.books.client.account_keys(account, None).await?.keys;
+        claimed.extend((!keys.is_empty()).then_some(account));
+    }
+    notes.text.add_each("claimed already", &claimed);
+    notes.json.insert("claimed_already".into(), json!(claimed));
+    notes.print(global)
+}
+
+pub(super) async fn replace_key(args: ReplaceKey, global: &Global) -> anyhow::Result<()> {
+    let board = args.board.open(global).await?;
+    let (member, key) = (board.number_of(&args.member).await?, args.new_key);
+    let (client, address) = (&board.books.client, Address::of_member(board.register, member));
+    ensure!(
+        !client.account_keys(address, None).await?.has_objected,
+        "nothing was sent, because the member has objected. The board can only send their future \
+         payments to a new account, with `marrowgate treasury move TREASURY MEMBER new`"
+    );
+    let mut notes = board.propose(Order::ReplaceKeys { member, key }).await?;
+    let now = client.account_keys(address, None).await?;
+    notes.add("account", address.to_string());
+    account::describe(&now, &mut notes.text);
+    notes
+        .json
+        .extend([("keys".into(), json!(now.keys)), ("waiting_changes".into(), json!(now.waiting))]);
+    notes.print(global)
+}
+
+pub(super) async fn take_back(args: TakeBack, global: &Global) -> anyhow::Result<()> {
+    let (board, to) = (args.board.open(global).await?, args.board.treasury);
+    if args.sponsor {
+        return board.propose(Order::EmptySponsor { to }).await?.print(global);
+    }
+    let (client, register) = (&board.books.client, board.register);
+    let numbers = match args.all {
+        true => Vec::from_iter(1..board.books.reader.next_account().await?),
+        false => numbers_of(&board, &args.members).await?,
+    };
+    let (claimed, mut batches) =
+        (client.claimed(register).await?, client.invitations(register).await?);
+    batches.retain(|it| !it.is_void);
+    batches.sort_by_key(|it| std::cmp::Reverse(it.expires));
+    let mut due = Vec::new();
+    for number in numbers {
+        let why_not = match batches.iter().find(|it| it.covers(number)) {
+            _ if claimed.binary_search(&number).is_ok() => "has been claimed".into(),
+            None => "has had no invitation that could expire: invite them first".into(),
+            Some(last) if last.expires >= board.now => {
+                format!("has an invitation that works until {}", show::time(last.expires))
+            }
+            Some(last) => {
+                due.push((last.inviter, number));
+                continue;
+            }
+        };
+        if !args.all {
+            bail!("nothing was sent, because {} {why_not}", Address::of_member(register, number));
+        }
+    }
+    let accounts =
+        Vec::from_iter(due.iter().map(|&(_, number)| Address::of_member(register, number)));
+    let mut by_batch = BTreeMap::<_, Vec<_>>::new();
+    for ((inviter, number), balance) in
+        due.into_iter().zip(client.balances(&accounts).await?.balances)
+    {
+        by_batch.entry(inviter).or_default().extend((balance > Amount::ZERO).then_some(number));
+    }
+    let orders = by_batch.iter().flat_map(|(&inviter, numbers)| {
+        numbers.chunks(MAX_ORDER_MEMBERS).map(move |it| Order::TakeBack {
+            inviter,
+            members: it.to_vec(),
+            to,
+        })
+    });
+    let mut notes = board.propose_all(orders.collect()).await?;
+    notes.add("accounts", by_batch.values().map(Vec::len).sum::<usize>());
+    notes.print(global)
+}

@@ -1,0 +1,247 @@
+//! Putting an order about members' accounts to the board, and saying what came of it.
+//!
+//! The ledger counts these approvals, and not the treasury's contracts. To officers they are proposals
+//! like any other, which `proposals`, `approve` and `revoke` also handle.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use marrowgate_client::api::{MotionCount, OpenMotion, TransactionInfo};
+use marrowgate_treasury::{Decision, Who, account_number};
+use marrowgate_types::{Action, Address, Amount, Hash, Motion, Order, Timestamp};
+use serde_json::{Map, json};
+
+use super::books::Books;
+use super::notes::Notes;
+use crate::send::{Session, WaitArgs};
+use crate::{Global, show};
+
+/// How long the other officers have to approve a motion.
+const OPEN_MS: u64 = 30 * 86_400_000;
+/// A description names this many accounts, and counts the rest.
+const NAMED_MEMBERS: usize = 5;
+
+/// The arguments of a command that sends a motion.
+#[derive(clap::Args)]
+pub(super) struct BoardArgs {
+    /// The treasury's address
+    pub(super) treasury: Address,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+/// A treasury's board, as one of its officers reaches it.
+pub(super) struct Board<'a> {
+    pub(super) session: Session<'a>,
+    pub(super) books: Books,
+    pub(super) register: Address,
+    /// The chain's time when the command began.
+    pub(super) now: Timestamp,
+}
+
+impl BoardArgs {
+    pub(super) async fn open<'a>(&self, global: &'a Global) -> anyhow::Result<Board<'a>> {
+        Board::open(Session::open(global, &self.wait).await?, self.treasury).await
+    }
+}
+
+impl<'a> Board<'a> {
+    async fn open(mut session: Session<'a>, treasury: Address) -> anyhow::Result<Self> {
+        // What comes of a motion is known only once a block holds it.
+        session.wait_for_a_block();
+        let books = Books::confirmed(&session.client, treasury).await?;
+        let is_officer =
+            books.reader.officers().await?.addresses.contains(&session.signer.address());
+        ensure!(is_officer, "nothing was sent: only an officer of the treasury may do this");
+        let register = books.reader.treasury().register;
+        let now = books.client.guardian(register).await?.time;
+        Ok(Self { session, books, register, now })
+    }
+
+    /// The number of the account of a member, who is named by their id or by that account.
+    pub(super) async fn number_of(&self, member: &str) -> anyhow::Result<u32> {
+        let address = match self.books.reader.member(&Who::Id(member.into())).await? {
+            Some(found) => found.address,
+            None => member.parse().ok().with_context(|| {
+                format!(
+                    "the register has no member {member:?}: name one who has left by their address"
+                )
+            })?,
+        };
+        account_number(self.register, address).filter(|&number| number > 0).with_context(|| {
+            format!(
+                "{member:?} has an address of their own, and no account of this treasury's. \
+                 `marrowgate treasury move TREASURY MEMBER new` gives them one"
+            )
+        })
+    }
+
+    /// Approves `order`, as a new motion unless one that is open has it.
+    pub(super) async fn propose(&self, order: Order) -> anyhow::Result<Notes> {
+        let open = self.books.client.guardian(self.register).await?.motions;
+        self.say(self.motion(&open, order), true).await
+    }
+
+    fn motion(&self, open: &[OpenMotion], order: Order) -> Motion {
+        let until = open.iter().find(|it| it.motion.order == order).map(|it| it.motion.until);
+        Motion {
+            guardian: self.register,
+            until: until.unwrap_or(self.now.after_ms(OPEN_MS)),
+            order,
+        }
+    }
+
+    fn word(&self, open: &[OpenMotion], motion: Motion, approves: bool) -> Action {
+        let mut all = open.iter().filter(|it| it.motion == motion).flat_map(|it| &it.revocations);
+        let own = all.find(|(officer, _)| *officer == self.session.signer.address()).copied();
+        Action::Guard { motion, approval: approves.then_some(own.map_or(0, |it| it.1)) }
+    }
+
+    /// Approves any number of orders. The other officers approve them by the same command.
+    pub(super) async fn propose_all(&self, orders: Vec<Order>) -> anyhow::Result<Notes> {
+        if let [order] = &orders[..] {
+            return self.propose(order.clone()).await;
+        }
+        let (session, open) =
+            (&self.session, self.books.client.guardian(self.register).await?.motions);
+        let guard = |order| session.signer.sign(self.word(&open, self.motion(&open, order), true));
+        let transactions = orders.into_iter().map(guard).collect::<Result<Vec<_>, _>>()?;
+        let (mut taken_back, mut is_done) = (Amount::ZERO, true);
+        for outcome in session.client.send_all(&transactions, session.wait(), drop).await? {
+            let count = count_of(&session.join(outcome.id).await?)?;
+            (taken_back, is_done) = (taken_back + count.taken_back, is_done && count.is_done);
+        }
+        let mut notes = Notes::default();
+        notes.add_money("taken_back", taken_back, self.books.params.decimals);
+        notes.add("decision", if is_done { "done" } else { "pending" });
+        notes.text.add_each(
+            "next",
+            (!is_done).then_some("NOT done yet: the other officers run the same command"),
+        );
+        Ok(notes)
+    }
+
+    async fn say(&self, motion: Motion, approves: bool) -> anyhow::Result<Notes> {
+        let (id, action) = (motion.id(), in_words(&self.books, &motion.order).await?);
+        let open = self.books.client.guardian(self.register).await?.motions;
+        let sent = self.session.send(self.word(&open, motion, approves)).await?;
+        let MotionCount { is_done, approvals, threshold, taken_back } = count_of(&sent)?;
+        let mut notes = Notes::default();
+        notes.add(if approves { "action" } else { "revoked" }, action);
+        notes.add("transaction", sent.id.to_string());
+        if approves {
+            let pending = Decision::Pending { proposal: id.0, approvals, threshold };
+            let decision = if is_done { Decision::Done(()) } else { pending };
+            notes.add_decision(decision, self.books.reader.treasury().fund);
+        } else if is_done {
+            bail!("it is too late to revoke that: it has been carried out");
+        }
+        if taken_back > Amount::ZERO {
+            notes.add_money("taken_back", taken_back, self.books.params.decimals);
+        }
+        Ok(notes)
+    }
+}
+
+fn count_of(sent: &TransactionInfo) -> anyhow::Result<MotionCount> {
+    if let Some(failure) = &sent.failure {
+        bail!("it failed: {failure}");
+    }
+    sent.motion.clone().context("the node did not say what came of it")
+}
+
+/// The treasury's open motions that some present officer approves.
+async fn pending(books: &Books) -> anyhow::Result<Vec<OpenMotion>> {
+    let mut open = books.client.guardian(books.reader.treasury().register).await?.motions;
+    let officers = books.reader.officers().await?.addresses;
+    open.iter_mut().for_each(|it| it.approvers.retain(|approver| officers.contains(approver)));
+    open.retain(|it| !it.approvers.is_empty());
+    Ok(open)
+}
+
+/// Adds those to the `list` that `proposals` prints.
+pub(super) async fn list(
+    books: &Books,
+    notes: &mut Notes,
+    list: &mut Vec<Map<String, serde_json::Value>>,
+) -> anyhow::Result<()> {
+    for OpenMotion { id, motion, approvers, .. } in pending(books).await? {
+        let (action, mut facts) = (in_words(books, &motion.order).await?, Notes::default());
+        notes.text.add("proposal", id).add("  for", &action).add_each("  approved by", &approvers);
+        facts.add("proposal", json!(id)).add("action", action).add("approvers", json!(approvers));
+        list.push(facts.json);
+    }
+    Ok(())
+}
+
+/// The motion with this id, if it is pending.
+pub(super) async fn find(books: &Books, id: Hash) -> anyhow::Result<Option<Motion>> {
+    Ok(pending(books).await?.into_iter().find(|it| it.id == id).map(|it| it.motion))
+}
+
+/// Approves a pending motion, or takes an approval back.
+pub(super) async fn answer(
+    session: Session<'_>,
+    treasury: Address,
+    motion: Motion,
+    approves: bool,
+) -> anyhow::Result<Notes> {
+    Board::open(session, treasury).await?.say(motion, approves).await
+}
+
+pub(super) async fn in_words(books: &Books, order: &Order) -> anyhow::Result<String> {
+    let register = books.reader.treasury().register;
+    let named = async |numbers: &[u32]| {
+        let mut names = Vec::new();
+        for &number in numbers.iter().take(NAMED_MEMBERS) {
+            let address = Address::of_member(register, number);
+            let member = books.reader.member(&Who::Address(address)).await?;
+            names.push(member.map_or(address.to_string(), |it| format!("member {:?}", it.id)));
+        }
+        let more = numbers.len() - names.len();
+        names.extend((more > 0).then(|| format!("{more} more")));
+        anyhow::Ok(names.join(", "))
+    };
+    let payee = |to| {
+        if to == books.reader.treasury().fund { "the treasury".into() } else { format!("{to}") }
+    };
+    let length = |ms| humantime::format_duration(Duration::from_millis(ms));
+    Ok(match *order {
+        Order::Invite { inviter, ref members, expires, delay_ms } => {
+            let count: u64 = members
+                .iter()
+                .map(|&(first, last)| (u64::from(last) + 1).saturating_sub(first.into()))
+                .sum();
+            let whom = match count <= NAMED_MEMBERS as u64 {
+                true => {
+                    named(&Vec::from_iter(members.iter().flat_map(|&(first, last)| first..=last)))
+                        .await?
+                }
+                false => format!("up to {count} members"),
+            };
+            let (expires, delay) = (show::time(expires), length(delay_ms));
+            format!(
+                "invite {whom} until {expires}, with {delay} to object to a change of keys. Whoever \
+                 holds the links of batch {inviter} can claim those accounts"
+            )
+        }
+        Order::VoidBatch { inviter } => format!("void the invitations of batch {inviter}"),
+        Order::VoidInvitations { ref members } => {
+            format!("void the invitations of {}", named(members).await?)
+        }
+        Order::ReplaceKeys { member, key } => {
+            format!("make {key} the only key of {}, with all their money", named(&[member]).await?)
+        }
+        Order::TakeBack { ref members, to, .. } => {
+            format!("move the unclaimed money of {} to {}", named(members).await?, payee(to))
+        }
+        Order::SetAllowance { amount, period_ms } => {
+            format!(
+                "sponsor up to {} of each member's fees in {}",
+                books.coins(amount),
+                length(period_ms)
+            )
+        }
+        Order::EmptySponsor { to } => format!("move all of the sponsor's money to {}", payee(to)),
+    })
+}

@@ -1,0 +1,212 @@
+//! Members who have no key: their accounts, invitations, sponsor, lost keys and history.
+
+use std::collections::BTreeMap;
+
+use super::*;
+
+const COIN: u128 = 1_000_000;
+const SHEET: &str = "Member No.,Name,Shares\n001,Ada,1\n002,Ben,2\n003,Cy,3\n004,Di,4\nTotal,,10\n";
+
+/// A treasury of [`SHEET`] that has paid a dividend of 10 coins.
+struct Coop {
+    office: Office,
+    treasury: String,
+}
+
+impl Coop {
+    fn open() -> Self {
+        let office = Office::open();
+        std::fs::write(office.dir().join("members.csv"), SHEET).unwrap();
+        office.refuses("ann", "treasury create members.csv", "--members N --total-shares S");
+        let created =
+            office.run("ann", "treasury create members.csv --members 4 --total-shares 10");
+        let treasury = created["treasury"].as_str().unwrap().to_owned();
+        office.run("ann", &format!("transfer {treasury} 10"));
+        let coop = Self { office, treasury };
+        coop.board("dividend", "10 --id first");
+        for name in ["phone", "tablet", "heir"] {
+            support::json(coop.office.dir(), &format!("key new {name}"));
+        }
+        coop
+    }
+
+    fn words(&self, command: &str, rest: &str) -> String {
+        format!("treasury {command} {} {rest}", self.treasury).trim_end().into()
+    }
+
+    fn board(&self, command: &str, rest: &str) -> Value {
+        self.office.run("ann", &self.words(command, rest))
+    }
+
+    fn account(&self, member: &str) -> Address {
+        self.board("statement", member)["address"].as_str().unwrap().parse().unwrap()
+    }
+
+    fn invite(&self, rest: &str) -> BTreeMap<String, String> {
+        let words = self.words("invite", &format!("--url https://pay.coop.example {rest}"));
+        let (csv, _) = self.office.text(&words);
+        let rows = csv.strip_prefix("member,link\n").unwrap().lines();
+        rows.map(|row| row.split_once(',').map(|(id, link)| (id.into(), link.into())).unwrap())
+            .collect()
+    }
+
+    fn import(&self, sheet: &str) -> String {
+        std::fs::write(self.office.dir().join("next.csv"), sheet).unwrap();
+        self.words("import", "next.csv --yes")
+    }
+
+    /// The amount and the memo of each row of `history`.
+    fn history(&self, words: &str) -> Vec<String> {
+        let (csv, _) = self.office.text(&format!("history {words}"));
+        assert!(csv.starts_with("time,amount,memo,"));
+        csv.lines()
+            .skip(1)
+            .map(|row| {
+                Vec::from_iter(row.split(',').skip(1).take(2)).join(" ").replace(".000000", "")
+            })
+            .collect()
+    }
+
+    fn audit(&self) {
+        support::json(self.office.dir(), &format!("audit --api {}", self.office.network.api(0)));
+    }
+}
+
+#[test]
+fn a_member_with_no_key_is_paid_claims_votes_and_spends_it_all_with_no_coins_for_fees() {
+    let coop = Coop::open();
+    let (office, account) = (&coop.office, coop.account("003"));
+    assert_eq!(office.balance(account), Amount(3 * COIN));
+    coop.board("sponsor", "1");
+    let links = coop.invite("");
+    assert_eq!(links.len(), 4);
+    let claim = format!("claim {}", links["003"]);
+    office.refuses("phone", &claim[..claim.len() - 9], "not a whole invitation link");
+    assert_eq!(office.run("phone", &claim)["account"], json!(account));
+    assert_eq!(office.run("phone", &claim)["claimed_before"], true);
+    office.refuses("tablet", &claim, "claimed already");
+    assert!(!coop.invite("").contains_key("003"));
+
+    coop.board("ballot open", "--id agm Agreed?");
+    office.run("phone", &coop.words("ballot vote", &format!("--id agm yes --account {account}")));
+    let shop = office.address("member");
+    let pay = format!("transfer {shop} 3 --memo =bread --id lunch --account {account}");
+    office.refuses("tablet", &pay, "not one of the account's keys");
+    assert_eq!([(); 2].map(|()| office.run("phone", &pay)["sent_before"].clone()), [false, true]);
+    assert_eq!([account, shop].map(|it| office.balance(it)), [Amount::ZERO, Amount(3 * COIN)]);
+    coop.board("ballot close", "--id agm");
+    assert!(coop.board("ballot tally", "--id agm").to_string().contains(r#""3""#));
+
+    let history = coop.history(&account.to_string());
+    assert!(history.len() == 2 && history[0].starts_with("3 "), "{history:?}");
+    assert_eq!(history[1], "-3 \"'=bread\"");
+    assert_eq!(coop.history(&format!("{shop} --from 2020-01-01")), ["3 \"'=bread\""]);
+    assert!(coop.history(&format!("{shop} --from 2999-01-01")).is_empty());
+    assert!(coop.history(&format!("{shop} --to 2020-01-01")).is_empty());
+    coop.audit();
+}
+
+#[test]
+fn a_member_keeps_their_account_through_a_new_device_and_a_lost_key_unless_they_object() {
+    let coop = Coop::open();
+    let (office, account) = (&coop.office, coop.account("004"));
+    let as_member = |key, words: &str| office.run(key, &format!("{words} --account {account}"));
+    let keys = || as_member("phone", "account show")["keys"].clone();
+    let [phone, tablet, heir] = ["phone", "tablet", "heir"].map(|it| office.address(it));
+    office.run("phone", &format!("claim {}", coop.invite("004 --delay 2s")["004"]));
+    as_member("phone", &format!("account add-key {tablet}"));
+    as_member("tablet", &format!("transfer {heir} 1"));
+    assert_eq!(keys(), json!([phone, tablet]));
+    coop.board("replace-key", &format!("004 {heir}"));
+    support::until("the delay has passed", || (keys() == json!([heir])).then_some(()));
+    office.refuses("phone", &format!("transfer {phone} 1 --account {account}"), "not one of");
+    as_member("heir", &format!("transfer {heir} 1"));
+    assert_eq!((coop.account("004"), office.balance(heir)), (account, Amount(2 * COIN)));
+
+    let account = coop.account("001");
+    office.run("phone", &format!("claim {}", coop.invite("001")["001"]));
+    let replace = coop.words("replace-key", &format!("001 {heir}"));
+    assert_eq!(office.run("ann", &replace)["waiting_changes"][0]["key"], json!(heir));
+    office.run("phone", &format!("account object --account {account}"));
+    office.refuses("ann", &replace, "the member has objected");
+    let moved = [(); 2].map(|()| (coop.board("move", "001 new"), coop.account("001")).1);
+    assert!(moved[0] != account && moved[0] == moved[1]);
+    coop.audit();
+}
+
+#[test]
+fn a_board_of_two_invites_voids_and_takes_back_only_what_was_never_claimed() {
+    let coop = Coop::open();
+    let office = &coop.office;
+    let lapsing = coop.invite("001 002 --expires 1s");
+    let [ann, bob] = ["ann", "bob"].map(|it| office.address(it));
+    coop.board("officers", &format!("{ann} {bob} --threshold 2"));
+    let second = || {
+        let pending = coop.board("proposals", "")["proposals"][0]["proposal"].clone();
+        office.run("bob", &coop.words("approve", pending.as_str().unwrap()))
+    };
+    let links = coop.invite("003 004");
+    let claim = |links: &BTreeMap<String, String>, id: &str| format!("claim {}", links[id]);
+    office.refuses("phone", &claim(&links, "003"), "has not approved");
+    office.refuses("member", &coop.words("void", "004"), "only an officer");
+    assert_eq!(second()["decision"], "done");
+    office.run("phone", &claim(&links, "003"));
+    let void = coop.board("void", "004");
+    coop.board("revoke", void["proposal"].as_str().unwrap());
+    assert_eq!(office.run("bob", &coop.words("void", "004"))["decision"], "pending");
+    assert_eq!(coop.board("void", "004")["decision"], "done");
+    office.refuses("tablet", &claim(&links, "004"), "has voided");
+    office.refuses("tablet", &claim(&lapsing, "001"), "has expired");
+
+    office.refuses("ann", &coop.words("take-back", "003"), "has been claimed");
+    office.refuses("ann", &coop.words("take-back", "004"), "works until");
+    assert_eq!(coop.board("take-back", "--all")["accounts"], 2);
+    assert_eq!(second()["taken_back"], json!(Amount(3 * COIN)));
+    assert_eq!(office.balance(coop.treasury.parse().unwrap()), Amount(3 * COIN));
+    assert_eq!(coop.history(&coop.account("002").to_string())[1], "-2 ");
+    assert_eq!(coop.board("accounts", "")["claimed"], 1);
+    coop.audit();
+}
+
+#[test]
+fn a_blank_keeps_its_members_address_and_a_return_or_a_changed_id_must_be_stated() {
+    let coop = Coop::open();
+    let (office, own) = (&coop.office, coop.office.address("member"));
+    let [first, second] = ["001", "002"].map(|it| coop.account(it));
+    office.run("ann", &coop.import(&format!("member,address,shares\n001,,5\n003,,3\n9,{own},1\n")));
+    assert_eq!(coop.account("001"), first);
+    let totals = "--members 3 --total-shares 3";
+    let import =
+        |rows: &str| format!("{} {totals}", coop.import(&format!("member,address,shares\n{rows}")));
+    office.refuses("ann", &coop.import("member,shares\n001,1\n003,1\n9,1\n5,1\n"), "--members");
+    office.refuses(
+        "ann",
+        &import("001,,1\n002,,1\n9,,1\n"),
+        &format!("left the register from {second}"),
+    );
+    office.refuses("ann", &import("1,,1\n003,,1\n9,,1\n"), "may be \"001\"");
+    let stated = import(&format!("1,{first},1\n002,{second},1\n9,new,1\n"));
+    office.run("ann", &stated);
+    assert_eq!(office.run("ann", &stated)["decision"], "already_done");
+    assert_eq!(["1", "002"].map(|it| coop.account(it)), [first, second]);
+    assert_eq!(coop.account("9"), first.with_number(5));
+}
+
+#[test]
+fn a_key_with_a_passphrase_signs_only_with_it() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let run = |words: &str, passphrase| {
+        command(office.dir(), words).env("MARROWGATE_PASSPHRASE", passphrase).output().unwrap()
+    };
+    assert!(run("key copy bob sealed --passphrase", "four calm otters").status.success());
+    assert_eq!(
+        support::json(office.dir(), "key show sealed")["address"],
+        json!(office.address("bob"))
+    );
+    let pay = format!("transfer {} 1", office.address("member"));
+    office.refuses("sealed", &pay, "a passphrase is needed");
+    let pay = office.words("sealed", &pay);
+    assert!(String::from_utf8_lossy(&run(&pay, "five calm otters").stderr).contains("is wrong"));
+    assert!(run(&pay, "four calm otters").status.success());
+    assert_eq!(office.balance(office.address("member")), Amount(COIN));
+}

@@ -1,0 +1,87 @@
+//! Addresses for the members whose rows have none.
+//!
+//! A present member keeps theirs. Any other gets an [account](Address::of_member) of the register's, with
+//! the lowest number that it has never had. They get those in a fixed order, so the rest of an
+//! interrupted import gets the numbers that it had before.
+//!
+//! Where rows have addresses, those tell who a member is. A row without one is never guessed to be
+//! someone else: if it may be, it is refused until it gives their address or asks for a new one.
+
+use std::borrow::Cow;
+use std::collections::{HashMap, HashSet};
+
+use marrowgate_types::{Address, Hash};
+
+use crate::{BadMembers, Member, Register, likeness};
+
+/// Stands for the address of a row that has none.
+pub const UNSTATED: Address = Address([0xff; 32]);
+/// Stands for that of a row which asks for an account, though its id is or was another address's.
+pub const NEW_ACCOUNT: Address = Address([0xfe; 32]);
+
+pub(crate) fn lacks_address(member: &Member) -> bool {
+    [UNSTATED, NEW_ACCOUNT].contains(&member.address)
+}
+
+/// The number of `address` among the accounts of which `guardian` is the register.
+pub fn account_number(guardian: Address, address: Address) -> Option<u32> {
+    address.as_member().filter(|(tag, _)| *tag == guardian.tag()).map(|(_, number)| number)
+}
+
+/// `sheet` with an address in every row. `register` is that at `guardian`, and must show every number
+/// from `lowest` up that it has had.
+pub fn give_accounts<'a>(
+    guardian: Address,
+    register: &Register,
+    sheet: &'a [Member],
+    lowest: u32,
+) -> Result<Cow<'a, [Member]>, BadMembers> {
+    if !sheet.iter().any(lacks_address) {
+        return Ok(sheet.into());
+    }
+    let present: HashMap<_, _> = register.members.iter().map(|it| (&it.id, it.address)).collect();
+    let (mut sheet, mut joiners) = (sheet.to_vec(), Vec::new());
+    for (at, row) in sheet.iter_mut().enumerate().filter(|(_, row)| lacks_address(row)) {
+        // A row that asks for an account has one after the first import, and then keeps it.
+        let keeps =
+            |it: &&Address| row.address == UNSTATED || account_number(guardian, **it).is_some();
+        match present.get(&row.id).filter(keeps) {
+            Some(&address) => row.address = address,
+            None => joiners.push((Hash::of(row.id.as_bytes()), at)),
+        }
+    }
+    refuse_namesakes(register, &sheet)?;
+    let (members, former) = (register.members.iter().chain(&sheet), register.former.iter());
+    let addresses = members.map(|it| it.address).chain(former.map(|it| it.address));
+    let used: HashSet<_> = addresses.filter_map(|it| account_number(guardian, it)).collect();
+    let free = (lowest.max(1)..).filter(|number| !used.contains(number));
+    // The register also keeps members by the hash of their id, so loading then appends to both lists.
+    joiners.sort_unstable();
+    let sponsor = Address::of_member(guardian, 0);
+    for ((_, at), number) in joiners.into_iter().zip(free) {
+        sheet[at].address = sponsor.with_number(number);
+    }
+    Ok(sheet.into())
+}
+
+/// Refuses a joiner with no address whose id is like that of someone who has left, or is leaving.
+fn refuse_namesakes(register: &Register, sheet: &[Member]) -> Result<(), BadMembers> {
+    if register.members.is_empty() && register.former.is_empty() {
+        return Ok(());
+    }
+    // A spreadsheet drops the zeros in front of a number.
+    let loosely = |id: &str| likeness(id).trim_start_matches('0').to_owned();
+    let (ids, addresses): (HashSet<_>, HashSet<_>) =
+        sheet.iter().map(|it| (&it.id, it.address)).unzip();
+    let left = register.former.iter().filter(|it| !it.cause.retires());
+    let left = left.map(|it| (&it.id, "left the register from", it.address));
+    let leaving = register.members.iter().filter(|it| !ids.contains(&it.id));
+    let gone = left.chain(leaving.map(|it| (&it.id, "is not in the sheet and has", it.address)));
+    let gone: HashMap<_, _> =
+        gone.filter(|it| !addresses.contains(&it.2)).map(|it| (loosely(it.0), it)).collect();
+    let joiners = sheet.iter().filter(|it| it.address == UNSTATED && !gone.is_empty());
+    let mut alike = joiners.filter_map(|it| Some((&it.id, *gone.get(&loosely(&it.id))?)));
+    let Some((id, (earlier, state, address))) = alike.next() else { return Ok(()) };
+    let (id, earlier, others) = (id.clone(), earlier.clone(), alike.count());
+    Err(BadMembers::MayBeEarlier { id, earlier, state, address, others })
+}
