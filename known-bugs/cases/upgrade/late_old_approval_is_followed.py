@@ -26,7 +26,11 @@ if CONTROL:
     time.sleep(4)
 net.upgrade()
 assert command.wait() == 0
-assert net.run(*approve, key=cat).returncode == 0
+if (third := net.run(*approve, key=cat)).returncode:
+    # The upgrade lapses Ann's approval too. The command says so, and the officers do as it advises.
+    assert "has lapsed" in third.stderr
+    for officer in (ann, cat):
+        net.json("treasury", "withdraw", treasury, shop, 7, "--id", "w", "--wait", "none", key=officer)
 net.reach(net.ended(payout)["ended_height"] + 3)
 say("the shop has", net.balance(shop))
-verdict(not net.balance(shop), "a doomed approval was followed, and nothing is paid", "it is paid")
+verdict(net.balance(shop) != 7 * 10**6, "a doomed approval was followed, and nothing is paid", "it is paid")
