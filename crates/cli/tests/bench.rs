@@ -103,13 +103,13 @@ fn all_that_falls_due_in_an_overload_is_sent_and_checked() {
 }
 
 #[test]
-fn a_prepared_devnet_serves_one_run_of_tokens_and_votes_among_uniform_keys() {
+fn a_prepared_devnet_serves_one_run_of_tokens_votes_and_claims_among_uniform_keys() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = "seed = 1\npayout = { at = '1s' }\n\
                     network = { producers = 1, block_time = '200ms', set = ['block_units=20000'] }\n\
                     [load]\nrate = 500\naccounts = 10_000\nsenders = 300\nholders = 5_000\n\
                     keys = 'uniform'\npaid_before = true\ntokens = 0.2\nvotes = 0.2\ncalls = 0.1\n\
-                    reads = 200";
+                    keyless = true\nclaims = 0.1\nsponsored = 0.1\nreads = 200";
     std::fs::write(dir.path().join("cold.toml"), scenario).unwrap();
     std::fs::write(dir.path().join("other.toml"), scenario.replace("300", "301")).unwrap();
     let bench =
@@ -124,6 +124,7 @@ fn a_prepared_devnet_serves_one_run_of_tokens_and_votes_among_uniform_keys() {
     let report = ran.json();
     assert!((100..=300).contains(&report["tally"]["votes"].as_u64().unwrap()), "{report}");
     assert!(report["reads_checked"].as_u64().unwrap() > 200, "{report}");
+    assert_ne!(report["sponsored_fees"], "0");
     assert!(!bench("cold.toml").succeeded, "its accounts are no longer as they were loaded");
 }
 

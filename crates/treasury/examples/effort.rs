@@ -50,14 +50,19 @@ impl Work {
     fn add(&mut self, done: u64, (time, cpu): (Duration, Duration)) {
         if done > 0 {
             (self.done, self.time, self.cpu) = (self.done + done, self.time + time, self.cpu + cpu);
-            (self.most_at_once, self.longest) = (self.most_at_once.max(done), self.longest.max(time));
+            (self.most_at_once, self.longest) =
+                (self.most_at_once.max(done), self.longest.max(time));
         }
     }
 
     fn show(&self, name: &str) {
         let each = |time: Duration| time.as_secs_f64() * 1e6 / self.done.max(1) as f64;
         let (most, longest) = (self.most_at_once, self.longest.as_millis());
-        println!("| {name} | {most} | {longest} | {:.2} | {:.2} |", each(self.time), each(self.cpu));
+        println!(
+            "| {name} | {most} | {longest} | {:.2} | {:.2} |",
+            each(self.time),
+            each(self.cpu)
+        );
     }
 }
 
@@ -73,16 +78,18 @@ struct Made {
 }
 
 fn block(chain: &mut Chain, actions: impl IntoIterator<Item = (Address, Action)>) -> Made {
-    let sent = Vec::from_iter(actions.into_iter().map(|(from, it)| chain.sandbox.transaction(from, it)));
+    let sent =
+        Vec::from_iter(actions.into_iter().map(|(from, it)| chain.sandbox.transaction(from, it)));
     let state = chain.sandbox.state().clone();
     let (ledger, time) = (state.ledger(), state.time().after_ms(2_000));
     let (begun, ahead) = timed(|| ledger.begin_block(&state).unwrap());
     let (made, slot) = timed(|| ledger.finish_block(&begun, time, &sent).unwrap());
     assert_eq!(made.1.receipts.iter().find_map(|it| it.failure()), None);
-    let first_new = sent.first().and_then(|new| made.1.receipts.iter().position(|it| it.id == new.id()));
+    let first_new =
+        sent.first().and_then(|new| made.1.receipts.iter().position(|it| it.id == new.id()));
     let (released, new) = made.1.receipts.split_at(first_new.unwrap_or(made.1.receipts.len()));
-    let [released, new] =
-        [released, new].map(|all| all.iter().filter(|it| it.status == Status::Succeeded).count() as u64);
+    let [released, new] = [released, new]
+        .map(|all| all.iter().filter(|it| it.status == Status::Succeeded).count() as u64);
     drop((begun, state));
     chain.sandbox.adopt(made);
     chain.sandbox.forget_receipts();
@@ -173,7 +180,12 @@ fn main() {
     let plan = plan.fitted(Units(2_000));
     chain.done::<Summary>(ANN, treasury.begin_import(&plan));
     let per_chunk = count.div_ceil(plan.additions().len() as u64);
-    crowds(chain, "members loaded", (20_000, per_chunk), treasury.chunks(&plan).map(|it| (ANN, it)));
+    crowds(
+        chain,
+        "members loaded",
+        (20_000, per_chunk),
+        treasury.chunks(&plan).map(|it| (ANN, it)),
+    );
     drop(plan);
 
     dividend(chain, "first", count);
@@ -182,7 +194,8 @@ fn main() {
     assert!((0..count).step_by(97).all(|number| paid(number) == Amount(2 * EACH)));
 
     let token = chain.sandbox.deploy(ANN, TOKEN, &[]);
-    let token_call = |method, input, units| Call { max_units: Units(units), ..call(token, method, input) };
+    let token_call =
+        |method, input, units| Call { max_units: Units(units), ..call(token, method, input) };
     let mut holders = Vec::from_iter((0..count).map(address));
     holders.sort_unstable();
     let mints = holders.chunks(150).map(|it| (ANN, token_call("mint", encode(&(it, EACH)), 2_000)));

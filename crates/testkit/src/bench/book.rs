@@ -3,7 +3,7 @@
 //! A block is entered under the record's lock, inside everybody's wait. So nothing here takes time
 //! in proportion to the accounts: a dividend is kept as it is, and added when a balance is asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use marrowgate_types::{Amount, Height};
@@ -31,6 +31,10 @@ pub(super) struct Book {
     /// The same as `coins`, for each holder's tokens.
     tokens: Vec<i64>,
     has_voted: Vec<bool>,
+    /// The members who have claimed their accounts, and have yet to be asked for a payment.
+    claimed: VecDeque<Account>,
+    /// The fees that their sponsor has paid.
+    pub(super) sponsored: Amount,
     dividend: Option<(Height, Pays)>,
     /// The block that is being entered.
     height: Height,
@@ -58,6 +62,8 @@ impl Book {
             changed_at: vec![0; shape.accounts as usize],
             tokens: vec![0; shape.holders as usize],
             has_voted: vec![false; shape.signers as usize],
+            claimed: VecDeque::new(),
+            sponsored: Amount::ZERO,
             dividend: None,
             height: Height::ZERO,
             watched: watched(shape.accounts),
@@ -95,6 +101,16 @@ impl Book {
 
     pub(super) fn vote(&mut self, account: Account) {
         self.has_voted[account as usize] = true;
+    }
+
+    pub(super) fn claim(&mut self, account: Account) {
+        self.claimed.push_back(account);
+    }
+
+    /// Gives each member who has claimed once, when they have money.
+    pub(super) fn next_payer(&mut self) -> Option<Account> {
+        let first = *self.claimed.front()?;
+        (self.balance(first) > 0).then(|| self.claimed.pop_front())?
     }
 
     /// Notes that the block is entered.
@@ -148,6 +164,7 @@ pub(super) mod tests {
             open_accounts: false,
             are_members: true,
             paid_before: false,
+            keyless: false,
         })
     }
 

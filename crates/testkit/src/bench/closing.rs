@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use marrowgate_client::Client;
 use marrowgate_client::api::CallRequest;
 use marrowgate_client::api::limits::BALANCE_ADDRESSES;
-use marrowgate_types::{Address, Height};
+use marrowgate_types::{Address, Amount, Height};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -115,6 +115,21 @@ async fn compare(
         }
     };
     stream::iter(accounts.chunks(group)).for_each_concurrent(READS_AT_ONCE, |it| read(it)).await;
+}
+
+/// Checks a balance that is not in the book, at a height from which it no longer changes.
+pub(super) async fn check_balance(
+    run: &Run,
+    whose: &str,
+    address: Address,
+    after: Height,
+    expected: Amount,
+) {
+    let read = async |client: Client| client.account(address).await;
+    let account = run.ask_from(after, read, |account| account.height).await;
+    run.expect(account.balance == expected, || {
+        format!("P7: {whose} is {account:?}, not {expected}")
+    });
 }
 
 /// Checks that `contract` counted each of the `calls` that succeeded exactly once.

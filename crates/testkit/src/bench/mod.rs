@@ -5,6 +5,7 @@
 
 mod background;
 mod book;
+mod claims;
 mod closing;
 mod delivery;
 mod faults;
@@ -42,6 +43,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::background::WaitingFigures;
 use self::book::Book;
+use self::claims::Inviter;
 pub use self::faults::FaultFigures;
 pub use self::followers::{BlockLag, FollowerFigures, Lag, LossFigures};
 pub use self::payout::PayoutFigures;
@@ -139,10 +141,11 @@ pub async fn run(
     let origin = saved.as_ref().map_or(Origin::new(&scenario, genesis.chain()), |it| it.origin);
     let population = block_in_place(|| Population::new(origin));
     let loaded = match saved {
-        Some(loaded) => loaded,
+        Some(loaded) => loaded.seat(&population),
         None => setup.load(&population).await?,
     };
-    let stage = setup.stage(&scenario, &loaded).await?;
+    let inviter = Inviter::new();
+    let stage = setup.stage(&scenario, &loaded, &inviter).await?;
     let pays = scenario.payout.is_some().then(|| block_in_place(|| payout::amounts(&population)));
     if let Some(devnet) = &devnet {
         block_in_place(|| faults::save_disks(devnet, &scenario.faults))?;
@@ -181,6 +184,7 @@ pub async fn run(
         genesis,
         population,
         operator,
+        inviter,
         news,
     });
     let _listeners = watch::start(&run, streams);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use marrowgate_client::api::{CallRequest, Level, Outcome, TxStatus};
 use marrowgate_treasury::{Basis, Change, Treasury, on};
-use marrowgate_types::{Action, Address, Amount, Call, Height, ProducerId, Units};
+use marrowgate_types::{Action, Amount, Call, Height, ProducerId, Units};
 use rayon::prelude::*;
 use serde::Serialize;
 use tokio::time::sleep;
@@ -17,8 +17,9 @@ use super::delivery::Operation;
 use super::population::{Account, Population};
 use super::run::Run;
 use super::scenario::{Moment, Payout, When};
+use super::setup::Stage;
 use super::traffic::{self, Deed, Order};
-use super::{News, background, usage};
+use super::{News, background, closing, usage};
 
 /// About 25 coins, and odd, so that the shares do not divide it evenly.
 const PER_MEMBER: u128 = 25_000_003;
@@ -78,7 +79,7 @@ pub(super) async fn pay(
     run: &Arc<Run>,
     plan: &Payout,
     treasury: Treasury,
-    heaps: &[Address],
+    Stage { heaps, last_id, .. }: &Stage,
     pays: Pays,
 ) -> anyhow::Result<Option<PayoutFigures>> {
     let request = CallRequest::new("basis", Vec::new());
@@ -110,12 +111,19 @@ pub(super) async fn pay(
 
     let ((end, frozen_bytes_at_end), (ended, withdrawn)) = tokio::try_join!(
         async { Ok((follow(run, payout.clone(), max_units).await?, frozen().await)) },
-        meddle(run, treasury, basis, payout.clone())
+        meddle(run, treasury, basis, last_id, payout.clone())
     )?;
     let (landed, outcome, seen) = end;
     let paid = outcome.status == TxStatus::Succeeded;
     let spent = if paid { Amount(pays.iter().sum::<u64>().into()) } else { Amount::ZERO };
-    check_fund(run, treasury.fund, ended, funds(members) + DEPOSIT - withdrawn - spent).await;
+    closing::check_balance(
+        run,
+        "the treasury",
+        treasury.fund,
+        ended,
+        funds(members) + DEPOSIT - withdrawn - spent,
+    )
+    .await;
     run.expect(paid || run.load_over.is_cancelled(), || format!("the payout failed: {outcome:?}"));
     Ok(paid.then(|| PayoutFigures {
         members,
@@ -167,12 +175,13 @@ async fn meddle(
     run: &Arc<Run>,
     treasury: Treasury,
     basis: Basis,
+    last_id: &str,
     mut payout: Operation,
 ) -> anyhow::Result<(Height, Amount)> {
     // A payout that still waits for a place holds no lock, and has not read the register.
     payout.until(|progress| progress.has_begun.then_some(())).await?;
     let last = run.population.len() - 1;
-    let (id, shares) = (run.population.member(last).id, amended_shares(&run.population, last));
+    let (id, shares) = (last_id.into(), amended_shares(&run.population, last));
     let change = Change::SetShares { id, shares };
     let withdraw = treasury.withdraw("rent", run.operator.address(), WITHDRAWAL);
     let mut withdrawal = Operation::send(run, Action::Call(on(withdraw, basis)));
@@ -213,15 +222,6 @@ async fn meddle(
         format!("P3: the withdrawal ran at height {withdrawn}, and the lock held until {landed}")
     });
     Ok((latest.max(landed).max(withdrawn), amount))
-}
-
-async fn check_fund(run: &Run, fund: Address, after: Height, expected: Amount) {
-    let account = run
-        .ask_from(after, async |client| client.account(fund).await, |account| account.height)
-        .await;
-    run.expect(account.balance == expected, || {
-        format!("P7: the treasury is {account:?}, not {expected}")
-    });
 }
 
 /// The seconds from the landing until no credit is left to fold. It gives up when the load ends.

@@ -2,11 +2,13 @@
 //!
 //! The senders come first, then the members who rush to spend. Keys are new in every run, so that
 //! a run on a chain that has seen others still starts from empty accounts and unused nonces.
-//! Nothing is stored for an account that never signs, so there can be tens of millions.
+//! The others may be members' accounts, in the order of their numbers. Nothing is stored for those
+//! others, so there can be tens of millions.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use marrowgate_treasury::Member;
+use marrowgate_treasury::{Member, UNSTATED};
 use marrowgate_types::{Action, Address, Body, ChainId, Hash, Nonce, SecretKey, Transaction};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,7 @@ pub(super) struct Shape {
     /// Whether they are the members of a treasury.
     pub(super) are_members: bool,
     pub(super) paid_before: bool,
+    pub(super) keyless: bool,
 }
 
 impl Shape {
@@ -44,10 +47,21 @@ impl Shape {
             },
             holders: load.holders.unwrap_or(if load.tokens > 0.0 { load.senders } else { 0 }),
             open_accounts: load.open_accounts,
-            are_members: scenario.payout.is_some() || load.votes > 0.0 || load.paid_before,
+            are_members: scenario.payout.is_some()
+                || load.votes > 0.0
+                || load.paid_before
+                || load.keyless,
+            keyless: load.keyless,
             paid_before: load.paid_before,
         }
     }
+}
+
+/// Which of an account's keys is meant.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Own,
+    Invitation,
 }
 
 /// What a population is made from.
@@ -67,10 +81,10 @@ impl Origin {
         Self { chain, shape: Shape::of(scenario), seed: scenario.seed, salt }
     }
 
-    fn secret(&self, account: Account) -> [u8; 32] {
-        let mut bytes = [0; 36];
+    fn secret(&self, account: Account, purpose: Purpose) -> [u8; 32] {
+        let mut bytes = [purpose as u8; 37];
         bytes[..32].copy_from_slice(&self.salt.0);
-        bytes[32..].copy_from_slice(&account.to_le_bytes());
+        bytes[33..].copy_from_slice(&account.to_le_bytes());
         Hash::of(&bytes).0
     }
 }
@@ -87,13 +101,18 @@ pub(super) struct Population {
     signers: Vec<(SecretKey, AtomicU64)>,
     /// How many votes have been asked for.
     votes: AtomicU64,
+    claims: AtomicU64,
+    /// Number 0 among the members' accounts, once there is a register.
+    sponsor: OnceLock<Address>,
 }
 
 impl Population {
     pub(super) fn new(origin: Origin) -> Self {
-        let signer = |account| (SecretKey::from_seed(origin.secret(account)), AtomicU64::new(0));
+        let signer = |account| {
+            (SecretKey::from_seed(origin.secret(account, Purpose::Own)), AtomicU64::new(0))
+        };
         let signers = (0..origin.shape.signers).into_par_iter().map(signer).collect();
-        Self { origin, signers, votes: AtomicU64::new(0) }
+        Self { origin, signers, votes: 0.into(), claims: 0.into(), sponsor: OnceLock::new() }
     }
 
     pub(super) fn len(&self) -> Account {
@@ -103,13 +122,31 @@ impl Population {
     pub(super) fn address(&self, account: Account) -> Address {
         match self.signers.get(account as usize) {
             Some((key, _)) => key.address(),
-            None => Address(self.origin.secret(account)),
+            None if self.origin.shape.keyless => {
+                self.sponsor().with_number(1 + account - self.origin.shape.signers)
+            }
+            None => Address(self.origin.secret(account, Purpose::Own)),
         }
+    }
+
+    /// Gives the members without keys their addresses.
+    pub(super) fn seat_in(&self, register: Address) {
+        self.sponsor.get_or_init(|| Address::of_member(register, 0));
+    }
+
+    pub(super) fn sponsor(&self) -> Address {
+        *self.sponsor.get().expect("the treasury is created first")
+    }
+
+    /// A key of a member who had none.
+    pub(super) fn key(&self, account: Account, purpose: Purpose) -> SecretKey {
+        SecretKey::from_seed(self.origin.secret(account, purpose))
     }
 
     /// The first `count` accounts, nearly in the order of their addresses. A node reads them ten
     /// times faster so than at random.
     pub(super) fn by_address(&self, count: Account) -> Vec<Account> {
+        // Members' accounts all begin alike, and are in order already.
         let start = |account| u32::from_be_bytes(self.address(account).0.as_chunks().0[0]);
         let mut keyed: Vec<_> = (0..count).into_par_iter().map(|it| (start(it), it)).collect();
         keyed.par_sort_unstable();
@@ -123,6 +160,13 @@ impl Population {
         (number < senders.into()).then(|| scattered(number as Account, senders))
     }
 
+    /// A member who has not claimed their account yet, while there is one.
+    pub(super) fn next_claimant(&self) -> Option<Account> {
+        let Shape { accounts, signers, .. } = self.origin.shape;
+        let (number, keyless) = (self.claims.fetch_add(1, Ordering::Relaxed), accounts - signers);
+        (number < keyless.into()).then(|| signers + scattered(number as Account, keyless))
+    }
+
     /// From 1 to 10,000, with few large holders and many small ones.
     pub(super) fn shares(&self, account: Account) -> u64 {
         let mut bytes = [0; 12];
@@ -132,9 +176,20 @@ impl Population {
         10_000 / (1 + u64::from(u16::from_le_bytes([low, high])) % 200) - u64::from(low % 50)
     }
 
-    pub(super) fn member(&self, account: Account) -> Member {
-        let (address, shares) = (self.address(account), self.shares(account));
-        Member { id: format!("M{account:08}"), address, shares }
+    /// The sheet, with a row for each account in turn.
+    ///
+    /// A treasury numbers the rows that have no address by the hashes of their ids. So the ids are dealt
+    /// out in that order, and an account's address needs no table.
+    pub(super) fn members(&self) -> Vec<Member> {
+        let Shape { accounts, signers, keyless, .. } = self.origin.shape;
+        let (id, addressed) = (|it| format!("M{it:08}"), if keyless { signers } else { accounts });
+        let mut ids = Vec::from_iter(0..accounts);
+        ids[addressed as usize..].par_sort_by_cached_key(|&it| Hash::of(id(it).as_bytes()));
+        let member = |(account, number)| {
+            let address = if account < addressed { self.address(account) } else { UNSTATED };
+            Member { id: id(number), address, shares: self.shares(account) }
+        };
+        (0..accounts).into_par_iter().zip(ids).map(member).collect()
     }
 
     /// Signs `action` with the account's next nonce.

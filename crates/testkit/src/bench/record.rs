@@ -10,6 +10,7 @@ use marrowgate_types::{Amount, Height, Params, ProducerId, Timestamp, TxId, Unit
 use tokio::sync::watch;
 
 use super::book::{Book, Pays};
+use super::claims;
 use super::population::Account;
 use crate::steps::Steps;
 
@@ -26,6 +27,12 @@ pub(super) enum Effect {
         to: Account,
         amount: Amount,
         size: Units,
+    },
+    /// A member's claim, or else their payment `to` another. Their sponsor pays the fee.
+    Sponsored {
+        from: Account,
+        to: Option<Account>,
+        units: Units,
     },
     /// A short call.
     Call {
@@ -58,7 +65,7 @@ impl Effect {
     /// The member who sends it, and whether it is a call that will wait.
     fn sender(&self) -> Option<(Account, bool)> {
         match *self {
-            Self::Transfer { from, .. } => Some((from, false)),
+            Self::Transfer { from, .. } | Self::Sponsored { from, .. } => Some((from, false)),
             Self::Call { from, work, .. } => Some((from, work == Work::CountInLine)),
             Self::Operation { .. } => None,
         }
@@ -342,6 +349,21 @@ impl Record {
                 self.book.credit(to, amount);
                 if ![size, size + NONCE_WORD_UNITS].contains(&outcome.units) {
                     return Err("a transfer was not charged by its size");
+                }
+            }
+            Effect::Sponsored { from, to, units } => {
+                self.samples.push(sample);
+                self.book.sponsored += outcome.fee;
+                match to {
+                    _ if !succeeded => {}
+                    None => self.book.claim(from),
+                    Some(to) => {
+                        self.book.debit(from, claims::PAYMENT);
+                        self.book.credit(to, claims::PAYMENT);
+                    }
+                }
+                if outcome.units != units {
+                    return Err("a member's transaction was not charged by its size");
                 }
             }
             Effect::Call { from, prepaid, work } => {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use marrowgate_types::Amount;
 use serde::Serialize;
 
 use super::background::WaitingFigures;
@@ -51,6 +52,8 @@ pub struct Report {
     pub transactions: usize,
     /// How many times a node answered that it was full.
     pub refused_as_full: u64,
+    /// The fees of members' claims and payments, which their sponsor paid.
+    pub sponsored_fees: Amount,
     /// How many of the ordinary calls were parked before they ran.
     pub parked_calls: u64,
     /// Acknowledged transactions that vanished with a disk that a fault destroyed.
@@ -157,6 +160,7 @@ impl Report {
             duration_s: f64::from(duration) / 1_000.0,
             transactions: waits.len(),
             refused_as_full: record.refused_as_full,
+            sponsored_fees: record.book.sponsored,
             parked_calls: record.parked_calls,
             reads_checked: record.read_times.len() as u64,
             read_p99_ms: percentile(&mut record.read_times.clone(), 99),

@@ -12,6 +12,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::claims::Inviter;
 use super::population::Population;
 use super::record::{Ms, Record};
 use super::roster::Roster;
@@ -36,6 +37,7 @@ pub(super) struct Run {
     pub(super) population: Population,
     /// Holds the money, and is the treasury's officer.
     pub(super) operator: Signer,
+    pub(super) inviter: Inviter,
     pub(super) record: Mutex<Record>,
     pub(super) start: Instant,
     pub(super) moments: watch::Sender<BTreeSet<Moment>>,

@@ -86,14 +86,20 @@ pub struct Load {
     pub open_accounts: bool,
     /// Whether the treasury has paid every account a grant, long enough ago for it to be folded.
     pub paid_before: bool,
+    /// Whether the accounts that do not send are members' accounts, with no key to begin with.
+    pub keyless: bool,
     /// How senders and recipients are drawn.
     pub keys: Keys,
     /// The fraction of transactions that add one to a counter.
     pub calls: f64,
     /// The fraction that send tokens.
     pub tokens: f64,
-    /// The fraction that are votes on one ballot. The rest are transfers.
+    /// The fraction that are votes on one ballot.
     pub votes: f64,
+    /// The fraction that are claims of members without keys.
+    pub claims: f64,
+    /// The fraction that are sponsored payments of members who have claimed. The rest are transfers.
+    pub sponsored: f64,
     /// How many of the accounts hold tokens and are sent them, if not just the senders.
     pub holders: Option<u32>,
     /// In the first 2 s of every 20, the rate is this many times the average.
@@ -134,10 +140,13 @@ impl Default for Load {
             senders: 20_000,
             open_accounts: false,
             paid_before: false,
+            keyless: false,
             keys: Keys::Skewed,
             calls: 0.0,
             tokens: 0.0,
             votes: 0.0,
+            claims: 0.0,
+            sponsored: 0.0,
             holders: None,
             burst: 1.0,
             reads: 20,
@@ -347,11 +356,13 @@ impl Scenario {
             (1..=SUBMIT_TRANSACTIONS).contains(&load.request_size),
             "`request_size` must be from 1 to {SUBMIT_TRANSACTIONS}"
         );
-        let fractions = [load.calls, load.tokens, load.votes];
+        let fractions = [load.calls, load.tokens, load.votes, load.claims, load.sponsored];
         ensure!(
             fractions.iter().all(|&part| part >= 0.0) && fractions.iter().sum::<f64>() <= 1.0,
-            "`calls`, `tokens` and `votes` are fractions, which add up to at most 1"
+            "`calls`, `tokens`, `votes`, `claims` and `sponsored` are fractions, which add up to at most 1"
         );
+        ensure!(load.keyless || load.claims == 0.0, "`claims` needs `keyless`");
+        ensure!(load.claims > 0.0 || load.sponsored == 0.0, "`sponsored` needs `claims`");
         ensure!(
             load.holders.is_none_or(|holders| (load.senders..=load.accounts).contains(&holders)),
             "`holders` must be from `senders` to `accounts`"

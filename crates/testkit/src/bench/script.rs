@@ -8,6 +8,7 @@ use marrowgate_client::Client;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::book::Pays;
+use super::claims::SPONSOR_FUNDS;
 use super::delivery::Operation;
 use super::run::Run;
 use super::setup::{Setup, Stage};
@@ -59,6 +60,10 @@ pub(super) async fn play(
     closing::check_counter(run, height, stage.counter, counted).await;
     if waiting.is_some() {
         closing::check_counter(run, height, stage.heaps[0], released).await;
+    }
+    if scenario.load.claims > 0.0 {
+        let left = SPONSOR_FUNDS.saturating_sub(run.record.lock().book.sponsored);
+        closing::check_balance(run, "the sponsor", run.population.sponsor(), height, left).await;
     }
     if let Some(token) = stage.token {
         closing::check_tokens(run, height, token).await;
@@ -133,7 +138,7 @@ async fn events(
             return Ok(None);
         };
         let rush = payout::rush(run, plan).map(Ok);
-        anyhow::Ok(tokio::try_join!(payout::pay(run, plan, treasury, &stage.heaps, pays), rush)?.0)
+        anyhow::Ok(tokio::try_join!(payout::pay(run, plan, treasury, stage, pays), rush)?.0)
     };
     let wait = async {
         let Some((plan, lock)) = scenario.waiting.as_ref().zip(lock) else { return Ok(None) };

@@ -2,7 +2,8 @@
 //!
 //! *Loading* is the part that takes time in proportion to the accounts: funding them, minting their
 //! tokens and making them a treasury's members. It can be saved for a later run. The rest is done
-//! anew for each run: deploying the load contracts, funding the treasury and opening a ballot.
+//! anew for each run: deploying the load contracts, funding the treasury, opening a ballot and inviting
+//! the members.
 
 use std::path::Path;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
-use marrowgate_treasury::{Reader, Sender, Treasury, load};
+use marrowgate_treasury::{Member, Reader, Sender, Treasury, load};
 use marrowgate_types::{Action, Address, Amount, Call, ChainId, Transaction};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use super::book::{self, EARLIER_GRANT};
+use super::claims::{Inviter, SPONSOR_FUNDS};
 use super::population::{Origin, Population, Shape};
 use super::{News, Scenario, payout, tally, token, usage};
 
@@ -36,12 +38,20 @@ pub(super) struct Loaded {
     token: Option<Address>,
     /// The fund, the register and the ballots.
     treasury: Option<[Address; 3]>,
+    /// The id of the last account's member.
+    last_id: String,
 }
 
 impl Loaded {
     pub(super) fn is_in(dir: &Path) -> bool {
         // A file that cannot be looked at is reported when it is read.
         dir.join(LOADED_FILE).try_exists().unwrap_or(true)
+    }
+
+    /// Tells `population` which register its members' accounts belong to.
+    pub(super) fn seat(self, population: &Population) -> Self {
+        self.treasury.iter().for_each(|&[_, register, _]| population.seat_in(register));
+        self
     }
 
     pub(super) fn save(&self, dir: &Path) -> anyhow::Result<()> {
@@ -76,6 +86,8 @@ pub(super) struct Stage {
     pub(super) heaps: Vec<Address>,
     pub(super) token: Option<Address>,
     pub(super) treasury: Option<Treasury>,
+    /// The id of the member whose shares change during the payout.
+    pub(super) last_id: String,
 }
 
 pub(super) struct Setup<'a> {
@@ -88,27 +100,31 @@ impl Setup<'_> {
     pub(super) async fn load(&self, population: &Population) -> anyhow::Result<Loaded> {
         let origin = population.origin;
         let shape = &origin.shape;
+        let mut loaded = Loaded { origin, token: None, treasury: None, last_id: String::new() };
+        if shape.are_members {
+            let members = block_in_place(|| population.members());
+            loaded.last_id.extend(members.last().map(|last| last.id.as_str()));
+            let Treasury { fund, register, ballots } = self.create_treasury(members, shape).await?;
+            loaded.treasury = Some([fund, register, ballots]);
+            loaded = loaded.seat(population);
+        }
         let funded = if shape.open_accounts { shape.accounts } else { shape.senders };
         let transfer = |account| {
             let (to, amount) = (population.address(account), book::funds(shape, account));
             Ok(self.operator.sign(Action::Transfer { to, amount })?)
         };
         self.send("funding accounts", funded, transfer).await?;
-        let (mut token, mut treasury) = (None, None);
         if shape.holders > 0 {
-            token = Some(self.create_token(population).await?);
+            loaded.token = Some(self.create_token(population).await?);
         }
-        if shape.are_members {
-            let Treasury { fund, register, ballots } = self.create_treasury(population).await?;
-            treasury = Some([fund, register, ballots]);
-        }
-        Ok(Loaded { origin, token, treasury })
+        Ok(loaded)
     }
 
     pub(super) async fn stage(
         &self,
         scenario: &Scenario,
         loaded: &Loaded,
+        inviter: &Inviter,
     ) -> anyhow::Result<Stage> {
         let heaps = scenario.computations.as_ref().map_or(0, |computations| computations.count);
         let mut heaps = self.deploy(&load::deploy(), heaps + 1).await?;
@@ -122,7 +138,13 @@ impl Setup<'_> {
         if let Some(treasury) = treasury.filter(|_| scenario.load.votes > 0.0) {
             tally::open(self, treasury, tally::BESIDE_THE_LOAD).await?;
         }
-        Ok(Stage { counter: heaps.remove(0), heaps, token: loaded.token, treasury })
+        if let Some(Treasury { register, .. }) = treasury.filter(|_| scenario.load.claims > 0.0) {
+            let (to, amount) = (Address::of_member(register, 0), SPONSOR_FUNDS);
+            self.send_one("funding the sponsor", Action::Transfer { to, amount }).await?;
+            self.send_one("inviting the members", inviter.approval(register)).await?;
+        }
+        let (token, last_id) = (loaded.token, loaded.last_id.clone());
+        Ok(Stage { counter: heaps.remove(0), heaps, token, treasury, last_id })
     }
 
     async fn deploy(&self, action: &Action, count: u32) -> anyhow::Result<Vec<Address>> {
@@ -150,10 +172,12 @@ impl Setup<'_> {
         Ok(token)
     }
 
-    async fn create_treasury(&self, population: &Population) -> anyhow::Result<Treasury> {
-        let (count, began) = (population.len(), Instant::now());
-        let members: Vec<_> =
-            (0..count).into_par_iter().map(|account| population.member(account)).collect();
+    async fn create_treasury(
+        &self,
+        members: Vec<Member>,
+        shape: &Shape,
+    ) -> anyhow::Result<Treasury> {
+        let (count, began) = (shape.accounts, Instant::now());
         let progress =
             |done, total| (self.news)(News::Progress { what: "loading members", done, total });
         let treasury = marrowgate_treasury::create(
@@ -169,7 +193,7 @@ impl Setup<'_> {
             let unreserve = Action::Unreserve { contract: treasury.fund };
             self.send_one("ending the treasury's reservation", unreserve).await?;
         }
-        if population.origin.shape.paid_before {
+        if shape.paid_before {
             self.grant(treasury, count).await?;
         }
         Ok(treasury)

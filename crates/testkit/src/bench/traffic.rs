@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use marrowgate_ledger::NONCE_WORD_UNITS;
 use marrowgate_treasury::load;
 use marrowgate_types::{Action, Amount, Call};
 use rand::{RngExt, SeedableRng};
@@ -17,7 +18,7 @@ use super::record::{Effect, Ms, Work};
 use super::run::Run;
 use super::scenario::Keys;
 use super::setup::Stage;
-use super::{tally, token};
+use super::{claims, tally, token};
 
 /// A tenth of the traffic comes from this many senders.
 const BUSY_SENDERS: Account = 4;
@@ -37,6 +38,8 @@ pub(super) struct Order {
 pub(super) enum Deed {
     Transfer { to: Account, amount: Amount },
     Call { call: Call, work: Work },
+    Claim,
+    SponsoredPayment { to: Account },
 }
 
 /// One stream of ordinary traffic: the load itself, or a surge.
@@ -88,6 +91,16 @@ pub(super) fn ordinary<'a>(
                 call: tally::vote(treasury, tally::BESIDE_THE_LOAD, from),
                 work: Work::Vote,
             }
+        } else if is(load.claims)
+            && let Some(member) = run.population.next_claimant()
+        {
+            from = member;
+            Deed::Claim
+        } else if is(load.sponsored)
+            && let Some(member) = run.record.lock().book.next_payer()
+        {
+            from = member;
+            Deed::SponsoredPayment { to: recipient(&mut random, load.keys, load.accounts) }
         } else if random.random_bool((load.calls / left.max(f64::EPSILON)).min(1.0)) {
             Deed::Call { call: load::count(counter), work: Work::Count }
         } else {
@@ -157,6 +170,16 @@ fn sign(run: &Run, Order { due, from, deed }: Order) -> Outgoing {
             let transaction = run.population.sign(from, action);
             let size = transaction.size_units();
             (transaction, Effect::Transfer { from, to, amount, size })
+        }
+        Deed::Claim => {
+            let transaction = run.inviter.claim(&run.population, from);
+            let units = transaction.size_units() + NONCE_WORD_UNITS;
+            (transaction, Effect::Sponsored { from, to: None, units })
+        }
+        Deed::SponsoredPayment { to } => {
+            let transaction = claims::payment(&run.population, from, to);
+            let units = transaction.size_units();
+            (transaction, Effect::Sponsored { from, to: Some(to), units })
         }
         Deed::Call { call, work } => {
             let prepaid = run.genesis.params.unit_price.checked_times(call.max_units);
