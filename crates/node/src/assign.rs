@@ -35,7 +35,7 @@ pub enum Profile {
     /// It pays 25 million members in minutes, and a block holds half a million transfers. It is not
     /// the default because anyone who pays the fees can then fill five times as much of every
     /// node's link and disk, and keep a core busy with one computation. Choose it for over a million
-    /// members, or over 10,000 transactions a second. See `journal/large-profile.md`.
+    /// members, or over 10,000 transactions a second. See `journal/large-day.md`.
     Large,
 }
 
