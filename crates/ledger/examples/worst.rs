@@ -1,6 +1,6 @@
-//! Times the slowest blocks that anyone can pay for at the default genesis.
+//! Times the slowest blocks that anyone can pay for at the default genesis, or with the large profile's budgets.
 //!
-//! `cargo run --release -p marrowgate-ledger --example worst [PART OF A NAME]`
+//! `cargo run --release -p marrowgate-ledger --example worst [PART OF A NAME] [large]`
 //!
 //! Each case fills `ordinary_units` block after block, so lines build up and are released too. The
 //! state has 400,000 accounts and is on disk, behind a node's cache. A time covers the whole block,
@@ -14,13 +14,13 @@ mod puppet;
 mod slow;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use marrowgate_disk::FsDisk;
 use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_ledger::{Entry, Status};
 use marrowgate_state::{Options, Store};
-use marrowgate_types::{Action, Address, Amount, Hash, Nonce, Params, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, Nonce, Params, Units};
 use puppet::*;
 
 #[global_allocator]
@@ -119,6 +119,24 @@ fn cancels(chain: &mut Sandbox) -> Traffic {
     })
 }
 
+/// Tipped computations, one after another, beside blocks that are full of transfers. `doing` gets their number.
+fn steps(chain: &mut Sandbox, keys: u32, doing: fn(u32) -> Script) -> Traffic {
+    let contract = puppets(chain, 1, 1 << 60)[0];
+    let fill = script().set(&[0; 32], &[7; 24]).times(keys).counting(0).keep(0, b"all");
+    Report::of(&chain.call_with_cuts(alice(), fill.on(contract), []));
+    for number in 0..20 {
+        send(chain, alice(), Call { tip: Amount(1), ..doing(number).on(contract) });
+    }
+    for _ in 0..2 * BLOCKS {
+        chain.block();
+        checkpoint(chain);
+    }
+    transfers()
+}
+
+/// As many payments as a few blocks stage.
+const PAYMENTS: u32 = 300_000;
+
 type Case = (String, Box<dyn Fn(&mut Sandbox) -> Traffic>);
 
 fn cases() -> Vec<Case> {
@@ -161,6 +179,29 @@ fn cases() -> Vec<Case> {
         case("writes of 5 million keys, past the cache", |chain| {
             host_calls(chain, 5_000_000, |key| script().set(key, b"yes").times(32).counting(0))
         }),
+        case("hashes", |chain| host_calls(chain, 1, |_| script().hash(&[7; 64]).times(1_000))),
+        case("divisions", |chain| {
+            host_calls(chain, 1, |_| {
+                script().mul_div([u128::MAX, u128::MAX / 3, u128::MAX / 2]).times(1_000)
+            })
+        }),
+        case("steps that pay scattered accounts", |chain| {
+            steps(chain, 1, |number| {
+                script().pay(member(number * PAYMENTS), 1).times(PAYMENTS).counting(0)
+            })
+        }),
+        case("steps that pay namesakes", |chain| {
+            steps(chain, 1, |number| {
+                script().pay(Address(scattered(number)), 1).times(PAYMENTS).counting_at(0, 28)
+            })
+        }),
+        case("steps that write 2 million keys", |chain| {
+            steps(chain, 2_000_000, |_| script().set(&[0; 32], b"yes").times(2_000_000).counting(0))
+        }),
+        case("steps that scan 2 million keys", |chain| {
+            let scan = |_| script().reopen(b"all").open(1, b"", b"").next(0).times(2_000_000);
+            steps(chain, 2_000_000, scan)
+        }),
         case("the least calls, to 50,000 contracts", move |chain| {
             calls_to(deploy_all(chain, (0..50_000).map(tiny)), 1)
         }),
@@ -185,8 +226,8 @@ fn checkpoint(chain: &mut Sandbox) {
     chain.state().ledger().store().checkpoint(&[chain.state().tree()]).unwrap();
 }
 
-fn measure(name: &str, prepare: &dyn Fn(&mut Sandbox) -> Traffic) {
-    let (params, folder) = (Params::default(), tempfile::tempdir().unwrap());
+fn measure(params: &Params, name: &str, prepare: &dyn Fn(&mut Sandbox) -> Traffic) {
+    let folder = tempfile::tempdir().unwrap();
     let options = Options { cache_bytes: CACHE_BYTES, ..Options::default() };
     let store = Store::new(Arc::new(FsDisk::new(folder.path()).unwrap()), options).unwrap();
     let mut chain = Sandbox::with_store(params.clone(), store);
@@ -196,13 +237,14 @@ fn measure(name: &str, prepare: &dyn Fn(&mut Sandbox) -> Traffic) {
     chain.block();
     let mut traffic = prepare(&mut chain);
     let (mut times, mut sent, mut ran) = (Vec::new(), 0, 0);
+    let mut ahead = Duration::ZERO;
     for _ in 0..BLOCKS {
         checkpoint(&mut chain);
         let (mut weight, mut transactions) = (Units::ZERO, Vec::new());
         loop {
             let (sender, action) = traffic(sent);
             let transaction = chain.transaction(sender, action);
-            weight += transaction.weight(&params);
+            weight += transaction.weight(params);
             if weight > params.ordinary_units {
                 break;
             }
@@ -212,6 +254,7 @@ fn measure(name: &str, prepare: &dyn Fn(&mut Sandbox) -> Traffic) {
         // The sandbox's own block would add the time of its bookkeeping.
         let (ledger, began) = (chain.state().ledger(), Instant::now());
         let begun = ledger.begin_block(chain.state()).unwrap();
+        ahead = ahead.max(began.elapsed());
         let time = chain.state().time().after_ms(params.block_time_ms);
         let made = ledger.finish_block(&begun, time, &transactions).unwrap();
         times.push(began.elapsed().as_millis());
@@ -220,14 +263,25 @@ fn measure(name: &str, prepare: &dyn Fn(&mut Sandbox) -> Traffic) {
     }
     times.sort_unstable();
     let (sent, ran) = (sent as usize / BLOCKS, ran / BLOCKS);
-    println!("| {name} | {sent} | {ran} | {} | {} |", times[BLOCKS / 2], times[BLOCKS - 1]);
+    println!(
+        "| {name} | {sent} | {ran} | {} | {} | {} |",
+        times[BLOCKS / 2],
+        times[BLOCKS - 1],
+        ahead.as_millis()
+    );
 }
 
 fn main() {
     let only = std::env::args().nth(1).unwrap_or_default();
-    println!("| Blocks full of | Transactions | Calls run | Median ms | Worst ms |");
-    println!("| --- | --- | --- | --- | --- |");
+    let mut params = Params::default();
+    if std::env::args().nth(2).is_some_and(|it| it == "large") {
+        (params.block_units, params.ordinary_units) = (Units(5_000_000), Units(24_000_000));
+    }
+    println!(
+        "| Blocks full of | Transactions | Calls run | Median ms | Worst ms | Worst ms ahead of the slot |"
+    );
+    println!("| --- | --- | --- | --- | --- | --- |");
     for (name, prepare) in cases().iter().filter(|(name, _)| name.contains(&only)) {
-        measure(name, prepare);
+        measure(&params, name, prepare);
     }
 }

@@ -81,9 +81,14 @@ impl Script {
     }
 
     /// Counts up the word that this argument of the last operation points at, after each repeat.
-    pub(crate) fn counting(mut self, argument: usize) -> Self {
+    pub(crate) fn counting(self, argument: usize) -> Self {
+        self.counting_at(argument, 0)
+    }
+
+    /// The same for the word that lies `offset` bytes further on.
+    pub(crate) fn counting_at(mut self, argument: usize, offset: u32) -> Self {
         let order = self.orders.last_mut().unwrap();
-        order[7] = order[1 + argument];
+        order[7] = order[1 + argument] + offset;
         self
     }
 
