@@ -182,6 +182,15 @@ export interface Call {
   max_memory_mib?: number;
 }
 
+/** Its call is the migration, a method of the new code. An empty name stands for none. */
+export interface Upgrade extends Omit<Call, "type" | "max_memory_mib"> {
+  type: "upgrade";
+  /** The hash of the code that it replaces. */
+  replaces: Hex;
+  code: Hex;
+  max_memory_mib: number | null;
+}
+
 export interface AccountKeys {
   height: number;
   /** The contract that its address names, such as a treasury's register. */
@@ -267,7 +276,9 @@ export type Action =
   | { type: "transfer"; to: Address; amount: Amount; memo?: string }
   | { type: "keys"; change: KeyChange }
   | { type: "guard"; motion: Motion; approval: number | null }
-  | { type: "deploy"; code: Hex; reads: Address[] }
+  | { type: "deploy"; code: Hex; reads: Address[]; upgradable?: boolean }
+  | Upgrade
+  | { type: "approve_upgrade"; contract: Address; digest: Hex | null }
   | Call
   | { type: "cancel"; nonce: Whole }
   | { type: "top_up"; nonce: Whole; max_units: Whole; tip: Amount }
@@ -407,6 +418,12 @@ export interface ContractInfo {
   address: Address;
   deployer: Address;
   code_hash: Hex;
+  /** Who may replace its code. It is null if nobody ever can. */
+  upgraders: {
+    members: Address[];
+    threshold: number;
+    approvals: { member: Address; digest: Hex; until_ms: number }[];
+  } | null;
   reads: Address[];
   balance: Amount;
   locked: boolean;
@@ -424,7 +441,7 @@ export interface Interface {
 
 export interface Method {
   name: string;
-  kind: "call" | "view";
+  kind: "call" | "view" | "migration";
   inputs: Field[];
   output: Type;
 }

@@ -2,7 +2,17 @@
 
 import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { addressBytes } from "./address.ts";
-import type { Action, Address, Amount, Body, Call, Hex, Transaction, Whole } from "./api.ts";
+import type {
+  Action,
+  Address,
+  Amount,
+  Body,
+  Call,
+  Hex,
+  Transaction,
+  Upgrade,
+  Whole,
+} from "./api.ts";
 import * as borsh from "./borsh.ts";
 import { holds, type Key, type SigningKey, statement } from "./key.ts";
 import { encodeKeyChange, encodeMotion, invites } from "./members.ts";
@@ -20,7 +30,7 @@ const FIRST_NONCES = { start: 2 ** 32, end: 2 ** 52 };
 /** Salts lie from here to twice this: as times, between the years 6000 and 11000. */
 export const FIRST_SALT = 2 ** 47;
 
-function encodeCall(call: Omit<Call, "type">): borsh.Bytes {
+function encodeCall(call: Call | Upgrade): borsh.Bytes {
   return concatBytes(
     addressBytes(call.contract),
     borsh.string(call.method),
@@ -48,7 +58,25 @@ function encodeAction(action: Action): borsh.Bytes {
         option(action.approval, (count) => integer("u32", count)),
       );
     case "deploy":
-      return variant(1, sized(fromHex(action.code)), list(action.reads, addressBytes));
+      return variant(
+        action.upgradable ? 48 : 1,
+        sized(fromHex(action.code)),
+        list(action.reads, addressBytes),
+      );
+    case "upgrade":
+      return variant(
+        49,
+        encodeCall(action),
+        fromHex(action.replaces, 32),
+        sized(fromHex(action.code)),
+        option(action.max_memory_mib, (mib) => integer("u16", mib)),
+      );
+    case "approve_upgrade":
+      return variant(
+        51,
+        addressBytes(action.contract),
+        option(action.digest, (digest) => fromHex(digest, 32)),
+      );
     case "call":
       return action.max_memory_mib === undefined
         ? variant(2, encodeCall(action))
@@ -116,13 +144,13 @@ export function leastBalance(
   const { action } = body;
   const size = Math.ceil((encodeBody(body).length + SIGNATURE_BYTES) / BYTES_PER_UNIT);
   const fee = BigInt(size + (opensWord ? NONCE_WORD_UNITS : 0)) * BigInt(unitPrice);
-  const fees = fee + (action.type === "call" ? prepaid(action, unitPrice) : 0n);
-  const value =
-    action.type === "call" ? action.value : action.type === "transfer" ? action.amount : 0;
+  const isCall = action.type === "call" || action.type === "upgrade";
+  const fees = fee + (isCall ? prepaid(action, unitPrice) : 0n);
+  const value = isCall ? action.value : action.type === "transfer" ? action.amount : 0;
   return (fees > sponsorship ? fees : 0n) + BigInt(value);
 }
 
-function prepaid(call: Call, unitPrice: Amount): bigint {
+function prepaid(call: Call | Upgrade, unitPrice: Amount): bigint {
   return BigInt(call.max_units) * (BigInt(unitPrice) + BigInt(call.tip));
 }
 

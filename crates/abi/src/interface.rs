@@ -21,6 +21,13 @@ pub fn lists_types(wasm: &[u8]) -> Result<bool, BadInterface> {
     Ok(custom_section(wasm, TYPES_SECTION)?.is_some())
 }
 
+/// Whether the `old` module lists a collection that the `new` one lacks, or has with other types.
+pub(crate) fn drops_types(old: &[u8], new: &[u8]) -> Result<bool, BadInterface> {
+    let lists = custom_section(old, TYPES_SECTION)?.zip(custom_section(new, TYPES_SECTION)?);
+    Ok(lists
+        .is_some_and(|(old, new)| old.chunks(8).any(|it| !new.chunks(8).any(|kept| kept == it))))
+}
+
 fn custom_section<'a>(wasm: &'a [u8], name: &str) -> Result<Option<&'a [u8]>, BadInterface> {
     for payload in Parser::new(0).parse_all(wasm) {
         let payload = payload.map_err(|error| BadInterface::NotAModule(error.to_string()))?;
@@ -68,6 +75,8 @@ pub enum Kind {
     Call,
     /// By one node, free of charge, changing nothing.
     View,
+    /// By an upgrade to this module.
+    Migration,
 }
 
 /// A named argument, field, variant or event.

@@ -7,9 +7,11 @@ mod decode;
 mod encode;
 mod error;
 mod interface;
+mod migration;
 mod unique;
 
 pub use decode::MAX_JSON_BYTES;
 pub use error::{BadInterface, BadValue, UnknownMethod};
 pub use interface::{Field, Interface, Kind, Method, SECTION, Type, lists_types};
+pub use migration::{UnclearMigration, migration};
 pub use unique::check_unique_keys;

@@ -54,8 +54,35 @@ pub struct ContractInfo {
     pub authority: Option<Address>,
     /// Whether the chain's steward has reserved a place for it.
     pub reserved: bool,
+    /// Who may replace its code. It is null if nobody ever can.
+    pub upgraders: Option<Upgraders>,
     /// Its methods, events and types, if the module describes them.
     pub interface: Option<Value>,
+}
+
+/// Those who may upgrade a contract: its authority, or the members of that board.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Upgraders {
+    /// The accounts.
+    #[schema(value_type = Vec<schema::Address>)]
+    pub members: Vec<Address>,
+    /// How many must agree. The one who sends the upgrade counts.
+    pub threshold: u8,
+    /// Their approvals that count now.
+    pub approvals: Vec<UpgradeApproval>,
+}
+
+/// A member's approval of one upgrade.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UpgradeApproval {
+    /// Who gave it.
+    #[schema(value_type = schema::Address)]
+    pub member: Address,
+    /// The upgrade's digest.
+    #[schema(value_type = schema::Hex)]
+    pub digest: Hash,
+    /// When it lapses, in milliseconds since 1970.
+    pub until_ms: u64,
 }
 
 /// A page of the contracts.
@@ -206,6 +233,10 @@ pub struct CallRequest {
     /// The most memory of a simulated call. By default, all that a call can have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_memory_mib: Option<u16>,
+    /// A new module, to simulate an upgrade to it. `method` is then its migration.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Hex>)]
+    pub code: Option<Bytes>,
 }
 
 impl CallRequest {

@@ -27,7 +27,7 @@ pub use chain::{
 };
 pub use contract::{
     Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractInfo, Contracts,
-    LineSummary, Lines, Simulation, View,
+    LineSummary, Lines, Simulation, UpgradeApproval, Upgraders, View,
 };
 pub use freshness::{Beat, Demand, Health, header};
 pub use members::{

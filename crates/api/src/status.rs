@@ -246,7 +246,9 @@ impl TransactionInfo {
     pub fn pending(transaction: &Transaction, height: Height) -> Self {
         let body = transaction.body();
         let contract = match &body.action {
-            Action::Deploy { .. } => Some(Address::of_contract(body.sender, body.nonce)),
+            Action::Deploy { .. } | Action::DeployUpgradable { .. } => {
+                Some(Address::of_contract(body.sender, body.nonce))
+            }
             action => action.call().map(|call| call.contract),
         };
         let outcome = Outcome::unpaid(transaction.id(), TxStatus::Pending, false);

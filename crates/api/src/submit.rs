@@ -4,8 +4,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, ChainId, Height, KeyChange, Motion, Nonce, Signature,
-    Timestamp, Transaction, TxId, Units,
+    Action, Address, Amount, Body, Call, ChainId, Hash, Height, KeyChange, Motion, Nonce,
+    Signature, Timestamp, Transaction, TxId, Units,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -64,6 +64,46 @@ pub enum JsonAction {
         /// The contracts whose storage it may read.
         #[schema(value_type = Vec<schema::Address>)]
         reads: Vec<Address>,
+        /// Whether its authority may later replace its code.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        upgradable: bool,
+    },
+    /// Replaces a contract's code, together with the writes of a migration.
+    Upgrade {
+        /// The contract.
+        #[schema(value_type = schema::Address)]
+        contract: Address,
+        /// The migration, which is a method of the new code. An empty name stands for none.
+        method: String,
+        /// The migration's input.
+        #[schema(value_type = schema::Hex)]
+        input: Bytes,
+        /// Money for the migration, returned unless one runs and succeeds.
+        #[schema(value_type = schema::Amount)]
+        value: Amount,
+        /// The units to prepay.
+        #[schema(value_type = schema::Number)]
+        max_units: Units,
+        /// An addition to the price of each unit.
+        #[schema(value_type = schema::Amount)]
+        tip: Amount,
+        /// The hash of the code that it replaces.
+        #[schema(value_type = schema::Hex)]
+        replaces: Hash,
+        /// The new module.
+        #[schema(value_type = schema::Hex)]
+        code: Bytes,
+        /// The most memory that the migration may have, if that is more than every call has.
+        max_memory_mib: Option<u16>,
+    },
+    /// A board member's word on the upgrade that another member will send.
+    ApproveUpgrade {
+        /// The contract.
+        #[schema(value_type = schema::Address)]
+        contract: Address,
+        /// The upgrade's digest, or null to take an approval back.
+        #[schema(value_type = Option<schema::Hex>)]
+        digest: Option<Hash>,
     },
     /// Runs a contract's method.
     Call {
@@ -163,7 +203,30 @@ impl From<&Transaction> for JsonTransaction {
             }
             Action::Keys(change) => JsonAction::Keys { change },
             Action::Guard { motion, approval } => JsonAction::Guard { motion, approval },
-            Action::Deploy { code, reads } => JsonAction::Deploy { code: Bytes(code), reads },
+            Action::Deploy { code, reads } => {
+                JsonAction::Deploy { code: Bytes(code), reads, upgradable: false }
+            }
+            Action::DeployUpgradable { code, reads } => {
+                JsonAction::Deploy { code: Bytes(code), reads, upgradable: true }
+            }
+            Action::Upgrade { call, replaces, code, .. } => {
+                let Call { contract, method, input, value, max_units, tip } = call;
+                let (input, code) = (Bytes(input), Bytes(code));
+                JsonAction::Upgrade {
+                    contract,
+                    method,
+                    input,
+                    value,
+                    max_units,
+                    tip,
+                    replaces,
+                    code,
+                    max_memory_mib,
+                }
+            }
+            Action::ApproveUpgrade { contract, digest } => {
+                JsonAction::ApproveUpgrade { contract, digest }
+            }
             Action::Call(call) | Action::CallWithMemory { call, .. } => {
                 let Call { contract, method, input, value, max_units, tip } = call;
                 let input = Bytes(input);
@@ -198,7 +261,29 @@ impl JsonTransaction {
             JsonAction::Transfer { to, amount, memo } => Action::transfer(to, amount, memo),
             JsonAction::Keys { change } => Action::Keys(change),
             JsonAction::Guard { motion, approval } => Action::Guard { motion, approval },
-            JsonAction::Deploy { code, reads } => Action::Deploy { code: code.0, reads },
+            JsonAction::Deploy { code, reads, upgradable: false } => {
+                Action::Deploy { code: code.0, reads }
+            }
+            JsonAction::Deploy { code, reads, .. } => {
+                Action::DeployUpgradable { code: code.0, reads }
+            }
+            JsonAction::Upgrade {
+                contract,
+                method,
+                input,
+                value,
+                max_units,
+                tip,
+                replaces,
+                code,
+                max_memory_mib,
+            } => {
+                let call = Call { contract, method, input: input.0, value, max_units, tip };
+                Action::Upgrade { call, replaces, code: code.0, max_memory_mib }
+            }
+            JsonAction::ApproveUpgrade { contract, digest } => {
+                Action::ApproveUpgrade { contract, digest }
+            }
             JsonAction::Call { contract, method, input, value, max_units, tip, max_memory_mib } => {
                 Call { contract, method, input: input.0, value, max_units, tip }
                     .with_memory(max_memory_mib)

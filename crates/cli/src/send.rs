@@ -12,9 +12,9 @@ mod spellings;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use marrowgate_client::api::{CallRequest, ErrorCode, Level, TransactionInfo, TxStatus};
+use marrowgate_client::api::{Bytes, CallRequest, ErrorCode, Level, TransactionInfo, TxStatus};
 use marrowgate_client::{Client, Error, Signer, Wait, with_margin};
-use marrowgate_types::{Action, Address, Amount, Call, Height, Params, Transaction, TxId, Units};
+use marrowgate_types::{Action, Amount, Call, Height, Params, Transaction, TxId, Units};
 use serde_json::Value;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
@@ -143,31 +143,26 @@ impl<'a> Session<'a> {
         Wait { level, timeout: self.args.timeout }
     }
 
-    /// A call that is ready to send. Unless `--max-units` is given, it must succeed in simulation,
-    /// which also finds the memory that it needs.
-    pub(crate) async fn prepare_call(
+    /// Gives an action's call its units and tip. Unless `--max-units` is given, it must succeed in
+    /// simulation, which also finds the memory that it needs.
+    pub(crate) async fn prepare(
         &self,
-        contract: Address,
-        method: &str,
-        input: Vec<u8>,
-        value: Amount,
+        mut action: Action,
         args: &CallArgs,
-        mut max_memory_mib: Option<u16>,
     ) -> anyhow::Result<Action> {
-        let tip = args.tip(&self.params)?.unwrap_or_default();
-        let max_units = match args.max_units {
+        let (code, mut max_memory_mib) =
+            (action.code().map(|it| Bytes(it.into())), action.max_memory_mib());
+        let call = action.call_mut().expect("the action makes a call");
+        call.tip = args.tip(&self.params)?.unwrap_or_default();
+        call.max_units = match args.max_units {
             Some(units) => units,
             None => {
-                let caller = Some(self.signer.address());
-                let request = CallRequest {
-                    caller,
-                    value,
-                    tip,
-                    max_memory_mib,
-                    ..CallRequest::new(method, input.clone())
-                };
+                let (caller, &mut Call { value, tip, .. }) =
+                    (Some(self.signer.address()), &mut *call);
+                let request = CallRequest::new(&call.method, call.input.clone());
+                let request = CallRequest { caller, value, tip, max_memory_mib, code, ..request };
                 let latest = self.client.at(Level::Confirmed);
-                let simulation = latest.simulate(contract, &request).await?;
+                let simulation = latest.simulate(call.contract, &request).await?;
                 if let Some(failure) = &simulation.failure {
                     bail!(
                         "nothing was sent, because the call fails in simulation: {}. \
@@ -179,8 +174,7 @@ impl<'a> Session<'a> {
                 with_margin(simulation.units)
             }
         };
-        Ok(Call { contract, method: method.into(), input, value, max_units, tip }
-            .with_memory(max_memory_mib))
+        Ok(action.with_memory(max_memory_mib))
     }
 
     /// Signs and sends `action`, and follows it as far as `--wait` says.

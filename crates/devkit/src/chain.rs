@@ -2,10 +2,10 @@
 //!
 //! Being for tests, it panics when it is misused. A call that fails is an answer.
 
-use marrowgate_abi::{Interface, Method};
+use marrowgate_abi::{Interface, Method, migration};
 use marrowgate_ledger::sandbox::{self, Sandbox};
-use marrowgate_ledger::{Failure, Receipt};
-use marrowgate_types::{Action, Address, Amount, Call, Fuel, Params, Units};
+use marrowgate_ledger::{Failure, Fault, Receipt};
+use marrowgate_types::{Action, Address, Amount, Call, Fuel, Hash, Params, Units};
 use serde_json::Value;
 
 /// Far more than any fee, and so little of all the money that users never run out.
@@ -70,6 +70,11 @@ fn sure<T>(result: Result<T, impl std::fmt::Display>) -> T {
     }
 }
 
+#[track_caller]
+fn interface_of(code: &[u8]) -> Interface {
+    sure(Interface::of_module(code)).expect("the module has no interface: use `sandbox`")
+}
+
 impl Chain {
     /// A chain with the default genesis parameters.
     pub fn new() -> Self {
@@ -108,6 +113,38 @@ impl Chain {
         self.sandbox.deploy(deployer, code, reads)
     }
 
+    /// The same for a contract that its deployer may upgrade.
+    pub fn deploy_upgradable(
+        &mut self,
+        deployer: Address,
+        code: &[u8],
+        reads: &[Address],
+    ) -> Address {
+        self.sandbox.deploy_upgradable(deployer, code, reads)
+    }
+
+    /// Replaces a contract's code, and runs the migration that the command would choose.
+    #[track_caller]
+    pub fn upgrade(
+        &mut self,
+        sender: Address,
+        contract: Address,
+        code: &[u8],
+        arguments: Value,
+    ) -> Ended {
+        let old = sure(self.sandbox.state().code(contract)).expect("there is no such contract");
+        let method = sure(migration(&old, code)).unwrap_or_default();
+        let input = match &*method {
+            "" => Vec::new(),
+            name => sure(sure(interface_of(code).method(name)).encode_input(&arguments)),
+        };
+        let (call, code) = (sandbox::call(contract, &method, input), code.to_vec());
+        self.run(
+            sender,
+            Action::Upgrade { call, replaces: Hash::of(&old), code, max_memory_mib: None },
+        )
+    }
+
     /// A call with ample units, and no value or tip. Change its fields before running it.
     #[track_caller]
     pub fn prepare(&self, contract: Address, method: &str, arguments: Value) -> Call {
@@ -129,14 +166,14 @@ impl Chain {
 
     /// Sends a call with the memory that it needs, as the command does, and makes blocks until it
     /// has ended.
-    pub fn run(&mut self, sender: Address, call: Call) -> Ended {
-        let receipt = self.sandbox.call(sender, self.with_memory(sender, call));
+    pub fn run(&mut self, sender: Address, call: impl Into<Action>) -> Ended {
+        let receipt = self.sandbox.call(sender, self.with_memory(sender, call.into()));
         self.describe(&receipt)
     }
 
-    fn with_memory(&self, sender: Address, call: Call) -> Action {
-        let needed = sure(self.sandbox.state().simulate(sender, &call)).max_memory_mib;
-        call.with_memory(needed)
+    fn with_memory(&self, sender: Address, action: Action) -> Action {
+        let simulated = self.sandbox.state().simulate_within::<Fault>(sender, &action, |_| Ok(()));
+        action.with_memory(sure(simulated).max_memory_mib)
     }
 
     /// Runs a call in one block, freezing and thawing it after each of `cuts`, and then to its end.
@@ -149,7 +186,8 @@ impl Chain {
         call: Call,
         cuts: impl IntoIterator<Item = Fuel>,
     ) -> Ended {
-        let receipt = self.sandbox.call_with_cuts(sender, self.with_memory(sender, call), cuts);
+        let receipt =
+            self.sandbox.call_with_cuts(sender, self.with_memory(sender, call.into()), cuts);
         self.describe(&receipt)
     }
 
@@ -166,6 +204,7 @@ impl Chain {
         let call = receipt.call().filter(|_| receipt.ended()).expect("it is not a call that ended");
         let result = match receipt.failure() {
             Some(failure) => Err(failure.clone()),
+            None if call.method.is_empty() => Ok(Value::Null),
             None => Ok(sure(self.method(call.contract, &call.method).decode_output(&call.output))),
         };
         let interface = self.interface(call.contract);
@@ -180,7 +219,7 @@ impl Chain {
     #[track_caller]
     fn interface(&self, contract: Address) -> Interface {
         let code = sure(self.sandbox.state().code(contract)).expect("there is no such contract");
-        sure(Interface::of_module(&code)).expect("the module has no interface: use `sandbox`")
+        interface_of(&code)
     }
 
     #[track_caller]

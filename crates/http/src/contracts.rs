@@ -97,7 +97,7 @@ pub(super) async fn contract(
     api.read(move |_, snapshot| {
         let state = &snapshot.tip(at).state;
         let (contract, account) = (existing(state, address)?, state.account(address)?);
-        let interface = describe::interface(&contract).map(serde_json::to_value);
+        let interface = describe::interface(&contract.module).map(serde_json::to_value);
         Ok(json(&ContractInfo {
             height: state.height(),
             address,
@@ -110,6 +110,7 @@ pub(super) async fn contract(
             waiting: account.waiting,
             authority: contract.authority,
             reserved: contract.reserved,
+            upgraders: contract.upgraders.map(describe::upgraders),
             interface: interface.transpose().map_err(Refused::internal)?,
         }))
     })

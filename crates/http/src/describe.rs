@@ -2,7 +2,9 @@
 
 use marrowgate_abi::{Interface, MAX_JSON_BYTES, Method, SECTION, Type};
 use marrowgate_api as api;
-use marrowgate_ledger::{Computation, Contract, Entry, Event, Failure, Receipt, Status, Wait};
+use marrowgate_ledger::{
+    Approval, Board, Computation, Entry, Event, Failure, Module, Receipt, Status, Wait,
+};
 use marrowgate_types::TxId;
 use serde_json::Value;
 
@@ -73,8 +75,18 @@ pub(super) fn behind(wait: &Wait) -> Option<TxId> {
 }
 
 /// The interface that a module carries. Anyone can deploy a bad one, which counts as none.
-pub(super) fn interface(contract: &Contract) -> Option<Interface> {
-    Interface::parse(contract.module.custom_section(SECTION)?).ok()
+pub(super) fn interface(module: &Module) -> Option<Interface> {
+    Interface::parse(module.custom_section(SECTION)?).ok()
+}
+
+pub(super) fn upgraders((board, approvals): (Board, Vec<Approval>)) -> api::Upgraders {
+    let approval = |Approval { member, digest, until }| api::UpgradeApproval {
+        member,
+        digest,
+        until_ms: until.0,
+    };
+    let approvals = approvals.into_iter().map(approval).collect();
+    api::Upgraders { members: board.members, threshold: board.threshold, approvals }
 }
 
 /// Decodes the values of one reply. They share one room, and those past it are shown as bytes alone.

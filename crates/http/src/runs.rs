@@ -10,7 +10,9 @@ use axum::response::Response;
 use marrowgate_abi::{BadValue, Interface};
 use marrowgate_api::{Bytes, CallRequest, ErrorCode, Level, Simulation, View, schema};
 use marrowgate_ledger::{Burden, Cause, Failure, Fault, State};
-use marrowgate_types::{Address, Call, MAX_INPUT_BYTES, MAX_MEMORY_MIB, MAX_METHOD_BYTES, Units};
+use marrowgate_types::{
+    Action, Address, Call, Hash, MAX_INPUT_BYTES, MAX_MEMORY_MIB, MAX_METHOD_BYTES, Units,
+};
 use tokio_util::sync::CancellationToken;
 
 use super::describe::Values;
@@ -30,6 +32,8 @@ struct Run {
     caller: Address,
     call: Call,
     max_memory_mib: Option<u16>,
+    /// The new module, if it is an upgrade's migration.
+    code: Option<Vec<u8>>,
     /// Whether `call.max_units` is the node's limit rather than the client's.
     capped: bool,
     interface: Option<Interface>,
@@ -105,12 +109,12 @@ pub(super) async fn simulate(
     let limit = api.settings.max_simulation_units;
     run(&api, contract, at, payload, limit, |run, granted| {
         let max_units = run.call.max_units.min(granted);
-        let simulated = run.state.simulate_within(
-            run.caller,
-            &Call { max_units, ..run.call.clone() },
-            run.max_memory_mib,
-            run.hold(granted),
-        )?;
+        let (call, max_memory_mib) = (Call { max_units, ..run.call.clone() }, run.max_memory_mib);
+        let action = match run.code.clone() {
+            Some(code) => Action::Upgrade { call, replaces: Hash::ZERO, code, max_memory_mib },
+            None => call.with_memory(max_memory_mib),
+        };
+        let simulated = run.state.simulate_within(run.caller, &action, run.hold(granted))?;
         let step = Some(simulated.blocks.saturating_sub(1));
         let (output, failure) = match simulated.result {
             Err(failure) if run.needs_more(&failure, max_units)? => return Err(Stop::Outgrown),
@@ -196,12 +200,29 @@ impl Run {
         marrowgate_abi::check_unique_keys(&payload.bytes).map_err(|error| {
             Refused::bad_request(format!("the JSON body is not valid: {error}"))
         })?;
-        let CallRequest { method, input, args, caller, value, tip, max_units, max_memory_mib } =
-            payload.json()?;
+        let CallRequest {
+            method,
+            input,
+            args,
+            caller,
+            value,
+            tip,
+            max_units,
+            max_memory_mib,
+            code,
+        } = payload.json()?;
         let memory_mib = max_memory_mib.unwrap_or(0).into();
         Refused::unless_within(memory_mib, MAX_MEMORY_MIB.into(), "MiB of memory")?;
         Refused::unless_within(method.len(), MAX_METHOD_BYTES, "bytes of method name")?;
-        let interface = describe::interface(&contracts::existing(&state, contract)?);
+        let (code, present) = (code.map(|it| it.0), contracts::existing(&state, contract)?.module);
+        let interface = match &code {
+            Some(code) => {
+                let refused = |bad| Refused::new(ErrorCode::BadModule, bad);
+                state.ledger().check_module(code).map_err(refused)?;
+                Interface::of_module(code).ok().flatten()
+            }
+            None => describe::interface(&present),
+        };
         let wants_json = input.is_none();
         let input = match (input, args, &interface) {
             (Some(input), None, _) => input.0,
@@ -229,6 +250,7 @@ impl Run {
             caller,
             call,
             max_memory_mib,
+            code,
             capped,
             interface,
             wants_json,

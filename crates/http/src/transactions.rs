@@ -229,8 +229,9 @@ fn ended(
         Kind::Call(call) => {
             info.contract = Some(call.contract);
             if info.failure.is_none() {
-                let contract = snapshot.confirmed.state.contract(call.contract)?;
-                let interface = contract.as_ref().and_then(describe::interface);
+                let module =
+                    snapshot.confirmed.state.module_of(call.contract, receipt.id, height)?;
+                let interface = module.as_ref().and_then(describe::interface);
                 info.output = Some(Bytes(call.output.clone()));
                 let mut values =
                     Values::of_receipt(interface.as_ref(), api.lanes.json_memory.share());

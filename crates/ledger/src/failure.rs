@@ -80,6 +80,26 @@ pub enum Cause {
     Keys(BadKeyChange),
     #[error("it ran out of memory at its limit of {}: {}", size(*max_bytes), remedy(*max_bytes))]
     OutOfMemory { max_bytes: u64 },
+    #[error("{0}")]
+    CannotUpgrade(BadUpgrade),
+}
+
+/// Why a contract's code cannot be replaced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadUpgrade {
+    #[error("the contract was not deployed as upgradable, so its code can never change")]
+    Immutable,
+    #[error(
+        "the contract no longer has the code that this was to replace: another upgrade came first"
+    )]
+    Superseded,
+    #[error("{approvals} of the board approve this very upgrade, and it takes {threshold}")]
+    NotApproved { approvals: u8, threshold: u8 },
+    #[error("the new module declares no board, so the present one would lose its authority")]
+    DropsBoard,
+    #[error("an upgrade may not change whether other contracts can call this one")]
+    ChangesCallable,
 }
 
 fn size(bytes: u64) -> String {
@@ -199,6 +219,7 @@ impl Cause {
             Self::CannotReserve(_) => "cannot_reserve",
             Self::OverCap { .. } => "over_cap",
             Self::OutOfMemory { .. } => "out_of_memory",
+            Self::CannotUpgrade(_) => "cannot_upgrade",
         }
     }
 

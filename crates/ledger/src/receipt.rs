@@ -251,6 +251,8 @@ pub enum Kind {
     Unreserve,
     /// A change of a contract's authority.
     SetAuthority,
+    /// An approval of an upgrade, or its withdrawal.
+    ApproveUpgrade,
     /// A change of a member's keys.
     Keys,
     /// An officer's word on an order.

@@ -234,8 +234,25 @@ impl Sandbox {
 
     /// Deploys a contract that may read the storage of `reads`, and makes a block.
     pub fn deploy(&mut self, deployer: Address, code: &[u8], reads: &[Address]) -> Address {
+        self.create(deployer, Action::Deploy { code: code.to_vec(), reads: reads.to_vec() })
+    }
+
+    /// The same for a contract whose authority may upgrade it.
+    pub fn deploy_upgradable(
+        &mut self,
+        deployer: Address,
+        code: &[u8],
+        reads: &[Address],
+    ) -> Address {
+        self.create(
+            deployer,
+            Action::DeployUpgradable { code: code.to_vec(), reads: reads.to_vec() },
+        )
+    }
+
+    fn create(&mut self, deployer: Address, action: Action) -> Address {
+        let code = action.code().expect("it deploys");
         self.state.ledger().check_module(code).unwrap_or_else(|error| panic!("{error}"));
-        let action = Action::Deploy { code: code.to_vec(), reads: reads.to_vec() };
         Address::of_contract(deployer, self.must_succeed(deployer, action).nonce)
     }
 

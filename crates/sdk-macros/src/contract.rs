@@ -93,7 +93,8 @@ fn expand_event(event: &DeriveInput) -> Result<TokenStream> {
 
 struct Method {
     name: Ident,
-    is_view: bool,
+    /// What the interface calls it.
+    kind: &'static str,
     /// What runs before the input is decoded.
     checks: TokenStream,
     max_input: Expr,
@@ -106,13 +107,18 @@ struct Method {
 impl Method {
     /// Removes the function's mark, if it has one.
     fn take_from(function: &mut ItemFn) -> Result<Option<Self>> {
-        let Some(mark) = take_mark(&mut function.attrs, &["call", "view", "init"]) else {
+        let Some(mark) = take_mark(&mut function.attrs, &["call", "view", "init", "migrate"])
+        else {
             return Ok(None);
         };
         let signature = &function.sig;
         let mut method = Self {
             name: signature.ident.clone(),
-            is_view: mark.path().is_ident("view"),
+            kind: match mark.path() {
+                path if path.is_ident("view") => "view",
+                path if path.is_ident("migrate") => "migration",
+                _ => "call",
+            },
             checks: TokenStream::new(),
             max_input: parse_quote!(usize::MAX),
             cap: None,
@@ -127,8 +133,11 @@ impl Method {
     }
 
     fn read_options(&mut self, mark: &Attribute) -> Result<()> {
-        if self.is_view {
-            self.checks = quote!(::marrowgate_sdk::entry::require_view(););
+        if self.kind != "call" {
+            self.checks = match self.kind {
+                "view" => quote!(::marrowgate_sdk::entry::require_view();),
+                _ => quote!(::marrowgate_sdk::entry::require_upgrade();),
+            };
             return mark.meta.require_path_only().map(drop);
         }
         if mark.path().is_ident("init") {
@@ -183,6 +192,7 @@ impl Method {
                 #[cfg_attr(target_arch = "wasm32", unsafe(export_name = #text))]
                 #[allow(dead_code)]
                 extern "C" fn __export() {
+                    ::marrowgate_sdk::entry::begin();
                     #checks
                     let #pattern = ::marrowgate_sdk::entry::read_input(#max_input);
                     ::marrowgate_sdk::entry::write_output(&#name(#(#arguments),*));
@@ -192,12 +202,12 @@ impl Method {
     }
 
     fn description(&self) -> TokenStream {
-        let (name, is_view) = (self.name.unraw().to_string(), self.is_view);
+        let (name, kind) = (self.name.unraw().to_string(), self.kind);
         let inputs = self.inputs.iter().map(|(name, ty)| data::named(name, &data::shape_of(ty)));
         let output = data::shape_of(&self.output);
         quote! {
             ::marrowgate_sdk::interface::Method {
-                name: #name, is_view: #is_view, inputs: &[#(#inputs),*], output: #output,
+                name: #name, kind: #kind, inputs: &[#(#inputs),*], output: #output,
             }
         }
     }

@@ -15,6 +15,7 @@ use syn::{Error, parse_macro_input};
 /// | `#[call]` | a transaction may run it |
 /// | `#[view]` | a node runs it free of charge; a transaction may not, so it cannot take the lock |
 /// | `#[init]` | a call that only the deployer may make, and only once |
+/// | `#[migrate]` | runs only in an upgrade to this module, and its writes land with the new code |
 /// | `#[event]` | on a struct or enum: data that the contract emits |
 ///
 /// `#[call]` takes options, which are checked before the input is decoded:

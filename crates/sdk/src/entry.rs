@@ -13,6 +13,22 @@ use crate::{Amount, OrFail, context, host, require};
 /// Most inputs and values are shorter, and are read with one host call and no allocation.
 pub(crate) const SHORT_BYTES: usize = 256;
 
+/// What every export does first.
+#[inline(always)]
+pub fn begin() {
+    #[cfg(all(target_arch = "wasm32", feature = "std"))]
+    crate::runtime::catch_panics();
+}
+
+/// Only an upgrade runs a method as a call of the contract to itself.
+pub fn require_upgrade() {
+    let context = context();
+    require!(
+        context.caller == context.contract,
+        "this method is a migration: only an upgrade runs it"
+    );
+}
+
 /// A view may be long, and as a transaction it would let anyone lock the contract.
 pub fn require_view() {
     require!(context().held_ms == 0, "this method is a view: read it instead of calling it");

@@ -38,6 +38,7 @@ mod raw {
         fn iter_close(iterator: u32);
         fn snapshot_keep(store: u32, key: *const u8, key_len: usize);
         fn snapshot_open(key: *const u8, key_len: usize) -> i32;
+        fn snapshot_start() -> u32;
         fn transfer(to: *const u8, amount: *const u128);
     }
     #[cfg(target_arch = "wasm32")]
@@ -115,6 +116,10 @@ pub(crate) fn snapshot_keep(store: u32, key: &[u8]) {
 
 pub(crate) fn snapshot_open(key: &[u8]) -> Option<u32> {
     unsafe { raw::snapshot_open(key.as_ptr(), key.len()) }.try_into().ok()
+}
+
+pub(crate) fn snapshot_start() -> u32 {
+    unsafe { raw::snapshot_start() }
 }
 
 /// WebAssembly is little-endian, so an amount in memory is already in the host's form.

@@ -115,7 +115,7 @@ impl<const N: usize> Describe for [u8; N] {
 #[doc(hidden)]
 pub struct Method {
     pub name: &'static str,
-    pub is_view: bool,
+    pub kind: &'static str,
     pub inputs: Fields,
     pub output: Shape,
 }
@@ -168,7 +168,7 @@ impl<const N: usize> Json<N> {
 
     const fn method(&mut self, method: &Method) -> &mut Self {
         self.text(r#"{"name":""#).text(method.name);
-        self.text(r#"","kind":""#).text(if method.is_view { "view" } else { "call" });
+        self.text(r#"","kind":""#).text(method.kind);
         self.text(r#"","inputs":"#).fields(method.inputs);
         self.text(r#","output":"#).shape(&method.output).text("}")
     }

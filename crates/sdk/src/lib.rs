@@ -35,7 +35,7 @@
 //! and `Amount` are those of `marrowgate-types`, [`hash`] and [`mul_div`] work, and whatever needs
 //! a chain panics.
 
-#![cfg_attr(target_arch = "wasm32", no_std)]
+#![cfg_attr(all(target_arch = "wasm32", not(feature = "std")), no_std)]
 
 extern crate alloc;
 

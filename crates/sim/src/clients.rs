@@ -6,14 +6,14 @@ use std::sync::LazyLock;
 
 use marrowgate_treasury::{Basis, ImportPlan, Officers, Treasury, on};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, ChainId, MAX_INPUT_BYTES, Nonce, Rules, SecretKey,
+    Action, Address, Amount, Body, Call, ChainId, Hash, MAX_INPUT_BYTES, Nonce, Rules, SecretKey,
     Transaction, Units,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::setup::{CROWDED_UNITS, USERS, address, key, pick};
-use crate::worker::{CODE, Work};
+use crate::worker::{CODE, Work, version};
 use crate::{Cluster, Setup};
 
 /// Retries, conflicts and cancels choose among this many of the latest transactions.
@@ -80,7 +80,11 @@ impl Clients {
 
     /// Deploys the workers and the treasury, and loads its members, if sent in this order.
     pub(crate) fn founding(&mut self, setup: &Setup) -> Vec<Transaction> {
-        let deploy = Action::Deploy { code: CODE.clone(), reads: Vec::new() };
+        let (code, reads) = (CODE.clone(), Vec::new());
+        let deploy = match setup.rules >= Rules::FOURTH {
+            true => Action::DeployUpgradable { code, reads },
+            false => Action::Deploy { code, reads },
+        };
         let mut bodies: Vec<_> =
             (0..setup.workers).map(|_| self.body(Setup::deployer(), deploy.clone())).collect();
         if setup.members > 0 {
@@ -168,6 +172,18 @@ impl Clients {
             (Amount(pick(random, &[0, 7])), Amount(pick(random, &[0, 0, 1, 2])));
         if random.random_ratio(1, 12) {
             call.max_units = Units(call.max_units.0 / 2);
+        }
+        // Some long calls are migrations. Half of those name code that the worker does not have.
+        if work.rounds >= 150
+            && work.salt % 8 < 3
+            && work.salt & 8 == 0
+            && setup.rules >= Rules::FOURTH
+        {
+            let from = (work.salt >> 4) as u8 & 1;
+            let (replaces, code) = (Hash::of(&version(from)), version(from ^ 1));
+            let upgrade =
+                Action::Upgrade { call, replaces, code, max_memory_mib: work.max_memory_mib() };
+            return self.body(Setup::deployer(), upgrade);
         }
         self.body(sender, call.with_memory(work.max_memory_mib()))
     }

@@ -7,8 +7,7 @@ use marrowgate_ledger::sandbox::{FAUCET, Sandbox};
 use marrowgate_ledger::{Simulation, State};
 use marrowgate_types::{Address, Amount, Call, Nonce, Params, Units, encode};
 
-pub(crate) static CODE: LazyLock<Vec<u8>> =
-    LazyLock::new(|| wat::parse_str(include_str!("worker.wat")).expect("the worker is valid"));
+pub(crate) static CODE: LazyLock<Vec<u8>> = LazyLock::new(|| version(0));
 pub(crate) const DIGEST_KEY: &[u8] = b"d";
 const METHOD: &str = "work";
 
@@ -23,6 +22,13 @@ static UNCUT: LazyLock<(Address, [State; 2])> = LazyLock::new(|| {
     sandbox.call(FAUCET, Work::of(1).call(contract));
     (contract, [unused, sandbox.state().clone()])
 });
+
+/// The worker with other bytes for each number. All versions do the same, at the same price.
+pub(crate) fn version(number: u8) -> Vec<u8> {
+    let code = wat::parse_str(include_str!("worker.wat")).expect("the worker is valid");
+    // A custom section called `v`.
+    [&code[..], &[0, 3, 1, b'v', number]].concat()
+}
 
 /// The input of a call. A least step holds about 100 rounds, or 30 that pay.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]

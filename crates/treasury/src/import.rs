@@ -130,6 +130,7 @@ async fn found_in_stages(
 ) -> Result<Treasury, Error> {
     let mut transactions = Vec::new();
     let treasury = Treasury::deploy(|action| {
+        let action = action.upgradable();
         let transaction = sender.signer.sign(action)?;
         let contract = Address::of_contract(sender.signer.address(), transaction.body().nonce);
         transactions.push(transaction);

@@ -30,8 +30,9 @@ pub(crate) enum Tag {
     ApproveChange = 33,
     DeclareReady = 34,
 
-    // 48 to 63, reserved: upgrades of contracts, and calls with large memory.
+    // 48 to 63: upgrades of contracts, and calls with large memory.
     DeployUpgradable = 48,
     Upgrade = 49,
     CallWithMemory = 50,
+    ApproveUpgrade = 51,
 }

@@ -17,6 +17,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::action_tag::Tag;
+use crate::hash::digest;
 use crate::{
     Address, Amount, ChainId, Claim, Hash, KeyChange, MAX_ORDER_MEMBERS, Motion, Nonce, Params,
     SecretKey, Signature, Statement, Timestamp, TxId, Units, encode, hash_each, invitation,
@@ -38,6 +39,8 @@ pub const MAX_RESERVED_CONTRACTS: usize = 8;
 pub const MAX_MEMORY_MIB: u16 = 128;
 /// No encoded transaction is larger.
 pub const MAX_TRANSACTION_BYTES: usize = MAX_CODE_BYTES + 1024;
+/// An upgrade's module and input together, so that it fits that.
+const MAX_UPGRADE_BYTES: usize = MAX_CODE_BYTES + 512;
 /// A transaction's size counts one unit for this many bytes, in its fee and at least that in its weight.
 pub const BYTES_PER_UNIT: usize = 4;
 
@@ -153,6 +156,33 @@ pub enum Action {
         /// late cannot undo a revocation. `None` is a revocation.
         approval: Option<u32>,
     } = Tag::Guard as u8,
+    /// Creates a contract whose authority may later replace its code.
+    DeployUpgradable {
+        /// The WebAssembly module.
+        code: Vec<u8>,
+        /// The contracts whose storage it may read.
+        reads: Vec<Address>,
+    } = Tag::DeployUpgradable as u8,
+    /// Replaces a contract's code, by its authority. The new code and the writes of its migration
+    /// land together, or not at all.
+    Upgrade {
+        /// The migration, which is a method of the new code. An empty name stands for none.
+        call: Call,
+        /// The hash of the code that it replaces. If the contract has other code by then it fails, so
+        /// no migration runs twice.
+        replaces: Hash,
+        /// The new module.
+        code: Vec<u8>,
+        /// The most memory that the migration may have, if that is more than every call has.
+        max_memory_mib: Option<u16>,
+    } = Tag::Upgrade as u8,
+    /// A board member's word on the upgrade that another member will send.
+    ApproveUpgrade {
+        /// The contract.
+        contract: Address,
+        /// The upgrade's [digest](Call::upgrade_digest), or none to take an approval back.
+        digest: Option<Hash>,
+    } = Tag::ApproveUpgrade as u8,
     /// A call that may use more memory than the genesis allows every call.
     CallWithMemory {
         /// The call.
@@ -225,6 +255,11 @@ impl From<Call> for Action {
 }
 
 impl Call {
+    /// What a board approves, if this is the migration from one module to another.
+    pub fn upgrade_digest(&self, from: Hash, to: Hash) -> Hash {
+        Hash(digest(b"upgr", &(self.contract, from, to, &self.method, &self.input)))
+    }
+
     /// The action that runs it with this much memory, or else with an ordinary call's.
     pub fn with_memory(self, max_memory_mib: Option<u16>) -> Action {
         match max_memory_mib {
@@ -256,7 +291,9 @@ impl Action {
     /// The call that it makes, if it runs a contract's code.
     pub fn call(&self) -> Option<&Call> {
         match self {
-            Action::Call(call) | Action::CallWithMemory { call, .. } => Some(call),
+            Action::Call(call)
+            | Action::CallWithMemory { call, .. }
+            | Action::Upgrade { call, .. } => Some(call),
             _ => None,
         }
     }
@@ -269,7 +306,9 @@ impl Action {
     /// The same, to change it.
     pub fn call_mut(&mut self) -> Option<&mut Call> {
         match self {
-            Action::Call(call) | Action::CallWithMemory { call, .. } => Some(call),
+            Action::Call(call)
+            | Action::CallWithMemory { call, .. }
+            | Action::Upgrade { call, .. } => Some(call),
             _ => None,
         }
     }
@@ -278,6 +317,38 @@ impl Action {
     pub fn max_memory_mib(&self) -> Option<u16> {
         match *self {
             Action::CallWithMemory { max_memory_mib, .. } => Some(max_memory_mib),
+            Action::Upgrade { max_memory_mib, .. } => max_memory_mib,
+            _ => None,
+        }
+    }
+
+    /// The same action, whose call asks for this memory.
+    pub fn with_memory(self, max_memory_mib: Option<u16>) -> Self {
+        match self {
+            Action::Call(call) | Action::CallWithMemory { call, .. } => {
+                call.with_memory(max_memory_mib)
+            }
+            Action::Upgrade { call, replaces, code, .. } => {
+                Action::Upgrade { call, replaces, code, max_memory_mib }
+            }
+            other => other,
+        }
+    }
+
+    /// The same action, except that a contract which it deploys is upgradable.
+    pub fn upgradable(self) -> Self {
+        match self {
+            Action::Deploy { code, reads } => Action::DeployUpgradable { code, reads },
+            other => other,
+        }
+    }
+
+    /// The module that it deploys, or upgrades a contract to.
+    pub fn code(&self) -> Option<&[u8]> {
+        match self {
+            Action::Deploy { code, .. }
+            | Action::DeployUpgradable { code, .. }
+            | Action::Upgrade { code, .. } => Some(code),
             _ => None,
         }
     }
@@ -286,8 +357,12 @@ impl Action {
     pub fn value(&self) -> Amount {
         match self {
             Action::Transfer { amount, .. } | Action::TransferWithMemo { amount, .. } => *amount,
-            Action::Call(call) | Action::CallWithMemory { call, .. } => call.value,
+            Action::Call(call)
+            | Action::CallWithMemory { call, .. }
+            | Action::Upgrade { call, .. } => call.value,
             Action::Deploy { .. }
+            | Action::DeployUpgradable { .. }
+            | Action::ApproveUpgrade { .. }
             | Action::Cancel { .. }
             | Action::TopUp { .. }
             | Action::Stop { .. }
@@ -310,6 +385,7 @@ impl Action {
             | Action::Stop { .. }
             | Action::Unreserve { .. }
             | Action::Keys(_)
+            | Action::ApproveUpgrade { .. }
             | Action::SetAuthority { .. } => Ok(()),
             Action::TransferWithMemo { memo, .. } => {
                 within("memo", "bytes", memo.len(), MAX_MEMO_BYTES)
@@ -320,11 +396,21 @@ impl Action {
             Action::Reserve { contracts } => {
                 within("reservation", "contracts", contracts.len(), MAX_RESERVED_CONTRACTS)
             }
-            Action::Deploy { code, reads } => {
+            Action::Deploy { code, reads } | Action::DeployUpgradable { code, reads } => {
                 within("module", "bytes", code.len(), MAX_CODE_BYTES)?;
                 within("list of contracts to read", "entries", reads.len(), MAX_READS)
             }
-            Action::Call(call) | Action::CallWithMemory { call, .. } => {
+            Action::Call(call)
+            | Action::CallWithMemory { call, .. }
+            | Action::Upgrade { call, .. } => {
+                let code = self.code().map_or(0, <[u8]>::len);
+                within("module", "bytes", code, MAX_CODE_BYTES)?;
+                within(
+                    "module with its input",
+                    "bytes",
+                    code + call.input.len(),
+                    MAX_UPGRADE_BYTES,
+                )?;
                 let memory = self.max_memory_mib().unwrap_or(0);
                 within("call's memory", "MiB", memory.into(), MAX_MEMORY_MIB.into())?;
                 within("method name", "bytes", call.method.len(), MAX_METHOD_BYTES)?;
@@ -404,8 +490,11 @@ impl Transaction {
                         + Units(LISTED_UNITS * motion.order.length() as u64)
                 }
                 Action::Call(_) | Action::CallWithMemory { .. } => self.size_units() + CALL_UNITS,
-                Action::Deploy { .. } => Units(CODE_FACTOR * self.size_units().0),
+                Action::Deploy { .. }
+                | Action::DeployUpgradable { .. }
+                | Action::Upgrade { .. } => Units(CODE_FACTOR * self.size_units().0),
                 Action::Cancel { .. }
+                | Action::ApproveUpgrade { .. }
                 | Action::Stop { .. }
                 | Action::Reserve { .. }
                 | Action::Unreserve { .. }

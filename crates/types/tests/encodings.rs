@@ -118,9 +118,19 @@ fn each_action_keeps_its_tag_and_every_other_tag_is_refused() {
         Action::Guard { motion, approval: Some(0) },
     ];
     let call = by_tag[2].call().unwrap().clone();
-    let of_contracts = [call.with_memory(Some(3))];
+    let of_contracts = [
+        Action::DeployUpgradable { code: Vec::new(), reads: Vec::new() },
+        Action::Upgrade {
+            call: call.clone(),
+            replaces: Hash::ZERO,
+            code: Vec::new(),
+            max_memory_mib: None,
+        },
+        call.with_memory(Some(3)),
+        Action::ApproveUpgrade { contract, digest: None },
+    ];
     let by_tag = (0..).zip(by_tag).chain((16..).zip(of_members));
-    let by_tag = Vec::from_iter(by_tag.chain((50..).zip(of_contracts)));
+    let by_tag = Vec::from_iter(by_tag.chain((48..).zip(of_contracts)));
     for tag in 0..=u8::MAX {
         if let Some((_, action)) = by_tag.iter().find(|it| it.0 == tag) {
             let bytes = encode(&body(action.clone()));

@@ -96,6 +96,21 @@ function describe(
       );
     case "deploy":
       return <Fact name="Deploys">a module of {count(action.code.length / 2)} bytes</Fact>;
+    case "upgrade":
+      return (
+        <>
+          <Party name="Upgrades" address={action.contract} />
+          <Fact name="To">a module of {count(action.code.length / 2)} bytes</Fact>
+          <Fact name="Migration">{action.method ? <Text>{action.method}</Text> : "none"}</Fact>
+        </>
+      );
+    case "approve_upgrade":
+      return (
+        <Party
+          name={action.digest ? "Approves an upgrade of" : "Withdraws approval for upgrading"}
+          address={action.contract}
+        />
+      );
     case "call":
       return (
         <>

@@ -181,6 +181,30 @@ fn transactions(chain: ChainId) -> Vec<Signed> {
             sign(1, None, Action::Deploy { code: vec![1, 2], reads: vec![to, sender] }),
             true,
         ),
+        (
+            "an upgradable deployment",
+            sign(3, None, Action::DeployUpgradable { code: vec![1], reads: vec![to] }),
+            true,
+        ),
+        (
+            "an upgrade",
+            sign(
+                4,
+                None,
+                Action::Upgrade {
+                    call: call.clone(),
+                    replaces: Hash([6; 32]),
+                    code: vec![1, 2],
+                    max_memory_mib: Some(100),
+                },
+            ),
+            true,
+        ),
+        (
+            "an approval of one",
+            sign(5, None, Action::ApproveUpgrade { contract: to, digest: Some(Hash([7; 32])) }),
+            true,
+        ),
         ("a call with memory", sign(2, None, call.clone().with_memory(Some(128))), true),
         (
             "a call that expires",

@@ -12,6 +12,7 @@ use crate::chain::versions::bring_to;
 use crate::world::World;
 use crate::world::accounts::NonceUse;
 use crate::world::storage::Space;
+use crate::world::upgrades::{Approval, Ran};
 use crate::{Board, Fault, Halt, Ledger, Limit, Result};
 
 /// The state after one block. It never changes, and a clone shares it.
@@ -63,6 +64,10 @@ pub struct Contract {
     pub cancels: u64,
     /// Whether a reservation holds it.
     pub reserved: bool,
+    /// Whether other contracts may call it.
+    pub callable: bool,
+    /// Those who may replace its code, and their approvals that count now, if it is upgradable.
+    pub upgraders: Option<(Board, Vec<Approval>)>,
 }
 
 impl Ledger {
@@ -222,12 +227,22 @@ impl State {
     pub fn contract(&self, address: Address) -> Result<Option<Contract>> {
         let mut world = self.current_world()?;
         let Some(row) = world.contracts.get(address.0)?.cloned() else { return Ok(None) };
+        let authority = row.standing.as_ref().and_then(|standing| standing.authority);
+        let upgraders = row.traits.is_upgradable.then(|| world.deciders(authority)).transpose()?;
+        let upgraders = upgraders.map(|board| {
+            let counts =
+                |it: &Approval| board.members.contains(&it.member) && world.time <= it.until;
+            let approvals = row.traits.approvals.iter().copied().filter(counts).collect();
+            (board, approvals)
+        });
         Ok(Some(Contract {
+            callable: row.traits.is_callable,
+            upgraders,
             deployer: row.deployer,
             code_hash: row.code.hash,
             module: self.ledger().modules().of(&row.code, world.rulebook)?,
             cancels: row.cancels(),
-            authority: row.standing.and_then(|standing| standing.authority),
+            authority,
             reads: row.reads,
             board: world.board(address)?,
             reserved: world.charter.reservation(address).is_some(),
@@ -239,6 +254,19 @@ impl State {
         let mut contracts = self.current_world()?.contracts;
         let Some(row) = contracts.get(contract.0)? else { return Ok(None) };
         Ok(Some(row.code.blob.read()?.to_vec()))
+    }
+
+    /// The module that the call `id` ran in a contract, if it ended at `height`. That is unknown for
+    /// a call in the very block of an upgrade that took no lock.
+    pub fn module_of(&self, contract: Address, id: TxId, height: Height) -> Result<Option<Module>> {
+        let mut world = self.current_world()?;
+        let Some(row) = world.contracts.get(contract.0)? else { return Ok(None) };
+        let code = match row.past.code_of(id, height)? {
+            Ran::Present => row.code.clone(),
+            Ran::Replaced(code) => code,
+            Ran::Unknown => return Ok(None),
+        };
+        self.ledger().modules().of(&code, world.rulebook).map(Some)
     }
 
     /// The root of all that has landed in a contract's storage.

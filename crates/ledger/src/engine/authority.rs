@@ -30,12 +30,7 @@ impl Block {
     ) -> Result<Verdict<Board>> {
         let board = match self.authority(contract)? {
             Err(cause) => return Ok(Err(cause)),
-            Ok(None) => Board::default(),
-            Ok(Some(holder)) => self.world.board(holder)?.unwrap_or(Board {
-                members: vec![holder],
-                threshold: 1,
-                goes_first: false,
-            }),
+            Ok(holder) => self.world.deciders(holder)?,
         };
         Ok(if board.members.contains(&sender) { Ok(board) } else { Err(Cause::NotAuthority) })
     }

@@ -63,6 +63,8 @@ impl Bill {
             | Action::TransferWithMemo { .. }
             | Action::Keys(_)
             | Action::Deploy { .. }
+            | Action::DeployUpgradable { .. }
+            | Action::ApproveUpgrade { .. }
             | Action::Stop { .. }
             | Action::Reserve { .. }
             | Action::Unreserve { .. }
@@ -76,9 +78,9 @@ impl Bill {
                     None => Some(Amount::ZERO),
                 }
             }
-            Action::Call(call) | Action::CallWithMemory { call, .. } => {
-                prepayment(unit_price, call)
-            }
+            Action::Call(call)
+            | Action::CallWithMemory { call, .. }
+            | Action::Upgrade { call, .. } => prepayment(unit_price, call),
             Action::Cancel { nonce } => {
                 let opens_word = world.accounts.nonce(body.sender, *nonce)? == NonceUse::OpensWord;
                 if opens_word && !share_word(*nonce, body.nonce) {

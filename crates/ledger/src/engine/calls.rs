@@ -6,6 +6,7 @@
 use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
+use crate::engine::upgrades::Change;
 use crate::runtime::execution::{Ending, Execution, frozen_effects};
 use crate::runtime::host::{Effects, Host};
 use crate::world::Location;
@@ -14,7 +15,7 @@ use crate::world::lines::{Lane, NO_LINE, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Prepaid, Progress, least_fuel};
 use crate::world::schedule::{Group, Live};
-use crate::world::table::numbered;
+use crate::world::table::{decode, numbered};
 use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
 
 impl Block {
@@ -36,14 +37,38 @@ impl Block {
     pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<Option<Execution>> {
         let mut progress = Progress { started: Some(self.world.height), ..Progress::default() };
         let mut for_size = Fuel::ZERO;
-        let prepared =
-            Execution::start(&mut self.world, &call.request(input), |code, rulebook| {
-                for_size = code.least_fuel();
-                if call.pins.is_some() {
-                    progress.fuel = least_fuel(code, call.tip, call.max_units);
+        let (mut request, migration) =
+            (call.request(input), call.needs.is_upgrade.then_some(input));
+        let migration = migration.map(decode::<Change>).transpose()?;
+        let upgrade = match &migration {
+            Some(change) => {
+                request.input = &change.input;
+                match self.judge_upgrade(call, change)? {
+                    Ok(code) if call.method.is_empty() => {
+                        self.land_upgrade(call, Entry::Included, code)?;
+                        self.world.accounts.credit(call.sender, call.value)?;
+                        return self
+                            .settle(call, Entry::Included, Status::Succeeded, progress)
+                            .map(|_| None);
+                    }
+                    Ok(code) => Some(code),
+                    Err(cause) => {
+                        return self
+                            .fail(call, Entry::Included, progress, None, cause.into())
+                            .map(|()| None);
+                    }
                 }
-                self.code.module(self.ledger.modules(), code, rulebook, &mut self.effort)
-            })?;
+            }
+            None => None,
+        };
+        request.upgrade = upgrade.as_ref();
+        let prepared = Execution::start(&mut self.world, &request, |code, rulebook| {
+            for_size = code.least_fuel();
+            if call.pins.is_some() {
+                progress.fuel = least_fuel(code, call.tip, call.max_units);
+            }
+            self.code.module(self.ledger.modules(), code, rulebook, &mut self.effort)
+        })?;
         let is_prepaid = |execution| match call.least_units() <= call.max_units {
             true => Ok(execution),
             false => Err(Cause::OutOfUnits { max_units: call.max_units }),
@@ -109,6 +134,10 @@ impl Block {
             Some(Location::Running { contract }) => {
                 let live = self.world.schedule.live(contract)?.clone();
                 self.count_cancel(contract)?;
+                // Otherwise one member could send again what the board has just stopped.
+                if live.call.needs.is_upgrade {
+                    self.world.contract_mut(contract)?.traits.approvals.clear();
+                }
                 self.unlock(&live)?;
                 (live.call, live.progress, frozen_effects(&live.frozen)?.layer)
             }
@@ -166,7 +195,7 @@ impl Block {
         call: &Prepaid,
         entry: Entry,
         progress: Progress,
-        Execution { host: Host { mut effects, stores, .. }, code_hash, .. }: Execution,
+        Execution { host: Host { mut effects, stores, .. }, code_hash, upgrade, .. }: Execution,
         ending: Ending,
     ) -> Result<()> {
         if let Err(failure) = ending {
@@ -174,7 +203,9 @@ impl Block {
         }
         let row = self.world.contract_mut(call.contract)?;
         stores.land(&mut row.storage)?;
-        if code_hash != row.code.hash {
+        if let Some(code) = upgrade {
+            self.land_upgrade(call, entry, code)?;
+        } else if code_hash != row.code.hash {
             (self.procedures.succession.convert_storage)(
                 &mut self.world,
                 self.ledger.modules(),

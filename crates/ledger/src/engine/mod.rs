@@ -15,3 +15,4 @@ pub(crate) mod procedures;
 pub(crate) mod scheduler;
 mod steps;
 pub(crate) mod transactions;
+mod upgrades;

@@ -14,10 +14,18 @@ use crate::runtime::modules::{BadModule, Modules};
 use crate::world::World;
 use crate::world::prepaid::{Flags, Prepaid};
 use crate::world::schedule::Live;
-use crate::world::terms::{Standing, declared_types};
+use crate::world::terms::{Standing, declared_types, is_callable};
 
-/// A new contract's standing, and the types that it declares.
-pub(crate) type Accepted = std::result::Result<(Option<Standing>, Option<Vec<u8>>), BadModule>;
+/// What a module that may be deployed declares.
+#[derive(Default)]
+pub(crate) struct Declared {
+    /// That of a new contract with this module.
+    pub(crate) standing: Option<Standing>,
+    pub(crate) types: Option<Vec<u8>>,
+    pub(crate) is_callable: bool,
+}
+
+pub(crate) type Accepted = std::result::Result<Declared, BadModule>;
 
 /// How one version of the rules replaces the treasury modules of earlier releases.
 pub(crate) struct Succession {
@@ -86,5 +94,7 @@ fn accept(
 ) -> Accepted {
     let module = modules.load_new(code, rulebook)?;
     let standing = Standing::new(contract, modules.board_of(&module)?, Some(deployer));
-    Ok((Some(standing), declared_types(&module).map_err(BadModule::Section)?))
+    let types = declared_types(&module).map_err(BadModule::Section)?;
+    let is_callable = rulebook.has_upgrades && is_callable(&module);
+    Ok(Declared { standing: Some(standing), types, is_callable })
 }

@@ -99,8 +99,8 @@ impl Block {
         is_timed: bool,
     ) -> Result<Stepped> {
         let row = self.world.contract(live.call.contract)?;
-        let mut execution = Execution::thaw(&live.frozen, &live.call, |hash, rulebook| {
-            self.code.module(self.ledger.modules(), row.pinned(hash)?, rulebook, &mut self.effort)
+        let mut execution = Execution::thaw(&live.frozen, &live.call, row, |code, rulebook| {
+            self.code.module(self.ledger.modules(), code, rulebook, &mut self.effort)
         })?;
         let (large, charter) =
             (self.world.rulebook.large_memory.as_ref(), self.world.charter.clone());

@@ -4,21 +4,21 @@
 //! up its nonce and pays for its size, as far as its payer can, whatever else becomes of it.
 //! The exception is one whose key may not act for its sender, which touches nothing of the sender's.
 
-use marrowgate_state::Value;
-use marrowgate_types::{Action, Address, Amount, Body, Hash, Nonce, Transaction, Units};
+use marrowgate_types::{Action, Address, Amount, Body, Hash, Nonce, Transaction, Units, encode};
 
 use crate::engine::authority::Verdict;
 use crate::engine::bill::Bill;
 use crate::engine::block::Block;
+use crate::engine::procedures::Declared;
+use crate::engine::upgrades::Change;
 use crate::rules::costs::FREE_LOSER_BYTES;
 use crate::world::Location;
 use crate::world::accounts::NonceUse;
-use crate::world::contracts::{Code, ContractRow};
+use crate::world::contracts::{Code, ContractRow, Traits};
 use crate::world::lines::Lane;
 use crate::world::prepaid::{Flags, Prepaid, plain_fee};
 use crate::world::rows::WARMED_ROWS;
-use crate::world::storage::Space;
-use crate::world::terms::TYPES_KEY;
+use crate::world::upgrades::Past;
 use crate::{CallReceipt, Cause, Denial, Entry, Kind, Receipt, Repeat, Result, Status};
 
 /// The sender, and the recipient if it is a transfer.
@@ -75,15 +75,26 @@ impl Block {
                 None,
                 Action::Transfer { to, amount } | Action::TransferWithMemo { to, amount, .. },
             ) => Ok(self.world.accounts.credit(*to, *amount)?),
-            (None, Action::Deploy { code, reads }) => {
-                self.deploy(Address::of_contract(sender, nonce), sender, code, reads)?
+            (None, Action::Deploy { code, reads }) => self.deploy(body, code, reads, false)?,
+            (None, Action::DeployUpgradable { code, reads }) => {
+                self.deploy(body, code, reads, true)?
             }
-            (None, Action::Call(call) | Action::CallWithMemory { call, .. }) => {
+            (None, &Action::ApproveUpgrade { contract, digest }) => {
+                self.approve_upgrade(sender, contract, digest)?
+            }
+            (
+                None,
+                Action::Call(call)
+                | Action::CallWithMemory { call, .. }
+                | Action::Upgrade { call, .. },
+            ) => {
                 self.fees += fee;
                 let now = (self.world.height, self.world.time);
                 let prepaid = Prepaid::new(transaction, call, bill.units, now);
                 let flags = Flags::default().with(Flags::SPONSORED, sponsored);
-                return (self.procedures.hold)(self, prepaid, flags, &call.input);
+                let with_code = Change::of(&body.action).map(|it| encode(&it));
+                let input = with_code.as_ref().unwrap_or(&call.input);
+                return (self.procedures.hold)(self, prepaid, flags, input);
             }
             (None, &Action::Cancel { nonce: named }) => {
                 let ended = self.interrupt(sender, named, Cause::Cancelled { by: id })?;
@@ -226,24 +237,25 @@ impl Block {
             Action::Transfer { .. } | Action::TransferWithMemo { .. } => Kind::Transfer,
             Action::Keys(_) => Kind::Keys,
             Action::Guard { .. } => Kind::Guard(Box::default()),
-            Action::Deploy { .. } => {
+            Action::ApproveUpgrade { .. } => Kind::ApproveUpgrade,
+            Action::Deploy { .. } | Action::DeployUpgradable { .. } => {
                 Kind::Deploy { contract: Address::of_contract(body.sender, body.nonce) }
             }
-            Action::Call(call) | Action::CallWithMemory { call, .. } => {
-                Kind::Call(Box::new(CallReceipt {
-                    contract: call.contract,
-                    method: call.method.clone(),
-                    held: self.world.height,
-                    started: None,
-                    steps: 0,
-                    used: Units::ZERO,
-                    prepaid: fee,
-                    refund: Amount::ZERO,
-                    output: Vec::new(),
-                    events: Vec::new(),
-                    payees: None,
-                }))
-            }
+            Action::Call(call)
+            | Action::CallWithMemory { call, .. }
+            | Action::Upgrade { call, .. } => Kind::Call(Box::new(CallReceipt {
+                contract: call.contract,
+                method: call.method.clone(),
+                held: self.world.height,
+                started: None,
+                steps: 0,
+                used: Units::ZERO,
+                prepaid: fee,
+                refund: Amount::ZERO,
+                output: Vec::new(),
+                events: Vec::new(),
+                payees: None,
+            })),
             &Action::Cancel { nonce } => Kind::Cancel { nonce, ended: None },
             &Action::TopUp { nonce, .. } => Kind::TopUp { nonce },
             &Action::Stop { computation, .. } => {
@@ -257,18 +269,22 @@ impl Block {
 
     fn deploy(
         &mut self,
-        contract: Address,
-        deployer: Address,
+        body: &Body,
         code: &[u8],
         reads: &[Address],
+        is_upgradable: bool,
     ) -> Result<Verdict> {
+        let (contract, deployer) = (Address::of_contract(body.sender, body.nonce), body.sender);
         for &address in reads {
             if self.world.contracts.get(address.0)?.is_none() {
                 return Ok(Err(Cause::NoSuchContract { address }));
             }
         }
-        let code = (self.procedures.succession.successor)(Hash::of(code)).unwrap_or(code);
-        let Ok((standing, types)) = (self.procedures.accept)(
+        let successor = (self.procedures.succession.successor)(Hash::of(code));
+        let is_upgradable =
+            is_upgradable || successor.is_some() && self.world.rulebook.has_upgrades;
+        let code = successor.unwrap_or(code);
+        let Ok(Declared { standing, types, is_callable }) = (self.procedures.accept)(
             self.ledger.modules(),
             self.world.rulebook,
             code,
@@ -281,11 +297,12 @@ impl Block {
             self.world.facts.add_contracts([contract])?;
         }
         let (store, reads) = (self.ledger.store(), reads.to_vec());
-        let (code, mut storage) = (Code::new(store, code)?, store.tree());
-        if let Some(types) = types {
-            storage.insert(&Space::Data.key(TYPES_KEY), Value::new(types))?;
-        }
-        let row = ContractRow { deployer, reads, code, storage, standing, former: Vec::new() };
+        let (code, storage, past) = (Code::new(store, code)?, store.tree(), Past(store.tree()));
+        let (traits, former) =
+            (Traits { is_upgradable, is_callable, approvals: Vec::new() }, Vec::new());
+        let mut row =
+            ContractRow { deployer, reads, code, storage, standing, former, traits, past };
+        row.list_types(types)?;
         self.world.contracts.set(contract.0, Some(row));
         Ok(Ok(()))
     }

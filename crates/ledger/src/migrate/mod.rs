@@ -52,6 +52,7 @@ pub(crate) fn migrate(
             board =
                 modules.board_of(&modules.of(&code, to)?).map_err(|_| Fault::Corrupt("module"))?;
             replaced.push((Address(address), row.code.hash));
+            row.traits.is_upgradable = to.has_upgrades;
             row.former.push(std::mem::replace(&mut row.code, code));
         }
         // The users of a contract of rules 1 were promised nobody who could end their calls.

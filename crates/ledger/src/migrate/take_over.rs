@@ -35,6 +35,7 @@ pub(super) fn take_over(
         held_at: world.time,
         cancels_when_held: None,
         prices: None,
+        upgrade: None,
     };
     if let Ok(mut execution) =
         Execution::start(world, &request, |_, rulebook| modules.of(code, rulebook))?

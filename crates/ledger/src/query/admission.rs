@@ -182,7 +182,7 @@ impl Admission {
                 return Ok(Err(Refusal::CannotPay { needed, available }));
             }
         }
-        if let Action::Deploy { code, .. } = &body.action
+        if let Some(code) = body.action.code()
             && self.refused_code_bytes < MAX_REFUSED_CODE_BYTES
             && let Err(error) = ledger.check_module(code)
         {

@@ -15,6 +15,7 @@ use crate::runtime::effort::FUEL_PER_FAR_LOAD;
 use crate::runtime::execution::{Ending, Execution};
 use crate::runtime::host::Effects;
 use crate::world::World;
+use crate::world::contracts::Code;
 use crate::world::prepaid::{least_fuel, plain_fee};
 use crate::world::request::Request;
 use crate::{Cause, Event, Failure, Fault, Result, State};
@@ -64,11 +65,16 @@ struct DryRun {
     memory_bytes: u64,
 }
 
-/// The memory that a simulation has.
-#[derive(Clone, Copy)]
+impl DryRun {
+    fn unrun(ending: Ending, units: Units) -> Self {
+        Self { ending, effects: Effects::default(), units, blocks: 1, memory_bytes: 0 }
+    }
+}
+
+/// The memory of a simulated call that asks for none.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Memory {
-    /// What a transaction asks for.
-    Asked(Option<u16>),
+    Ordinary,
     /// As much as any call can have, to find out what this one needs.
     Ample,
 }
@@ -113,19 +119,21 @@ impl State {
 
     /// Runs a call as if it began now, whether or not its sender can pay, with the memory that it needs.
     pub fn simulate(&self, sender: Address, call: &Call) -> Result<Simulation> {
-        self.simulate_within(sender, call, None, unbounded)
+        self.simulate_within(sender, &call.clone().into(), unbounded)
     }
 
-    /// [`Self::simulate`], with no more than `max_memory_mib`, and for as long as `hold` bears it.
+    /// [`Self::simulate`] for the call of any action, for as long as `hold` bears it. An upgrade is
+    /// run whether or not it is allowed.
+    ///
+    /// # Panics
+    /// If the action makes no call.
     pub fn simulate_within<E: From<Fault>>(
         &self,
         sender: Address,
-        call: &Call,
-        max_memory_mib: Option<u16>,
+        action: &Action,
         hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<Simulation, E> {
-        let memory = max_memory_mib.map_or(Memory::Ample, |mib| Memory::Asked(Some(mib)));
-        self.simulate_on(self.current_world()?, (sender, Nonce::ZERO), call, memory, hold)
+        self.simulate_on(self.current_world()?, (sender, Nonce::ZERO), action, Memory::Ample, hold)
     }
 
     /// Runs a call that this state's block held, in one piece and under that block's rules, unless
@@ -137,10 +145,17 @@ impl State {
         action: &Action,
         most_bytes: u64,
     ) -> Result<Option<Simulation>> {
-        let Some(call) = action.call() else { return Ok(None) };
-        let memory = Memory::Asked(action.max_memory_mib());
+        if action.call().is_none() {
+            return Ok(None);
+        }
         let hold = |Burden { bytes, .. }| if bytes > most_bytes { Err(None) } else { Ok(()) };
-        match self.simulate_on::<Option<Fault>>(self.world(), (sender, nonce), call, memory, hold) {
+        match self.simulate_on::<Option<Fault>>(
+            self.world(),
+            (sender, nonce),
+            action,
+            Memory::Ordinary,
+            hold,
+        ) {
             Ok(simulation) => Ok(Some(simulation)),
             Err(fault) => fault.map_or(Ok(None), Err),
         }
@@ -165,6 +180,7 @@ impl State {
             held_at: self.time(),
             cancels_when_held: None,
             prices: None,
+            upgrade: None,
         }
     }
 
@@ -172,25 +188,30 @@ impl State {
         &self,
         world: World,
         (sender, nonce): (Address, Nonce),
-        call: &Call,
+        action: &Action,
         memory: Memory,
         hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<Simulation, E> {
-        let &Call { contract, ref method, ref input, value, max_units, tip } = call;
+        let &Call { contract, ref method, ref input, value, max_units, tip } =
+            action.call().expect("it makes a call");
+        let asked = action.max_memory_mib();
         let mut request = Request { nonce, value, ..self.request(sender, contract, method, input) };
-        if let Memory::Asked(mib) = memory {
-            request.max_memory_mib = mib.unwrap_or(0);
+        if asked.is_some() || memory == Memory::Ordinary {
+            request.max_memory_mib = asked.unwrap_or(0);
         }
+        let upgrade =
+            action.code().map(|code| Code::new(self.ledger().store(), code)).transpose()?;
+        request.upgrade = upgrade.as_ref();
         let (params, rulebook) = (self.params(), world.rulebook);
         let DryRun { mut ending, effects, units, blocks, memory_bytes } =
-            self.dry_run(world, &request, (max_units, tip), false, hold)?;
-        let max_memory_mib = match memory {
-            Memory::Asked(mib) => mib,
-            Memory::Ample if memory_bytes <= params.max_memory_bytes => None,
-            Memory::Ample => {
-                Some((memory_bytes + memory_bytes / 4).div_ceil(MIB).min(MAX_MEMORY_MIB.into()) as _)
-            }
-        };
+            match action.code().map(|code| self.ledger().check_module(code)) {
+                Some(Err(_)) => DryRun::unrun(Err(Cause::BadModule.into()), Units::ZERO),
+                Some(Ok(())) if method.is_empty() => DryRun::unrun(Ok(()), Units::ZERO),
+                _ => self.dry_run(world, &request, (max_units, tip), false, hold)?,
+            };
+        let needed = (memory_bytes + memory_bytes / 4).div_ceil(MIB).min(MAX_MEMORY_MIB.into());
+        let is_large = memory_bytes > params.max_memory_bytes;
+        let max_memory_mib = asked.or(is_large.then_some(needed as u16));
         let least = rulebook.least_units(max_memory_mib.unwrap_or(0));
         if least > max_units {
             ending = Err(Cause::OutOfUnits { max_units }.into());
@@ -199,7 +220,7 @@ impl State {
         let price = params.unit_price.0.saturating_add(tip.0);
         let size_fee = plain_fee(
             params.unit_price,
-            self.size_units(sender, call.clone().with_memory(max_memory_mib)),
+            self.size_units(sender, action.clone().with_memory(max_memory_mib)),
         );
         Ok(Simulation {
             events: if ending.is_ok() { effects.events } else { Vec::new() },
@@ -238,16 +259,7 @@ impl State {
         })?;
         let mut execution = match started {
             Ok(execution) => execution,
-            Err(cause) => {
-                let (ending, effects) = (Err(cause.into()), Effects::default());
-                return Ok(DryRun {
-                    ending,
-                    effects,
-                    units: least_units,
-                    blocks: 1,
-                    memory_bytes: 0,
-                });
-            }
+            Err(cause) => return Ok(DryRun::unrun(Err(cause.into()), least_units)),
         };
         execution.host.is_view = is_view;
         execution.host.stores.meter();

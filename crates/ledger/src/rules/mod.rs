@@ -50,6 +50,8 @@ pub(crate) struct Rulebook {
     /// Whether the calls that leave their lines in the first block after a halt see that block's time.
     /// Otherwise they see the time at which the halt began.
     pub(crate) shows_the_end_of_a_halt: bool,
+    /// Whether contracts can be upgradable, as a treasury of an earlier release then is.
+    pub(crate) has_upgrades: bool,
     /// Whether the receipt of a call lists the accounts that it paid.
     pub(crate) lists_payees: bool,
     /// Whether members' accounts have keys and sponsors, and are never namesakes.
@@ -71,6 +73,7 @@ const FIRST: Rulebook = Rulebook {
     refuses_repeated_sections: false,
     charges_large_losers: false,
     shows_the_end_of_a_halt: false,
+    has_upgrades: false,
     lists_payees: false,
     has_members: false,
 };
@@ -96,10 +99,12 @@ const THIRD: Rulebook = Rulebook {
 
 const FOURTH: Rulebook = Rulebook {
     rules: Rules::FOURTH,
+    imports: 20,
     features: Features::WITH_FLOATS,
     large_memory: Some(memory::FOURTH),
     charges_large_losers: true,
     shows_the_end_of_a_halt: true,
+    has_upgrades: true,
     lists_payees: true,
     has_members: true,
     ..THIRD
@@ -137,7 +142,10 @@ impl Rulebook {
             Action::TransferWithMemo { .. } | Action::Keys(_) | Action::Guard { .. } => {
                 Rules::FOURTH
             }
-            Action::CallWithMemory { .. } => Rules::FOURTH,
+            Action::CallWithMemory { .. }
+            | Action::DeployUpgradable { .. }
+            | Action::Upgrade { .. }
+            | Action::ApproveUpgrade { .. } => Rules::FOURTH,
         };
         since <= self.rules
     }

@@ -18,7 +18,7 @@ use crate::runtime::host::{Context, Effects, Host, Origin, Outlook};
 use crate::runtime::lookups::Lookups;
 use crate::runtime::stores::Stores;
 use crate::world::World;
-use crate::world::contracts::Code;
+use crate::world::contracts::{Code, ContractRow};
 use crate::world::facts::Facts;
 use crate::world::prepaid::Prepaid;
 use crate::world::request::Request;
@@ -39,6 +39,8 @@ const EFFECTS: &[u8] = b"effects";
 const STORES: &[u8] = b"stores";
 /// Only a call that started under rules 2 or later has one.
 const OUTLOOK: &[u8] = b"outlook";
+/// Only an upgrade has one.
+const UPGRADE: &[u8] = b"upgrade";
 
 /// How a call ended.
 pub(crate) type Ending = std::result::Result<(), Failure>;
@@ -47,6 +49,8 @@ pub(crate) struct Execution {
     machine: Machine,
     pages: SavedPages,
     pub(crate) code_hash: Hash,
+    /// The code that it runs, if that is to replace its contract's.
+    pub(crate) upgrade: Option<Code>,
     pub(crate) host: Host,
 }
 
@@ -81,7 +85,9 @@ impl Execution {
             return Ok(Err(Cause::NoSuchContract { address: contract }));
         };
         let rulebook = Rulebook::of(request.prices.unwrap_or(world.charter.rules))?;
-        let (code_hash, module) = (row.code.hash, module_of(&row.code, rulebook)?);
+        let (code, upgrade) = (request.upgrade.unwrap_or(&row.code), request.upgrade.cloned());
+        let (code_hash, module) = (code.hash, module_of(code, rulebook)?);
+        let caller = if upgrade.is_some() { contract } else { caller };
         let method = module.export(request.method);
         let Some(method) = method.filter(|method| method.params() + method.results() == 0) else {
             return Ok(Err(Cause::NoSuchMethod));
@@ -98,8 +104,8 @@ impl Execution {
         let outlook = row.standing.map(|Standing { cancels, .. }| {
             let cancels_when_held = request.cancels_when_held.unwrap_or(cancels);
             let origin = Origin { nonce, held, cancels, cancels_when_held };
-            let cap =
-                cap(&module, request.method, &world.charter.params).filter(|_| caller != deployer);
+            let cap = cap(&module, request.method, &world.charter.params)
+                .filter(|_| caller != deployer && upgrade.is_none());
             Outlook { origin, cap, facts: world.facts.clone() }
         });
         let host = Host {
@@ -115,17 +121,28 @@ impl Execution {
             most_far_loads: u64::MAX,
         };
         let machine = with_memory(Machine::start(&module, method, &[]), request.max_memory_mib);
-        Ok(Ok(Self { machine, pages, code_hash, host }))
+        Ok(Ok(Self { machine, pages, code_hash, upgrade, host }))
     }
 
     pub(crate) fn thaw(
         frozen: &Tree,
         call: &Prepaid,
-        module_of: impl FnOnce(Hash, &Rulebook) -> Result<Module>,
+        row: &ContractRow,
+        module_of: impl FnOnce(&Code, &Rulebook) -> Result<Module>,
     ) -> Result<Self> {
         let (code_hash, context, input) = decode(&entry(frozen, START)?.bytes)?;
         let rulebook = Rulebook::of(call.prices())?;
-        let module = &module_of(code_hash, rulebook)?;
+        let upgrade = call.needs.is_upgrade.then(|| {
+            let saved = entry(frozen, UPGRADE)?;
+            Ok::<_, Fault>(Code {
+                hash: code_hash,
+                bytes: decode(&saved.bytes)?,
+                blob: saved.blob(0)?,
+            })
+        });
+        let upgrade = upgrade.transpose()?;
+        let module =
+            &module_of(upgrade.as_ref().map_or_else(|| row.pinned(code_hash), Ok)?, rulebook)?;
         let outlook = match frozen.get(OUTLOOK)? {
             Some(saved) => {
                 let (origin, cap) = decode(&saved.bytes)?;
@@ -150,12 +167,12 @@ impl Execution {
             footprint: None,
             most_far_loads: u64::MAX,
         };
-        Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, host })
+        Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, upgrade, host })
     }
 
     /// The frozen state, in a block of these rules. Only the pages that this step wrote are hashed.
     pub(crate) fn freeze(self, rulebook: &Rulebook) -> Result<Tree> {
-        let Self { machine, pages, code_hash, mut host } = self;
+        let Self { machine, pages, code_hash, upgrade, mut host } = self;
         host.effects.credits.merged();
         let store = pages.store().clone();
         let frozen = Value::default().with_blob(&store.blob(&machine.freeze())?);
@@ -170,6 +187,7 @@ impl Execution {
             (OUTLOOK, outlook),
             (START, Some(encode(&(code_hash, &host.context, &host.input)).into())),
             (STORES, Some(host.stores.freeze()?)),
+            (UPGRADE, upgrade.map(|code| Value::new(encode(&code.bytes)).with_blob(&code.blob))),
         ])?;
         Ok(frozen)
     }

@@ -127,6 +127,7 @@ imports! {
     origin(1) -> false,
     is_contract(1) -> true,
     halt_at(2) -> true,
+    snapshot_start(0) -> true,
 }
 
 impl marrowgate_vm::Host for Host {
@@ -371,6 +372,11 @@ impl Host {
         let mark = self.mark(OWN_STORE, Space::Snapshots, &key);
         let handle = self.stores.open_snapshot(&key, &self.rulebook.limits)?;
         Ok(handle.inspect(|&handle| self.lookups.note_snapshot(handle, mark)).unwrap_or(ABSENT))
+    }
+
+    fn snapshot_start(&mut self, []: [u32; 0], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(self.prices().read.base)?;
+        self.stores.open_start(&self.rulebook.limits)
     }
 
     fn transfer(&mut self, [to, amount]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {

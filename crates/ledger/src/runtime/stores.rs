@@ -209,10 +209,19 @@ impl Stores {
         self.far_loads += far(own.reader()?.seek(&key)?);
         let link = self.writes.get(&key).map_or_else(|| own.get(&key), |it| Ok(it.clone()))?;
         let Some(link) = link else { return Ok(None) };
+        self.open(link.tree(0)?, limits).map(Some)
+    }
+
+    /// Opens store 0 as it was at the start.
+    pub(crate) fn open_start(&mut self, limits: &Limits) -> Answer<u32> {
+        self.open(self.origin.clone(), limits)
+    }
+
+    fn open(&mut self, snapshot: Tree, limits: &Limits) -> Answer<u32> {
         self.opened_snapshots += 1;
         limits.check(Limit::Snapshots, self.opened_snapshots as usize)?;
-        self.trees.push(link.tree(0)?);
-        Ok(Some(self.trees.len() as u32 - 1))
+        self.trees.push(snapshot);
+        Ok(self.trees.len() as u32 - 1)
     }
 
     pub(crate) fn open_cursor(

@@ -5,8 +5,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Blob, Store, Tree, Value};
 use marrowgate_types::{Address, Fuel, Hash};
 
-use crate::world::table::{Row, decode_grown, encode_grown};
-use crate::world::terms::{BoardPlace, Standing};
+use crate::world::storage::Space;
+use crate::world::table::{Row, Tail, decode_grown, encode_grown};
+use crate::world::terms::{BoardPlace, Standing, TYPES_KEY};
+use crate::world::upgrades::{Approval, Past};
 use crate::{Fault, Result};
 
 /// A module as the state holds it.
@@ -39,6 +41,17 @@ pub(crate) struct ContractRow {
     pub(crate) standing: Option<Standing>,
     /// The code that moves have replaced, oldest first, for a call that had begun on it.
     pub(crate) former: Vec<Code>,
+    pub(crate) traits: Traits,
+    pub(crate) past: Past,
+}
+
+/// What rules 4 added to a contract's row. A row to which none of it applies stores none.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Traits {
+    pub(crate) is_upgradable: bool,
+    /// Whether other contracts may call it. Only an upgrade can then lock it.
+    pub(crate) is_callable: bool,
+    pub(crate) approvals: Vec<Approval>,
 }
 
 impl ContractRow {
@@ -52,6 +65,11 @@ impl ContractRow {
     pub(crate) fn board(&self, contract: Address) -> Option<(Option<Address>, &BoardPlace)> {
         let place = self.standing.as_ref()?.board.as_ref()?;
         Some(([&contract].into_iter().chain(&self.reads).nth(place.store.into()).copied(), place))
+    }
+
+    /// Puts the types that its module declares in its storage, where every snapshot has them.
+    pub(crate) fn list_types(&mut self, types: Option<Vec<u8>>) -> Result<()> {
+        Ok(self.storage.update([(Space::Data.key(TYPES_KEY), types.map(Value::new))])?)
     }
 
     pub(crate) fn cancels(&self) -> u64 {
@@ -79,22 +97,32 @@ impl BorshDeserialize for Replaced {
 
 impl Row for ContractRow {
     fn to_value(&self) -> Value {
-        let Self { deployer, reads, code, storage, standing, former } = self;
+        let Self { deployer, reads, code, storage, standing, former, traits, past } = self;
         let replaced = Replaced(former.iter().map(|former| (former.hash, former.bytes)).collect());
-        let added = standing.as_ref().map(|standing| (standing, replaced));
+        let has_traits = *traits != Traits::default();
+        let added = standing.as_ref().map(|it| (it, replaced, Tail(has_traits.then_some(traits))));
         let value = Value::new(encode_grown(&(deployer, code.hash, code.bytes, reads), added));
         let value = value.with_blob(&code.blob).with_tree(storage);
-        former.iter().fold(value, |value, former| value.with_blob(&former.blob))
+        let value = former.iter().fold(value, |value, former| value.with_blob(&former.blob));
+        if has_traits { value.with_tree(&past.0) } else { value }
     }
 
     fn from_value(value: &Value) -> Result<Self> {
         let ((deployer, hash, bytes, reads), added) = decode_grown(&value.bytes)?;
-        let (standing, replaced): (_, Option<Replaced>) = added.unzip();
-        let former = replaced.into_iter().flat_map(|it| it.0).zip(2..);
-        let former = former
+        let (standing, replaced, traits) = match added {
+            Some((standing, Replaced(replaced), Tail(traits))) => {
+                (Some(standing), replaced, traits)
+            }
+            None => (None, Vec::new(), None),
+        };
+        let after_former = 2 + replaced.len();
+        let former = (replaced.into_iter().zip(2..))
             .map(|((hash, bytes), link)| Ok(Code { hash, bytes, blob: value.blob(link)? }))
             .collect::<Result<_>>()?;
         let (code, storage) = (Code { hash, bytes, blob: value.blob(0)? }, value.tree(1)?);
-        Ok(Self { deployer, reads, code, storage, standing, former })
+        let past =
+            if traits.is_some() { value.tree(after_former)? } else { storage.store().tree() };
+        let (traits, past) = (traits.unwrap_or_default(), Past(past));
+        Ok(Self { deployer, reads, code, storage, standing, former, traits, past })
     }
 }

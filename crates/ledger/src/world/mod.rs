@@ -21,6 +21,7 @@ pub(crate) mod schedule;
 pub(crate) mod storage;
 pub(crate) mod table;
 pub(crate) mod terms;
+pub(crate) mod upgrades;
 
 use std::sync::Arc;
 
@@ -254,6 +255,13 @@ impl World {
         let value = self.contract(keeper)?.storage.get(&key)?;
         let board = value.and_then(|it| Board::deserialize(&mut it.bytes.get(skip..)?).ok());
         Ok(Some(Board { goes_first, ..board.unwrap_or_default() }))
+    }
+
+    /// Those who decide for the holder of an authority: its board, or else itself.
+    pub(crate) fn deciders(&mut self, holder: Option<Address>) -> Result<Board> {
+        let Some(holder) = holder else { return Ok(Board::default()) };
+        let alone = Board { members: vec![holder], threshold: 1, goes_first: false };
+        Ok(self.board(holder)?.unwrap_or(alone))
     }
 
     /// The reservation that a call may use: its contract's, unless that has a board of others.

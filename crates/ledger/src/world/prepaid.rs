@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use marrowgate_types::{
-    Address, Amount, Call, Fuel, Genesis, Hash, Height, Nonce, Params, Rules, Timestamp,
+    Action, Address, Amount, Call, Fuel, Genesis, Hash, Height, Nonce, Params, Rules, Timestamp,
     Transaction, TxId, Units,
 };
 
@@ -76,6 +76,8 @@ pub(crate) struct Needs {
     pub(crate) max_memory_mib: u16,
     /// The offers that its pages have used up, beyond the fuel that it pays for.
     pub(crate) unpaid: Fuel,
+    /// Whether it is an upgrade. While that waits, its input holds the new module too.
+    pub(crate) is_upgrade: bool,
 }
 
 /// The fields of a [`Prepaid`] that rules 1 lacked, as its row stores them.
@@ -147,6 +149,7 @@ impl Prepaid {
             pins: None,
             needs: Needs {
                 max_memory_mib: transaction.body().action.max_memory_mib().unwrap_or(0),
+                is_upgrade: matches!(transaction.body().action, Action::Upgrade { .. }),
                 ..Needs::default()
             },
         }
@@ -212,6 +215,7 @@ impl Prepaid {
             held_at,
             cancels_when_held,
             prices,
+            upgrade: None,
         }
     }
 

@@ -2,6 +2,8 @@
 
 use marrowgate_types::{Address, Amount, Height, Nonce, Rules, Timestamp};
 
+use crate::world::contracts::Code;
+
 pub(crate) struct Request<'a> {
     pub(crate) caller: Address,
     pub(crate) nonce: Nonce,
@@ -17,4 +19,6 @@ pub(crate) struct Request<'a> {
     pub(crate) cancels_when_held: Option<u64>,
     /// The rules whose prices of fuel it pinned then.
     pub(crate) prices: Option<Rules>,
+    /// The new code, if this is its migration. That runs as a call of the contract to itself.
+    pub(crate) upgrade: Option<&'a Code>,
 }

@@ -3,7 +3,7 @@
 //! A block touches the same rows again and again, and a tree is cheapest to change in one sorted
 //! pass. So changes gather here until `commit`. The cache is bounded by the block's weight.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use hashbrown::DefaultHashBuilder;
 use indexmap::IndexMap;
 use indexmap::map::Entry;
@@ -56,6 +56,23 @@ pub(crate) fn decode_grown<F: BorshDeserialize, A: BorshDeserialize>(
     let first =
         F::deserialize(&mut bytes).map_err(|_| Fault::Corrupt(std::any::type_name::<F>()))?;
     Ok((first, (!bytes.is_empty()).then(|| decode(bytes)).transpose()?))
+}
+
+/// What still later rules have added to the end of a row, if anything.
+pub(crate) struct Tail<T>(pub(crate) Option<T>);
+
+impl<T: BorshSerialize> BorshSerialize for Tail<T> {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        self.0.iter().try_for_each(|tail| tail.serialize(out))
+    }
+}
+
+impl<T: BorshDeserialize> BorshDeserialize for Tail<T> {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        input.read_to_end(&mut rest)?;
+        (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose().map(Self)
+    }
 }
 
 /// The key of one of the numbered things that belong to an address.

@@ -11,6 +11,8 @@ const MAX_BOARD_KEY_BYTES: usize = 6;
 const CAPS_SECTION: &str = "marrowgate.caps";
 /// Each call reads through the caps.
 const MAX_CAPS_BYTES: usize = 8 * 1024;
+/// Its presence says that other contracts may call this one.
+const CALLABLE_SECTION: &str = "marrowgate.callable";
 const TYPES_SECTION: &str = "marrowgate.types";
 /// Eight bytes for each prefix that the SDK allows.
 const MAX_TYPES_BYTES: usize = 255 * 8;
@@ -21,6 +23,10 @@ pub(crate) const TYPES_KEY: &[u8] = b"\0types";
 pub(crate) fn check_declared_once(module: &Module) -> Result<(), &'static str> {
     let mut names = [BOARD_SECTION, CAPS_SECTION, TYPES_SECTION].into_iter();
     names.find(|name| module.repeats_section(name)).map_or(Ok(()), Err)
+}
+
+pub(crate) fn is_callable(module: &Module) -> bool {
+    module.custom_section(CALLABLE_SECTION).is_some()
 }
 
 /// What the module says of the types that it stores, or the name of a section that is too long.

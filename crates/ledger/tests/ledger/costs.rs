@@ -18,7 +18,7 @@ fn the_published_costs_are_those_in_the_code() {
         ("`input` `context` `origin` `iter_close`", CURRENT.copy),
         ("`output` in a view", CURRENT.copy),
         ("`output` `fail` `event`", CURRENT.record),
-        ("`storage_get` `iter_open` `snapshot_open`", CURRENT.read),
+        ("`storage_get` `iter_open` `snapshot_open` `snapshot_start`", CURRENT.read),
         ("`iter_next` on the contract's own storage", CURRENT.read),
         ("`iter_next` on a snapshot", CURRENT.scan),
         ("`storage_set` `storage_remove`", CURRENT.write),

@@ -24,5 +24,6 @@ mod promises;
 mod puppet;
 mod scheduling;
 mod second_thoughts;
+mod upgrades;
 mod versions;
 mod waiting;

@@ -182,7 +182,7 @@ fn dry_run(chain: &Sandbox, call: &Call, budget: u64) -> (u64, bool) {
     let hold = |Burden { bytes, .. }| if bytes > budget { Err(None) } else { Ok(()) };
     let mut ended = false;
     let allocated = allocation_counter::measure(|| {
-        match chain.state().simulate_within::<Option<Fault>>(bob(), call, None, hold) {
+        match chain.state().simulate_within::<Option<Fault>>(bob(), &call.clone().into(), hold) {
             Ok(simulation) => ended = simulation.result.map(|_| true).unwrap(),
             Err(fault) => assert!(fault.is_none(), "{fault:?}"),
         }

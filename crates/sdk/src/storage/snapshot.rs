@@ -23,6 +23,12 @@ impl Snapshot {
         Self { store: index as u32 + 1 }
     }
 
+    /// This contract's own storage as it was when the call began. A migration reads the old code's
+    /// collections there, as a `ForeignMap` or a `ForeignValue`. It counts among the 16 that a call may open.
+    pub fn at_start() -> Self {
+        Self { store: host::snapshot_start() }
+    }
+
     /// Keeps the snapshot for later calls, at a cost that does not depend on its size.
     pub fn keep(self, key: &impl Key) {
         host::snapshot_keep(self.store, KeyBytes::of(KEPT_PREFIX, key).as_slice());

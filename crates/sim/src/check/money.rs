@@ -10,11 +10,13 @@ use marrowgate_ledger::costs::FREE_LOSER_BYTES;
 use marrowgate_ledger::{CallReceipt, Cause, Kind, Receipt, State, Status};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_treasury::{Member, Order, PaymentKind, without_basis};
-use marrowgate_types::{Action, Address, Amount, Body, Call, Genesis, Nonce, Rules, TxId, Units};
+use marrowgate_types::{
+    Action, Address, Amount, Body, Call, Genesis, Hash, Nonce, Rules, TxId, Units,
+};
 
 use super::{Checked, demand, violation};
 use crate::Setup;
-use crate::worker::{DIGEST_KEY, Work, uncut};
+use crate::worker::{CODE, DIGEST_KEY, Work, uncut};
 
 /// In a block that pays nobody from a contract, one payee in this many is looked up.
 const PAYEE_SAMPLE: usize = 32;
@@ -35,6 +37,10 @@ pub(super) struct Money {
     /// The calls that were ever open, by sender and nonce.
     calls: BTreeMap<(Address, Nonce), TxId>,
     digests: BTreeMap<Address, Option<u64>>,
+    /// The code that each worker has, and that each open upgrade replaces and brings.
+    codes: BTreeMap<Address, Hash>,
+    upgrades: BTreeMap<TxId, (Hash, Hash)>,
+    are_upgradable: bool,
     pub(super) dividends: BTreeSet<String>,
     /// The dividends that were signed before another was cancelled or stopped, and had not begun.
     /// They must lapse.
@@ -58,6 +64,9 @@ impl Money {
             open: BTreeMap::new(),
             calls: BTreeMap::new(),
             digests: (0..setup.workers).map(|at| (Setup::worker(at), None)).collect(),
+            codes: (0..setup.workers).map(|at| (Setup::worker(at), Hash::of(&CODE))).collect(),
+            upgrades: BTreeMap::new(),
+            are_upgradable: setup.rules >= Rules::FOURTH,
             dividends: BTreeSet::new(),
             lapsing: BTreeSet::new(),
             cancels: 0,
@@ -176,6 +185,9 @@ impl Money {
                 self.add(receipt.payer(), self.reserve(call), -1);
                 self.add(body.sender, call.value, -1);
                 self.open.insert(receipt.id, call.clone());
+                if let Action::Upgrade { replaces, code, .. } = action {
+                    self.upgrades.insert(receipt.id, (*replaces, Hash::of(code)));
+                }
                 self.calls.insert((body.sender, body.nonce), receipt.id);
                 for (payee, _) in self.credits(call) {
                     self.payees.entry(payee).or_default();
@@ -232,12 +244,22 @@ impl Money {
             self.lapse_waiting_dividends();
         }
         self.running.remove(&id);
+        let upgrade = self.upgrades.remove(&id);
         let must_lapse = self.lapsing.remove(&id)
             && dividend(call).is_some_and(|order| !self.dividends.contains(&order.id));
         if cause
             .is_some_and(|it| it.is_interruption() || matches!(it, Cause::NoSuchContract { .. }))
         {
             return Ok(());
+        }
+        if let Some(((replaces, new), code)) = upgrade.zip(self.codes.get_mut(&call.contract)) {
+            let is_refused = matches!(cause, Some(Cause::CannotUpgrade(_)));
+            let must_be_refused = !self.are_upgradable || *code != replaces;
+            demand!(is_refused == must_be_refused, P2Landing, "upgrade {id} ended with {cause:?}");
+            if is_refused {
+                return Ok(());
+            }
+            *code = if cause.is_none() { new } else { replaces };
         }
         let has_lapsed = cause.map(|cause| cause.to_string().contains("has lapsed"));
         demand!(
@@ -279,6 +301,15 @@ impl Money {
     fn compare(&self, state: &State, sample: usize) -> Checked {
         let height = state.height();
         let balance = |address| state.balance(address).expect("memory does not fail").0 as i128;
+        for (&address, &expected) in &self.codes {
+            let found =
+                state.contract(address).expect("memory does not fail").map(|it| it.code_hash);
+            demand!(
+                found.is_none_or(|found| found == expected),
+                P2Landing,
+                "after block {height}, the code of {address} is not what its ended upgrades left"
+            );
+        }
         for (&address, &digest) in &self.digests {
             let found = state.storage(address, DIGEST_KEY).expect("memory does not fail");
             let expected = digest.map(|digest| digest.to_le_bytes().to_vec());

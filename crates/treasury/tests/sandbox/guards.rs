@@ -28,6 +28,7 @@ fn every_method_refuses_a_stranger_within_one_step_whatever_the_input() {
                 (Kind::Call, "take_over_from_rules_3") => "only the ledger",
                 (Kind::Call, "vote" | "cast" | "cast_vote") => "",
                 (Kind::Call, _) => "only an officer",
+                (Kind::Migration, _) => "only an upgrade",
             };
             for input in &inputs {
                 let id = chain.send_as_it_is(STRANGER, call(contract, &method.name, input.clone()));

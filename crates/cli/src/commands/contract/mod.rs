@@ -2,8 +2,9 @@
 
 pub(super) mod authority;
 mod project;
+mod upgrade;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use marrowgate_abi::{Interface, lists_types};
@@ -30,6 +31,8 @@ enum Command {
     Build(project::Build),
     /// Deploy a WebAssembly module as a new contract
     Deploy(Deploy),
+    /// Replace an upgradable contract's code, as its authority or one of its board
+    Upgrade(upgrade::Upgrade),
     /// Send a call of a contract's method
     Call(Call),
     /// Show what a call would return and cost, without sending it
@@ -54,6 +57,9 @@ struct Deploy {
     /// A contract whose storage it may read. Repeat this for each, in order
     #[arg(long, value_name = "ADDRESS")]
     reads: Vec<Address>,
+    /// Let the contract's authority, who is at first you or its board, replace its code later
+    #[arg(long)]
+    upgradable: bool,
     #[command(flatten)]
     wait: WaitArgs,
 }
@@ -125,6 +131,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::New(args) => project::new(args, global),
         Command::Build(args) => project::build(args, global),
         Command::Deploy(args) => deploy(args, global).await,
+        Command::Upgrade(args) => upgrade::run(args, global).await,
         Command::Call(args) => call(args, global).await,
         Command::Simulate(args) => simulate(args, global).await,
         Command::View(args) => view(args, global).await,
@@ -139,16 +146,27 @@ fn parse_arguments(text: &str) -> serde_json::Result<Value> {
     marrowgate_abi::check_unique_keys(text.as_bytes()).and_then(|()| text.parse())
 }
 
-async fn deploy(Deploy { file, reads, wait }: Deploy, global: &Global) -> anyhow::Result<()> {
-    let code = std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+/// A module that is fit to be sent.
+fn read_module(file: &Path) -> anyhow::Result<Vec<u8>> {
+    let code = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
     // Whatever is sent may end in a block, and a file that is named by mistake may be a key.
     if !code.starts_with(b"\0asm") {
         bail!("nothing was sent, because {} is not a WebAssembly module", file.display());
     }
     marrowgate_devkit::check_storage(&code).context("nothing was sent")?;
+    Ok(code)
+}
+
+async fn deploy(args: Deploy, global: &Global) -> anyhow::Result<()> {
+    let Deploy { file, reads, upgradable, wait } = args;
+    let code = read_module(&file)?;
     let session = Session::open(global, &wait).await?;
     let unchecked = unchecked_reads(&session.client.at(Level::Confirmed), &code, &reads).await;
-    let info = session.send(Action::Deploy { code, reads }).await?;
+    let action = match upgradable {
+        true => Action::DeployUpgradable { code, reads },
+        false => Action::Deploy { code, reads },
+    };
+    let info = session.send(action).await?;
     let mut text = show::transaction(&info, session.params.decimals);
     for contract in &unchecked {
         text.add("unchecked", format_args!("reads of {contract}, whose types are unknown to it"));
@@ -177,24 +195,24 @@ async fn call(Call { target, payment, name, wait }: Call, global: &Global) -> an
     let session = Session::open(global, &wait).await?;
     let input = target.encode_input(&session.client.at(Level::Confirmed)).await?;
     let (Target { address, method, .. }, value) = (target, session.amount(&payment.value)?);
+    let (coins, digest) = (value.to_coins(session.params.decimals), Hash::of(&input));
+    let words = format!("call {method:?} of {address} with {coins} and the input of hash {digest}");
+    let (max_units, tip) = (Units::ZERO, Amount::ZERO);
+    let terms = Action::Call(marrowgate_types::Call {
+        contract: address,
+        method,
+        input,
+        value,
+        max_units,
+        tip,
+    });
     let prepare = async || {
-        let Payment { units, max_memory_mib, .. } = &payment;
-        session.prepare_call(address, &method, input.clone(), value, units, *max_memory_mib).await
+        session.prepare(terms.clone().with_memory(payment.max_memory_mib), &payment.units).await
     };
     if value == Amount::ZERO && !name.is_given() {
         return session.send_and_report(prepare().await?).await;
     }
-    let (coins, digest) = (value.to_coins(session.params.decimals), Hash::of(&input));
-    let words = format!("call {method:?} of {address} with {coins} and the input of hash {digest}");
-    let terms = Action::Call(marrowgate_types::Call {
-        contract: address,
-        method: method.clone(),
-        input: input.clone(),
-        value,
-        max_units: Units::ZERO,
-        tip: Amount::ZERO,
-    });
-    session.pay(name, words, terms, async |_| prepare().await).await
+    session.pay(name, words, terms.clone(), async |_| prepare().await).await
 }
 
 async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyhow::Result<()> {

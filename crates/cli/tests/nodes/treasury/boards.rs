@@ -290,3 +290,29 @@ fn a_board_cannot_come_to_need_a_key_that_has_never_signed() {
     office.prove("member");
     assert_eq!(office.run("bob", &approve)["decision"], "done");
 }
+
+#[test]
+fn two_of_three_officers_upgrade_the_fund_which_then_pays_as_before() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let fund = board(&office, &members(3)).treasury().fund;
+    let code = || block_on(office.network.client(0).code(fund)).unwrap();
+    // The same code, with an empty custom section called `v`.
+    let (old, new) = (code(), [code(), vec![0, 2, 1, b'v']].concat());
+    std::fs::write(office.dir().join("new.wasm"), &new).unwrap();
+    let upgrade = format!("contract upgrade {fund} new.wasm");
+
+    assert_eq!(office.run("ann", &upgrade)["approvals"], 1);
+    assert_eq!(office.run("ann", &upgrade)["approvals"], 1);
+    office.run("ann", &format!("contract upgrade {fund} --withdraw"));
+    assert_eq!(office.run("bob", &upgrade)["upgraded"], false);
+    assert_eq!(code(), old);
+    assert_eq!(office.run("ann", &upgrade)["upgraded"], true);
+    assert_eq!(code(), new);
+    assert_eq!(office.run("bob", &upgrade)["id"], Value::Null, "a rerun sends nothing");
+
+    let payee = office.address("member");
+    let (before, words) =
+        (office.balance(payee), format!("treasury withdraw {fund} {payee} 1 --id a"));
+    office.run("bob", &approve(fund, &office.run("ann", &words)));
+    assert!(office.balance(payee) > before);
+}

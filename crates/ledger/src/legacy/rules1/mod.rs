@@ -21,7 +21,9 @@ pub(crate) const PROCEDURES: Procedures = Procedures {
     ahead,
     order: |transactions| transactions,
     finish,
-    accept: |modules, rulebook, code, _, _| modules.load_new(code, rulebook).map(|_| (None, None)),
+    accept: |modules, rulebook, code, _, _| {
+        modules.load_new(code, rulebook).map(|_| Default::default())
+    },
     hold: release::hold,
     refile: release::refile,
 };

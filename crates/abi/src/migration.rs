@@ -1,0 +1,82 @@
+//! Chooses the migration of an upgrade, where the two modules leave no doubt.
+//!
+//! Running a migration twice can spoil the storage as surely as leaving it out, so neither is guessed.
+
+use wasmparser::{Parser, Payload};
+
+use crate::interface::drops_types;
+use crate::{BadInterface, Interface, Kind};
+
+/// The migration of a module that does not describe its interface.
+const PLAIN_NAME: &str = "migrate";
+
+/// Why an upgrade must be told which migration to run.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum UnclearMigration {
+    #[error("the present code has the migration {0:?} too, so it may have run already")]
+    Repeated(String),
+    #[error("the module has several new migrations, {0:?}, and an upgrade runs one")]
+    Several(Vec<String>),
+    #[error(
+        "the module has no migration, though it changes the types of a collection, or drops one"
+    )]
+    Missing,
+    #[error(transparent)]
+    Interface(#[from] BadInterface),
+}
+
+fn migrations(wasm: &[u8]) -> Result<Vec<String>, BadInterface> {
+    if let Some(interface) = Interface::of_module(wasm)? {
+        let marked = interface.methods.into_iter().filter(|it| it.kind == Kind::Migration);
+        return Ok(marked.map(|it| it.name).collect());
+    }
+    let has_one = Parser::new(0).parse_all(wasm).any(|payload| match payload {
+        Ok(Payload::ExportSection(exports)) => {
+            exports.into_iter().flatten().any(|it| it.name == PLAIN_NAME)
+        }
+        _ => false,
+    });
+    Ok(Vec::from_iter(has_one.then(|| PLAIN_NAME.to_owned())))
+}
+
+/// The migration that the `new` module has and the `old` one lacks, if the new one has any.
+pub fn migration(old: &[u8], new: &[u8]) -> Result<Option<String>, UnclearMigration> {
+    let (had, mut has) = (migrations(old).unwrap_or_default(), migrations(new)?);
+    let repeated = Vec::from_iter(has.extract_if(.., |name| had.contains(name)));
+    match (&has[..], repeated.first()) {
+        ([name], _) => Ok(Some(name.clone())),
+        ([], Some(name)) => Err(UnclearMigration::Repeated(name.clone())),
+        ([], None) if drops_types(old, new)? => Err(UnclearMigration::Missing),
+        ([], None) => Ok(None),
+        _ => Err(UnclearMigration::Several(has)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn module(types: &str, migrations: &[&str]) -> Vec<u8> {
+        let method = |name| serde_json::json!({ "name": name, "kind": "migration", "inputs": [], "output": "unit" });
+        let interface = serde_json::json!({ "version": 1, "methods": Vec::from_iter(migrations.iter().map(method)) });
+        let interface = interface.to_string();
+        let text = format!(
+            r#"(module (@custom "marrowgate.interface" {interface:?}) (@custom "marrowgate.types" "{types}"))"#
+        );
+        wat::parse_str(text).unwrap()
+    }
+
+    #[test]
+    fn only_the_one_new_migration_is_chosen_unasked() {
+        let old = module("AAAAAAAA", &["first"]);
+        let chosen = |types, names| migration(&old, &module(types, names));
+        assert_eq!(chosen("BBBBBBBBAAAAAAAA", &[]).unwrap(), None);
+        assert_eq!(chosen("BBBBBBBB", &["first", "second"]).unwrap().unwrap(), "second");
+        assert!(matches!(chosen("AAAAAAAA", &["first"]), Err(UnclearMigration::Repeated(_))));
+        assert!(matches!(chosen("AAAAAAAA", &["a", "b"]), Err(UnclearMigration::Several(_))));
+        assert!(matches!(chosen("BBBBBBBB", &[]), Err(UnclearMigration::Missing)));
+        let plain = wat::parse_str(r#"(module (func (export "migrate")))"#).unwrap();
+        assert_eq!(migration(&old, &plain).unwrap().unwrap(), "migrate");
+    }
+}

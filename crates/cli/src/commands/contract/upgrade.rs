@@ -1,0 +1,142 @@
+//! `marrowgate contract upgrade`.
+//!
+//! Every member of a board runs the same command. It sends that member's approval, or the upgrade
+//! itself once the others have approved, so running it again never upgrades twice.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use marrowgate_abi::{Interface, migration};
+use marrowgate_client::api::{Bytes, ContractInfo, Level, Upgraders};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, MAX_MEMORY_MIB, Units};
+use serde_json::{Value, json};
+
+use super::{parse_arguments, read_module};
+use crate::Global;
+use crate::send::{CallArgs, Session, WaitArgs};
+use crate::show;
+
+#[derive(clap::Args)]
+pub(super) struct Upgrade {
+    /// The contract
+    address: Address,
+    /// The new module
+    #[arg(value_name = "FILE.wasm", required_unless_present = "withdraw")]
+    file: Option<PathBuf>,
+    /// The migration's arguments, as a JSON object
+    #[arg(value_name = "JSON", value_parser = parse_arguments)]
+    arguments: Option<Value>,
+    /// Its input as bytes, for a module that does not describe its interface
+    #[arg(long, value_name = "HEX", conflicts_with = "arguments")]
+    #[arg(value_parser = |text: &str| hex::decode(text).map(Bytes))]
+    input: Option<Bytes>,
+    /// The migration to run [default: the one that the present code lacks, if there is any]
+    #[arg(long, value_name = "METHOD")]
+    migration: Option<String>,
+    /// Run no migration, whatever the module has
+    #[arg(long, conflicts_with_all = ["migration", "arguments", "input"])]
+    no_migration: bool,
+    /// Take back your approval of an upgrade that has not begun
+    #[arg(long, conflicts_with = "file")]
+    withdraw: bool,
+    #[command(flatten)]
+    units: CallArgs,
+    /// The most memory that the migration may have, in MiB [default: what it needs in simulation and
+    /// a margin, or with --max-units what every call has]
+    #[arg(long, value_name = "MIB")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_MEMORY_MIB)))]
+    max_memory_mib: Option<u16>,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
+    let code = args.file.as_deref().map(read_module).transpose()?;
+    let (session, contract) = (Session::open(global, &args.wait).await?, args.address);
+    let (latest, me) = (session.client.at(Level::Confirmed), session.signer.address());
+    let info = latest.contract(contract).await?;
+    let board = upgraders(&info, me)?;
+    let Some(code) = code else {
+        return session.send_and_report(Action::ApproveUpgrade { contract, digest: None }).await;
+    };
+    let (old, code_hash) = (latest.code(contract).await?, Hash::of(&code));
+    let replaces = Hash::of(&old);
+    if code_hash == replaces {
+        let json = json!({ "address": contract, "code_hash": code_hash, "upgraded": true });
+        return global.print(&json, "The contract has this code already, so nothing was sent.");
+    }
+    let call = args.migration(&old, &code)?;
+    let digest = call.upgrade_digest(replaces, code_hash);
+    let approvals = |board: &Upgraders| {
+        1 + board.approvals.iter().filter(|it| it.digest == digest && it.member != me).count()
+    };
+    // A member should not approve what fails, and so this comes first.
+    let action = Action::Upgrade { call, replaces, code, max_memory_mib: args.max_memory_mib };
+    let action = session.prepare(action, &args.units).await?;
+    if approvals(board) < board.threshold.into() {
+        let sent = session.send(Action::ApproveUpgrade { contract, digest: Some(digest) }).await?;
+        // Another member may have approved at the same time.
+        let info = latest.contract(contract).await?;
+        let board = upgraders(&info, me)?;
+        let (approvals, threshold) = (approvals(board), board.threshold);
+        if sent.failure.is_some() || approvals < threshold.into() {
+            let mut text = show::transaction(&sent, session.params.decimals);
+            text.add("approvals", format_args!("{approvals} of {threshold}, for {digest}"))
+                .add("next", "other members of the board run the same command within 30 days");
+            let json = json!({ "upgraded": false, "approvals": approvals, "threshold": threshold, "digest": digest });
+            return session.report_as(&sent, json, text);
+        }
+    }
+    let sent = session.send(action).await?;
+    let mut text = show::transaction(&sent, session.params.decimals);
+    let upgraded = sent.status.has_ended() && sent.failure.is_none();
+    text.add_each("code", upgraded.then_some(code_hash));
+    session.report_as(&sent, json!({ "upgraded": upgraded, "code_hash": code_hash }), text)
+}
+
+/// Those who may upgrade the contract, provided that `me` is one of them.
+fn upgraders(info: &ContractInfo, me: Address) -> anyhow::Result<&Upgraders> {
+    let board = info.upgraders.as_ref().context(
+        "nothing was sent, because the contract was not deployed with --upgradable, so its code \
+         can never change",
+    )?;
+    ensure!(
+        board.members.contains(&me),
+        "nothing was sent, because only the contract's authority may upgrade it, and {me} is not \
+         part of it"
+    );
+    Ok(board)
+}
+
+impl Upgrade {
+    /// The migration's call, without its units and tip.
+    fn migration(&self, old: &[u8], new: &[u8]) -> anyhow::Result<Call> {
+        let method = match &self.migration {
+            None if self.no_migration => None,
+            None => migration(old, new).map_err(|unclear| {
+                anyhow::anyhow!(
+                    "nothing was sent, because {unclear}: give --migration METHOD or --no-migration"
+                )
+            })?,
+            named => named.clone(),
+        };
+        let input = match (&method, &self.input, &self.arguments, Interface::of_module(new)?) {
+            (None, None, None, _) | (Some(_), None, None, None) => Vec::new(),
+            (None, ..) => bail!("nothing was sent, because no migration would take that input"),
+            (_, Some(input), ..) => input.to_vec(),
+            (Some(name), _, arguments, Some(interface)) => {
+                interface.method(name)?.encode_input(arguments.as_ref().unwrap_or(&Value::Null))?
+            }
+            _ => bail!("this module does not describe its interface: use --input"),
+        };
+        let (contract, method) = (self.address, method.unwrap_or_default());
+        Ok(Call {
+            contract,
+            method,
+            input,
+            value: Amount::ZERO,
+            max_units: Units::ZERO,
+            tip: Amount::ZERO,
+        })
+    }
+}

@@ -1,0 +1,78 @@
+//! Builds the contracts in `examples/`, and runs them at the default genesis.
+//!
+//! `MARROWGATE_EXAMPLE_ROWS=400000` runs them at the size that their comments speak of.
+
+use marrowgate_devkit::{Action, Chain, Fuel, build, json};
+
+fn example(name: &str) -> Vec<u8> {
+    let dir = format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR"));
+    build(dir.as_ref()).unwrap_or_else(|error| panic!("{error}")).code
+}
+
+fn rows() -> u32 {
+    std::env::var("MARROWGATE_EXAMPLE_ROWS").map_or(80_000, |rows| rows.parse().unwrap())
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn an_election_holds_all_its_ballots_in_memory() {
+    let mut chain = Chain::new();
+    let owner = chain.user(0);
+    let election = chain.deploy(owner, &example("election"), &[]);
+    // Of each 20: 9 for 0 and then 3, 5 for 1, 4 for 2, and 2 for 3. The quota is 5, and 0's surplus lifts 3.
+    let ballot = |number: u32| {
+        ["0003", "01", "0201", "03"][[9, 14, 18].partition_point(|&it| it <= number % 20)]
+    };
+    for first in (0..rows()).step_by(8_000) {
+        let ballots = Vec::from_iter((first..first + 8_000).map(ballot));
+        let load = chain.prepare(election, "load", json!({ "first": first, "ballots": ballots }));
+        chain.run_with_cuts(owner, load, []).unwrap();
+    }
+    let count = chain.prepare(election, "count", json!({ "candidates": 4, "seats": 3 }));
+    let simulated = chain.sandbox.state().simulate(owner, &count).unwrap();
+    assert!(simulated.max_memory_mib.is_some());
+    let whole = chain.clone().run_with_cuts(owner, count.clone(), []);
+    let ended = chain.run(owner, count);
+    println!("{} units, {} blocks, {} bytes", ended.units, ended.steps + 1, simulated.memory_bytes);
+    assert_eq!((ended.unwrap(), ended.fee), (json!("000301"), whole.fee));
+    assert_eq!(ended.steps + 1, simulated.blocks);
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn a_loan_book_on_ordinary_crates_is_mended_by_an_upgrade() {
+    let mut chain = Chain::new();
+    let (owner, stranger) = (chain.user(0), chain.user(1));
+    let (old, new) = (example("loans"), example("loans-fixed"));
+    let book = chain.deploy_upgradable(owner, &old, &[]);
+    let text = r#"[{"id": 0, "owed": "1234.56", "percent": 4.35}]"#;
+    let import = chain.prepare(book, "import", json!({ "json": text }));
+    let digest = chain.run_with_cuts(owner, import, std::iter::repeat_n(Fuel(997), 1_000)).unwrap();
+    assert_eq!(digest, "c585cf78f5eef7ae5283f25e4e9081322ec07f7354b051bac965e393f06a92d7");
+    let refusal = chain.call(owner, book, "import", json!({ "json": "[1" })).unwrap_err();
+    assert!(refusal.starts_with("bad JSON: invalid type"), "{refusal}");
+    let seed = chain.prepare(book, "seed", json!({ "from": 1, "to": rows() }));
+    chain.run_with_cuts(owner, seed, []).unwrap();
+    let owed = |chain: &Chain| chain.view(book, "owed", json!({ "id": 0 }));
+
+    let mut flawed = chain.clone();
+    flawed.call(owner, book, "accrue", json!({})).unwrap();
+    assert_eq!(owed(&flawed), "1239.03");
+
+    assert!(chain.upgrade(stranger, book, &new, json!({})).unwrap_err().contains("authority"));
+    let upgrade = chain.upgrade(owner, book, &new, json!({}));
+    println!(
+        "{} and {} bytes, {} units, {} blocks",
+        old.len(),
+        new.len(),
+        upgrade.units,
+        upgrade.steps + 1
+    );
+    assert_eq!(upgrade.unwrap(), rows());
+    assert!(upgrade.steps < u64::from(rows()) * 700 / 400_000);
+    assert_eq!(owed(&chain), "1234.56");
+    let again = chain.prepare(book, "to_millionths", json!({}));
+    assert!(chain.run(owner, Action::Call(again)).unwrap_err().contains("only an upgrade"));
+    chain.call(owner, book, "accrue", json!({})).unwrap();
+    assert_eq!(owed(&chain), "1239.03528");
+}

@@ -1,0 +1,129 @@
+//! Replacing a contract's code.
+//!
+//! An upgrade is a call whose code is the new module: it waits, locks, steps and can be cancelled
+//! like any other. The new code takes the old one's place only when that call lands, with its writes.
+//! Who may upgrade is judged when the call begins, so a board can change its mind while it waits.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{Action, Address, Call, Hash};
+
+use crate::engine::authority::Verdict;
+use crate::engine::block::Block;
+use crate::engine::procedures::Declared;
+use crate::failure::BadUpgrade;
+use crate::world::contracts::Code;
+use crate::world::prepaid::Prepaid;
+use crate::world::terms::{Board, declared_types};
+use crate::world::upgrades::{APPROVAL_MS, Approval};
+use crate::{Cause, Entry, Fault, Result};
+
+/// What an upgrade has in place of a call's input, until it begins.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Change {
+    replaces: Hash,
+    code: Vec<u8>,
+    /// The migration's.
+    pub(super) input: Vec<u8>,
+}
+
+impl Change {
+    pub(super) fn of(action: &Action) -> Option<Self> {
+        let Action::Upgrade { call, replaces, code, .. } = action else { return None };
+        Some(Self { replaces: *replaces, code: code.clone(), input: call.input.clone() })
+    }
+}
+
+fn refusal<T>(why: BadUpgrade) -> Result<Verdict<T>> {
+    Ok(Err(Cause::CannotUpgrade(why)))
+}
+
+impl Block {
+    /// Those who may upgrade a contract, provided that `sender` is one of them.
+    fn upgraders(&mut self, sender: Address, contract: Address) -> Result<Verdict<Board>> {
+        let board = self.deciders(sender, contract)?;
+        if board.is_ok() && !self.world.contract(contract)?.traits.is_upgradable {
+            return refusal(BadUpgrade::Immutable);
+        }
+        Ok(board)
+    }
+
+    /// Replaces the sender's approval, and drops those of former members.
+    pub(crate) fn approve_upgrade(
+        &mut self,
+        member: Address,
+        contract: Address,
+        digest: Option<Hash>,
+    ) -> Result<Verdict> {
+        let board = match self.upgraders(member, contract)? {
+            Ok(board) => board,
+            Err(cause) => return Ok(Err(cause)),
+        };
+        let until = self.world.time.after_ms(APPROVAL_MS);
+        let approvals = &mut self.world.contract_mut(contract)?.traits.approvals;
+        approvals.retain(|it| it.member != member && board.members.contains(&it.member));
+        approvals.extend(digest.map(|digest| Approval { member, digest, until }));
+        Ok(Ok(()))
+    }
+
+    /// The new code of an upgrade that may begin now. Sending it counts as the sender's approval.
+    pub(super) fn judge_upgrade(
+        &mut self,
+        call: &Prepaid,
+        Change { replaces, code, input }: &Change,
+    ) -> Result<Verdict<Code>> {
+        let &Prepaid { sender, contract, value, max_units, tip, .. } = call;
+        let Board { members, threshold, .. } = match self.upgraders(sender, contract)? {
+            Ok(board) => board,
+            Err(cause) => return Ok(Err(cause)),
+        };
+        let (now, rulebook) = (self.world.time, self.world.rulebook);
+        let (row, new) = (self.world.contract(contract)?, Code::new(self.ledger.store(), code)?);
+        if *replaces != row.code.hash {
+            return refusal(BadUpgrade::Superseded);
+        }
+        let (method, input) = (call.method.clone(), input.to_vec());
+        let digest = Call { contract, method, input, value, max_units, tip }
+            .upgrade_digest(row.code.hash, new.hash);
+        let others = row.traits.approvals.iter().filter(|it| {
+            it.digest == digest
+                && now <= it.until
+                && it.member != sender
+                && members.contains(&it.member)
+        });
+        let approvals = u8::try_from(1 + others.count()).unwrap_or(u8::MAX);
+        if approvals < threshold {
+            return refusal(BadUpgrade::NotApproved { approvals, threshold });
+        }
+        self.effort.spend_on_loading(new.bytes);
+        let accept = self.procedures.accept;
+        let Ok(Declared { standing, is_callable, .. }) =
+            accept(self.ledger.modules(), rulebook, code, contract, row.deployer)
+        else {
+            return Ok(Err(Cause::BadModule));
+        };
+        if row.board(contract).is_some() && standing.is_none_or(|it| it.board.is_none()) {
+            return refusal(BadUpgrade::DropsBoard);
+        }
+        if is_callable != row.traits.is_callable {
+            return refusal(BadUpgrade::ChangesCallable);
+        }
+        Ok(Ok(new))
+    }
+
+    /// Puts the new code in the old one's place, once the migration's writes have landed.
+    pub(super) fn land_upgrade(&mut self, call: &Prepaid, entry: Entry, code: Code) -> Result<()> {
+        let (modules, rulebook) = (self.ledger.modules(), self.world.rulebook);
+        let module = self.code.module(modules, &code, rulebook, &mut self.effort)?;
+        let declared = modules.board_of(&module).ok().zip(declared_types(&module).ok());
+        let (board, types) = declared.ok_or(Fault::Corrupt("module"))?;
+        let place = (self.world.height, self.outcome.receipts.len() as u32);
+        let row = self.world.contract_mut(call.contract)?;
+        let replaced = std::mem::replace(&mut row.code, code);
+        row.past.add(place, (call.id, entry == Entry::Updated), &replaced)?;
+        row.standing.get_or_insert_default().board = board;
+        // The upgrade had the lock, so no frozen call needs the code that a move replaced.
+        row.former.clear();
+        row.traits.approvals.clear();
+        row.list_types(types)
+    }
+}
