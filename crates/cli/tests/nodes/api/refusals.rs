@@ -31,7 +31,7 @@ async fn each_bad_transaction_gets_its_own_verdict_and_the_good_one_goes_through
     let poor = Body { sender: user(2).address(), ..net.body(1, transfer()) };
     let foreign = Body { chain: ChainId::ZERO, ..net.body(2, transfer()) };
     let expired = Body { expires: Some(Timestamp(1)), ..net.body(3, transfer()) };
-    let floats = r#"(module (memory (export "memory") 1) (func (drop (f32.const 1))))"#;
+    let simd = r#"(module (memory (export "memory") 1) (func (param v128)))"#;
     let imports = r#"(module (import "env" "clock" (func)) (memory (export "memory") 1))"#;
     let bad = [
         (
@@ -42,7 +42,7 @@ async fn each_bad_transaction_gets_its_own_verdict_and_the_good_one_goes_through
         (foreign.sign(key).unwrap(), "wrong_chain", "chain"),
         (poor.sign(&user(2)).unwrap(), "cannot_pay", "needs"),
         (expired.sign(key).unwrap(), "expired", "expire"),
-        (deploy(5, floats), "bad_module", "float"),
+        (deploy(5, simd), "bad_module", "SIMD"),
         (deploy(6, imports), "bad_module", "clock"),
     ];
     let mut oversized = as_json(&bad[5].0);
