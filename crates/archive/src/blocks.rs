@@ -317,11 +317,12 @@ impl BlockStore {
     /// from needing room for itself and all its segments at once.
     pub(crate) fn trim_log(&self) -> Result<(), LogError> {
         let Some(Base { height, file, leased }) = *self.base.lock() else { return Ok(()) };
-        let outside = self.log.trim(self.window, height, file, leased, |heights| {
-            let [first, last] =
-                [*heights.start(), *heights.end()].map(|it| self.segment_store.segment_of(it));
-            (first..=last).all(|segment| self.is_behind_log(segment))
-        })?;
+        let outside =
+            self.log.trim(self.window, height, file, leased, self.is_tight(), |heights| {
+                let [first, last] =
+                    [*heights.start(), *heights.end()].map(|it| self.segment_store.segment_of(it));
+                (first..=last).all(|segment| self.is_behind_log(segment))
+            })?;
         self.outside.get_or_init(|| outside);
         Ok(())
     }

@@ -42,6 +42,10 @@ struct Unsent {
 #[derive(Debug, Clone, Default)]
 struct Due {
     status: Ms,
+    /// The last status that went to all, and how often it has been repeated.
+    repeated: Option<(Message, u32)>,
+    /// How many challenges in a row have been left unanswered by somebody.
+    challenges: u32,
     pull: Ms,
     challenge: Ms,
     fetch: Ms,

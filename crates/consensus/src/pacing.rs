@@ -36,6 +36,17 @@ const MAX_TIMEOUT_DOUBLINGS: u64 = 6;
 const MAX_FUTILE_DOUBLINGS: u64 = 3;
 /// While finality lags by this many blocks, one block in this many waits for it.
 pub(crate) const FINALITY_LAG_BLOCKS: u64 = 4;
+/// The same once such waits have long brought nothing, and a voter that finality needs is far behind.
+/// It may have a hung disk or hours to catch up on, and then the wait only costs blocks.
+pub(crate) const FUTILE_LAG_BLOCKS: u64 = 128;
+/// Long is as many blocks as fill this time, within these bounds. The lower lets the wait grow to its longest.
+const HOPEFUL_MS: Ms = 40_000;
+const HOPEFUL_BLOCKS: std::ops::RangeInclusive<u64> = 20..=48;
+/// What goes to every producer is repeated at its beat this often, which gets it through heavy loss.
+const PROMPT_REPEATS: u32 = 32;
+/// After that the gaps double, up to this much for each producer. So however many they are, each soon
+/// gets at most 40 repeats a second.
+const REPEAT_MS_PER_PRODUCER: Ms = 25;
 /// The wait for finality starts at one time-out and doubles this many times at most.
 const MAX_WAIT_DOUBLINGS: u32 = 4;
 
@@ -56,9 +67,21 @@ impl Timing {
         Self { slots, slot_ms, timeout_ms, beat_ms: timeout_ms / 3 }
     }
 
+    /// How far finality may lag before waiting for it is given up.
+    pub(crate) fn hopeful_blocks(&self) -> u64 {
+        (HOPEFUL_MS / self.slot_ms).clamp(*HOPEFUL_BLOCKS.start(), *HOPEFUL_BLOCKS.end())
+    }
+
     pub(crate) fn next_slot_start(&self, time: Timestamp) -> Timestamp {
         self.slots.next_start(time)
     }
+}
+
+/// The gap after something has been sent to all `producers` and then repeated so many `times`.
+pub(crate) fn backed_off(first_ms: Ms, times: u32, producers: usize) -> Ms {
+    let longest_ms = first_ms.max(REPEAT_MS_PER_PRODUCER * producers as u64);
+    longest_ms
+        .min(first_ms.saturating_mul(2_u64.saturating_pow(times.saturating_sub(PROMPT_REPEATS))))
 }
 
 /// The wall clock, and the time that has passed by it without its steps back.
@@ -285,5 +308,16 @@ impl Pacing {
     /// answer but never propose in a few failures.
     pub(crate) fn stride(&self, producers: usize) -> u64 {
         1 + self.failures % producers as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeats_back_off_only_where_producers_are_many() {
+        let gaps = |producers| [0, 32, 33, 35, u32::MAX].map(|it| backed_off(166, it, producers));
+        assert_eq!((gaps(4), gaps(60)), ([166; 5], [166, 166, 332, 1_328, 1_500]));
     }
 }

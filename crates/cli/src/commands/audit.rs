@@ -7,7 +7,7 @@ use marrowgate_testkit::audit::{self, Dividend, Report};
 
 use crate::Global;
 use crate::progress::Progress;
-use crate::send::connect;
+use crate::send::connect_to_show;
 use crate::show::Fields;
 
 #[derive(clap::Args)]
@@ -30,7 +30,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let mut progress = Progress::new();
     let show = move |done, total| progress.count("blocks replayed", done, total);
     let auditing = async {
-        let client = connect(global).await?;
+        let client = connect_to_show(global).await?;
         let report = audit::run(&client, trusted.as_ref(), scratch.path(), show).await?;
         anyhow::Ok((report, client.genesis().await?.params.decimals))
     };

@@ -74,6 +74,12 @@ impl Consensus {
         self.peers[leader(self.epochs.committee(), round)].bench.clear();
     }
 
+    /// Whether a final quorum has voted on one of the last so many `blocks`.
+    pub(super) fn quorum_is_within(&self, blocks: u64) -> bool {
+        let near = self.peers.iter().filter(|&(id, it)| it.can_vote() && !self.lags(id, blocks));
+        near.count() >= self.epochs.committee().final_quorum()
+    }
+
     fn confirmed_height(&self) -> u64 {
         self.certified.block(&self.certified.confirmed).height.0
     }

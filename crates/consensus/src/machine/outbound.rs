@@ -6,7 +6,7 @@ use marrowgate_types::Vote;
 
 use super::Consensus;
 use crate::message::MAX_STATUS_VOTES;
-use crate::pacing::Stage;
+use crate::pacing::{Stage, backed_off};
 use crate::record::round_of;
 use crate::{Action, Chain, Holding, Message, Standing, Status, Summary};
 
@@ -46,8 +46,13 @@ impl Consensus {
         }
         self.status_changed = false;
         self.announce_backing();
-        self.actions.push(Action::Broadcast(self.status()));
-        self.due.status = self.after(self.pacing.beat_ms());
+        let status = self.status();
+        let same = self.due.repeated.take().filter(|(last, _)| *last == status);
+        let times = same.map_or(0, |(_, times)| times.saturating_add(1));
+        self.actions.push(Action::Broadcast(status.clone()));
+        self.due.repeated = Some((status, times));
+        let producers = self.peers.count(|_| true);
+        self.due.status = self.after(backed_off(self.pacing.beat_ms(), times, producers));
     }
 
     pub(super) fn pull(&mut self) {
@@ -71,11 +76,14 @@ impl Consensus {
                     || self.restart.awaits(id, &self.record)
             })
             .collect();
+        self.due.challenges *= u32::from(!wanted.is_empty());
         if !wanted.is_empty() && self.reached(self.due.challenge) {
             let message = Message::Challenge(self.restart.challenge);
             let sends = wanted.into_iter().map(|to| Action::Send { to, message: message.clone() });
             self.actions.extend(sends);
-            self.due.challenge = self.after(self.timing.timeout_ms);
+            let (times, producers) = (self.due.challenges, self.peers.count(|_| true));
+            self.due.challenge = self.after(backed_off(self.timing.timeout_ms, times, producers));
+            self.due.challenges = times.saturating_add(1);
         }
     }
 

@@ -6,7 +6,7 @@ use marrowgate_types::Round;
 
 use super::{Consensus, Turn};
 use crate::entry::furthest;
-use crate::pacing::{Awaited, FINALITY_LAG_BLOCKS, Stage};
+use crate::pacing::{Awaited, FINALITY_LAG_BLOCKS, FUTILE_LAG_BLOCKS, Stage};
 use crate::peers::Peer;
 use crate::{Ask, Chain, Entry, Holding, Readiness, Standing, leader};
 
@@ -189,8 +189,11 @@ impl Consensus {
     pub(super) fn consider_waiting_for_finality(&mut self) {
         let confirmed = self.certified.block(&self.certified.confirmed);
         let finalized = self.certified.block(&self.certified.finalized);
+        let is_in_reach = confirmed.height.0 <= finalized.height.0 + self.timing.hopeful_blocks()
+            || self.quorum_is_within(2 * FINALITY_LAG_BLOCKS);
+        let period = if is_in_reach { FINALITY_LAG_BLOCKS } else { FUTILE_LAG_BLOCKS };
         if confirmed.height.0 >= finalized.height.0 + FINALITY_LAG_BLOCKS
-            && confirmed.height.0.is_multiple_of(FINALITY_LAG_BLOCKS)
+            && confirmed.height.0.is_multiple_of(period)
             && self.finality_is_possible()
             // Where a majority is a final quorum, nobody slower is needed.
             && !self.epochs.committee().is_thin()

@@ -85,7 +85,9 @@ impl Links {
             _ if claims.is_empty() => true,
             _ if room.paced => self.follower_checker.all_hold(claims).await,
             Message::Batches(_) => self.batch_checker.all_hold(claims).await,
-            _ => Claim::all_hold(&claims),
+            _ => Claim::all_hold(&claims)
+                .then(|| self.verifier.note_verified(&message, &claims))
+                .is_some(),
         };
         holds.then_some(()).ok_or(BadMessage::BadSignature)?;
         let event = Event::Received { from, message };

@@ -55,6 +55,8 @@ pub(crate) struct Readiness {
     never_caught_up: bool,
     /// Whether this is a follower that has not been seen to be level since it started.
     may_be_rolled_back: bool,
+    /// Whether its operator has said to show what the disk has, whatever its past.
+    is_trusted: bool,
 }
 
 impl Readiness {
@@ -68,7 +70,8 @@ impl Readiness {
         let never_caught_up =
             is_doubted && judge_follower(disk, &config.start(now))? != Trust::Sound;
         let may_be_rolled_back = is_doubted && !config.trust_disk;
-        Ok(Self { ready: false, goal: None, never_caught_up, may_be_rolled_back })
+        let is_trusted = config.trust_disk;
+        Ok(Self { ready: false, goal: None, never_caught_up, may_be_rolled_back, is_trusted })
     }
 
     pub(crate) fn is_ready(&self) -> bool {
@@ -133,7 +136,8 @@ impl Readiness {
         let height = around.chain.confirmed().block.height;
         let far = height.0 + around.far_blocks();
         let is_old = around.peers.links.values().any(|link| link.status.confirmed.0 > far);
-        let is_restored = around.has_old_disk || self.never_caught_up || self.may_be_rolled_back;
+        let is_copy = self.never_caught_up && !self.is_trusted;
+        let is_restored = around.has_old_disk || is_copy || self.may_be_rolled_back;
         !is_restored && (self.ready || height > Height::ZERO && !is_old)
     }
 

@@ -197,11 +197,12 @@ impl Mempool {
         let is_backed_up = self.outbox.is_backed_up(&around.io) || self.custody.is_backed_up();
         let resending = around.ready && !is_backed_up;
         let resend = if resending { resend_weight(around.io.params) } else { Units::ZERO };
+        let is_ready = around.ready;
         let settle = move || {
             let mut inbox = inbox.lock();
             fork.into_iter().for_each(|fork| inbox.rewind(fork));
             blocks.iter().try_for_each(|block| inbox.settle(block))?;
-            inbox.tidy(&state, finalized, resend)
+            inbox.tidy(&state, finalized, resend, is_ready)
         };
         let reads_back = fork.is_some() || self.intake.reading_back.is_none();
         *self.intake.reading_back.get_or_insert(0) += usize::from(reads_back);

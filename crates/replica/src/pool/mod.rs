@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `verify` | the checks that need no state, which other threads make first |
+//! | `verify`, `verified` | the checks that need no state, which other threads make first, and only once |
 //! | `inbox` | admits transactions, and keeps them on disk until a confirmed block holds them |
 //! | `intake` | hands what arrives to the inbox, whose jobs judge and store it |
 //! | `outbox` | queues what is admitted, and seals or forwards it |
@@ -20,6 +20,7 @@ mod queue;
 mod receipts;
 mod relay;
 mod spreader;
+mod verified;
 mod verify;
 mod window;
 
@@ -38,6 +39,7 @@ use self::outbox::Outbox;
 use self::receipts::{Receipts, stands_for};
 use self::relay::Relay;
 use self::spreader::SMALL_BYTES;
+pub(crate) use self::verified::Verified;
 pub use self::verify::Verifier;
 use self::window::Name;
 use crate::chain::batches::Batches;

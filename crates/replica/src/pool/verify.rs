@@ -27,6 +27,7 @@ pub struct Verifier {
     /// What has been checked before, and is not checked again.
     pub(crate) pool: Pool,
     pub(crate) checked: Checked,
+    pub(crate) verified: super::Verified,
 }
 
 type Claims = Result<Vec<Claim>, BadMessage>;
@@ -54,8 +55,17 @@ impl Verifier {
 
     /// Checks a message in full.
     pub fn verify(&self, from: Peer, message: &Message) -> Result<(), BadMessage> {
-        let holds = Claim::all_hold(&self.claims(from, message)?);
-        holds.then_some(()).ok_or(BadMessage::BadSignature)
+        let claims = self.claims(from, message)?;
+        Claim::all_hold(&claims).then_some(()).ok_or(BadMessage::BadSignature)?;
+        self.note_verified(message, &claims);
+        Ok(())
+    }
+
+    /// Notes that the `claims` of a message hold, so that a repeat of a vote need not be checked.
+    pub fn note_verified(&self, message: &Message, claims: &[Claim]) {
+        if matches!(message, Message::Consensus(_)) {
+            self.verified.add(claims);
+        }
     }
 
     /// Checks everything but the signatures, and returns those for the caller to check.
@@ -64,7 +74,9 @@ impl Verifier {
             Message::Consensus(message) => {
                 let allowed = self.is_producer && from.producer().is_some();
                 require(allowed, "only producers take part in consensus")?;
-                return Ok(message.claims(&self.epochs.get())?);
+                let mut claims = message.claims(&self.epochs.get())?;
+                self.verified.sift(&mut claims);
+                return Ok(claims);
             }
             Message::Status(status) => {
                 require(

@@ -106,6 +106,7 @@ impl Replica {
                 asks_followers: me.producer().is_none() || config.trust_disk,
                 pool: mempool.pool(),
                 checked: batches.checked(),
+                verified: crate::pool::Verified::default(),
             },
             mempool,
             archive: archive::open(&config, blocks, tree.trunk.finalized().block.height)?,

@@ -1,4 +1,7 @@
 //! Which files of the log are kept, and deleting the others. No writer waits for a deletion.
+//!
+//! A block's time in the window begins when it becomes final. Senders ask until they hear that, so
+//! after a stall of finality the whole stall stays for a window more.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -45,6 +48,8 @@ pub(super) struct Extent {
     bytes: u64,
     /// From the lowest to the highest confirmed block with a record in it.
     heights: Option<RangeInclusive<Height>>,
+    /// The highest block that a certificate in it makes final.
+    finalizes: Height,
     /// Some of it could not be read, so it may hold more.
     is_partial: bool,
 }
@@ -52,13 +57,22 @@ pub(super) struct Extent {
 impl Extent {
     pub(super) fn note(files: &mut BTreeMap<u64, Self>, segment: u64, listing: &Listing) {
         let bytes = Window::counted_bytes(listing.bytes, bodies(listing));
-        files.insert(segment, Self { bytes, heights: None, is_partial: listing.is_partial });
+        let finals = listing.marks.iter().filter_map(|mark| match mark {
+            Mark::Final(_, block) => Some(block.height),
+            _ => None,
+        });
+        let (finalizes, is_partial) = (finals.max().unwrap_or_default(), listing.is_partial);
+        files.insert(segment, Self { bytes, heights: None, finalizes, is_partial });
         for mark in &listing.marks {
             let Mark::Confirmed(Entry { block, body, .. }) = mark else { continue };
             for segment in [body.segment, segment] {
                 files.entry(segment).and_modify(|extent| extent.include(block.height));
             }
         }
+    }
+
+    fn top(&self) -> Height {
+        self.heights.as_ref().map_or(Height::ZERO, |heights| *heights.end())
     }
 
     fn include(&mut self, height: Height) {
@@ -75,25 +89,32 @@ fn bodies(listing: &Listing) -> u64 {
 impl BlockLog {
     /// Deletes the files before `needed` whose blocks are outside the window, below `checkpoint`,
     /// and `archived`. From `leased` on the window is wider. Gives the last height that is outside
-    /// it, deleted or not.
+    /// it, deleted or not. A node that `is_tight` on room keeps no stall beyond the window.
     pub fn trim(
         &self,
         window: Window,
         checkpoint: Height,
         needed: u64,
         leased: Option<Height>,
+        is_tight: bool,
         archived: impl Fn(RangeInclusive<Height>) -> bool,
     ) -> Result<Height, LogError> {
         let (head, files) = (*self.heights().end(), self.0.files.lock().clone());
         let mut later_bytes: u64 = files.values().map(|extent| extent.bytes).sum();
         let (mut after_unarchived, mut outside) = (false, Height::ZERO);
-        for (&segment, Extent { bytes, heights, is_partial }) in files.range(..needed) {
-            later_bytes -= bytes;
-            let top = heights.as_ref().map_or(Height::ZERO, |heights| *heights.end());
+        // The window is counted from the last file that was complete before this one's blocks were final.
+        let (mut later, mut since) = (files.iter().peekable(), Height::ZERO);
+        for (&segment, extent) in files.range(..needed) {
+            let (Extent { heights, is_partial, .. }, top) = (extent, extent.top());
+            while let Some((_, passed)) = later.next_if(|&(&number, it)| {
+                number <= segment || it.finalizes < top && !is_tight && extent.finalizes < top
+            }) {
+                (later_bytes, since) = (later_bytes - passed.bytes, since.max(passed.top()));
+            }
             let is_leased = leased.is_some_and(|leased| top >= leased);
             let in_window = match if is_leased { window.widened() } else { window } {
                 Window::Bytes(most) => later_bytes < most,
-                Window::Blocks(most) => top.0.saturating_add(most) > head.0,
+                Window::Blocks(most) => since.0.saturating_add(most) > head.0,
             };
             if in_window || top >= checkpoint {
                 break;
@@ -185,7 +206,7 @@ mod tests {
         let entry = log.entry(height).unwrap().unwrap();
         assert!(log.final_certificate(entry).unwrap().is_some());
 
-        log.trim(Window::Blocks(0), Height(99), log.last_segment(), None, |it| {
+        log.trim(Window::Blocks(0), Height(99), log.last_segment(), None, false, |it| {
             !it.contains(&height)
         })
         .unwrap();

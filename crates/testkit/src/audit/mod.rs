@@ -62,7 +62,11 @@ pub async fn run(
     scratch: &Path,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Report, Error> {
-    let status = client.wait_until_ready().await?;
+    // A chain that has stopped has no ready node. Whether a stale one will do is the client's to say.
+    let status = match client.status().await? {
+        status if status.r#final.is_some() && status.final_height > Height::ZERO => status,
+        _ => client.wait_until_ready().await?,
+    };
     let genesis = client.genesis().await?;
     if let Some(trusted) = trusted.filter(|&trusted| trusted != genesis) {
         return Err(Error::OtherChain { found: genesis.hash(), trusted: trusted.hash() });

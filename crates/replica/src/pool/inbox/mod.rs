@@ -18,7 +18,7 @@ mod admit;
 mod journal;
 mod pool;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
@@ -61,6 +61,8 @@ pub(crate) struct Inbox {
     overdue: Option<BTreeMap<Height, Vec<TxId>>>,
     /// What stands by, by the height at which to send it on.
     standby: BTreeMap<Height, Vec<TxId>>,
+    /// What a producer has written off and has yet to send, the oldest first.
+    written_off: VecDeque<TxId>,
     /// Every node holds the transactions of an undone block, so they take turns to send them on. This
     /// one lets so many blocks pass.
     turn: u64,
@@ -96,6 +98,7 @@ impl Inbox {
             admission: None,
             overdue: me.producer().is_none().then(BTreeMap::new),
             standby: BTreeMap::new(),
+            written_off: VecDeque::new(),
             turn: me.producer().map_or(committee.size(), |id| id.index()) as u64,
             unpaid_left: Units::ZERO,
             is_complete: false,
@@ -182,12 +185,14 @@ impl Inbox {
     }
 
     /// Does what is due once the chain has moved: deletes what is final, reads back what there is
-    /// room for, and lists up to `resend` weight of what a follower must forward again.
+    /// room for, and lists up to `resend` weight of what a follower must forward again. A node that
+    /// is not ready would only pile up what it has written off.
     pub(crate) fn tidy(
         &mut self,
         state: &State,
         finalized: Height,
         resend: Units,
+        is_ready: bool,
     ) -> Result<Report, Halt> {
         self.epoch = state.epoch().clone();
         self.unpaid_left = unpaid_weight(&self.epoch.params);
@@ -209,6 +214,9 @@ impl Inbox {
             self.take_back_live(state, &mut report)?;
         }
         self.send_due(state.height(), &mut report);
+        if is_ready {
+            self.send_written_off(&mut report);
+        }
         Ok(self.finish(report))
     }
 
@@ -233,6 +241,16 @@ impl Inbox {
         let later = self.standby.split_off(&height.next());
         for id in std::mem::replace(&mut self.standby, later).into_values().flatten() {
             self.activate(id, height, report);
+        }
+    }
+
+    /// Sends what one block's unpaid share holds of what is written off, and at least one.
+    fn send_written_off(&mut self, report: &mut Report) {
+        let (mut room, pool) = (unpaid_weight(&self.epoch.params).max(Units(1)), self.pool.lock());
+        while let Some(id) = self.written_off.pop_front_if(|_| room > Units::ZERO) {
+            if let Some(pending) = pool.get(id) {
+                room = room.saturating_sub(report.send.push_mut(pending.clone()).weight);
+            }
         }
     }
 
@@ -275,7 +293,12 @@ impl Inbox {
             pending.record = pending.record.or(Some(record));
             pending.acknowledged |= held == Held::Acknowledged;
         });
+        let is_unsent = self.pool.lock().get(id).is_some_and(|it| it.standing == Standing::Standby);
         match held {
+            // A follower is held to the unpaid share by its upstream.
+            _ if nonce_used && is_unsent && self.overdue.is_none() => {
+                self.written_off.push_back(id)
+            }
             Held::Kept if may_stand_by(transaction) => self.stand_by(id, state.height(), self.turn),
             Held::Kept | Held::Acknowledged => self.activate(id, state.height(), report),
         }
