@@ -49,3 +49,11 @@ withdrawal that waited in line, voted across a move and back, named boards with 
 - The commands of 0.3.0 *can* still approve, since they ask the contract for a current basis. That is safe, but the manual had denied it. Their `ballot vote` fails with "no method of that name".
 - `link` calls itself done for a row that no dividend or ballot of 0.1.0 has. It changes no answer.
 - Only reasoned: a vote that was signed with one key and then withheld replaces a later vote by another key, if the board has meanwhile moved the member back to the first.
+
+## A check of "What no design can fix"
+
+The argument holds, but the contracts had excused more than it does (F602). A row went to whoever had its id when 0.1.0 ended and its address at *any* later time. So if 0.1.0 reused an id, and a later import
+swapped that member onto the old address, they were shown another's dividend and had that member's vote. The model test allowed any seat that a person had ever had. Once it allowed only those under 0.1.0, one story of 3,000 failed.
+
+The register records the address at the end of 0.1.0, and now only that one counts. The ballots' short cut for an unchanged key had the same fault. A move to the old address and back therefore no longer gives
+a member an old row, and `treasury link` does. The model test also demands again that a member about whom nothing is in doubt is never called unknown.

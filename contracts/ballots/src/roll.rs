@@ -46,6 +46,8 @@ impl Roll {
         if let Some((_, now)) = &holder
             && let Some(then) = self.register.holding(&Who::Address(key))
             && then.1.number() == now.number()
+            // Someone who has come to the key since the first release may only share the row's id.
+            && (then.1.number.0.is_some() || now.number.0.is_none())
             && REGISTER.link_of(&then).is_none()
         {
             return Claim::Own(then);

@@ -2,9 +2,9 @@
 //!
 //! That release knew a member only by their id, and recorded only the last id to leave each address,
 //! with no time. A reused id, a corrected one and a move can all leave the same record, so nothing is
-//! inferred from it. A row is a member's only if they have had its id and its address since, or if
-//! the officers have linked it to them. A link has the last word, since even an id and an address
-//! together can have passed to someone else.
+//! inferred from it. A row is a member's only if they had its id and its address when that
+//! release ended, or if the officers have linked it to them. A link has the last word, since
+//! even an id and an address together can have passed to someone else.
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::Who;
@@ -24,10 +24,14 @@ impl Register {
         if may_have_one { Claim::Unknown } else { Claim::Absent }
     }
 
-    /// Whether the record shows that `person` has had `address` since the first release.
+    /// Whether `person` had `address` when the first release ended. Where that was not recorded, any
+    /// address that they have had since will do.
     fn has_had(self, person: &Person, address: Address) -> bool {
+        let handed_on = HANDED_ON_AT.at(self.0).heads::<Option<Address>>().get(&person.number);
+        if let Some(then) = handed_on.flatten() {
+            return then == address;
+        }
         person.address == Some(address)
-            || HANDED_ON_AT.at(self.0).heads().get(&person.number) == Some(Some(address))
             || self
                 .departure(&address)
                 .is_some_and(|last| last.number() == person.number && last.time_ms().is_some())

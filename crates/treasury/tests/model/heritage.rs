@@ -29,7 +29,7 @@ struct Story {
     rolls: Vec<BTreeMap<Person, Member>>,
     /// The register's revision at each.
     revisions: Vec<u64>,
-    /// Each id and address that someone has had together.
+    /// Each id and address that someone had together under the first release.
     seats: BTreeSet<(Person, String, Address)>,
     log: Vec<String>,
 }
@@ -81,7 +81,7 @@ impl Story {
     }
 
     fn note_seats(&mut self) {
-        let members = self.register.members.iter();
+        let members = self.register.members.iter().filter(|_| self.register.is_first_release);
         self.seats.extend(members.map(|(&person, it)| (person, it.id.clone(), it.address)));
     }
 
@@ -186,12 +186,22 @@ impl Story {
                 // The first release knew a member by nothing more than their id and address.
                 let has_had =
                     |row: &Member| self.seats.contains(&(*person, row.id.clone(), row.address));
+                // Nothing is in doubt about a member who kept both, and shared neither.
+                let is_plain = !self.register.doubted.contains(person)
+                    && right.is_some_and(|row| {
+                        let touches = |(who, id, address): &&(Person, String, Address)| {
+                            who == person || *id == row.id || *address == row.address
+                        };
+                        self.seats.iter().filter(touches).count() == 1
+                    });
                 match found {
-                    None if number < undated => links.extend(right.map(|row| Change::Link {
-                        id: Some(id.clone()),
-                        old_id: row.id.clone(),
-                        old_address: row.address,
-                    })),
+                    None if number < undated && !is_plain => {
+                        links.extend(right.map(|row| Change::Link {
+                            id: Some(id.clone()),
+                            old_id: row.id.clone(),
+                            old_address: row.address,
+                        }))
+                    }
                     Some(found) if found.as_ref() == right => {}
                     Some(Some(row)) if number < undated && has_had(&row) => {}
                     _ => {
@@ -216,8 +226,12 @@ fn nobody_has_anothers_row_whichever_release_changed_the_register() {
         let revision = story.chain.summary().revision;
         let between = [(Rules::SECOND, seed % 3 > 0), (Rules::THIRD, seed % 2 > 0)];
         for (rules, _) in between.into_iter().filter(|(_, runs)| *runs) {
+            let handed_on = story.register.members.clone();
             story.go_on_under(rules);
             story.steps(4);
+            if rules == Rules::SECOND {
+                story.register.doubt_those_overwritten(&handed_on);
+            }
         }
         story.go_on_under(Rules::CURRENT);
         story.check(story.undated_rolls(revision))?;

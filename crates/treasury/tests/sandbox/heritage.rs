@@ -113,7 +113,7 @@ fn a_newcomer_who_was_passed_an_address_has_nothing_of_the_member_who_then_left(
 }
 
 #[test]
-fn an_id_that_may_have_been_reused_has_no_claim_until_the_officers_move_it_from_the_old_address() {
+fn an_id_that_may_have_been_reused_has_no_claim_until_the_officers_link_it() {
     let mut chain = paid_and_voted();
     import(&mut chain, &[]);
     let halves = [Change::Add(member("007", NEW, 1)), Change::Retire { address: OLD }];
@@ -127,7 +127,7 @@ fn an_id_that_may_have_been_reused_has_no_claim_until_the_officers_move_it_from_
         for (from, address) in [(NEWER, OLD), (OLD, NEWER)] {
             chain.amend(&[Change::MoveBack { id: "007".into(), from, address }]);
         }
-        assert_is_007(&mut chain, NEWER);
+        assert_needs_a_link(&mut chain, "007", NEWER);
     }
 }
 
@@ -239,7 +239,6 @@ fn every_vote_that_waits_at_the_move_fits_the_units_that_the_first_release_prepa
     open.done::<Ballot>(ANN, treasury.open_ballot(&ballot, &yes_or_no(Some(u64::MAX))));
     open.done::<Ballot>(ANN, treasury.open_ballot("a", &yes_or_no(None)));
     open.done::<Ballot>(ANN, treasury.close_ballot("a"));
-    open.sandbox.go_on_under(Rules::THIRD);
     for (steps, key) in [
         (vec![], OLD),
         (vec![correct("а", "б", OLD)], OLD),
@@ -249,21 +248,31 @@ fn every_vote_that_waits_at_the_move_fits_the_units_that_the_first_release_prepa
         (vec![moves("а"), correct("а", "б", NEWER)], NEWER),
         (vec![correct("а", "б", OLD), moves("б")[1..].into(), vec![remove(&long("б"))]], NEWER),
     ] {
-        let mut chain = open.clone();
-        steps.iter().for_each(|changes| chain.amend(changes));
-        chain.send(ANN, treasury.tally("a", 8_001));
-        let votes = [0, 1].map(|choice| {
-            chain.send(key, Call { max_units: Units(150), ..treasury.vote(&ballot, choice) })
-        });
-        chain.sandbox.block();
-        assert!(!chain.sandbox.receipt(votes[0]).unwrap().ended());
-        chain.sandbox.upgrade();
-        assert_eq!(
-            votes.map(|id| chain.sandbox.wait(id).failure().cloned()),
-            [None, None],
-            "{steps:?}"
-        );
-        chain.vote(key, &ballot, 0);
+        for undated in 0..=steps.len() {
+            let mut chain = open.clone();
+            steps[..undated].iter().for_each(|changes| chain.amend(changes));
+            if undated < steps.len() {
+                chain.sandbox.go_on_under(Rules::THIRD);
+            }
+            steps[undated..].iter().for_each(|changes| chain.amend(changes));
+            chain.send(ANN, treasury.tally("a", 8_001));
+            let votes = [0, 1].map(|choice| {
+                chain.send(key, Call { max_units: Units(150), ..treasury.vote(&ballot, choice) })
+            });
+            chain.sandbox.block();
+            assert!(!chain.sandbox.receipt(votes[0]).unwrap().ended());
+            chain.sandbox.upgrade();
+            // Where the first release made a change, the vote must have the units to say so.
+            for failure in votes.map(|id| chain.sandbox.wait(id).failure().cloned()) {
+                let is_fine = failure
+                    .as_ref()
+                    .is_none_or(|it| undated > 0 && it.to_string().contains("it is unknown"));
+                assert!(is_fine, "{failure:?} with {undated} undated of {steps:?}");
+            }
+            if undated == 0 {
+                chain.vote(key, &ballot, 0);
+            }
+        }
     }
 }
 
@@ -304,4 +313,14 @@ fn ids_can_shift_any_number_of_times_at_the_same_cost() {
     }
     assert_eq!(chain.statement(Who::Address(BOB)), ["50", "100", "150"].map(|id| (id.into(), 2)));
     assert!(chain.run_all([(BOB, treasury.vote("b", 0))]) <= 140);
+}
+
+#[test]
+fn a_reused_id_does_not_gain_its_earlier_holders_row_by_a_later_swap_of_addresses() {
+    let mut chain = after(&[&correction(OLD)[..], &[Change::Add(member("007", NEW, 1))]].concat());
+    chain.sandbox.upgrade();
+    let swapped = [member("007", OLD, 1), member("7", NEW, 90), member("bob", BOB, 10)];
+    chain.import(&chain.plan(&swapped));
+    assert_is_unknown(&mut chain, OLD);
+    assert_needs_a_link(&mut chain, "7", NEW);
 }
