@@ -39,3 +39,16 @@ An empty section was to show that a module has no collection. The linker drops e
 
 The repository's own contracts were first left without marks. The test that builds them without `marrowgate_checked` refused them.
 Their `Approvals` made its map in a `const fn`, and now takes it from a constant of the contract's.
+
+## An independent try at breaking it
+
+A second model, which had written none of this, gave two collections one prefix in 17 layouts. Each went through `contract build`, and through `contract deploy` after a plain `cargo build` in both profiles.
+All were refused each time, and a contract with distinct prefixes was deployed.
+
+- A `Value` beside a `Map`, with the prefix written as a number, or as an enum's variant with a pair as the key.
+- A constant inside a function, with and without the mark, and one in the contract's module that shadows one beside it.
+- An associated constant, a generic one, an array of maps, a `static` through a type alias, an inline `const` block, and `Map::new` at run time.
+- Two marked constants from one macro, a `const fn` that gives one marked and one unmarked, and a collection in a submodule that is only read.
+- A library's collection with and without the mark, and with `strip` and no LTO.
+
+A prefix is one byte, so none can be the start of another. Not tried: two versions of one library, and a deployment through a client library, which is known to be unchecked.

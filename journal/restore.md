@@ -51,3 +51,24 @@ Each was seen to fail on release 0.3.0, or with its fix taken out. The rows that
 
 A liar's receipts and a follower that withholds its blocks (F180, F291) are tested in `crates/sim/tests/cluster/backups.rs`. Those tests use the new commands, so they could not be run on 0.3.0.
 `power/backup_and_restore_cut.py` follows the manual with a power cut after each step.
+
+## An independent try at breaking it
+
+A second model, which had written none of this, followed the manual on real nodes and then tried to break it.
+
+| Tried | Result |
+| --- | --- |
+| the changelog's upgrade of four operators from each release, then `backup`, `verify`, a restore from that backup and one from the copies made for the upgrade, with a power cut after each step (`power/upgrade_steps_cut.py`) | nothing lost |
+| a restore that is killed before each sync, rename and unlink, with a power cut, and run again: 144 cuts, on an empty home and on an older one by turns | the same last block, with no hole |
+| each of a backup's 27 files deleted, halved, or with one flipped bit: 79 in all | `verify` failed for all. `restore` refused 4, gave every block for 71, and for 4 succeeded without a segment (F601) |
+| a backup without its manifest, and also without its last blocks | called sound, and restored up to 52 blocks short (F600) |
+| another chain's backup or home, its files mixed in, and two backups copied over each other | refused, or restored in full |
+| a restore over a running node, over a newer home, and of a home into itself | refused, or nothing taken back |
+| a partial backup alone, and with an older full one that leaves a hole | refused, with the heights |
+
+**F600.** A backup with no manifest was taken for one of an earlier release, though a copy that is cut short looks the same. Only a backup has the genesis among its data, so with that and format 4 the manifest is now required.
+A copy that lacks both files still cannot be told from a node's `data`, and `restore` warns of that.
+
+**F601.** A producer's own piece of a segment counted as enough, which is right for a partial backup. A full one promises the blocks, and one piece gives none, so the operator was not told to name a further backup. Now the restore fails unless it is `--partial`.
+
+Both are in `disks/restore_accepts_a_short_backup.py`, which failed before the fixes. Not tried: backups of two branches, forged certificates or seals, a full disk, a backup under load, and other file systems than ext4.

@@ -248,13 +248,17 @@ impl Home {
     }
 
     /// Refuses data that a restore has only begun to write. A backup that was copied into the place of
-    /// `data` loses its manifest, which is about to be untrue.
+    /// `data` loses its manifest, which is about to be untrue, and the genesis that shows it had one.
     pub(crate) fn prepare_start(&self) -> Result<(), HomeError> {
         if exists(&self.data().join(RESTORE_MARK))? {
             return Err(HomeError::UnfinishedRestore(self.data()));
         }
-        let manifest = self.data().join(marrowgate_store::Manifest::NAME);
-        if_found(fs::remove_file(&manifest)).map(drop).map_err(at(&manifest))
+        [crate::backup::SAVED_GENESIS, marrowgate_store::Manifest::NAME].iter().try_for_each(
+            |name| {
+                let file = self.data().join(name);
+                if_found(fs::remove_file(&file)).map(drop).map_err(at(&file))
+            },
+        )
     }
 
     /// The replica's part of `data`. The whole home is durable on return.

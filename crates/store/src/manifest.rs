@@ -66,6 +66,8 @@ pub struct FileHash {
 pub enum BadManifest {
     #[error("its manifest is damaged")]
     Damaged,
+    #[error("its manifest is missing, as after a copy that was cut short")]
+    Missing,
     #[error("its manifest has version {0}: use the release that made it, or a later one")]
     Version(u32),
 }

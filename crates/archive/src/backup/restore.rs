@@ -165,14 +165,23 @@ impl Restore {
                 tip => _ = tip?,
             }
         }
-        let undeclared = self.lacking().without(&self.merged.layout().heights_in(&self.forgotten));
+        // The node's own piece does not make up for a full backup's blocks, since it gives none alone.
+        let promised = self.merged.sources.iter().filter_map(|it| it.due).max();
+        let promised = promised.filter(|_| self.keeps_history()).unwrap_or_default();
+        let lacking =
+            Ranges::from(1..=promised.0).without(&self.inventory.blocks).with(&self.lacking());
+        let undeclared = lacking.without(&self.merged.layout().heights_in(&self.forgotten));
         if undeclared.is_empty() { Ok(()) } else { Err(Flaw::Lacks(undeclared)) }
+    }
+
+    fn keeps_history(&self) -> bool {
+        self.setup.archive.me.is_some() || self.setup.archive.is_archive
     }
 
     /// The blocks that no source has, and of which none has this node's piece either.
     fn lacking(&self) -> Ranges {
-        let (options, layout) = (&self.setup.archive, self.merged.layout());
-        if options.me.is_none() && !options.is_archive {
+        let layout = self.merged.layout();
+        if !self.keeps_history() {
             return Ranges::default();
         }
         let lacking = Ranges::from(1..=self.merged.last().0).without(&self.inventory.blocks);
@@ -201,7 +210,7 @@ impl Restore {
             runs.insert(height_of(base).0 + 1..=last.0);
             starts.insert(height_of(base), base.clone());
         }
-        let kept = match self.setup.archive.me.is_some() || self.setup.archive.is_archive {
+        let kept = match self.keeps_history() {
             true => Ranges::from(1..=last.0),
             false => self.window(),
         };

@@ -30,7 +30,7 @@ pub struct Source {
     /// The last final block that its files tell of.
     recorded: Height,
     /// The final block that it must reach, if that is known from outside its files.
-    due: Option<Height>,
+    pub(super) due: Option<Height>,
     /// No earlier file of its log has a block that is later than its checkpoints.
     needed_file: u64,
     states: OnceCell<Store>,

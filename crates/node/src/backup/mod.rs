@@ -18,6 +18,7 @@ use marrowgate_replica::Config;
 use marrowgate_store::{BadManifest, Contents, Manifest};
 use marrowgate_types::{Genesis, Height, Ranges};
 
+pub(crate) use self::place::GENESIS as SAVED_GENESIS;
 use self::place::Place;
 pub(crate) use self::restore::RESTORE_MARK;
 pub use self::restore::restore;

@@ -10,13 +10,15 @@ use std::sync::Arc;
 
 use marrowgate_archive::backup::{Flaw, Setup, Source};
 use marrowgate_disk::{FsDisk, if_found, is_folder, replace_file};
-use marrowgate_store::{Contents, FileHash, Manifest, StoreError};
+use marrowgate_store::{BadManifest, Contents, FileHash, Manifest, StoreError};
 use marrowgate_types::{Genesis, Hash};
 
 use super::{BackupError, Result, UNFINISHED_MARK, at, snapshot};
 use crate::{DISK_FORMAT, HomeError, read_genesis, write_genesis};
 
-const GENESIS: &str = "genesis.json";
+/// The first disk format whose backups have a manifest.
+const FIRST_WITH_MANIFEST: u32 = 4;
+pub(crate) const GENESIS: &str = "genesis.json";
 /// What file systems put at the top of an empty volume, beside hidden files.
 const VOLUME_FOLDERS: [&str; 5] =
     ["lost+found", "System Volume Information", "$RECYCLE.BIN", "@eaDir", "#recycle"];
@@ -98,6 +100,8 @@ pub(super) struct Place {
     pub(super) path: PathBuf,
     /// The folder that stands for `data`.
     pub(super) data: PathBuf,
+    /// Whether it was made with a manifest. Only a backup has the genesis among its data.
+    needs_manifest: bool,
 }
 
 impl Place {
@@ -119,7 +123,11 @@ impl Place {
             fs::read_to_string(data.join("FORMAT")).ok().and_then(|it| it.trim().parse().ok());
         match format.filter(|&found| found > DISK_FORMAT) {
             Some(found) => Err(HomeError::Format { path: data, found }.into()),
-            None => Ok(Self { path: path.into(), data }),
+            None => {
+                let needs_manifest = format >= Some(FIRST_WITH_MANIFEST)
+                    && data.join(GENESIS).try_exists().map_err(at(path))?;
+                Ok(Self { path: path.into(), data, needs_manifest })
+            }
         }
     }
 
@@ -127,7 +135,10 @@ impl Place {
     pub(super) fn manifest(&self) -> Result<Option<Manifest>> {
         let path = self.data.join(Manifest::NAME);
         let bytes = if_found(fs::read(&path)).map_err(at(&path))?;
-        let manifest = bytes.map(|bytes| Manifest::from_json(&bytes)).transpose();
+        let manifest = match bytes {
+            None if self.needs_manifest => Err(BadManifest::Missing),
+            bytes => bytes.map(|bytes| Manifest::from_json(&bytes)).transpose(),
+        };
         manifest.map_err(|why| BackupError::Manifest(self.path.clone(), why))
     }
 

@@ -71,6 +71,9 @@ fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<Source> {
                 manifest.contents.is_some(),
             )?;
         }
+    } else {
+        let path = place.path.display();
+        tracing::warn!("{path} has no manifest, so nothing shows whether it once had later blocks");
     }
     place.source(setup, manifest.as_ref())
 }
