@@ -37,7 +37,7 @@ if i == 3:
 paid = net.json("transfer", payee, 5)
 assert net.reach(paid["ended_height"] + 100)
 say("the payment is final in block", paid["ended_height"], "and the chain is at", net.height())
-say("the node's health:", http(net.api(i) + "/v1/health"))
+say("the node's health:", http(net.api(i) + "/v1/health"), net.state(i), net.log(i, 4))
 done = net.run("backup", "--home", net.home(i), WORK / "backup", api=net.api(0))
 if done.returncode != 0:
     verdict(False, "", "the backup fails")
