@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 
 use crate::setup::{CROWDED_UNITS, USERS, address, key, pick};
 use crate::worker::{CODE, Work, version};
-use crate::{Cluster, Setup};
+use crate::{Cluster, Setup, members};
 
 /// Retries, conflicts and cancels choose among this many of the latest transactions.
 const RECENT: usize = 12;
@@ -29,6 +29,8 @@ pub struct Clients {
     pub calls: bool,
     /// Whether it includes rivals for a nonce that are large enough to pay if they lose.
     pub(crate) large_rivals: bool,
+    /// Whether it includes that of members' accounts.
+    members: bool,
     /// The fund's basis, as its officer last read it.
     pub(crate) basis: Basis,
 }
@@ -37,10 +39,12 @@ pub struct Clients {
 fn signed(body: Body) -> Transaction {
     static KEYS: LazyLock<BTreeMap<Address, SecretKey>> = LazyLock::new(|| {
         let users = (0..USERS).map(|index| key("user", index));
-        let keys = users.chain([key("officer", 0), key("deployer", 0), key("fees", 0)]);
+        let keys =
+            users.chain([key("officer", 0), key("deployer", 0), key("fees", 0), key("link", 0)]);
+        let keys = keys.chain((0..members::DEVICES).map(|index| key("device", index)));
         keys.map(|key| (key.address(), key)).collect()
     });
-    let key = &KEYS[&body.sender];
+    let key = &KEYS[&body.signer()];
     body.sign(key).expect("it is within the limits")
 }
 
@@ -52,6 +56,7 @@ impl Clients {
             recent: Vec::new(),
             calls: true,
             large_rivals: false,
+            members: false,
             basis: Basis::FIRST,
         }
     }
@@ -68,7 +73,8 @@ impl Clients {
     }
 
     pub(crate) fn next_of(&mut self, sender: Address, action: Action) -> Transaction {
-        signed(self.body(sender, action))
+        let key = sender.as_member().map(|_| address("device", 0));
+        signed(self.body_of((sender, key, action)))
     }
 
     /// The officer's call for a dividend. One id is paid once.
@@ -105,6 +111,16 @@ impl Clients {
         bodies.into_iter().map(signed).collect()
     }
 
+    pub(crate) fn invite_members(&mut self, cluster: &mut Cluster) {
+        self.members = true;
+        let acts = members::founding(cluster).into_iter();
+        cluster.submit(0, acts.map(|act| signed(self.body_of(act))).collect());
+    }
+
+    fn body_of(&mut self, (sender, key, action): members::Act) -> Body {
+        Body { key, ..self.body(sender, action) }
+    }
+
     /// Sends a few transactions to some node, whatever state it is in.
     pub(crate) fn act(&mut self, cluster: &mut Cluster) {
         let count = pick(&mut cluster.random, &[1, 1, 1, 2, 4]);
@@ -126,6 +142,9 @@ impl Clients {
     }
 
     fn draw(&mut self, cluster: &mut Cluster) -> Body {
+        if self.members && cluster.random.random_ratio(2, 3) {
+            return self.body_of(members::draw(self.chain, cluster));
+        }
         let expires = cluster.now().after_ms(cluster.slot_ms());
         let Cluster { random, setup, audit, .. } = cluster;
         let sender = address("user", random.random_range(0..USERS));
@@ -143,8 +162,8 @@ impl Clients {
                 return Body { action: Action::Call(call), ..earlier };
             }
             (2, Some(earlier)) => return Body { action: transfer, ..earlier },
-            (3, Some(Body { sender, nonce, .. })) => {
-                return self.body(sender, Action::Cancel { nonce });
+            (3, Some(Body { sender, nonce, key, .. })) => {
+                return self.body_of((sender, key, Action::Cancel { nonce }));
             }
             (4, _) => return Body { expires: Some(expires), ..self.body(sender, transfer) },
             (5 | 6, _) if setup.members > 0 => {

@@ -14,6 +14,10 @@ macro_rules! seen {
             /// Every case.
             pub const ALL: &[Self] = &[$(Self::$case,)*];
 
+            /// Those that only a run with members' accounts reaches.
+            pub const OF_MEMBERS: [Self; 4] =
+                [Self::Sponsored, Self::SponsoredWait, Self::Denied, Self::TakenBack];
+
             /// Those that only a run with an upgrade reaches.
             pub const OF_UPGRADES: [Self; 4] = [
                 Self::Migration,
@@ -109,6 +113,10 @@ seen! {
     Cancelled: "open call cancelled",
     Repeat: "duplicate or nonce conflict in a block",
     PayingLoser: "large loser of a nonce paid",
+    Sponsored: "sponsor paid a fee",
+    SponsoredWait: "sponsored call waited or ran long",
+    Denied: "key denied in a block",
+    TakenBack: "unclaimed money taken back",
 }
 
 /// How often each thing was seen.

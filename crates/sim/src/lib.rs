@@ -19,6 +19,7 @@ mod counts;
 mod faults;
 mod history;
 mod lies;
+mod members;
 mod run;
 mod setup;
 mod strangers;
@@ -32,7 +33,8 @@ pub use cluster::{Cluster, Line, Node, Processor, Tamper, Weather};
 pub use counts::{Counts, Seen};
 pub use lies::Lie;
 pub use run::{
-    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_UPGRADE, Report, Run,
+    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_READ_ERRORS,
+    FIRST_SEED_WITH_UPGRADE, Report, Run,
 };
 pub use setup::{FUNDS, Setup, key};
 pub use strangers::Stranger;

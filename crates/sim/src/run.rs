@@ -15,6 +15,8 @@ use crate::{Checked, Clients, Cluster, Counts, Seen, Setup};
 pub const FIRST_SEED_WITH_READ_ERRORS: u64 = 1_000_000;
 /// The same for rivals that pay if they lose their nonce.
 pub const FIRST_SEED_WITH_LARGE_RIVALS: u64 = 1_500_000;
+/// From this seed on, up to those with an upgrade, most of the traffic concerns members' accounts.
+pub const FIRST_SEED_WITH_MEMBERS: u64 = 1_750_000;
 /// From this seed on, a chain begins under the rules of the last release, and is upgraded among its faults.
 pub const FIRST_SEED_WITH_UPGRADE: u64 = 2_000_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a
@@ -95,6 +97,10 @@ impl Run {
         let kinds = random.random_range(2..=Fault::ALL.len());
         let mut faults: Vec<_> = Fault::ALL.sample(&mut random, kinds).copied().collect();
         run.clients.large_rivals = seed >= FIRST_SEED_WITH_LARGE_RIVALS;
+        if (FIRST_SEED_WITH_MEMBERS..FIRST_SEED_WITH_UPGRADE).contains(&seed) {
+            run.clients.invite_members(&mut run.cluster);
+            run.pass_ms(2 * slot_ms)?;
+        }
         if seed >= FIRST_SEED_WITH_READ_ERRORS {
             faults.extend([Fault::ReadError; 3]);
         }

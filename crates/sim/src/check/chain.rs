@@ -246,6 +246,11 @@ impl Chain {
             counts[Seen::WaitedForPlace] +=
                 u64::from(receipt.status == Status::Waiting(Wait::Place));
             counts[Seen::PayingLoser] += u64::from(receipt.has_lost_its_nonce());
+            counts[Seen::Sponsored] += u64::from(receipt.sponsored);
+            counts[Seen::SponsoredWait] += u64::from(receipt.sponsored && !receipt.ended());
+            counts[Seen::Denied] +=
+                u64::from(!receipt.has_used_its_nonce() && !receipt.has_lost_its_nonce());
+            counts[Seen::TakenBack] += receipt.taken_back().len() as u64;
             counts[Seen::Cancelled] += u64::from(cancelled);
         }
     }

@@ -9,6 +9,7 @@
 
 mod chain;
 mod lines;
+mod members;
 mod money;
 mod served;
 mod steps;

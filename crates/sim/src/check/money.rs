@@ -14,6 +14,7 @@ use marrowgate_types::{
     Action, Address, Amount, Body, Call, Genesis, Hash, Nonce, Rules, TxId, Units,
 };
 
+use super::members::Members;
 use super::{Checked, demand, violation};
 use crate::Setup;
 use crate::worker::{CODE, DIGEST_KEY, Work, uncut};
@@ -33,6 +34,9 @@ pub(super) struct Money {
     nonces: BTreeMap<(Address, Nonce), Rules>,
     /// The large transactions that have paid for their size.
     paid: BTreeSet<TxId>,
+    /// Those whose key was denied.
+    denied: BTreeSet<TxId>,
+    accounts: Members,
     open: BTreeMap<TxId, Call>,
     /// The calls that were ever open, by sender and nonce.
     calls: BTreeMap<(Address, Nonce), TxId>,
@@ -61,6 +65,8 @@ impl Money {
             payees: BTreeMap::new(),
             nonces: BTreeMap::new(),
             paid: BTreeSet::new(),
+            denied: BTreeSet::new(),
+            accounts: Members::default(),
             open: BTreeMap::new(),
             calls: BTreeMap::new(),
             digests: (0..setup.workers).map(|at| (Setup::worker(at), None)).collect(),
@@ -86,6 +92,13 @@ impl Money {
         let mut paid = false;
         for receipt in &block.outcome.receipts {
             let id = receipt.id;
+            self.accounts.count_fee(receipt)?;
+            demand!(!self.denied.contains(&id), P7Money, "{id} has a receipt after it was denied");
+            if let Some(Cause::Denied { .. }) = receipt.failure().map(|it| &it.cause) {
+                self.denied.insert(id);
+                self.transfer(bodies[&id].signer(), self.fee_account, receipt.fee);
+                continue;
+            }
             if receipt.has_lost_its_nonce() {
                 self.enter_loser(receipt, large.get(&id).copied())?;
                 continue;
@@ -97,13 +110,10 @@ impl Money {
                 if let (&Kind::Cancel { nonce, .. }, None) = (&receipt.kind, receipt.failure()) {
                     self.nonces.entry((receipt.sender, nonce)).or_insert(block.block.rules);
                 }
-                let body = bodies.get(&id).filter(|_| fresh);
-                self.enter(
-                    body.ok_or_else(|| {
-                        violation!(P7Money, "{id} takes effect again in block {height}")
-                    })?,
-                    receipt,
-                );
+                let again = || violation!(P7Money, "{id} takes effect again in block {height}");
+                let body = bodies.get(&id).filter(|_| fresh).ok_or_else(again)?;
+                self.accounts.enter(body, receipt)?;
+                self.enter(body, receipt);
                 let basis = self.open.get(&id).and_then(|call| without_basis(call.clone()).1);
                 self.lapsing.extend(basis.filter(|it| it.cancels != self.cancels).map(|_| id));
             }
@@ -120,7 +130,7 @@ impl Money {
                 paid |= self.end(&call, receipt, details)?;
             }
         }
-        for (id, body) in bodies {
+        for (id, body) in bodies.into_iter().filter(|(id, _)| !self.denied.contains(id)) {
             let used = self.nonces.contains_key(&(body.sender, body.nonce));
             demand!(used, P7Money, "block {height} holds {id} and gives it no receipt");
             let is_free = large.contains_key(&id) && self.owes(id, body.sender, body.nonce);
@@ -141,7 +151,7 @@ impl Money {
         let is_priced = fee.0 <= self.unit_price.0 * u128::from(units.0);
         demand!(is_due && is_priced, P7Money, "{id} need not pay {fee} as a loser");
         self.paid.insert(id);
-        self.transfer(sender, self.fee_account, fee);
+        self.transfer(receipt.payer(), self.fee_account, fee);
         Ok(())
     }
 
@@ -162,10 +172,12 @@ impl Money {
     fn enter(&mut self, body: &Body, receipt: &Receipt) {
         let succeeded = receipt.status == Status::Succeeded;
         let mut fee = receipt.fee;
+        receipt.taken_back().iter().for_each(|&(from, to, amount)| self.transfer(from, to, amount));
         match (&body.action, &receipt.kind) {
-            (&Action::Transfer { to, amount }, _) if succeeded => {
-                self.transfer(body.sender, to, amount)
-            }
+            (
+                &(Action::Transfer { to, amount } | Action::TransferWithMemo { to, amount, .. }),
+                _,
+            ) if succeeded => self.transfer(body.sender, to, amount),
             (&Action::TopUp { nonce, max_units, tip }, _) if succeeded => {
                 let id = self.calls[&(body.sender, nonce)];
                 let old = self.open[&id].clone();

@@ -215,8 +215,10 @@ impl Audit {
     pub(crate) fn owed(&mut self, at: usize) -> Option<TxId> {
         self.nodes[at].acknowledged.retain(|id| !self.chain.held.contains(id));
         let state = &self.chain.get(self.finalized().hash).expect("it is known").state;
+        // One whose key was denied has ended, though it used no nonce.
         let is_open = |it: &Transaction| {
-            matches!(state.nonce_used(it.body().sender, it.body().nonce), Ok(false))
+            !self.chain.held.contains(&it.id())
+                && matches!(state.nonce_used(it.body().sender, it.body().nonce), Ok(false))
         };
         let Served { acknowledged, given_back, .. } = &mut self.nodes[at];
         given_back.retain(is_open);

@@ -1,8 +1,8 @@
 //! Runs drawn from seeds.
 
 use marrowgate_sim::{
-    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_UPGRADE, Seen,
-    Sweep, simulate,
+    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_READ_ERRORS,
+    FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -17,7 +17,7 @@ fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     // Only later seeds have read errors, large rivals and upgrades. A load is too seldom repeated,
     // and has a directed test.
     let elsewhere = [Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad];
-    let elsewhere = [&elsewhere[..], &Seen::OF_UPGRADES].concat();
+    let elsewhere = [&elsewhere[..], &Seen::OF_UPGRADES, &Seen::OF_MEMBERS].concat();
     for &seen in Seen::ALL.iter().filter(|it| !elsewhere.contains(it)) {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
@@ -33,6 +33,14 @@ fn seeds_with_read_errors_that_pass_lose_no_block() {
 fn seeds_with_large_rivals_charge_each_loser_once() {
     let sweep = passes((FIRST_SEED_WITH_LARGE_RIVALS..).take(100), None);
     assert!(sweep.seeds[Seen::PayingLoser] >= 10, "too few had a loser that paid:\n{sweep}");
+}
+
+#[test]
+fn seeds_with_members_accounts_let_only_their_keys_spend_and_conserve_money() {
+    let sweep = passes((FIRST_SEED_WITH_MEMBERS..).take(200), None);
+    for seen in Seen::OF_MEMBERS {
+        assert!(sweep.seeds[seen] >= 5, "too few reached: {}\n{sweep}", seen.words());
+    }
 }
 
 #[test]

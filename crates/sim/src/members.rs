@@ -1,0 +1,83 @@
+//! The traffic of members' accounts: invitations, claims, sponsored payments and calls, and changes
+//! of keys. Keys are drawn at random, so many transactions are signed by one that may not act.
+
+use marrowgate_types::{
+    Action, Address, Amount, ChainId, KeyChange, Motion, Order, Timestamp, invitation,
+};
+use rand::RngExt;
+
+use crate::setup::{address, key, pick};
+use crate::worker::Work;
+use crate::{Cluster, Setup};
+
+/// The keys that members' accounts may come to have.
+pub(crate) const DEVICES: usize = 3;
+/// What the sponsor pays for each member in a run: a few calls.
+pub(crate) const ALLOWANCE: Amount = Amount(6_000);
+/// Accounts 1 and 2 can be claimed. The invitation of this one expires at once.
+const UNCLAIMED: u32 = 3;
+
+pub(crate) fn account(number: u32) -> Address {
+    Address::of_member(Setup::worker(0), number)
+}
+
+/// A transaction's sender, its key and its action.
+pub(crate) type Act = (Address, Option<Address>, Action);
+
+fn order(order: Order, salt: u32) -> Act {
+    let motion =
+        Motion { guardian: Setup::worker(0), until: Timestamp(u64::MAX - u64::from(salt)), order };
+    (Setup::deployer(), None, Action::Guard { motion, approval: Some(0) })
+}
+
+fn pay(number: u32, amount: u128) -> Act {
+    (Setup::deployer(), None, Action::Transfer { to: account(number), amount: Amount(amount) })
+}
+
+/// Invites and sponsors the members.
+pub(crate) fn founding(cluster: &Cluster) -> Vec<Act> {
+    let invite = |batch, members, expires| {
+        let (inviter, delay_ms) = (address("inviter", batch), 2 * cluster.slot_ms());
+        order(Order::Invite { inviter, members: vec![members], expires, delay_ms }, 0)
+    };
+    vec![
+        order(Order::SetAllowance { amount: ALLOWANCE, period_ms: u64::MAX }, 0),
+        invite(0, (1, 2), Timestamp(u64::MAX)),
+        invite(1, (UNCLAIMED, UNCLAIMED), cluster.now().after_ms(4 * cluster.slot_ms())),
+        pay(UNCLAIMED, 77),
+    ]
+}
+
+pub(crate) fn draw(chain: ChainId, cluster: &mut Cluster) -> Act {
+    let random = &mut cluster.random;
+    let (number, salt) = (pick(random, &[1, 1, 2]), random.random());
+    let signer = address("device", pick(random, &[0, 0, 0, 1, 2]));
+    let other = address("device", random.random_range(0..DEVICES));
+    let action = match random.random_range(0..20) {
+        0..=3 => {
+            let (inviter, link) = (key("inviter", 0), address("link", 0));
+            let invitation = inviter.sign(&invitation(chain, account(number), link));
+            let claim = KeyChange::Claim { inviter: inviter.address(), invitation, key: signer };
+            return (account(number), Some(link), Action::Keys(claim));
+        }
+        4..=6 => return pay(pick(random, &[0, 0, number]), random.random_range(0..9_000)),
+        7 => return order(Order::ReplaceKeys { member: number, key: other }, salt),
+        8 => {
+            let (inviter, to) = (address("inviter", 1), address("user", 1));
+            return order(Order::TakeBack { inviter, members: vec![UNCLAIMED], to }, salt);
+        }
+        9 => Action::Keys(KeyChange::Add { key: other }),
+        10 => Action::Keys(KeyChange::Drop { key: pick(random, &[signer, other]) }),
+        11 => Action::Keys(KeyChange::Object),
+        12..=15 => {
+            let work = Work { salt: random.random(), ..Work::of(pick(random, &[3, 3, 200])) };
+            Action::Call(work.call(Setup::worker(0)))
+        }
+        _ => Action::transfer(
+            address("user", 1),
+            Amount(random.random_range(0..3)),
+            Some("m".into()),
+        ),
+    };
+    (account(number), Some(signer), action)
+}
