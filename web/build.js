@@ -6,7 +6,14 @@ import { build } from "esbuild";
 
 const root = import.meta.dirname;
 const outdir = join(root, "../crates/http/console");
-const bundled = ["preact", "@noble/ciphers", "@noble/curves", "@noble/hashes", "@scure/base"];
+const bundled = [
+  "preact",
+  "@noble/ciphers",
+  "@noble/curves",
+  "@noble/hashes",
+  "@scure/base",
+  "uqr",
+];
 
 async function notice(name) {
   return `${name}\n\n${await readFile(join(root, "node_modules", name, "LICENSE"), "utf8")}`;

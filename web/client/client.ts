@@ -146,6 +146,14 @@ export class Client {
     );
   }
 
+  /** The transaction that has a sender's nonce, or null if the node that answers knows of none. */
+  async transactionByNonce(
+    sender: api.Address,
+    nonce: api.Whole,
+  ): Promise<api.TransactionInfo | null> {
+    return unlessNotFound(this.#read(`/v1/accounts/${segment(sender)}/nonces/${BigInt(nonce)}`));
+  }
+
   /** A transaction as its sender signed it. */
   async signedTransaction(id: api.Hex): Promise<api.SignedTransaction> {
     return this.#http.request(`${transactionPath(id)}/signed`);

@@ -25,6 +25,7 @@ export {
   FIRST_SALT,
   isSigned,
   maxFee,
+  nonceOf,
   Signer,
   signBody,
   transactionId,

@@ -181,6 +181,12 @@ function randomBetween(start: number, end: number): number {
   return start + Number(new borsh.Reader(randomBytes(8)).unsigned(8) % BigInt(end - start));
 }
 
+/** The nonce for something that must be done at most once, on any number of devices. */
+export function nonceOf(name: string): number {
+  const draw = new borsh.Reader(borsh.digest("once", borsh.string(name))).unsigned(8);
+  return FIRST_NONCES.start + Number(draw % BigInt(FIRST_NONCES.end - FIRST_NONCES.start));
+}
+
 export function randomWord(): number {
   const nonce = randomBetween(FIRST_NONCES.start, FIRST_NONCES.end);
   return nonce - (nonce % NONCES_PER_WORD);

@@ -54,6 +54,14 @@ export function moment(ms: number | string): string {
   return date.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long" });
 }
 
+export function day(ms: number): string {
+  return new Date(ms).toLocaleDateString(undefined, { dateStyle: "medium" });
+}
+
+/** What the node's operator calls the chain's money. */
+export const CURRENCY =
+  globalThis.document?.querySelector<HTMLMetaElement>("meta[name=currency]")?.content ?? "coins";
+
 export function shorten(id: string): string {
   return `${id.slice(0, 9)}…${id.slice(-5)}`;
 }

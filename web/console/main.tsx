@@ -6,6 +6,12 @@ import { messageOf } from "../client/index.ts";
 import { useKey } from "./device.ts";
 import { shorten } from "./format.ts";
 import { Banner, useHealth } from "./health.tsx";
+import { ClaimPage, JoinPage } from "./member/claim.tsx";
+import { AddKeyPage, DevicesPage } from "./member/devices.tsx";
+import { HomePage } from "./member/home.tsx";
+import { useMembership } from "./member/membership.ts";
+import { ForMember } from "./member/parts.tsx";
+import { PayPage, RequestPage, type Terms } from "./member/pay.tsx";
 import { ChainContext } from "./node.ts";
 import { AccountPage } from "./pages/account.tsx";
 import { BallotPage } from "./pages/ballot.tsx";
@@ -20,7 +26,28 @@ import { Notice, Text } from "./parts/basics.tsx";
 import { Search } from "./parts/search.tsx";
 import { parseRoute, routes, useHash } from "./routes.ts";
 
-function Page({ hash }: { hash: string }) {
+function memberPage(page: string | undefined, parts: string[], hash: string) {
+  const [subject = "", id = ""] = parts;
+  switch (page) {
+    case "claim":
+      return <ClaimPage link={hash} />;
+    case "join":
+      return <InTreasury fund={subject}>{(it) => <JoinPage treasury={it} id={id} />}</InTreasury>;
+    case "request":
+      return <RequestPage address={subject} />;
+    case "member":
+      return <ForMember>{(it) => <HomePage key={it.account} member={it} />}</ForMember>;
+    case "devices":
+      return <ForMember>{(it) => <DevicesPage member={it} />}</ForMember>;
+    case "add-key":
+      return <ForMember>{(it) => <AddKeyPage member={it} added={subject} />}</ForMember>;
+    case "pay":
+      return <ForMember>{(it) => <PayPage member={it} terms={parts as Terms} />}</ForMember>;
+  }
+  return null;
+}
+
+function Page({ hash, isMember }: { hash: string; isMember: boolean }) {
   const [error] = useErrorBoundary();
   if (error)
     return (
@@ -28,9 +55,13 @@ function Page({ hash }: { hash: string }) {
         This page cannot be shown: <Text>{messageOf(error)}</Text>
       </Notice>
     );
-  const [page, subject = "", id = ""] = parseRoute(hash) ?? [];
+  const [page, ...parts] = parseRoute(hash) ?? [];
+  const [subject = "", id = ""] = parts;
+  const forMembers = memberPage(page === "" && isMember ? "member" : page, parts, hash);
+  if (forMembers) return <div class="stack narrow">{forMembers}</div>;
   switch (page) {
     case "":
+    case "chain":
       return <OverviewPage />;
     case "key":
       return <KeyPage />;
@@ -68,27 +99,33 @@ function Page({ hash }: { hash: string }) {
 }
 
 function Console() {
-  const [hash, key] = [useHash(), useKey()];
+  const [hash, key, member] = [useHash(), useKey(), useMembership()];
   const health = useHealth();
   const { chain } = health;
   return (
     <>
       <header class="top">
-        <a class="brand" href={routes.overview}>
+        <a class="brand" href="#/">
           <img src="icon.svg" alt="" width="26" height="26" />
           Marrowgate
         </a>
         <Search />
-        <a class="button" href={routes.key}>
-          {key ? <span class="mono">{shorten(key.address)}</span> : "Your key"}
-        </a>
+        {member && !key ? (
+          <a class="button" href={routes.member}>
+            Your money
+          </a>
+        ) : (
+          <a class="button" href={routes.key}>
+            {key ? <span class="mono">{shorten(key.address)}</span> : "Your key"}
+          </a>
+        )}
       </header>
       <main>
         <Banner {...health} />
         {chain && (
           <ChainContext.Provider value={chain}>
             <Fragment key={hash}>
-              <Page hash={hash} />
+              <Page hash={hash} isMember={!!member} />
             </Fragment>
           </ChainContext.Provider>
         )}
@@ -99,6 +136,8 @@ function Console() {
             Version <Text>{chain.status.version}</Text>
           </span>
         )}
+        <a href={routes.member}>Members</a>
+        <a href={routes.overview}>Chain</a>
         <a href="openapi.json">API</a>
         <a href="metrics">Metrics</a>
       </footer>

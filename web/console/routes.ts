@@ -5,7 +5,13 @@ import { useEffect, useState } from "preact/hooks";
 const to = (...parts: (string | number)[]) => `#/${parts.map(encodeURIComponent).join("/")}`;
 
 export const routes = {
-  overview: to(),
+  overview: to("chain"),
+  member: to("member"),
+  devices: to("devices"),
+  addKey: (key: string) => to("add-key", key),
+  join: (fund: string, id = "") => to("join", fund, id),
+  pay: (...terms: (string | undefined)[]) => to("pay", ...terms.map((term) => term ?? "")),
+  request: (address: string) => to("request", address),
   key: to("key"),
   producers: to("producers"),
   block: (height: number | string) => to("block", height),

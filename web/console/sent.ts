@@ -19,6 +19,7 @@ import {
   transactionId,
 } from "../client/index.ts";
 import { keyOf } from "./device.ts";
+import { keyFor } from "./member/membership.ts";
 import { LIVE, node, sender, useChain, useLoad } from "./node.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
@@ -78,16 +79,16 @@ function noteEnd(ended: TransactionInfo): void {
   amend(ended.id, { ended });
 }
 
-/** Signs with the open key, and begins to send. It throws only if nothing was signed. */
+/** Signs with the open key or the member's, and begins to send. It throws only if nothing was signed. */
 export async function signAndSend(
   from: Address,
   action: Action,
   about: Pick<Note, "subject" | "choice">,
 ): Promise<void> {
   const chain = chainId(await node.genesis());
-  const key = keyOf(from);
+  const key = keyOf(from) ?? (await keyFor(from));
   if (!key) throw new Error("the key is no longer open");
-  const transaction = new Signer(chain, key).sign(action);
+  const transaction = await new Signer(chain, key).forAccount(from).signAsync(action);
   const id = transactionId(transaction);
   sending.value = [...sending.value, id];
   rewrite((all) => [...all, { ...about, id, nonce: String(transaction.nonce) }]);

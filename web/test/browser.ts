@@ -40,6 +40,8 @@ function program() {
   const args = [
     `--host-resolver-rules=MAP ${HOST} 127.0.0.1, MAP * ~NOTFOUND`,
     "--no-proxy-server",
+    // The tests' own TLS proxy signs its certificate itself.
+    "--ignore-certificate-errors",
     "--disable-gpu",
   ];
   return { executablePath, args };
@@ -72,7 +74,8 @@ export async function visit(
   api: string,
   options?: BrowserContextOptions,
 ): Promise<Visit> {
-  const origin = `http://${HOST}:${new URL(api).port}`;
+  const { protocol, port } = new URL(api);
+  const origin = `${protocol}//${HOST}:${port}`;
   const page = await ("pages" in browser ? browser.newPage() : browser.newPage(options));
   const [faults, sent]: [string[], string[]] = [[], []];
   page.setDefaultTimeout(PATIENCE_MS);

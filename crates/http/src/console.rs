@@ -3,11 +3,18 @@
 //! Its policy lets a page load and ask nothing but this node, run no inline script and turn no
 //! string into markup. So text from the chain could do no harm even if the console mishandled it.
 
+use std::io::Read;
+use std::sync::{Arc, OnceLock};
+
 use axum::Router;
+use axum::body::Bytes;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use flate2::Compression;
+use flate2::read::GzEncoder;
 use marrowgate_types::Hash;
+use serde::{Deserialize, Serialize};
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
@@ -21,25 +28,73 @@ const FILES: [(&str, &str, &str); 4] = [
     ("/icon.svg", "image/svg+xml", include_str!("../console/icon.svg")),
 ];
 
-pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+/// The name of the chain's money: up to 12 letters or currency signs. So it is safe in markup.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Currency(String);
+
+impl Default for Currency {
+    fn default() -> Self {
+        Self("coins".into())
+    }
+}
+
+impl TryFrom<String> for Currency {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        let is_plain = name.chars().all(|c| c.is_alphabetic() || "$£¥€₹₩₦₱₺₽".contains(c));
+        let fits = is_plain && (1..=12).contains(&name.chars().count());
+        fits.then_some(Self(name)).ok_or("a currency is 1 to 12 letters or currency signs")
+    }
+}
+
+struct File {
+    media_type: &'static str,
+    tag: String,
+    content: Bytes,
+    /// A third of the size, which a phone on a slow link notices.
+    compressed: OnceLock<Bytes>,
+}
+
+pub(super) fn routes<S: Clone + Send + Sync + 'static>(currency: &Currency) -> Router<S> {
     FILES.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
-        let tag = format!("\"{:.32}\"", Hash::of(content.as_bytes()));
-        let serve = async move |request: HeaderMap| file(&request, &tag, media_type, content);
-        router.route(path, get(serve))
+        let content = match path {
+            "/" => content.replace("\"coins\"", &format!("\"{}\"", currency.0)).into(),
+            _ => Bytes::from(content),
+        };
+        // It is weak, because it stands for both encodings.
+        let tag = format!("W/\"{:.32}\"", Hash::of(&content));
+        let file = Arc::new(File { media_type, tag, content, compressed: OnceLock::new() });
+        router.route(path, get(async move |request: HeaderMap| file.serve(&request)))
     })
 }
 
-/// A browser asks again on every visit, so it never runs an old console against a newer node.
-fn file(request: &HeaderMap, tag: &str, media_type: &str, content: &'static str) -> Response {
-    let headers = [
-        (header::CONTENT_TYPE, media_type),
-        (header::CONTENT_SECURITY_POLICY, POLICY),
-        (header::CACHE_CONTROL, "no-cache"),
-        (header::ETAG, tag),
-    ];
-    if request.get(header::IF_NONE_MATCH).is_some_and(|held| held == tag) {
-        (StatusCode::NOT_MODIFIED, headers).into_response()
-    } else {
-        (headers, content).into_response()
+impl File {
+    /// A browser asks again on every visit, so it never runs an old console against a newer node.
+    fn serve(&self, request: &HeaderMap) -> Response {
+        let headers = [
+            (header::CONTENT_TYPE, self.media_type),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::CACHE_CONTROL, "no-cache"),
+            (header::VARY, "accept-encoding"),
+            (header::ETAG, &self.tag),
+        ];
+        let accepted = request.get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
+        if request.get(header::IF_NONE_MATCH).is_some_and(|held| *held == self.tag) {
+            (StatusCode::NOT_MODIFIED, headers).into_response()
+        } else if accepted.is_some_and(|all| all.split(',').any(|it| it.trim() == "gzip")) {
+            let compressed = self.compressed.get_or_init(|| gzip(&self.content)).clone();
+            (headers, [(header::CONTENT_ENCODING, "gzip")], compressed).into_response()
+        } else {
+            (headers, self.content.clone()).into_response()
+        }
     }
+}
+
+fn gzip(content: &[u8]) -> Bytes {
+    let mut compressed = Vec::new();
+    let mut encoder = GzEncoder::new(content, Compression::best());
+    encoder.read_to_end(&mut compressed).expect("memory does not fail");
+    compressed.into()
 }

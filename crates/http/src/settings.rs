@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use marrowgate_types::Units;
 use serde::{Deserialize, Serialize};
 
+use crate::console::Currency;
 use crate::cors::Origin;
 
 /// Where the HTTP API listens by default. Peers use the next port.
@@ -24,6 +25,8 @@ pub struct ApiSettings {
     /// opens could otherwise read a private node and send to it. Name the sites that you run.
     /// See `journal/connections.md`.
     pub allow_origins: Vec<Origin>,
+    /// What the console calls the chain's money.
+    pub currency: Currency,
     /// The units for which a view may run.
     pub max_view_units: Units,
     /// The units for which a simulation may run.
@@ -36,6 +39,7 @@ impl Default for ApiSettings {
             listen: (Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into(),
             max_connections: 20_000,
             allow_origins: Vec::new(),
+            currency: Currency::default(),
             max_view_units: Units(2_000_000),
             max_simulation_units: Units(40_000_000),
         }

@@ -1,8 +1,8 @@
 // One ballot: its question, the member's vote, and the tally.
 
 import type { Ballot, Treasury } from "../../client/index.ts";
-import { useKey } from "../device.ts";
 import { counted, moment, percent, share } from "../format.ts";
+import { useActor } from "../member/membership.ts";
 import { SLOW, useLoad } from "../node.ts";
 import { Bar, BlockLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
@@ -37,7 +37,7 @@ function Result({ ballot, tally }: { ballot: Ballot; tally: NonNullable<Ballot["
 }
 
 function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
-  const [key, timing] = [useKey(), useTiming(treasury, ballot)];
+  const [key, timing] = [useActor(), useTiming(treasury, ballot)];
   const open = timing?.open === true;
   const { text, choices, closes_ms } = ballot.question;
   return (

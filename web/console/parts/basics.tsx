@@ -2,7 +2,7 @@
 
 import type { ComponentChildren as Children } from "preact";
 import { useEffect } from "preact/hooks";
-import { coins, count, shorten, visible } from "../format.ts";
+import { CURRENCY, coins, count, shorten, visible } from "../format.ts";
 import { type Loading, useChain } from "../node.ts";
 import { routes } from "../routes.ts";
 
@@ -17,7 +17,7 @@ export function Coins({ amount, bare }: { amount: string | bigint; bare?: boolea
   return (
     <span class="number">
       {coins(amount, decimals)}
-      {!bare && <span class="unit"> coins</span>}
+      {!bare && <span class="unit"> {CURRENCY}</span>}
     </span>
   );
 }
@@ -93,7 +93,9 @@ export function Card(props: { title: string; aside?: Children; children: Childre
   return (
     <section class="card" aria-label={props.title}>
       <header>
-        <h2>{props.title}</h2>
+        <h2>
+          <Text>{props.title}</Text>
+        </h2>
         {props.aside && <span class="soft">{props.aside}</span>}
       </header>
       {props.children}

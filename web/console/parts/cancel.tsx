@@ -2,7 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { type Contract, type Hex, messageOf, type TransactionInfo } from "../../client/index.ts";
-import { useKey } from "../device.ts";
+import { useActor } from "../member/membership.ts";
 import { confirmed, node, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, signAndSend, useAttempts } from "../sent.ts";
 import { Card, Notice, Text, TransactionLink } from "./basics.tsx";
@@ -160,7 +160,7 @@ function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo
 
 /** A cancel names a nonce of its own sender, so no other key may be offered the button. */
 export function Cancel(props: Cancelling & { info: TransactionInfo | null }) {
-  const [key, { info }] = [useKey(), props];
+  const [key, { info }] = [useActor(), props];
   const open = info && !props.cancelled && isOpen(info);
   if (!open && props.attempts.length === 0) return null;
   return (

@@ -3,6 +3,7 @@
 import { useState } from "preact/hooks";
 import { Key, messageOf } from "../../client/index.ts";
 import { openKey, type Remembered, unlock, useKeys } from "../device.ts";
+import { routes } from "../routes.ts";
 import { AccountLink, Notice } from "./basics.tsx";
 import { Deliberate } from "./deliberate.tsx";
 import { PassphraseForm } from "./passphrase.tsx";
@@ -31,6 +32,9 @@ export function KeyForm() {
         </>
       )}
       <KeyFileForm />
+      <p class="soft">
+        If you have a passkey instead, <a href={routes.member}>sign in</a>.
+      </p>
     </>
   );
 }

@@ -2,8 +2,8 @@
 
 import { useState } from "preact/hooks";
 import type { Member, StatementLine, Treasury, Who } from "../../client/index.ts";
-import { useKey } from "../device.ts";
 import { count } from "../format.ts";
+import { useActor } from "../member/membership.ts";
 import { type Loading, SLOW, useLoad } from "../node.ts";
 import { AccountLink, Notice, Text } from "./basics.tsx";
 
@@ -11,7 +11,7 @@ const ADDRESS_LENGTH = 61;
 
 /** The member who was looked up, or else the owner of the key. */
 export function useMember(): [Who | null, (who: Who) => void] {
-  const [key, [who, choose]] = [useKey(), useState<Who | null>(null)];
+  const [key, [who, choose]] = [useActor(), useState<Who | null>(null)];
   return [who ?? (key && { Address: key.address }), choose];
 }
 

@@ -9,6 +9,7 @@ import {
   type Ballot,
   MAX_REPLACED,
   maxFee,
+  memberNumber,
   messageOf,
   type Standing,
   type Treasury,
@@ -124,24 +125,32 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
   const busy = sending || signing;
   const [choice, setChoice] = useState<number | null>(null);
   const { genesis, moving } = useChain();
+  const isMember = memberNumber(voter) !== null;
   // The vote is made ready before the press, which then needs no answer from the node. So it names
   // no vote that was cast after the press.
   const quote = useLoad(
     async () => {
       if (choice === null) return null;
-      const [seen, { balance }] = await Promise.all([
+      const [seen, { balance }, { sponsorship }] = await Promise.all([
         treasury.seenVotes(voter, ballot.id),
         confirmed.account(voter),
+        isMember ? confirmed.accountKeys(voter) : { sponsorship: "0" },
       ]);
       const nonces = [...new Set([...signed, ...seen.map(({ nonce }) => nonce)])];
       const replaces = nonces.slice(0, MAX_REPLACED);
-      return { ...(await treasury.prepareVote(voter, ballot.id, choice, replaces)), balance };
+      return {
+        ...(await treasury.prepareVote(voter, ballot.id, choice, replaces)),
+        balance,
+        sponsorship,
+      };
     },
     [choice, ...signed],
     SLOW,
   );
-  const fee = quote.value && maxFee(quote.value.action, genesis.params.unit_price);
-  const affordable = quote.value && fee && BigInt(quote.value.balance) >= BigInt(fee);
+  const fee = quote.value && maxFee(quote.value.action, genesis.params.unit_price, isMember);
+  const isSponsored = quote.value && fee && BigInt(quote.value.sponsorship) >= BigInt(fee);
+  const affordable =
+    isSponsored || (quote.value && fee && BigInt(quote.value.balance) >= BigInt(fee));
   const send = async () => {
     if (!quote.value || choice === null) return;
     onTrouble(null);
@@ -175,10 +184,17 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
         </Deliberate>
         {fee && (
           <span class="soft">
-            Fee: at most <Coins amount={fee} />
+            {isSponsored ? (
+              "The cooperative pays the fee."
+            ) : (
+              <>
+                Fee: at most <Coins amount={fee} />
+              </>
+            )}
           </span>
         )}
       </div>
+      <p class="soft">Anyone can see how you vote, under your member id.</p>
       {signing && choice !== null && (
         <Notice tone="plain">
           Signing your vote for <Choice ballot={ballot} index={choice} />…

@@ -44,6 +44,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         senders: members.div_ceil(200),
         request_size: 5,
         resend: true,
+        keyless: true,
         ..Load::default()
     };
     let scenario = Scenario {

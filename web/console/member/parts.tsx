@@ -1,0 +1,115 @@
+// The pieces that a member's pages share.
+
+import type { ComponentChildren as Children } from "preact";
+import { useState } from "preact/hooks";
+import { encode } from "uqr";
+import { type Address, memberAddress, messageOf, Treasury } from "../../client/index.ts";
+import { confirmed, node } from "../node.ts";
+import { Card, Notice, Text } from "../parts/basics.tsx";
+import { Deliberate } from "../parts/deliberate.tsx";
+import { madeFor, signIn, useMembership } from "./membership.ts";
+import { type Membership, recognise } from "./passkey.ts";
+
+/** A button for work that takes a while and may fail. It takes no press while it is at work. */
+export function Act(props: {
+  work: () => Promise<unknown>;
+  primary?: boolean;
+  disabled?: boolean;
+  children: Children;
+}) {
+  const [[busy, error], setState] = useState<[boolean, string | null]>([false, null]);
+  const press = async () => {
+    setState([true, null]);
+    setState([false, await props.work().then(() => null, messageOf)]);
+  };
+  return (
+    <>
+      <Deliberate primary={props.primary} disabled={busy || props.disabled} press={press}>
+        {busy ? "Working…" : props.children}
+      </Deliberate>
+      {error && (
+        <Notice tone="bad">
+          <Text>{sentence(error)}</Text>
+        </Notice>
+      )}
+    </>
+  );
+}
+
+export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
+
+/** A page of this console, as a QR code that a phone's camera opens, and as a link to copy. */
+export function SharedLink({ route, label }: { route: string; label: string }) {
+  const link = new URL(route, location.href).href;
+  const { size, data } = encode(link, { border: 4 });
+  const squares = data.flatMap((row, y) =>
+    row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : "")),
+  );
+  return (
+    <>
+      <svg
+        class="qr"
+        viewBox={`0 0 ${size} ${size}`}
+        role="img"
+        aria-label={label}
+        data-link={link}
+      >
+        <path d={squares.join("")} />
+      </svg>
+      <Copy text={link}>Copy the link</Copy>
+    </>
+  );
+}
+
+export function Copy({ text, children }: { text: string; children: Children }) {
+  const [copied, setCopied] = useState<string | null>(null);
+  if (!navigator.clipboard) return null;
+  const copy = () => navigator.clipboard.writeText(text).then(() => setCopied(text));
+  return (
+    <button type="button" onClick={copy}>
+      {copied === text ? "Copied" : children}
+    </button>
+  );
+}
+
+/** The id of the member who has an account, if the treasury knows one. */
+export async function idOf(treasury: Address, account: Address): Promise<string | null> {
+  const found = await Treasury.open(node, treasury);
+  return (await found?.member({ Address: account }))?.id ?? null;
+}
+
+async function signInWithPasskey(): Promise<void> {
+  const { number, treasury, key, passkey } = await recognise();
+  const register = (await node.contract(treasury))?.info.reads[0];
+  if (!register) throw new Error("that passkey is for another cooperative's chain");
+  const account = memberAddress(register, number);
+  const made = madeFor(account);
+  const derived = key && { account, treasury, key, passkey, isLocal: false };
+  const membership = made?.passkey === passkey ? made : derived;
+  if (!membership || !(await confirmed.accountKeys(account)).keys.includes(membership.key)) {
+    throw new Error(
+      "that passkey does not open your account here. Add this device from one that does, or ask the cooperative for a new key",
+    );
+  }
+  signIn(membership);
+}
+
+/** Shows its children to a member, and the way in to anyone else. */
+export function ForMember({ children }: { children: (member: Membership) => Children }) {
+  const member = useMembership();
+  if (member) return <>{children(member)}</>;
+  return (
+    <Card title="Sign in">
+      <p>
+        If you have set up your account, use your passkey. Otherwise open the link that the
+        cooperative sent you.
+      </p>
+      <Act primary work={signInWithPasskey}>
+        Sign in with your passkey
+      </Act>
+      <p class="soft">
+        If you have lost it, open the link from the cooperative again, or ask them for their page.
+      </p>
+    </Card>
+  );
+}
