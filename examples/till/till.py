@@ -52,26 +52,44 @@ def book_page(books: sqlite3.Connection, api: str, address: str) -> bool:
     with books:
         # A second till on the same file waits here, and then reads this one's cursor.
         books.execute("begin immediate")
-        place = books.execute("select cursor from places where address = ?", [address]).fetchone()
+        place = books.execute(
+            "select cursor from places where address = ?", [address]
+        ).fetchone()
         page = fetch(api, address, place[0] if place else "0")
         payments = [
-            (address, it["time"], it["transaction"], it["counterparty"], it["amount"], it.get("memo"))
+            (
+                address,
+                it["time"],
+                it["transaction"],
+                it["counterparty"],
+                it["amount"],
+                it.get("memo"),
+            )
             for it in page["entries"]
             if it["reason"] in ("transfer", "payment")
             and not it["amount"].startswith("-")
             and it["counterparty"] != address
         ]
         books.executemany("insert into payments values (?, ?, ?, ?, ?, ?)", payments)
-        books.execute("insert or replace into places values (?, ?)", [address, page["cursor"]])
+        books.execute(
+            "insert or replace into places values (?, ?)", [address, page["cursor"]]
+        )
     for *_, payer, amount, reference in payments:
-        print(json.dumps({"payer": payer, "amount": amount, "reference": reference}), flush=True)
+        print(
+            json.dumps({"payer": payer, "amount": amount, "reference": reference}),
+            flush=True,
+        )
     return bool(page["more"])
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description="Books each payment to an address once.")
+    parser = argparse.ArgumentParser(
+        description="Books each payment to an address once."
+    )
     parser.add_argument("address")
-    parser.add_argument("--api", default="http://127.0.0.1:7400", help="an archive node")
+    parser.add_argument(
+        "--api", default="http://127.0.0.1:7400", help="an archive node"
+    )
     parser.add_argument("--books", default="till.sqlite", help="the database")
     parser.add_argument("--once", action="store_true", help="end when all is booked")
     args = parser.parse_args()
