@@ -40,6 +40,13 @@ class Register:
     """How often the officers have changed."""
     changed_ms: int = 0
     appointed_ms: int = 0
+    changed: Mapping[str, int] = field(default_factory=dict)
+    """The revision that last changed each id."""
+    moved: Mapping[str, str] = field(default_factory=dict)
+    """Where each retired address's member went."""
+
+    def forward(self, address: str) -> str:
+        return self.forward(self.moved[address]) if address in self.moved else address
 
     @cached_property
     def by_address(self) -> dict[str, Member]:
@@ -61,7 +68,7 @@ class Proposal:
     action: str
     term: int
     revision: int | None
-    """The register that it is for, if it depends on the members."""
+    """Under rules 3: the register that it is for, if it depends on the members."""
     cancels: int | None
     """How many cancels its contract had counted, if it depends on that."""
 
@@ -70,14 +77,22 @@ class Proposal:
             self.term == books.register.term
             and self.revision in (None, books.register.revision)
             and self.cancels in (None, books.cancels)
+            and not self.is_overtaken(books.register, books.records.get(self, books.register).revision)
         )
+
+    def is_overtaken(self, register: Register, since: int) -> bool:
+        """Whether it amends a member who has changed after that revision."""
+        changes = json.loads(self.action).get("Amend", [])
+        return any(register.changed.get(case_of(change)[1]["id"], 0) > since for change in changes)
 
 
 @dataclass(frozen=True)
 class Payment:
     order: Json
     register: Register
+    """That of the record date."""
     height: int
+    at_start: Register
 
     @cached_property
     def credits(self) -> list[tuple[str, int]]:
@@ -85,8 +100,11 @@ class Payment:
         if kind == "Withdrawal":
             return [(terms["to"], amount)]
         return [
-            (member.address, amount if kind == "Grant" else self.register.dividend(amount, member))
-            for member in self.register.members.values()
+            (
+                self.at_start.forward(it.address),
+                amount if kind == "Grant" else self.register.dividend(amount, it),
+            )
+            for it in self.register.members.values()
         ]
 
     @cached_property
@@ -123,6 +141,8 @@ class Books:
 
     register: Register
     approvals: Mapping[Proposal, frozenset[str]] = field(default_factory=dict)
+    records: Mapping[Proposal, Register] = field(default_factory=dict)
+    """The register at each pending proposal's first approval."""
     payments: Mapping[str, Payment] = field(default_factory=dict)
     ballots: Mapping[str, Ballot] = field(default_factory=dict)
     cancels: int = 0
@@ -185,7 +205,8 @@ class Run:
     def proposal(self, action: Json) -> Proposal:
         kind, _ = case_of(action["kind"] if self.role == "fund" else action)
         register = self.books.register
-        revision = register.revision if kind in ("Dividend", "Grant", "Open", "Amend") else None
+        names_revision = not self.basis and kind in ("Dividend", "Grant", "Open", "Amend")
+        revision = register.revision if names_revision else None
         cancels = None if kind == "SetOfficers" else self.books.cancels
         return Proposal(json.dumps(action), register.term, revision, cancels)
 
@@ -194,7 +215,7 @@ class Run:
         if self.basis:
             return (
                 self.basis["term"] != proposal.term
-                or proposal.revision not in (None, self.basis["revision"])
+                or proposal.is_overtaken(self.books.register, self.basis["revision"])
                 or proposal.cancels not in (None, self.basis["cancels"])
             )
         register, waited = self.books.register, self.held_ms < self.time_ms
@@ -213,18 +234,25 @@ class Run:
         return Effect(CHECK_OF[self.role], what, books, result)
 
     def approved_by(self, proposal: Proposal, officers: frozenset[str]) -> Books:
-        approvals = {**self.books.approvals, proposal: officers}
-        return replace(self.books, approvals={key: by for key, by in approvals.items() if by})
+        approvals = {key: by for key, by in {**self.books.approvals, proposal: officers}.items() if by}
+        records = {**self.books.records, proposal: self.record(proposal)}
+        return replace(self.books, approvals=approvals, records={key: records[key] for key in approvals})
+
+    def record(self, proposal: Proposal) -> Register:
+        present = self.books.register
+        return self.books.records.get(proposal, present) if proposal.stands(self.books) else present
 
     def approve(self, proposal: Proposal) -> Effect:
-        earlier = self.books.approvals.get(proposal, frozenset())
+        earlier = self.books.approvals.get(proposal) if proposal.stands(self.books) else None
+        earlier = earlier or frozenset()
         officers, threshold = earlier | {self.caller}, self.books.register.threshold
-        acts: dict[Role, Callable[[Books, Json], Effect]] = {
+        acts: dict[Role, Callable[[Books, Json, Register], Effect]] = {
             "register": self.amend,
             "fund": self.pay,
             "ballots": self.put,
         }
-        taken = acts[self.role](self.approved_by(proposal, frozenset()), json.loads(proposal.action))
+        action, record = json.loads(proposal.action), self.record(proposal)
+        taken = acts[self.role](self.approved_by(proposal, frozenset()), action, record)
         if self.lapsed_in_line(proposal) and taken.what not in (REPEATED, OTHER_TERMS, OVER):
             return Effect(APPROVALS, "approvals that lapsed in line")
         if len(officers) >= threshold or taken.what in (REPEATED, OTHER_TERMS, OVER):
@@ -239,7 +267,7 @@ class Run:
             proposal=proposal,
         )
 
-    def amend(self, books: Books, action: Json) -> Effect:
+    def amend(self, books: Books, action: Json, _: Register) -> Effect:
         (kind, terms), register = case_of(action), books.register
         if kind == "SetOfficers":
             officers, threshold = tuple(terms["addresses"]), terms["threshold"]
@@ -247,6 +275,7 @@ class Run:
             register = replace(register, appointed_ms=self.time_ms)
             return self.done("changes of officers", replace(books, register=register), {"Done": {}})
         members, retired = dict(register.members), set(register.retired)
+        changed, moved = dict(register.changed), dict(register.moved)
         for change, to in map(case_of, terms):
             old = members.pop(to["id"], None)
             taken = retired | {member.address for member in members.values()}
@@ -254,20 +283,22 @@ class Run:
                 return self.refuse("refusals of an amendment")
             if change == "Move" and old:
                 retired.add(old.address)
+                moved[old.address] = to["address"]
+            changed[to["id"]] = register.revision + 1
             if change != "Remove":
                 members[to["id"]] = Member(**(asdict(old) if old else {}) | to)
         register = replace(
             register, members=members, retired=frozenset(retired), revision=register.revision + 1
         )
-        register = replace(register, changed_ms=self.time_ms)
+        register = replace(register, changed_ms=self.time_ms, changed=changed, moved=moved)
         return self.done("amendments", replace(books, register=register), {"Done": register.summary()})
 
-    def pay(self, books: Books, order: Json) -> Effect:
+    def pay(self, books: Books, order: Json, record: Register) -> Effect:
         if earlier := books.payments.get(order["id"]):
             if earlier.order != order:
                 return self.refuse(OTHER_TERMS)
             return self.done(REPEATED, self.books, {"AlreadyDone": earlier.shown})
-        payment = Payment(order, books.register, self.height)
+        payment = Payment(order, record, self.height, books.register)
         books = replace(books, payments={**books.payments, order["id"]: payment})
         paid = self.done(f"{case_of(order['kind'])[0].lower()}s", books, {"Done": payment.shown})
         return replace(paid, credits=payment.credits)
@@ -275,11 +306,11 @@ class Run:
     def keep(self, what: str, books: Books, id: str, ballot: Ballot, result: Json) -> Effect:
         return self.done(what, replace(books, ballots={**books.ballots, id: ballot}), result)
 
-    def put(self, books: Books, action: Json) -> Effect:
+    def put(self, books: Books, action: Json, record: Register) -> Effect:
         kind, terms = case_of(action)
         ballot = books.ballots.get(terms["id"])
         if kind == "Open" and not ballot:
-            ballot = Ballot(terms["question"], books.register)
+            ballot = Ballot(terms["question"], record)
             if ballot.is_over(self.held_ms, self.halts):
                 return self.refuse("refusals to open a ballot too late")
             opened = self.keep("ballots", books, terms["id"], ballot, {"Done": ballot.shown()})

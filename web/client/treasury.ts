@@ -22,12 +22,54 @@ export interface RegisterSummary {
   import: { chunks: number; loaded: number } | null;
 }
 
+/** How a dividend turns a member's exact share into what they are paid. */
+export interface Terms {
+  round_to: Amount;
+  minimum: Amount;
+  withheld_ppm: number;
+}
+
+/** What the officers approve of a list, beside its total. */
+export interface List {
+  root: string;
+  chunks: number;
+  rows: string;
+  withheld: Amount;
+  retained: Amount;
+  revision: string;
+}
+
+export interface Order {
+  id: string;
+  kind:
+    | "Dividend"
+    | "Grant"
+    | { Withdrawal: { to: Address } }
+    | { DividendWith: Terms }
+    | { List: List };
+  amount: Amount;
+}
+
+/** A dividend's terms, or null for any other payment. */
+export function termsOf({ kind }: Order): Terms | null {
+  if (kind === "Dividend") return { round_to: "1", minimum: "0", withheld_ppm: 0 };
+  return typeof kind === "object" && "DividendWith" in kind ? kind.DividendWith : null;
+}
+
+export function listOf({ kind }: Order): List | null {
+  return typeof kind === "object" && "List" in kind ? kind.List : null;
+}
+
+/** What a dividend pays and withholds for an exact share. */
+export function portion(terms: Terms, share: bigint): { paid: bigint; withheld: bigint } {
+  const step = BigInt(terms.round_to);
+  const steps = (share / step) * step < BigInt(terms.minimum) ? 0n : share / step;
+  const withheld = ((steps * BigInt(terms.withheld_ppm) + 500_000n) / 1_000_000n) * step;
+  return { paid: steps * step - withheld, withheld };
+}
+
 export interface Payment {
-  order: {
-    id: string;
-    kind: "Dividend" | "Grant" | { Withdrawal: { to: Address } };
-    amount: Amount;
-  };
+  order: Order;
   paid: Amount;
   members: string;
   total_shares: string;
@@ -37,7 +79,11 @@ export interface Payment {
 
 export interface Row {
   member: Member;
+  /** What they get, after what is withheld and retained. */
   amount: Amount;
+  withheld: Amount;
+  retained: Amount;
+  note: string;
 }
 
 export interface StatementLine {

@@ -1,6 +1,6 @@
 //! The ballots: questions put to a treasury's members, and their weighted tallies.
 //!
-//! Opening a ballot keeps a snapshot of the register, its *roll*. A vote is stored under the
+//! A ballot keeps the register of its record date, its *roll*. A vote is stored under the
 //! member's row in the roll and weighs their shares there, so shares that move afterwards cannot be
 //! counted twice, and a member has one vote whatever becomes of their id and their key.
 //!
@@ -16,13 +16,14 @@ use marrowgate_sdk::moved_deadline;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     Ballot, BallotAction, Basis, Decision, LastVote, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_ID_BYTES,
-    MAX_QUESTION_BYTES, MAX_REPLACED, NO_UNPAID_RECOVERY, Proposal, ProposalId, Question, Standing,
-    Tally, Who, check_text, skeleton,
+    MAX_QUESTION_BYTES, MAX_REPLACED, Member, NO_UNPAID_RECOVERY, Proposal, ProposalId, Question,
+    RecordDate, Standing, Tally, Who, check_text, skeleton,
 };
 use treasury_core::approvals::{Approvals, Proposals, require_no_cancel_meanwhile};
 use treasury_core::identity::Claim;
 use treasury_core::labels;
 use treasury_core::layout::{RECOVERY, Register, member};
+use treasury_core::record_dates::Record;
 
 use crate::roll::Roll;
 use crate::votes::Replaces;
@@ -198,6 +199,12 @@ mod methods {
         Some(if poll.closed { moved.unwrap_or(closes_ms) } else { moved_deadline(closes_ms) })
     }
 
+    /// The record date of a proposal to open a ballot, if it is pending.
+    #[view]
+    fn record_date(action: BallotAction) -> Option<RecordDate> {
+        APPROVALS.record_of(&action).map(Record::date)
+    }
+
     #[view]
     fn ballot(id: String) -> Option<Ballot> {
         POLLS.get(&id).map(|poll| poll.ballot())
@@ -215,6 +222,12 @@ mod methods {
         let roll = Poll::of(&ballot).roll(&ballot);
         let seat = roll.claim_of(&who).seat()?;
         Some(Standing { choice: votes::of(&roll, &seat).map(|it| it.choice), member: member(seat) })
+    }
+
+    /// The row of a ballot's roll that has this address, whoever it belongs to now.
+    #[view]
+    fn roll_at(ballot: String, address: Address) -> Option<Member> {
+        Poll::of(&ballot).roll(&ballot).register.member(&Who::Address(address))
     }
 
     /// Whether a member has no `standing` only because 0.1.0 recorded too little to find their row.
@@ -265,7 +278,7 @@ fn decide(action: BallotAction, basis: Option<Basis>) -> Decision<Ballot> {
             require!(poll.closes_ms.is_none(), "the ballot stays open until its deadline");
         }
     }
-    APPROVALS.decide(action, basis, |action, _| take(action))
+    APPROVALS.decide(action, basis, |action, mandate| take(action, mandate.record.register))
 }
 
 fn check_question(Question { text, choices, closes_ms }: &Question) {
@@ -287,11 +300,11 @@ fn check_question(Question { text, choices, closes_ms }: &Question) {
     require!(closes_ms.is_none_or(|ms| ms > context().time_ms), "the deadline has already passed");
 }
 
-fn take(action: BallotAction) -> Ballot {
+fn take(action: BallotAction, roll: Register) -> Ballot {
     match action {
         BallotAction::Open { id, question } => {
-            let summary = REGISTER.weighable();
-            REGISTER.0.keep(&id);
+            let summary = roll.weighable();
+            roll.0.keep(&id);
             labels::enter(&id);
             let number = BALLOT_COUNT.get().unwrap_or(0);
             BALLOT_COUNT.set(&(number + 1));

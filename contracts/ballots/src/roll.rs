@@ -68,10 +68,7 @@ impl Roll {
         match holder.map(|holder| self.row_of(&Person::seated(holder))) {
             // The first release recorded a leaver whose id was reused as it did a change of address.
             None if leaver.is_none() && last.as_ref().is_some_and(may_have_left) => Claim::Unknown,
-            None => leaver.map_or(Claim::Absent, leavers_row),
-            Some(Claim::Absent) => {
-                leaver.and_then(|it| leavers_row(it).seat()).map_or(Claim::Absent, Claim::Own)
-            }
+            None | Some(Claim::Absent) => leaver.map_or(Claim::Absent, leavers_row),
             // The first release may have given them the key while the call waited.
             Some(Claim::Own(_)) if REGISTER.has_waited_since_first_release() => Claim::Unknown,
             Some(claim) => claim,

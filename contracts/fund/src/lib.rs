@@ -1,37 +1,49 @@
 //! The fund: the contract that holds a treasury's money, and whose address names the treasury.
 //!
 //! An order's id is paid at most once. A dividend's rows are not stored: the fund keeps the
-//! snapshot of the register that it paid from, and works them out again on request.
+//! register of its record date, and works them out again on request.
 
 #![no_std]
 
+mod lists;
+mod payout;
+mod rows;
+
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Basis, Decision, FundAction, Member, NOBODY, Order, Page, Payment, PaymentKind, Proposal,
-    ProposalId, Row, StatementLine, Who, check_new_name, check_title, share_of,
+    Basis, Decision, FundAction, ListChunk, NOBODY, Order, Page, Particulars, Payee, Payment,
+    PaymentKind, Proposal, ProposalId, Prospect, Row, StatementLine, Terms, Upload, Who,
+    check_new_name, check_title,
 };
 use treasury_core::approvals::{Approvals, Proposals};
-use treasury_core::identity::Claim;
-use treasury_core::labels;
-use treasury_core::layout::{Register, member};
+use treasury_core::layout::{Register, TOTALS};
+use treasury_core::record_dates::Record;
+use treasury_core::{labels, page};
+
+use crate::rows::Rows;
 
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = true);
 
 /// Room for the longest order, its title and its basis.
-const MAX_INPUT_BYTES: usize = 384;
+const MAX_INPUT_BYTES: usize = 448;
+/// Room for that, a chunk of a list and its proof.
+const MAX_CHUNK_BYTES: usize = 9_600;
 /// Each line of a statement opens a kept snapshot, and a call may open 16.
 const DIVIDENDS_PER_PAGE: usize = 16;
+const MAX_MEMO_BYTES: usize = 32;
+const PAYMENTS_PER_PAGE: usize = 500;
 
 const REGISTER: Register = Register::NAMED;
 const PROPOSALS: Proposals<FundAction> = Map::new(b'p');
 const APPROVALS: Approvals<FundAction> = Approvals::new(PROPOSALS, REGISTER, kept_by);
 const BALLOTS: Value<Address> = Value::new(b'b');
 const PAYMENTS: Map<String, Payment> = Map::new(b'i');
+const PARTICULARS: Map<String, Particulars> = Map::new(b'7');
 /// The id that each proposal paid.
 const PAID_PROPOSALS: Map<ProposalId, String> = Map::new(b'P');
 /// By the hash of an order: what it is for, in its proposer's words.
 const TITLES: Map<[u8; 32], String> = Map::new(b't');
-/// The dividends' ids, numbered from 0 in the order in which they were paid.
+/// The ids of the dividends and lists, numbered from 0 in the order in which they were paid.
 const DIVIDENDS: Map<u32, String> = Map::new(b'd');
 const DIVIDEND_COUNT: Value<u32> = Value::new(b'n');
 
@@ -41,6 +53,10 @@ mod methods {
 
     #[event]
     struct Paid(Payment);
+
+    /// What a recipient's history shows as the payment's reference: the start of its id.
+    #[event]
+    struct Memo(String);
 
     /// Records where the ballots are, so that the fund's address leads to the whole treasury.
     #[init]
@@ -98,29 +114,50 @@ mod methods {
         APPROVALS.revoke_all(proposal)
     }
 
+    /// Begins the upload of a list, and keeps the present register as its record date.
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn begin_list(order: Order) {
+        check_new_id(&order.id, true);
+        lists::begin(order);
+    }
+
+    /// Loading a chunk again changes nothing, so a client can resend whatever it is unsure of.
+    #[call(guard = officers_only, max_input = MAX_CHUNK_BYTES)]
+    fn load_list(order: Order, chunk: ListChunk) {
+        lists::load(&order, &chunk);
+    }
+
+    /// Removes a list that is neither paid nor proposed.
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn discard_list(order: Order) {
+        let is_paid = PAYMENTS.get(&order.id).is_some_and(|paid| paid.order == order);
+        require!(!is_paid, "this list has been paid");
+        let action = FundAction { order, revision: None };
+        require!(!APPROVALS.is_pending(&action), "this list is proposed: revoke that first");
+        lists::discard(&action.order);
+    }
+
     fn decide(order: Order, basis: Option<Basis>) -> Decision<Payment> {
-        if let Some(payment) = PAYMENTS.get(&order.id) {
-            let id = &order.id;
-            require!(payment.order == order, "{id} was already paid, on other terms: use a new id");
+        if let Some(payment) = PAYMENTS.get(&order.id).filter(|paid| paid.order == order) {
             return Decision::AlreadyDone(payment);
         }
-        labels::check(&order.id);
-        if let Err(why) = check_new_name(&order.id) {
-            require!(!basis.is_some_and(Basis::is_current), "the id {why}");
-        }
-        require!(order.amount > Amount::ZERO, "the amount is zero");
-        let revision = match order.kind {
-            PaymentKind::Dividend => Some(REGISTER.weighable().revision),
-            PaymentKind::Grant => Some(REGISTER.settled().revision),
-            PaymentKind::Withdrawal { to } => {
-                check_payee(&to);
-                None
-            }
-        };
-        APPROVALS.decide(FundAction { order, revision }, basis, |action, proposal| {
-            PAID_PROPOSALS.insert(&proposal, &action.order.id);
-            let paid = Paid(pay(action.order));
+        let current = basis.filter(|basis| basis.is_current());
+        check_new_id(&order.id, current.is_some());
+        check_terms(&order);
+        let is_old_payout = current.is_none() && order.kind.pays_members();
+        let revision = is_old_payout.then(|| REGISTER.settled().revision);
+        APPROVALS.decide(FundAction { order, revision }, basis, |action, mandate| {
+            let FundAction { order, .. } = action;
+            let record = lists::record_of(&order).unwrap_or(mandate.record);
+            current.inspect(|signed| check_growth(&order, record, signed.revision));
+            let (payment, particulars) = payout::pay(order, record, mandate.approvers);
+            enter(&payment, record);
+            PARTICULARS.insert(&payment.order.id, &particulars);
+            PAID_PROPOSALS.insert(&mandate.proposal, &payment.order.id);
+            let paid = Paid(payment);
             emit(&paid);
+            let id = &paid.0.order.id;
+            emit(&Memo(id[..id.floor_char_boundary(MAX_MEMO_BYTES)].into()));
             paid.0
         })
     }
@@ -157,38 +194,88 @@ mod methods {
         APPROVALS.recorded_action(term, proposal).map(|action| action.order)
     }
 
-    /// A page of the dividends, oldest first. An empty page is the end.
+    /// What is recorded of a payment beside it, unless an earlier release made it.
+    #[view]
+    fn particulars(id: String) -> Option<Particulars> {
+        PARTICULARS.get(&id)
+    }
+
+    /// A page of all payments with their particulars and titles, in the order of their ids. An empty
+    /// page is the end.
+    #[view]
+    fn payments(after: Option<String>) -> Vec<(Payment, Option<Particulars>, Option<String>)> {
+        let all = PAYMENTS.iter_from(&after.clone().unwrap_or_default());
+        let later = all.filter(|(id, _)| Some(id) != after.as_ref()).take(PAYMENTS_PER_PAGE);
+        page(later.map(|(id, payment)| {
+            let title = TITLES.get(&hash_of(&payment.order));
+            (payment, PARTICULARS.get(&id), title)
+        }))
+    }
+
+    /// A page of the dividends and lists, oldest first. An empty page is the end.
     #[view]
     fn dividends(skip: u32) -> Vec<Payment> {
         let ids = DIVIDENDS.iter_from(&skip).take(DIVIDENDS_PER_PAGE);
         ids.filter_map(|(_, id)| PAYMENTS.get(&id)).collect()
     }
 
-    /// What a past dividend paid each member.
+    /// What a past dividend or list paid each member.
     #[view]
     fn rows(id: String, from: Option<Address>, limit: Option<u32>) -> Page<Row> {
-        let dividend = PAYMENTS.get(&id).or_fail(NO_SUCH_DIVIDEND);
-        let (amount, total_shares) = (dividend.order.amount, dividend.total_shares);
-        paid_from(&dividend).page(from, limit, |member| row(member, amount, total_shares))
+        let payment = PAYMENTS.get(&id).filter(|it| it.order.kind.has_rows());
+        Rows::paid(&payment.or_fail("no dividend with this id has been paid")).page(from, limit)
     }
 
-    /// What a dividend of `amount` would pay each member now.
+    /// What a plain dividend of `amount` would pay each member now.
     #[view]
     fn dry_run(amount: Amount, from: Option<Address>, limit: Option<u32>) -> Page<Row> {
-        let total_shares = REGISTER.weighable().total_shares;
-        REGISTER.page(from, limit, |member| row(member, amount, total_shares))
+        let order = Order { id: String::new(), kind: PaymentKind::Dividend, amount };
+        rows_to_pay(order, from, limit)
     }
 
-    /// A member's part in each dividend of the same page of `dividends`.
+    /// What a dividend, a grant or an uploaded list would pay each member, by its `prospect`.
+    #[view]
+    fn rows_to_pay(order: Order, from: Option<Address>, limit: Option<u32>) -> Page<Row> {
+        check_terms(&order);
+        let register = fixed_record(&order).map_or(REGISTER, |record| record.register);
+        Rows::to_pay(&order, register).page(from, limit)
+    }
+
+    #[view]
+    fn prospect(order: Order) -> Prospect {
+        let fixed = fixed_record(&order);
+        let (record, moves) =
+            (fixed.unwrap_or(Record::present(REGISTER)), REGISTER.counts().moves());
+        let later_moves = moves - record.register.counts().moves();
+        Prospect { record: record.date(), is_fixed: fixed.is_some(), moves, later_moves }
+    }
+
+    /// The lists with this id that have been begun, whether or not one was paid.
+    #[view]
+    fn uploads(id: String) -> Vec<Upload> {
+        lists::with_id(&id)
+    }
+
+    /// A page of the last address of each chunk of a list that is in. An empty page is the end.
+    #[view]
+    fn uploaded(order: Order, after: Option<Address>) -> Vec<Address> {
+        lists::ends(&order, after)
+    }
+
+    /// Where a list pays each id, and the revision that this is of: the present one, or that of `upload`.
+    #[view]
+    fn payees(upload: Option<Order>, ids: Vec<String>) -> (u64, Vec<Payee>) {
+        let register = upload.map_or(REGISTER, |order| lists::upload_record(&order).register);
+        (register.settled().revision, ids.iter().map(|id| register.payee(id)).collect())
+    }
+
+    /// A member's part in each dividend or list of the same page of `dividends`.
     #[view]
     fn statement(who: Who, skip: u32) -> Vec<StatementLine> {
         let person = REGISTER.person(&who);
         let line = |dividend: Payment| {
-            let claim = |person| REGISTER.row_in(paid_from(&dividend), person);
-            let claim = person.as_ref().map_or(Claim::Absent, claim);
-            let (is_unknown, seat) = (matches!(claim, Claim::Unknown), claim.seat());
-            let row = seat.map(|it| row(member(it), dividend.order.amount, dividend.total_shares));
-            StatementLine { dividend, row, is_unknown }
+            let row = person.as_ref().map_or(Ok(None), |it| Rows::paid(&dividend).of(it));
+            StatementLine { dividend, is_unknown: row.is_err(), row: row.unwrap_or(None) }
         };
         dividends(skip).into_iter().map(line).collect()
     }
@@ -199,8 +286,6 @@ mod methods {
     }
 }
 
-const NO_SUCH_DIVIDEND: &str = "no dividend with this id has been paid";
-
 fn officers_only() {
     REGISTER.require_officer();
 }
@@ -209,7 +294,7 @@ fn officers_only() {
 fn kept_by(time_ms: u64) -> Option<Register> {
     let newest_first = (0..DIVIDEND_COUNT.get().unwrap_or(0)).rev();
     let mut dividends = newest_first.filter_map(|number| PAYMENTS.get(&DIVIDENDS.get(&number)?));
-    dividends.find(|dividend| dividend.time_ms <= time_ms).as_ref().map(paid_from)
+    dividends.find(|dividend| dividend.time_ms <= time_ms).as_ref().map(rows::register_of)
 }
 
 fn check_payee(to: &Address) {
@@ -221,64 +306,65 @@ fn check_payee(to: &Address) {
     }
 }
 
-fn pay(order: Order) -> Payment {
-    let (context, summary, amount) = (context(), REGISTER.summary(), order.amount);
-    // Without this, an overdraft would show only at the end of a long payout, with its fee spent.
-    let times = if order.kind == PaymentKind::Grant { summary.members } else { 1 };
-    let needed = Amount(amount.0.saturating_mul(times.into()));
-    require!(needed <= context.balance, "the treasury holds too little: transfer more to it first");
-    let paid = match order.kind {
-        PaymentKind::Dividend => {
-            record_dividend(&order.id);
-            pay_dividend(amount, summary.total_shares)
-        }
-        PaymentKind::Grant => {
-            for (address, _) in REGISTER.shares() {
-                transfer(&address, amount);
-            }
-            needed
-        }
-        PaymentKind::Withdrawal { to } => {
-            transfer(&to, amount);
-            amount
-        }
-    };
-    let payment = Payment {
-        order,
-        paid,
-        members: summary.members,
-        total_shares: summary.total_shares,
-        height: context.height,
-        time_ms: context.time_ms,
-    };
-    PAYMENTS.insert(&payment.order.id, &payment);
-    labels::enter(&payment.order.id);
-    payment
-}
-
-/// This loop may span hundreds of blocks. It sees the register as it was at the start, and nobody
-/// sees any of its transfers until the call ends.
-fn pay_dividend(amount: Amount, total_shares: u128) -> Amount {
-    let mut paid = Amount::ZERO;
-    for (address, shares) in REGISTER.shares() {
-        let part = share_of(amount, shares, total_shares);
-        transfer(&address, part);
-        paid += part;
+/// A call that has waited since an earlier release may give any name that was allowed then.
+fn check_new_id(id: &String, is_current: bool) {
+    require!(!PAYMENTS.contains(id), "{id} was already paid, on other terms: use a new id");
+    labels::check(id);
+    if let Err(why) = check_new_name(id) {
+        require!(!is_current, "the id {why}");
     }
-    paid
 }
 
-fn record_dividend(id: &String) {
-    let number = DIVIDEND_COUNT.get().unwrap_or(0);
-    DIVIDEND_COUNT.set(&(number + 1));
-    DIVIDENDS.insert(&number, id);
-    REGISTER.0.keep(id);
+/// Fails the call if `order` could not be paid whatever the fund held.
+fn check_terms(order: &Order) {
+    require!(order.amount > Amount::ZERO, "the amount is zero");
+    match order.kind {
+        PaymentKind::Withdrawal { to } => check_payee(&to),
+        PaymentKind::List(list) => lists::require_whole(order, &list),
+        PaymentKind::Grant => {}
+        PaymentKind::DividendWith(terms) if terms == Terms::PLAIN || !terms.are_sound() => {
+            fail!(
+                "the terms must round to a base unit or more, withhold less than all, and not be plain"
+            )
+        }
+        PaymentKind::Dividend | PaymentKind::DividendWith(_) => {
+            if REGISTER.summary().total_shares == 0 {
+                fixed_record(order).map_or(REGISTER, |record| record.register).weighable();
+            }
+        }
+    }
 }
 
-fn paid_from(dividend: &Payment) -> Register {
-    Register(Snapshot::kept(&dividend.order.id).or_fail(NO_SUCH_DIVIDEND))
+/// The record date that an upload or a pending proposal has given `order`.
+fn fixed_record(order: &Order) -> Option<Record> {
+    let proposed = || APPROVALS.record_of(&FundAction { order: order.clone(), revision: None });
+    lists::record_of(order).or_else(proposed)
 }
 
-fn row(member: Member, amount: Amount, total_shares: u128) -> Row {
-    Row { amount: share_of(amount, member.shares, total_shares), member }
+/// The call has prepaid for the members of the revision on which it was `signed`, and a few more. With
+/// many more it would spend all its units for nothing.
+fn check_growth(order: &Order, record: Record, signed: u64) {
+    let (summary, kind) = (record.register.summary(), order.kind);
+    if summary.revision > signed
+        && (kind.terms().is_some() || kind == PaymentKind::Grant)
+        && let Some((then, ..)) = TOTALS.at(REGISTER.0).get(&signed)
+    {
+        require!(
+            summary.members <= then + then / 100 + 100,
+            "the register has grown by over 1% since this was signed, so it has prepaid too \
+             little: send it again"
+        );
+    }
+}
+
+fn enter(payment: &Payment, record: Record) {
+    let Order { id, kind, .. } = &payment.order;
+    PAYMENTS.insert(id, payment);
+    labels::enter(id);
+    if kind.has_rows() {
+        let number = DIVIDEND_COUNT.get().unwrap_or(0);
+        DIVIDEND_COUNT.set(&(number + 1));
+        DIVIDENDS.insert(&number, id);
+        record.register.0.keep(id);
+    }
 }

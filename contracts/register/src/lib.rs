@@ -17,7 +17,9 @@ use marrowgate_treasury_types::{
     Recovery, RegisterAction, Summary, Who,
 };
 use treasury_core::approvals::{Approvals, Proposals};
-use treasury_core::layout::{BEFORE_RULES_4_MS, Departure, FORMER, RECOVERY, Register, TERM, Term};
+use treasury_core::layout::{
+    BEFORE_RULES_4_MS, Departure, FORMER, RECOVERY, Register, TERM, TOTALS, Term,
+};
 use treasury_core::{Added, page};
 
 use crate::members::Edit;
@@ -37,9 +39,6 @@ const LOADED: Map<u32, (u64, Digest)> = Map::new(b'c');
 const PUBLISHED: Map<(Digest, u32), Vec<u8>> = Map::new(b'u');
 /// The proposals whose action was taken, and has not been proposed since. One that recurs keeps its id.
 const TAKEN: Map<ProposalId, ()> = Map::new(b'P');
-/// By revision: how many members and shares the register had, once it has changed since. A payout runs
-/// on the register of its start, which no view can read until it ends.
-const TOTALS: Map<u64, (u64, u128)> = Map::new(b'S');
 
 #[contract]
 mod methods {
@@ -141,15 +140,20 @@ mod methods {
         REGISTER.summary()
     }
 
-    /// How many members and shares the register had at a revision on which a payout could begin,
-    /// unless an earlier release changed that.
+    /// The revision, the members and the shares that a payout found, if it was signed at the revision
+    /// `since` and began in the block `height`. It is unknown if that very block changed the register.
     #[view]
-    fn totals_at(revision: u64) -> Option<(u64, u128)> {
+    fn totals_at(since: u64, height: u64) -> Option<(u64, u64, u128)> {
         let now = REGISTER.summary();
-        if revision == now.revision {
-            return Some((now.members, now.total_shares));
+        let mut ended = TOTALS.iter_from(&since).peekable();
+        // An earlier release recorded none.
+        (since == now.revision || ended.peek()?.0 == since).then_some(())?;
+        match ended.find(|(_, (.., until))| *until >= height) {
+            Some((revision, (members, shares, until))) => {
+                (until > height).then_some((revision, members, shares))
+            }
+            None => Some((now.revision, now.members, now.total_shares)),
         }
-        TOTALS.get(&revision)
     }
 
     /// The latest recovery that the officers have approved.
@@ -258,8 +262,8 @@ fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
             require!(*to != NOBODY && *to != context().contract, "the money would stay stranded");
         }
     }
-    let decision = APPROVALS.decide(action, basis, |action, proposal| {
-        TAKEN.insert(&proposal, &());
+    let decision = APPROVALS.decide(action, basis, |action, mandate| {
+        TAKEN.insert(&mandate.proposal, &());
         take(action)
     });
     if let Decision::Pending { proposal, .. } = &decision {
@@ -268,22 +272,16 @@ fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
     decision
 }
 
-fn begin_change() -> Edit {
-    let edit = Edit::begin();
-    TOTALS.insert(&edit.summary.revision, &(edit.summary.members, edit.summary.total_shares));
-    edit
-}
-
 fn take(action: RegisterAction) -> Summary {
     match action {
         RegisterAction::Import { revision, root, chunks } => {
-            let mut edit = begin_change();
+            let mut edit = Edit::begin_approved();
             edit.summary.import = Some(Import { revision, root, chunks, loaded: 0 });
             edit.apply(Vec::new())
         }
         RegisterAction::Amend(changes) => {
             REGISTER.settled();
-            begin_change().amend(changes)
+            Edit::begin_approved().amend(changes)
         }
         RegisterAction::SetOfficers(officers) => {
             let since_ms = Added(Some(context().time_ms));

@@ -8,7 +8,7 @@ use marrowgate_treasury_types::{
 };
 use treasury_core::layout::{
     ADDRESSES, ALIASES, Counts, Departure, Detail, FORMER, HANDED_ON_AT, HANDOVERS, HOLDINGS,
-    Holding, LATEST, RENAMES, SUMMARY, Seat, TRACES, Trace, key_of,
+    Holding, LATEST, MOVED_FROM, MOVES, RENAMES, SUMMARY, Seat, TOTALS, TRACES, Trace, key_of,
 };
 use treasury_core::{Added, Id};
 
@@ -26,6 +26,15 @@ impl Edit {
     pub(crate) fn begin() -> Self {
         let ((summary, counts), context) = (REGISTER.whole(), context());
         Self { summary, counts, own_address: context.contract, time_ms: context.time_ms }
+    }
+
+    /// The same for an amendment or an import that has just been approved.
+    pub(crate) fn begin_approved() -> Self {
+        let mut edit = Self::begin();
+        let Summary { revision, members, total_shares, .. } = edit.summary;
+        TOTALS.insert(&revision, &(members, total_shares, context().height));
+        edit.counts.moves = Added(Some(edit.counts.moves()));
+        edit
     }
 
     /// Makes an amendment's changes, where it is known who is not added again.
@@ -65,7 +74,7 @@ impl Edit {
                 let (address, holding) = find(&id);
                 self.summary.total_shares -= u128::from(holding.shares);
                 self.summary.total_shares += u128::from(shares);
-                HOLDINGS.insert(&address, &Holding { shares, ..holding });
+                HOLDINGS.insert(&address, &Holding { shares, changed: self.stamp(), ..holding });
             }
             Change::Move { id, address } => self.relocate(&id, address),
             Change::MoveBack { id, from, address } => self.move_back(&id, from, address),
@@ -89,22 +98,41 @@ impl Edit {
             (&id, Id::new(&id).unwrap_or_else(|| refuse_id(BadName::Length(MAX_ID_BYTES))));
         let may_be_back = self.counts.awaits || self.counts.inherited || last.is_some();
         let trace = may_be_back.then(|| TRACES.get(&key)).flatten();
-        let number =
-            trace.as_ref().and_then(|trace| self.awaited(trace, &id)).unwrap_or_else(|| {
-                check_name(text).unwrap_or_else(|why| refuse_id(why));
-                let returning =
-                    last.as_ref().and_then(|last| self.returning(&id, trace, &address, last));
-                returning.unwrap_or_else(|| self.new_number())
-            });
+        let awaited = trace.as_ref().and_then(|trace| self.awaited(trace, &id, address));
+        let number = awaited.unwrap_or_else(|| {
+            check_name(text).unwrap_or_else(|why| refuse_id(why));
+            let returning =
+                last.as_ref().and_then(|last| self.returning(&id, trace, &address, last));
+            returning.unwrap_or_else(|| self.new_number())
+        });
         let came_ms = self.arrival(number, last);
         self.summary.members += 1;
         self.summary.total_shares += u128::from(shares);
         ADDRESSES.insert(&key, &address);
-        HOLDINGS.insert(&address, &Holding { shares, id, number: Added(Some(number)), came_ms });
+        let (number, changed) = (Added(Some(number)), self.stamp());
+        HOLDINGS.insert(&address, &Holding { shares, id, number, came_ms, changed });
+    }
+
+    /// The revision that this call makes. Nothing was approved before the first import, so its rows need none.
+    fn stamp(&self) -> Added<u64> {
+        let is_first = self.summary.unfinished_import().is_some_and(|it| it.revision == 0);
+        Added((!is_first).then_some(self.summary.revision + 1))
+    }
+
+    /// Lets a payment with an earlier record date follow the member with `number` to another address.
+    fn note_move(&mut self, number: u64, from: Address, to: Address) {
+        // An import from before rules 4 is older than any record date, and prepaid no units for this.
+        let (Some(moves), revision) = (self.counts.moves.0, self.summary.revision) else { return };
+        if !MOVES.contains(&(number, revision)) {
+            MOVES.insert(&(number, revision), &from);
+        }
+        MOVES.insert(&(number, LATEST), &to);
+        MOVED_FROM.insert(&from, &revision);
+        self.counts.moves = Added(Some(moves + 1));
     }
 
     /// The member whom this spell took out under an id. They have then not left after all.
-    fn awaited(&mut self, trace: &Trace, id: &Id) -> Option<u64> {
+    fn awaited(&mut self, trace: &Trace, id: &Id, address: Address) -> Option<u64> {
         trace.awaited_in.filter(|&spell| spell == self.counts.spell)?;
         if is_back(trace, id) {
             self.part_from(trace.number, id);
@@ -114,6 +142,9 @@ impl Edit {
         {
             detail.awaited_in = None;
             FORMER.insert(&trace.address, &last);
+        }
+        if address != trace.address {
+            self.note_move(trace.number, trace.address, address);
         }
         Some(trace.number)
     }
@@ -128,7 +159,8 @@ impl Edit {
         let own = self.new_number();
         if let Some((address, holding)) = REGISTER.row_of(number, &id) {
             let (number, came_ms) = (Added(Some(own)), Added(Some(self.time_ms)));
-            HOLDINGS.insert(&address, &Holding { number, came_ms, ..holding });
+            HOLDINGS
+                .insert(&address, &Holding { number, came_ms, changed: self.stamp(), ..holding });
         }
         // An import that replaced an unfinished one may have taken the row out again.
         if let Some(trace) = TRACES.get(&key_of(id)).filter(|it| it.number == number) {
@@ -200,8 +232,8 @@ impl Edit {
         let (address, holding) = find(id);
         let (key, number) = (key_of(id), self.vacate(&address, &holding, cause, awaited_in));
         ADDRESSES.remove(&key);
-        TRACES
-            .insert(&key, &Trace { number, address, awaited_in, is_back: false, is_guess: false });
+        let (is_back, is_guess, changed) = (false, false, self.stamp());
+        TRACES.insert(&key, &Trace { number, address, awaited_in, is_back, is_guess, changed });
         self.summary.members -= 1;
         self.summary.total_shares -= u128::from(holding.shares);
     }
@@ -226,9 +258,11 @@ impl Edit {
         let (from, holding) = find(id);
         if from != to {
             let came_ms = self.arrival(holding.number(), self.vacancy(id, &to));
-            let number = Added(Some(self.vacate(&from, &holding, Cause::Moved, None)));
+            let number = self.vacate(&from, &holding, Cause::Moved, None);
+            self.note_move(number, from, to);
             ADDRESSES.insert(&key_of(id), &to);
-            HOLDINGS.insert(&to, &Holding { number, came_ms, ..holding });
+            let (number, changed) = (Added(Some(number)), self.stamp());
+            HOLDINGS.insert(&to, &Holding { number, came_ms, changed, ..holding });
         }
     }
 

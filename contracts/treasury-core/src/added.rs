@@ -28,3 +28,9 @@ impl<T: BorshDeserialize> BorshDeserialize for Added<T> {
 impl<T: Describe> Describe for Added<T> {
     const SHAPE: Shape = Option::<T>::SHAPE;
 }
+
+impl<T> Default for Added<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}

@@ -4,7 +4,8 @@
 //! the same proposal, and nothing else counts towards it. Proposals have no order, so none can
 //! block another.
 //!
-//! An approval holds only on its [`Basis`]. A cancel undoes the last approval with the action, and
+//! A payment or a ballot goes by its [record date](crate::record_dates), so no change of the register
+//! lapses it. Otherwise an approval holds only on its [`Basis`]. A cancel undoes the last approval with the action, and
 //! leaves no write. So the ledger counts the cancels of running calls, and of officers' waiting ones,
 //! and the other approvals lapse by that count. A revocation is recorded for good, since a copy of the
 //! approval may still be on its way.
@@ -14,11 +15,12 @@ use marrowgate_sdk::interface::Describe;
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BallotAction, Basis, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
-    NEEDS_CURRENT_BASIS, Proposal, ProposalId, RegisterAction, proposal_id,
+    BallotAction, Basis, Change, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
+    NEEDS_CURRENT_BASIS, PaymentKind, Proposal, ProposalId, RegisterAction, proposal_id,
 };
 
 use crate::layout::{Register, Term};
+use crate::record_dates::{self, Record};
 use crate::{Added, page, waiting};
 
 #[collection]
@@ -31,12 +33,18 @@ const EVERY_PROPOSAL: ProposalId = [0; 32];
 
 /// What officers approve.
 pub trait Action: BorshSerialize + BorshDeserialize + Describe {
-    /// Whether what it does depends on who the members are.
+    /// Whether what it does depends on who the members are. Before rules 4, it then lapsed with any
+    /// change of the register.
     fn reads_members(&self) -> bool;
 
-    /// The revision that it names itself.
-    fn revision(&self) -> Option<u64> {
-        None
+    /// Whether it goes by the register of its first proposal.
+    fn has_record_date(&self) -> bool {
+        false
+    }
+
+    /// Whether the register, which is at the revision `now`, has changed under it after `since`.
+    fn is_overtaken(&self, _: Register, _since: u64, _now: u64) -> bool {
+        false
     }
 
     /// Whether it ends with a cancel that its contract counts.
@@ -50,14 +58,23 @@ impl Action for FundAction {
         self.revision.is_some()
     }
 
-    fn revision(&self) -> Option<u64> {
-        self.revision
+    /// A list has the record date of its upload.
+    fn has_record_date(&self) -> bool {
+        !matches!(self.order.kind, PaymentKind::Withdrawal { .. } | PaymentKind::List(_))
+    }
+
+    fn is_overtaken(&self, _: Register, _: u64, now: u64) -> bool {
+        self.revision.is_some_and(|revision| revision != now)
     }
 }
 
 impl Action for BallotAction {
     fn reads_members(&self) -> bool {
         matches!(self, Self::Open { .. })
+    }
+
+    fn has_record_date(&self) -> bool {
+        self.reads_members()
     }
 }
 
@@ -66,8 +83,14 @@ impl Action for RegisterAction {
         matches!(self, Self::Import { .. } | Self::Amend(_))
     }
 
-    fn revision(&self) -> Option<u64> {
-        if let Self::Import { revision, .. } = self { Some(*revision) } else { None }
+    fn is_overtaken(&self, register: Register, since: u64, now: u64) -> bool {
+        let has_changed =
+            |change: &Change| change.member().is_none_or(|id| register.has_changed(id, since));
+        match self {
+            Self::Import { revision, .. } => *revision != now,
+            Self::Amend(changes) => since != now && changes.iter().any(has_changed),
+            Self::SetOfficers(_) | Self::Recover(_) => false,
+        }
     }
 
     /// Any one officer can cause a cancel, and must not be able to put off their own removal.
@@ -130,6 +153,7 @@ fn count_revocation(id: ProposalId) {
 
 /// What approvals are held against.
 struct Present {
+    register: Register,
     term: Term,
     basis: Basis,
 }
@@ -139,15 +163,17 @@ impl Present {
         let (term, summary) = (register.term(), register.summary());
         let (cancels, revocations) = (origin().cancels as u32, revocations());
         let basis = Basis { revision: summary.revision, term: term.number, cancels, revocations };
-        Self { term, basis }
+        Self { register, term, basis }
     }
 
     fn lapse<A: Action>(&self, action: &A, given: Basis) -> Option<Lapse> {
-        let (now, revision) =
-            (self.basis, action.revision().filter(|&it| it != self.basis.revision));
+        let now = self.basis;
+        let has_changed = action.reads_members() && given.revision != now.revision;
         if given.term != now.term {
             Some(Lapse::Officers)
-        } else if action.reads_members() && revision.unwrap_or(given.revision) != now.revision {
+        } else if (has_changed && !given.is_current())
+            || action.is_overtaken(self.register, given.revision, now.revision)
+        {
             Some(Lapse::Members)
         } else {
             (action.lapses_on_cancel() && given.cancels != now.cancels).then_some(Lapse::Cancel)
@@ -160,6 +186,16 @@ type Key = (u32, ProposalId);
 pub type Proposals<A> = Map<Key, (Proposal<A>, Added<Basis>)>;
 /// Gives the last register that a contract had kept by a time, if it can tell.
 pub type KeptBy = fn(u64) -> Option<Register>;
+
+/// What an action is taken on.
+pub struct Mandate {
+    /// Its proposal.
+    pub proposal: ProposalId,
+    /// Who has approved it.
+    pub approvers: Vec<Address>,
+    /// Its record date, or the present if it has none.
+    pub record: Record,
+}
 
 /// One contract's pending proposals. Its methods must be guarded by [`Register::require_officer`].
 pub struct Approvals<A> {
@@ -185,7 +221,7 @@ impl<A: Action> Approvals<A> {
         &self,
         action: A,
         given: Option<Basis>,
-        take: impl FnOnce(A, ProposalId) -> T,
+        take: impl FnOnce(A, Mandate) -> T,
     ) -> Decision<T> {
         let (context, present) = (context(), Present::of(self.register));
         let basis = given
@@ -202,16 +238,24 @@ impl<A: Action> Approvals<A> {
         let key = (present.term.number, id);
         let known = self.proposals.get(&key);
         let was_known = known.is_some();
-        let mut approvers = known
-            .filter(|(_, then)| {
-                self.lapse_of_recorded(&present, &action, *then, Some(basis)).is_none()
-            })
-            .map_or(vec![], |(proposal, _)| proposal.approvers);
+        let standing = known.filter(|(_, then)| {
+            self.lapse_of_recorded(&present, &action, *then, Some(basis)).is_none()
+        });
+        let needs_record = action.has_record_date() && basis.is_current();
+        let fixed = (needs_record && standing.is_some()).then(|| record_dates::of(&id)).flatten();
+        let record = fixed.unwrap_or_else(|| Record::present(self.register));
+        if needs_record && fixed.is_none() {
+            self.register.settled();
+        }
+        let mut approvers = standing.map_or(vec![], |(proposal, _)| proposal.approvers);
         if !approvers.contains(&context.caller) {
             approvers.push(context.caller);
         }
         let (approvals, threshold) = (approvers.len() as u8, present.term.officers.threshold);
         if approvals < threshold {
+            if needs_record && fixed.is_none() {
+                record_dates::fix(&id, record, |other| self.stands(&present, other));
+            }
             let proposal = Proposal { id, action, approvers };
             let recorded = Basis {
                 revocations: basis.revocations.max(waiting::RECORDED_SINCE),
@@ -221,9 +265,33 @@ impl<A: Action> Approvals<A> {
             return Decision::Pending { proposal: id, approvals, threshold };
         }
         if was_known {
-            self.proposals.remove(&key);
+            self.remove(&key);
         }
-        Decision::Done(take(action, id))
+        Decision::Done(take(action, Mandate { proposal: id, approvers, record }))
+    }
+
+    /// A snapshot that this call has opened stays readable.
+    fn remove(&self, key: &Key) {
+        self.proposals.remove(key);
+        record_dates::free(&key.1);
+    }
+
+    fn stands(&self, present: &Present, id: &ProposalId) -> bool {
+        self.proposals.get(&(present.term.number, *id)).is_some_and(|(it, then)| {
+            self.lapse_of_recorded(present, &it.action, then, Some(present.basis)).is_none()
+        })
+    }
+
+    /// Whether a proposal of `action` is pending.
+    pub fn is_pending(&self, action: &A) -> bool {
+        let present = Present::of(self.register);
+        self.stands(&present, &proposal_id(context().contract, present.term.number, action))
+    }
+
+    /// The record date of the proposal of `action`, if one is pending.
+    pub fn record_of(&self, action: &A) -> Option<Record> {
+        let id = proposal_id(context().contract, self.register.term().number, action);
+        self.is_pending(action).then(|| record_dates::of(&id))?
     }
 
     /// What has changed under the approvals that were recorded `then`, for one that is `given` now.
@@ -269,7 +337,7 @@ impl<A: Action> Approvals<A> {
         let Some((mut proposal, basis)) = recorded else { return false };
         proposal.approvers.retain(|approver| *approver != caller);
         if proposal.approvers.is_empty() {
-            self.proposals.remove(&key);
+            self.remove(&key);
         } else {
             self.proposals.insert(&key, &(proposal, basis));
         }

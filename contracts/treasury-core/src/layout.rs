@@ -31,6 +31,12 @@ pub const TRACES: Map<IdKey, Trace> = Map::new(b'l');
 /// corrected. Their present one is under [`LATEST`].
 #[collection]
 pub const RENAMES: Map<(u64, u64), Id> = Map::new(b'j');
+/// The same for the addresses of a member who has had another since rules 4.
+#[collection]
+pub const MOVES: Map<(u64, u64), Address> = Map::new(b'1');
+/// By an address in [`MOVES`]: the last revision up to which a member had it who then got another.
+#[collection]
+pub const MOVED_FROM: Map<Address, u64> = Map::new(b'2');
 /// Stands for the revisions to come.
 pub const LATEST: u64 = u64::MAX;
 /// By number: the ids that earlier releases corrected, which did not record when.
@@ -49,6 +55,10 @@ pub const LINKED_ADDRESSES: Map<(u64, Address), ()> = Map::new(b'K');
 /// The register as a whole.
 #[collection]
 pub const SUMMARY: Value<(Summary, Added<Counts>)> = Value::new(b's');
+/// By revision: how many members and shares the register had, and the block that changed it next. A
+/// running payout has the register of its start, which no view can read until it ends.
+#[collection]
+pub const TOTALS: Map<u64, (u64, u128, u64)> = Map::new(b'S');
 /// The officers. The ledger reads them too, as the board of all three contracts.
 #[collection]
 pub const TERM: Value<Term> = Value::new(b'o');
@@ -84,6 +94,8 @@ pub struct Holding {
     pub number: Added<u64>,
     /// When they came to the address, if another had left it last and no earlier release wrote this.
     pub came_ms: Added<u64>,
+    /// The revision that last wrote the row, unless that was the first import or an earlier release.
+    pub changed: Added<u64>,
 }
 
 impl Holding {
@@ -157,6 +169,8 @@ pub struct Trace {
     pub is_back: bool,
     /// Whether the first release took them out, so that the address and the spell are inferred.
     pub is_guess: bool,
+    /// The revision that took them out, unless an earlier release did.
+    pub changed: Added<u64>,
 }
 
 /// What the register counts beside its summary.
@@ -173,6 +187,15 @@ pub struct Counts {
     pub awaits: bool,
     /// Whether the first release began this spell.
     pub inherited: bool,
+    /// How often a member has got another address, from the first change that rules 4 approved.
+    pub moves: Added<u64>,
+}
+
+impl Counts {
+    /// How often a member has got another address since rules 4.
+    pub fn moves(&self) -> u64 {
+        self.moves.0.unwrap_or(0)
+    }
 }
 
 /// The officers, from one change of officers to the next.
@@ -277,12 +300,21 @@ impl Register {
         Some((address, HOLDINGS.at(self.0).get(&address)?))
     }
 
+    /// Whether a later revision than `since` has changed, added or taken out the member with this id.
+    pub fn has_changed(self, id: &str, since: u64) -> bool {
+        let changed = match self.holding_of(id) {
+            Some((_, holding)) => holding.changed.0,
+            None => TRACES.at(self.0).get(&key_of(id)).and_then(|trace| trace.changed.0),
+        };
+        changed > Some(since)
+    }
+
     /// An item for each of up to `limit` members, beginning at the address `from`.
     pub fn page<T>(
         self,
         from: Option<Address>,
         limit: Option<u32>,
-        item: impl Fn(Member) -> T,
+        mut item: impl FnMut(Member) -> T,
     ) -> Page<T> {
         self.page_of(HOLDINGS, from, limit, |address, holding| item(member((address, holding))))
     }
@@ -293,7 +325,7 @@ impl Register {
         map: Map<Address, V>,
         from: Option<Address>,
         limit: Option<u32>,
-        item: impl Fn(Address, V) -> T,
+        mut item: impl FnMut(Address, V) -> T,
     ) -> Page<T> {
         let limit = limit.unwrap_or(MAX_PAGE).min(MAX_PAGE) as usize;
         let mut entries = map.at(self.0).iter_from(&from.unwrap_or(Address([0; 32])));

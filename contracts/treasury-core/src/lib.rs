@@ -1,5 +1,5 @@
-//! What the treasury's three contracts share: the register's layout, who a member is, the
-//! officers' approvals, and the ids that are taken.
+//! What the treasury's three contracts share: the register's layout, who a member is and where
+//! they are paid, the officers' approvals with their record dates, and the ids that are taken.
 
 #![no_std]
 
@@ -11,6 +11,8 @@ pub mod labels;
 pub mod layout;
 mod paging;
 pub mod past;
+pub mod payees;
+pub mod record_dates;
 mod waiting;
 
 pub use added::Added;

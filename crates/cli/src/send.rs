@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::connect::{connect, connect_to_show, showing_stale};
 pub(crate) use self::notes::Note;
-pub(crate) use self::payment::{NameArgs, Unnamed};
+pub(crate) use self::payment::{NameArgs, Unnamed, parse_title};
 use crate::progress::Progress;
 use crate::{Global, show};
 

@@ -26,6 +26,11 @@ impl Fields {
         values.into_iter().fold(self, |fields, value| fields.add(name, value))
     }
 
+    /// Adds the lines of `other`.
+    pub(crate) fn append(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
     /// Adds what a call returned and announced, or why it failed.
     pub(crate) fn add_effects(
         &mut self,

@@ -36,6 +36,7 @@ mod raw {
         fn iter_open(store: u32, prefix: *const u8, len: usize, from: *const u8, from_len: usize) -> u32;
         fn iter_next(iterator: u32, out: *mut u8, cap: usize) -> i32;
         fn iter_close(iterator: u32);
+        fn snapshot_remove(key: *const u8, key_len: usize);
         fn snapshot_keep(store: u32, key: *const u8, key_len: usize);
         fn snapshot_open(key: *const u8, key_len: usize) -> i32;
         fn snapshot_start() -> u32;
@@ -112,6 +113,10 @@ pub(crate) fn iter_close(iterator: u32) {
 
 pub(crate) fn snapshot_keep(store: u32, key: &[u8]) {
     unsafe { raw::snapshot_keep(store, key.as_ptr(), key.len()) }
+}
+
+pub(crate) fn snapshot_remove(key: &[u8]) {
+    unsafe { raw::snapshot_remove(key.as_ptr(), key.len()) }
 }
 
 pub(crate) fn snapshot_open(key: &[u8]) -> Option<u32> {

@@ -67,6 +67,20 @@ impl Basis {
     }
 }
 
+/// The moment whose members and shares a payment or a ballot goes by.
+#[data]
+#[derive(Copy)]
+pub struct RecordDate {
+    /// When that was, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The register's revision then.
+    pub revision: u64,
+    /// How many members it had.
+    pub members: u64,
+    /// The sum of their shares.
+    pub total_shares: u128,
+}
+
 /// An action that some officers have approved, but not yet enough.
 #[data]
 pub struct Proposal<A> {

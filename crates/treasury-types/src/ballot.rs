@@ -31,7 +31,7 @@ pub struct Question {
 #[data]
 #[allow(missing_docs, reason = "`id` names the ballot")]
 pub enum BallotAction {
-    /// Opens it, and fixes every member's weight.
+    /// Opens it. Every member's weight is that of the first proposal of this.
     Open { id: String, question: Question },
     /// Closes one that has no deadline.
     Close { id: String },
@@ -44,7 +44,7 @@ pub struct Ballot {
     pub id: String,
     /// What it asks.
     pub question: Question,
-    /// The block in which it was opened, and read the register.
+    /// The block in which it was opened.
     pub height: u64,
     /// How many members may vote.
     pub members: u64,

@@ -63,17 +63,21 @@ pub fn proof_len(chunks: u32) -> usize {
     u64::from(chunks).next_power_of_two().ilog2() as usize
 }
 
+/// Whether `proof` shows that `leaf` has this `index` in the tree of that many `chunks` under `root`.
+pub fn proves(root: &Digest, chunks: u32, index: u32, leaf: Digest, proof: &[Digest]) -> bool {
+    let climb = |node, (level, sibling): (usize, &Digest)| {
+        let is_left = (index >> level) & 1 == 0;
+        if is_left { parent_of(&node, sibling) } else { parent_of(sibling, &node) }
+    };
+    index < chunks
+        && proof.len() == proof_len(chunks)
+        && proof.iter().enumerate().fold(leaf, climb) == *root
+}
+
 impl Chunk {
     /// Its leaf, if it is a chunk of `import`.
     pub fn leaf_in(&self, import: &Import) -> Option<Digest> {
-        if self.index >= import.chunks || self.proof.len() != proof_len(import.chunks) {
-            return None;
-        }
         let leaf = leaf_of(&self.changes);
-        let root = self.proof.iter().enumerate().fold(leaf, |node, (level, sibling)| {
-            let is_left = (self.index >> level) & 1 == 0;
-            if is_left { parent_of(&node, sibling) } else { parent_of(sibling, &node) }
-        });
-        (root == import.root).then_some(leaf)
+        proves(&import.root, import.chunks, self.index, leaf, &self.proof).then_some(leaf)
     }
 }

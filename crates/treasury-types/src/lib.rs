@@ -9,30 +9,38 @@
 mod approval;
 mod ballot;
 mod import;
+mod list;
 mod name;
 mod payment;
 mod payment_name;
 mod register;
 mod skeleton;
+mod terms;
 
 pub use approval::{
     Basis, Decision, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, NEEDS_CURRENT_BASIS,
-    Officers, Proposal, ProposalId, proposal_id,
+    Officers, Proposal, ProposalId, RecordDate, proposal_id,
 };
 pub use ballot::{
     Ballot, BallotAction, LastVote, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES,
     MAX_REPLACED, NO_UNPAID_RECOVERY, Question, Standing, Tally,
 };
 pub use import::{
-    Chunk, Digest, Import, LoadedChunk, MAX_PIECE_BYTES, leaf_of, parent_of, proof_len,
+    Chunk, Digest, Import, LoadedChunk, MAX_PIECE_BYTES, leaf_of, parent_of, proof_len, proves,
+};
+pub use list::{
+    List, ListChunk, ListRow, ListRows, MAX_LIST_CHUNK_BYTES, MAX_NOTE_BYTES, Payee, Upload,
 };
 pub use name::{BadName, check_label, check_name, check_text, likeness};
-pub use payment::{FundAction, Order, Payment, PaymentKind, Row, StatementLine, share_of};
+pub use payment::{
+    FundAction, Order, Particulars, Payment, PaymentKind, Prospect, Row, StatementLine, share_of,
+};
 pub use payment_name::{BadNewName, MAX_TITLE_BYTES, check_new_name, check_title};
 pub use register::{
     Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Summary, Who,
 };
 pub use skeleton::{skeleton, spaced_skeleton};
+pub use terms::{Portion, Terms};
 
 use marrowgate_sdk::prelude::*;
 

@@ -2,7 +2,7 @@
 
 use marrowgate_sdk::prelude::*;
 
-use crate::Member;
+use crate::{List, Member, RecordDate, Terms};
 
 /// Who is paid, and what an order's amount means.
 #[data]
@@ -17,6 +17,36 @@ pub enum PaymentKind {
         /// The recipient.
         to: Address,
     },
+    /// A dividend that is rounded, has a minimum or withholds something.
+    DividendWith(Terms),
+    /// Each row of a list is paid. The amount is the rows' total before anything is held back.
+    List(List),
+}
+
+impl PaymentKind {
+    /// The kind of a dividend on these terms. A plain one has only one form, so that it is one proposal.
+    pub fn dividend(terms: Terms) -> Self {
+        if terms == Terms::PLAIN { Self::Dividend } else { Self::DividendWith(terms) }
+    }
+
+    /// A dividend's terms.
+    pub fn terms(self) -> Option<Terms> {
+        match self {
+            Self::Dividend => Some(Terms::PLAIN),
+            Self::DividendWith(terms) => Some(terms),
+            Self::Grant | Self::Withdrawal { .. } | Self::List(_) => None,
+        }
+    }
+
+    /// Whether it pays members, and so has a record date.
+    pub fn pays_members(self) -> bool {
+        !matches!(self, Self::Withdrawal { .. })
+    }
+
+    /// Whether the fund can give its rows afterwards, as it can for a dividend and a list.
+    pub fn has_rows(self) -> bool {
+        !matches!(self, Self::Withdrawal { .. } | Self::Grant)
+    }
 }
 
 /// An instruction to pay.
@@ -30,12 +60,39 @@ pub struct Order {
     pub amount: Amount,
 }
 
+impl Order {
+    /// What the fund must hold for it to begin, if its record date has that many `members`.
+    pub fn cost(&self, members: u64) -> Amount {
+        Amount(match self.kind {
+            PaymentKind::Grant => self.amount.0.saturating_mul(members.into()),
+            PaymentKind::List(list) => {
+                self.amount.0.saturating_sub(list.withheld.0).saturating_sub(list.retained.0)
+            }
+            _ => self.amount.0,
+        })
+    }
+}
+
+/// What an order would go by if it were paid now.
+#[data]
+#[derive(Copy)]
+pub struct Prospect {
+    /// Its record date, which is the present unless it `is_fixed`.
+    pub record: RecordDate,
+    /// Whether a pending proposal or an upload has fixed that date.
+    pub is_fixed: bool,
+    /// How many changes of address the register has recorded in all.
+    pub moves: u64,
+    /// How many of them came after the record date. The payout follows each.
+    pub later_moves: u64,
+}
+
 /// What the officers approve when they approve an order.
 #[data]
 pub struct FundAction {
     /// The order.
     pub order: Order,
-    /// The revision of the register whose members would be paid. A withdrawal has none.
+    /// Only in a proposal from before rules 4: the revision of the register that it would pay.
     pub revision: Option<u64>,
 }
 
@@ -46,29 +103,60 @@ pub struct Payment {
     pub order: Order,
     /// What left the fund. Of a dividend's amount, the rest stayed.
     pub paid: Amount,
-    /// How many members the register had at the start.
+    /// How many members the register had on the record date.
     pub members: u64,
     /// The sum of their shares.
     pub total_shares: u128,
-    /// The block in which the call began, and read the register.
+    /// The block in which the call began.
     pub height: u64,
     /// That block's time, in milliseconds since 1970.
     pub time_ms: u64,
 }
 
-/// One member's part of a dividend.
+/// What the fund records of a payment beside the [`Payment`]. Earlier releases recorded none of it.
 #[data]
-pub struct Row {
-    /// The member, as at the start of the dividend.
-    pub member: Member,
-    /// What they get.
-    pub amount: Amount,
+pub struct Particulars {
+    /// The time whose members and shares it went by.
+    pub record_ms: u64,
+    /// What it withheld in all. That stayed in the fund.
+    pub withheld: Amount,
+    /// What it retained in all. That stayed too.
+    pub retained: Amount,
+    /// Who approved it.
+    pub approvers: Vec<Address>,
 }
 
-/// One dividend in a member's statement.
+/// One member's part of a dividend or a list.
+#[data]
+pub struct Row {
+    /// Their id and shares on the record date, and the address that is paid. A leaver has no shares.
+    pub member: Member,
+    /// What they get, after what is withheld and retained.
+    pub amount: Amount,
+    /// What is withheld, as for a tax.
+    pub withheld: Amount,
+    /// What a list retains, as for the member's equity.
+    pub retained: Amount,
+    /// A list's note.
+    pub note: String,
+}
+
+impl Row {
+    /// A row of which nothing is held back.
+    pub fn plain(member: Member, amount: Amount) -> Self {
+        Self { member, amount, withheld: Amount::ZERO, retained: Amount::ZERO, note: String::new() }
+    }
+
+    /// Their part before anything is withheld or retained.
+    pub fn gross(&self) -> Amount {
+        self.amount + self.withheld + self.retained
+    }
+}
+
+/// One dividend or list in a member's statement.
 #[data]
 pub struct StatementLine {
-    /// The dividend.
+    /// The dividend or list.
     pub dividend: Payment,
     /// Their part, if they are known to have been a member then.
     pub row: Option<Row>,

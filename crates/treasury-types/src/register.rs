@@ -73,6 +73,21 @@ pub enum Change {
     Link { id: Option<String>, old_id: String, old_address: Address },
 }
 
+impl Change {
+    /// The id of the one member whom it concerns, unless it concerns an address or the past.
+    pub fn member(&self) -> Option<&str> {
+        match self {
+            Self::Add(Member { id, .. })
+            | Self::Remove { id }
+            | Self::SetShares { id, .. }
+            | Self::Move { id, .. }
+            | Self::MoveBack { id, .. }
+            | Self::Leave { id } => Some(id),
+            Self::Retire { .. } | Self::Restore { .. } | Self::Link { .. } => None,
+        }
+    }
+}
+
 /// How a member came to leave an address.
 #[data]
 #[derive(Copy)]

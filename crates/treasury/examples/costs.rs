@@ -9,9 +9,9 @@ mod chain;
 
 use std::time::Instant;
 
-use chain::{ANN, Chain, deploy, members, yes_or_no};
+use chain::{ANN, Chain, deploy, listed, members, yes_or_no};
 use marrowgate_treasury::load::{self, Churn};
-use marrowgate_treasury::{ImportPlan, Row};
+use marrowgate_treasury::{ImportPlan, Order, PaymentKind, Row, Terms};
 use marrowgate_types::{Action, Address, Amount, Call, Params, Units};
 
 fn measure(chain: &mut Chain, name: &str, sender: Address, call: Call) {
@@ -50,6 +50,19 @@ fn main() {
     let began = Instant::now();
     let rows: Vec<Row> = chain.pages(treasury.fund, "rows", "d");
     println!("{} rows read back in {:.2?}", rows.len(), began.elapsed());
+    let terms = Terms { round_to: Amount(10_000), minimum: Amount(10_000), withheld_ppm: 250_000 };
+    let (id, kind, amount) = ("t".into(), PaymentKind::dividend(terms), Amount(10u128.pow(18)));
+    measure(
+        &mut chain,
+        "dividend with terms",
+        ANN,
+        treasury.pay(&Order { id, kind, amount }, count),
+    );
+    let rows = listed(members.iter().map(|it| (&*it.id, [123_450_000, 20_000_000, 0], "")));
+    let list = chain.list("l", &rows).unwrap();
+    let (most, chunks) = (chain.upload(&list), list.calls(treasury).count());
+    println!("a list's {chunks} chunks of at most {most} units");
+    measure(&mut chain, "list", ANN, treasury.pay(list.order(), 0));
     measure(&mut chain, "grant", ANN, treasury.grant("g", Amount(1_000), count));
     measure(&mut chain, "withdrawal", ANN, treasury.withdraw("w", ANN, Amount(1)));
     measure(&mut chain, "open a ballot", ANN, treasury.open_ballot("b", &yes_or_no(None)));

@@ -7,11 +7,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, Level, Simulation, TxStatus};
 use marrowgate_treasury_types::{IS_REVOKED, proposal_id, skeleton};
-use marrowgate_types::{Action, Address, Amount, Body, Call, Rules, TxId};
+use marrowgate_types::{Action, Address, Amount, Body, Call, Height, Rules, TxId};
 
 use crate::{
-    Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, units,
-    without_basis,
+    Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Prospect, Reader,
+    units, without_basis,
 };
 
 /// How many reads are under way at once, so that a long line takes few round trips.
@@ -37,9 +37,11 @@ pub struct Ahead {
     basis: Basis,
     threshold: usize,
     members: u64,
+    /// How many members each pending grant has on its record date.
+    granted: BTreeMap<ProposalId, u64>,
 }
 
-/// A payout that has begun. It pays the register of its start, whatever has changed since.
+/// A payout that has begun. It pays the addresses of its start, whatever has changed since.
 #[derive(Debug, Clone)]
 pub struct RunningPayout {
     /// What it pays.
@@ -48,6 +50,8 @@ pub struct RunningPayout {
     pub call: TxId,
     /// Whether the register is known to be as it was at the start.
     pub has_present_register: bool,
+    /// Whether it is known to be as it was on the record date too.
+    pub has_present_shares: bool,
     /// How many members and shares it pays, unless an earlier release recorded too little.
     pub totals: Option<(u64, u128)>,
 }
@@ -57,7 +61,8 @@ struct InLine {
     id: TxId,
     sender: Address,
     call: Call,
-    is_running: bool,
+    /// The block in which it began, if it runs.
+    started: Option<Height>,
 }
 
 impl Ahead {
@@ -82,8 +87,15 @@ impl Ahead {
             basis: reader.basis(fund).await?,
             threshold: officers.threshold.into(),
             members: reader.summary().await?.members,
+            granted: BTreeMap::new(),
         };
-        for InLine { call, .. } in line.iter().filter(|it| it.is_running || is_old(&it.call)) {
+        for (&proposal, (order, _)) in &ahead.proposals {
+            if order.kind == PaymentKind::Grant {
+                ahead.granted.insert(proposal, reader.prospect(order).await?.record.members);
+            }
+        }
+        for InLine { call, .. } in line.iter().filter(|it| it.started.is_some() || is_old(&it.call))
+        {
             ahead.recall(&reader, call).await?;
         }
         // Asked after the balance was read, so that a payment which lands now counts only once.
@@ -128,8 +140,10 @@ impl Ahead {
         let is_free = |order: &Order| self.like(order).is_none() && !paid.contains(&order.id);
         let Some(order) = self.order_of(&call).filter(is_free) else { return Ok(()) };
         let mut cost = self.cost(&order);
-        if next.is_running && !only_approves(client, id).await? {
-            cost = self.note_running(reader, (order.clone(), id), given).await?;
+        if let Some(started) = next.started
+            && !only_approves(client, id).await?
+        {
+            cost = self.note_running(reader, (order.clone(), id, started), given).await?;
         } else {
             let then = given.unwrap_or(self.basis);
             if !stands(&order, then, self.basis)
@@ -157,30 +171,31 @@ impl Ahead {
     async fn note_running(
         &mut self,
         reader: &Reader,
-        (order, call): (Order, TxId),
+        (order, call, started): (Order, TxId, Height),
         given: Option<Basis>,
     ) -> Result<Amount, Error> {
-        let Order { kind, amount, .. } = order;
-        if let PaymentKind::Withdrawal { .. } = kind {
-            return Ok(amount.min(self.balance));
+        if !order.kind.pays_members() {
+            return Ok(order.amount.min(self.balance));
         }
-        let revision = given.map(|basis| basis.revision);
-        let totals = match revision {
-            Some(revision) => reader.totals_at(revision).await?,
+        let at_start = match given {
+            Some(basis) => reader.totals_at(basis.revision, started).await?,
             None => None,
         };
-        let has_present_register = revision == Some(self.basis.revision);
-        self.running = Some(RunningPayout { order, call, has_present_register, totals });
-        let times = if kind == PaymentKind::Grant { totals.map(|it| it.0) } else { Some(1) };
-        self.is_balance_unknown = times.is_none();
-        let cost = times.map(|times| Amount(amount.0.saturating_mul(times.into())));
-        Ok(cost.unwrap_or(self.balance).min(self.balance))
+        let has_present_register = at_start.is_some_and(|it| it.0 == self.basis.revision);
+        let Prospect { record, is_fixed, .. } = reader.prospect(&order).await?;
+        let fixed = is_fixed.then_some((record.members, record.total_shares));
+        let totals = fixed.or(at_start.map(|(_, members, shares)| (members, shares)));
+        self.is_balance_unknown = order.kind == PaymentKind::Grant && totals.is_none();
+        let cost = order.cost(totals.map_or(u64::MAX, |(members, _)| members));
+        let has_present_shares = has_present_register && record.revision == self.basis.revision;
+        self.running =
+            Some(RunningPayout { order, call, has_present_register, has_present_shares, totals });
+        Ok(cost.min(self.balance))
     }
 
     /// What the fund must hold for `order` to begin.
     pub fn cost(&self, order: &Order) -> Amount {
-        let times = if order.kind == PaymentKind::Grant { self.members } else { 1 };
-        Amount(order.amount.0.saturating_mul(times.into()))
+        order.cost(self.granted.get(&self.proposal_of(order)).copied().unwrap_or(self.members))
     }
 
     /// The payment that takes the id of `order`, or one that looks like it.
@@ -230,8 +245,8 @@ impl Ahead {
 
 /// What an approval of `order` on `basis` is for.
 pub(crate) fn action_on(order: &Order, basis: Basis) -> FundAction {
-    let reads_members = !matches!(order.kind, PaymentKind::Withdrawal { .. });
-    FundAction { order: order.clone(), revision: reads_members.then_some(basis.revision) }
+    let names_revision = order.kind.pays_members() && !basis.is_current();
+    FundAction { order: order.clone(), revision: names_revision.then_some(basis.revision) }
 }
 
 /// Whether an approval of `order` that was given `then` has not lapsed `now`.
@@ -313,11 +328,11 @@ async fn line(client: &Client, fund: Address, officers: &[Address]) -> Result<Ve
     let mut calls = read_all(ids, async |id| {
         let live = client.transaction(id).await?.filter(|call| !call.status.has_ended());
         let Some(live) = live else { return Ok(None) };
-        let (place, is_running) =
-            (live.waiting.map(|it| it.place), live.status == TxStatus::Running);
+        let started = live.started_height.filter(|_| live.status == TxStatus::Running);
+        let place = live.waiting.map(|it| it.place);
         Ok(sent(client, id)
             .await?
-            .map(|(sender, call)| (place, InLine { id, sender, call, is_running })))
+            .map(|(sender, call)| (place, InLine { id, sender, call, started })))
     })
     .await?;
     calls.sort_by_key(|(place, _)| *place);

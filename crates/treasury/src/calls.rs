@@ -8,8 +8,8 @@ use marrowgate_types::{Action, Address, Amount, Call, Hash, Units, encode};
 
 use crate::packing::chunk_units;
 use crate::{
-    BallotAction, Change, Chunk, Digest, ImportPlan, Officers, Order, PaymentKind, ProposalId,
-    Question, Recovery, RegisterAction, units,
+    BallotAction, Change, Chunk, Digest, ImportPlan, ListChunk, Officers, Order, PaymentKind,
+    ProposalId, Question, Recovery, RegisterAction, Upload, units,
 };
 
 const REGISTER_CODE: &[u8] = include_bytes!("../wasm/register.wasm");
@@ -119,11 +119,23 @@ impl Treasury {
 
     /// Approves an order. `members` is the size of the register, which sets the units.
     pub fn pay(&self, order: &Order, members: u64) -> Call {
-        let recipients = match order.kind {
-            PaymentKind::Dividend | PaymentKind::Grant => members,
-            PaymentKind::Withdrawal { .. } => 0,
-        };
-        call(self.fund, "propose", order, units::payout(recipients))
+        call(self.fund, "propose", order, units::order(order, members))
+    }
+
+    /// Begins the upload of the list that `order` pays.
+    pub fn begin_list(&self, order: &Order) -> Call {
+        call(self.fund, "begin_list", order, units::PROPOSAL)
+    }
+
+    /// Uploads a chunk of it, which has this many `rows`.
+    pub fn load_list(&self, order: &Order, chunk: &ListChunk, rows: usize) -> Call {
+        let max_units = units::LIST_CHUNK + Units(rows as u64 * units::PER_UPLOADED_ROW);
+        call(self.fund, "load_list", &(order, chunk), max_units)
+    }
+
+    /// Removes a list that is neither paid nor proposed.
+    pub fn discard_list(&self, Upload { order, chunks, .. }: &Upload) -> Call {
+        call(self.fund, "discard_list", order, units::PROPOSAL + Units(20 * u64::from(*chunks)))
     }
 
     /// The same with a title for people to read. Only that of the order's first approval is kept.

@@ -15,11 +15,15 @@ pub enum Error {
     Oversized(#[from] Oversized),
     #[error(transparent)]
     BadMembers(#[from] BadMembers),
+    #[error(transparent)]
+    Sheet(#[from] crate::sheet::SheetErrors),
     #[error("{0} is not a treasury: give the address that `treasury create` printed")]
     NotATreasury(Address),
     #[error("the treasury's reply to `{0}` cannot be read: it may be of another version")]
     BadReply(String),
-    #[error("the treasury has paid no dividend with the id {0:?}, or it is not final yet")]
+    #[error(
+        "the treasury has paid no dividend with the id {0:?}, nor a list, or it is not final yet"
+    )]
     NoSuchDividend(String),
     #[error("the register kept changing while it was read: try again when it has settled")]
     KeepsChanging,
@@ -30,6 +34,8 @@ pub enum Error {
          see `marrowgate status {call}`, and wait for it or cancel it"
     )]
     UnderWay { id: String, call: TxId },
+    #[error("{0:?} was already paid, with other rows or terms: use a new id")]
+    PaidOtherwise(String),
     #[error("only {0} may reserve")]
     NotSteward(Address),
     #[error("transaction {id} failed: {}", reason.escape_debug())]

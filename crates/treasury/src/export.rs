@@ -5,18 +5,22 @@ use std::io::{self, Write};
 use marrowgate_types::Amount;
 
 use crate::table::escape;
-use crate::{Error, Row, share_of};
+use crate::{Error, Order, PaymentKind, Portion, Row, Terms, share_of};
 
 const HEADINGS: [&str; 4] = ["member", "address", "shares", "amount"];
 
 /// A dividend, past or planned, in which every row has been worked out again from the shares.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Dividend {
-    /// What the members share. It is `paid` plus `remainder`.
+    /// What the members share. It is `paid` plus `withheld` plus `remainder`.
     pub amount: Amount,
     /// The sum of the rows' amounts.
     pub paid: Amount,
-    /// What rounding down leaves in the treasury.
+    /// The sum of what they withhold.
+    pub withheld: Amount,
+    /// Its terms.
+    pub terms: Terms,
+    /// What rounding down and the minimum leave in the treasury.
     pub remainder: Amount,
     /// The sum of the rows' shares.
     pub total_shares: u128,
@@ -25,25 +29,49 @@ pub struct Dividend {
 }
 
 impl Dividend {
-    /// Sums the rows of a dividend of `amount`, and refuses them if any has the wrong amount.
-    pub fn of_rows(amount: Amount, mut rows: Vec<Row>) -> Result<Self, Error> {
+    /// Sums the rows of a plain dividend of `amount`, and refuses them if any has the wrong amount.
+    pub fn of_rows(amount: Amount, rows: Vec<Row>) -> Result<Self, Error> {
+        Self::of_order(&Order { id: String::new(), kind: PaymentKind::Dividend, amount }, rows)
+    }
+
+    /// The same for a dividend on any terms.
+    pub fn of_order(
+        &Order { kind, amount, .. }: &Order,
+        mut rows: Vec<Row>,
+    ) -> Result<Self, Error> {
+        let terms = kind.terms().filter(|terms| terms.are_sound()).ok_or(Error::RowsDoNotAddUp)?;
         let total_shares = rows.iter().map(|row| u128::from(row.member.shares)).sum();
-        let is_right = |row: &Row| row.amount == share_of(amount, row.member.shares, total_shares);
+        let is_right = |row: &Row| {
+            let right = terms.portion(share_of(amount, row.member.shares, total_shares));
+            right == Portion { paid: row.amount, withheld: row.withheld }
+        };
         if total_shares == 0 || !rows.iter().all(is_right) {
             return Err(Error::RowsDoNotAddUp);
         }
         rows.sort_unstable_by(|a, b| a.member.id.cmp(&b.member.id));
         let paid = rows.iter().map(|row| row.amount).sum();
-        Ok(Self { amount, paid, remainder: amount - paid, total_shares, rows })
+        let withheld = rows.iter().map(|row| row.withheld).sum();
+        let remainder = amount - paid - withheld;
+        Ok(Self { amount, paid, withheld, terms, remainder, total_shares, rows })
     }
 
-    /// Writes the columns `member`, `address`, `shares` and `amount`, the last in coins.
+    /// Writes the columns `member`, `address`, `shares` and `amount`, the last in coins. A dividend that
+    /// withholds has `withheld` and `paid` too, which add up to the amount.
     pub fn write_csv(&self, decimals: u8, out: impl Write) -> io::Result<()> {
-        let mut out = io::BufWriter::new(out);
-        writeln!(out, "{}", HEADINGS.join(","))?;
-        for Row { member, amount } in &self.rows {
-            let (id, amount) = (escape(&member.id), amount.to_coins(decimals));
-            writeln!(out, "{id},{},{},{amount}", member.address, member.shares)?;
+        let (mut out, withholds) = (io::BufWriter::new(out), self.terms.withheld_ppm > 0);
+        writeln!(out, "{}{}", HEADINGS.join(","), if withholds { ",withheld,paid" } else { "" })?;
+        for row @ Row { member, .. } in &self.rows {
+            let (id, amount) = (escape(&member.id), row.gross().to_coins(decimals));
+            write!(out, "{id},{},{},{amount}", member.address, member.shares)?;
+            if withholds {
+                write!(
+                    out,
+                    ",{},{}",
+                    row.withheld.to_coins(decimals),
+                    row.amount.to_coins(decimals)
+                )?;
+            }
+            writeln!(out)?;
         }
         out.flush()
     }
@@ -85,7 +113,7 @@ mod tests {
 
     fn row(id: &str, shares: u64, amount: u128) -> Row {
         let member = Member { id: id.into(), address: Address([shares as u8; 32]), shares };
-        Row { member, amount: Amount(amount) }
+        Row::plain(member, Amount(amount))
     }
 
     #[test]

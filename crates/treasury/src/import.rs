@@ -44,7 +44,7 @@ impl Sender<'_> {
 
     /// This sender for a stage that only has to come before the next. Whatever makes a later
     /// block final makes this one final too.
-    fn in_passing(self) -> Self {
+    pub(crate) fn in_passing(self) -> Self {
         Self { wait: Wait { level: Level::Confirmed, ..self.wait }, ..self }
     }
 
@@ -65,7 +65,7 @@ impl Sender<'_> {
     }
 
     /// Sends the calls in stages of these lengths, each once the last has succeeded.
-    async fn send_stages(
+    pub(crate) async fn send_stages(
         &self,
         stages: &[usize],
         mut calls: impl Iterator<Item = Call>,

@@ -13,7 +13,9 @@ mod calls;
 mod error;
 mod export;
 mod import;
+mod list;
 pub mod load;
+mod merkle;
 mod packing;
 mod plan;
 mod reader;
@@ -35,12 +37,15 @@ pub use export::Dividend;
 pub use import::{
     Sender, create, deploy, found, found_for, import, load_import, plan_import, proposed_import,
 };
+pub use list::{ListPlan, Listed};
 pub use marrowgate_treasury_types::{
     BadName, Ballot, BallotAction, Basis, Cause, Change, Chunk, Decision, Digest, Former,
-    FundAction, Identity, Import, LastVote, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member,
-    NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId,
-    Question, Recovery, RegisterAction, Row, Standing, StatementLine, Summary, Tally, Who,
-    check_label, check_name, check_new_name, check_title, likeness, share_of, spaced_skeleton,
+    FundAction, Identity, Import, LastVote, List, ListChunk, ListRow, LoadedChunk, MAX_ID_BYTES,
+    MAX_NOTE_BYTES, MAX_PIECE_BYTES, Member, NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page,
+    Particulars, Payee, Payment, PaymentKind, Portion, Proposal, ProposalId, Prospect, Question,
+    RecordDate, Recovery, RegisterAction, Row, Standing, StatementLine, Summary, Tally, Terms,
+    Upload, Who, check_label, check_name, check_new_name, check_title, likeness, share_of,
+    spaced_skeleton,
 };
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};

@@ -8,10 +8,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use marrowgate_treasury_types::{Digest, leaf_of, parent_of, proof_len};
+use marrowgate_treasury_types::{Digest, leaf_of};
 use marrowgate_types::{Address, Units};
 
 use crate::accounts::lacks_address;
+use crate::merkle::{PADDING, Tree};
 use crate::packing::Packing;
 use crate::retirement::{Replaced, Retirements};
 use crate::{
@@ -21,7 +22,6 @@ use crate::{
 
 /// An import of no more changes is cut as the first release cut it. It loads in a block either way.
 const FEW_CHANGES: usize = 2_000;
-const PADDING: Digest = [0; 32];
 
 /// Why a list of members cannot be a register.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -211,7 +211,7 @@ impl ImportPlan {
         let loaded: HashMap<_, _> = loaded.iter().map(|chunk| (chunk.index, chunk.leaf)).collect();
         let indexes: Vec<_> =
             (0..import.chunks).filter(|index| !loaded.contains_key(index)).collect();
-        let mut own = self.indexes.iter().map(|&index| self.tree.levels[0][index as usize]);
+        let mut own = self.indexes.iter().map(|&index| self.tree.leaf(index));
         let leaf = |index| loaded.get(&index).copied().or_else(|| own.next()).unwrap_or(PADDING);
         let tree = Tree::new((0..import.chunks).map(leaf).collect());
         if tree.root() != import.root {
@@ -285,33 +285,4 @@ pub(crate) fn check(members: &[Member]) -> Result<(), BadMembers> {
         }
     }
     Ok(())
-}
-
-#[derive(Debug, Clone)]
-struct Tree {
-    chunks: u32,
-    /// From the padded leaves up to the root.
-    levels: Vec<Vec<Digest>>,
-}
-
-impl Tree {
-    fn new(mut leaves: Vec<Digest>) -> Self {
-        let chunks =
-            u32::try_from(leaves.len()).expect("that many members would not fit in memory");
-        leaves.resize(1 << proof_len(chunks), PADDING);
-        let above = |level: &Vec<Digest>| {
-            let pairs = level.as_chunks().0.iter();
-            (level.len() > 1).then(|| pairs.map(|[left, right]| parent_of(left, right)).collect())
-        };
-        Self { chunks, levels: std::iter::successors(Some(leaves), above).collect() }
-    }
-
-    fn root(&self) -> Digest {
-        self.levels[proof_len(self.chunks)][0]
-    }
-
-    fn proof(&self, index: u32) -> Vec<Digest> {
-        let sibling = |level: usize| self.levels[level][(index as usize >> level) ^ 1];
-        (0..proof_len(self.chunks)).map(sibling).collect()
-    }
 }

@@ -4,13 +4,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, ErrorCode};
 use marrowgate_treasury_types::{MAX_PAGE, Recovery, proposal_id};
-use marrowgate_types::{Address, Amount, Call, encode};
+use marrowgate_types::{Address, Call, Height, encode};
 
 use crate::accounts::account_number;
 use crate::{
     Ballot, BallotAction, Basis, Digest, Dividend, Error, Former, FundAction, Identity, Import,
-    LastVote, LoadedChunk, Member, Officers, Order, Page, Payment, PaymentKind, Proposal,
-    ProposalId, RegisterAction, Row, Standing, StatementLine, Summary, Treasury, Who, on,
+    LastVote, LoadedChunk, Member, Officers, Order, Page, Particulars, Payee, Payment, Proposal,
+    ProposalId, Prospect, RecordDate, RegisterAction, Row, Standing, StatementLine, Summary,
+    Treasury, Upload, Who, on,
 };
 
 /// How often the register is read, when it changes in the middle of each reading.
@@ -75,10 +76,10 @@ impl Reader {
         view(&self.client, self.treasury.register, "summary", &()).await
     }
 
-    /// How many members and shares the register had at the revision on which a payout began, unless
-    /// an earlier release changed that.
-    pub async fn totals_at(&self, revision: u64) -> Result<Option<(u64, u128)>> {
-        view(&self.client, self.treasury.register, "totals_at", &revision).await
+    /// The revision, the members and the shares that a payout found, if it was signed at the revision
+    /// `since` and began at this `height`, unless that is unknown.
+    pub async fn totals_at(&self, since: u64, height: Height) -> Result<Option<(u64, u64, u128)>> {
+        view(&self.client, self.treasury.register, "totals_at", &(since, height)).await
     }
 
     /// The officers.
@@ -182,7 +183,84 @@ impl Reader {
         view(&self.client, self.treasury.fund, "title", order).await
     }
 
-    /// Every dividend, oldest first.
+    /// What the fund records of a payment beside it, unless an earlier release made it.
+    pub async fn particulars(&self, id: &str) -> Result<Option<Particulars>> {
+        view(&self.client, self.treasury.fund, "particulars", &id).await
+    }
+
+    /// What `order` would go by if it were paid now.
+    pub async fn prospect(&self, order: &Order) -> Result<Prospect> {
+        view(&self.client, self.treasury.fund, "prospect", order).await
+    }
+
+    /// The record date of a proposal to open a ballot, if it is pending.
+    pub async fn record_date(&self, action: &BallotAction) -> Result<Option<RecordDate>> {
+        view(&self.client, self.treasury.ballots, "record_date", action).await
+    }
+
+    /// The lists with this id that have been begun, whether or not one was paid.
+    pub async fn uploads(&self, id: &str) -> Result<Vec<Upload>> {
+        view(&self.client, self.treasury.fund, "uploads", &id).await
+    }
+
+    /// The last address of each chunk of a list that is in, in order.
+    pub(crate) async fn uploaded(&self, order: &Order) -> Result<Vec<Address>> {
+        let last = |address: &Address| *address;
+        self.following(self.treasury.fund, "uploaded", order, last).await
+    }
+
+    /// Where a list pays each id, and the revision that this is of: the present one, or that of `upload`.
+    pub async fn payees(&self, upload: Option<&Order>, ids: &[&str]) -> Result<(u64, Vec<Payee>)> {
+        view(&self.client, self.treasury.fund, "payees", &(upload, ids)).await
+    }
+
+    /// A page of the rows that the dividend or the list with this id paid.
+    pub async fn paid_rows(&self, id: &str, from: Option<Address>, most: u32) -> Result<Page<Row>> {
+        view(&self.client, self.treasury.fund, "rows", &(id, from, Some(most))).await
+    }
+
+    /// A page of the rows that `order` would pay.
+    pub async fn rows_to_pay(
+        &self,
+        order: &Order,
+        from: Option<Address>,
+        most: u32,
+    ) -> Result<Page<Row>> {
+        view(&self.client, self.treasury.fund, "rows_to_pay", &(order, from, Some(most))).await
+    }
+
+    /// Hands over the rows of a dividend or a list in the order of the addresses, and keeps none. They
+    /// are those that were paid if it `is_paid`, and otherwise those that would be.
+    pub async fn each_row<E: From<Error>>(
+        &self,
+        order: &Order,
+        is_paid: bool,
+        mut visit: impl FnMut(Row) -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
+        let (mut from, mut first_revision) = (None, None);
+        loop {
+            let Page { revision, items, next } = if is_paid {
+                self.paid_rows(&order.id, from, MAX_PAGE).await?
+            } else {
+                self.rows_to_pay(order, from, MAX_PAGE).await?
+            };
+            if *first_revision.get_or_insert(revision) != revision {
+                return Err(Error::KeepsChanging.into());
+            }
+            items.into_iter().try_for_each(&mut visit)?;
+            from = next;
+            if from.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The row of a ballot's roll that has this address.
+    pub async fn roll_at(&self, ballot: &str, address: Address) -> Result<Option<Member>> {
+        view(&self.client, self.treasury.ballots, "roll_at", &(ballot, address)).await
+    }
+
+    /// Every dividend and list, oldest first.
     pub async fn dividends(&self) -> Result<Vec<Payment>> {
         self.list(self.treasury.fund, "dividends", &()).await
     }
@@ -215,19 +293,19 @@ impl Reader {
 
     /// Every row of a past dividend, checked against the fund's record of it.
     pub async fn rows(&self, id: &str) -> Result<Dividend> {
-        let payment = self.payment(id).await?.filter(|it| it.order.kind == PaymentKind::Dividend);
+        let payment = self.payment(id).await?.filter(|it| it.order.kind.terms().is_some());
         let payment = payment.ok_or_else(|| Error::NoSuchDividend(id.into()))?;
         let rows = self.whole(self.treasury.fund, "rows", &id).await?;
-        let dividend = Dividend::of_rows(payment.order.amount, rows)?;
+        let dividend = Dividend::of_order(&payment.order, rows)?;
         let found = (dividend.paid, dividend.total_shares, dividend.rows.len() as u64);
         let agrees = found == (payment.paid, payment.total_shares, payment.members);
         agrees.then_some(dividend).ok_or(Error::RowsDoNotAddUp)
     }
 
-    /// What a dividend of `amount` would pay each member now.
-    pub async fn dry_run(&self, amount: Amount) -> Result<Dividend> {
-        let rows: Vec<Row> = self.whole(self.treasury.fund, "dry_run", &amount).await?;
-        Dividend::of_rows(amount, rows)
+    /// What the dividend of `order` would pay each member, by its record date.
+    pub async fn dry_run(&self, order: &Order) -> Result<Dividend> {
+        let rows: Vec<Row> = self.whole(self.treasury.fund, "rows_to_pay", order).await?;
+        Dividend::of_order(order, rows)
     }
 
     /// A member's part in every dividend, oldest first.
@@ -279,10 +357,21 @@ impl Reader {
         &self,
         contract: Address,
     ) -> Result<Vec<Proposal<A>>> {
-        let mut all: Vec<Proposal<A>> = Vec::new();
+        self.following(contract, "proposals", &(), |proposal: &Proposal<A>| proposal.id).await
+    }
+
+    /// Joins the pages of a view whose last argument is the `key` of the last item so far.
+    pub(crate) async fn following<T: BorshDeserialize, K: BorshSerialize>(
+        &self,
+        contract: Address,
+        method: &str,
+        arguments: &impl BorshSerialize,
+        key: impl Fn(&T) -> K,
+    ) -> Result<Vec<T>> {
+        let mut all = Vec::new();
         loop {
-            let after = all.last().map(|proposal| proposal.id);
-            let page: Vec<_> = view(&self.client, contract, "proposals", &after).await?;
+            let after = all.last().map(&key);
+            let page: Vec<T> = view(&self.client, contract, method, &(arguments, after)).await?;
             if page.is_empty() {
                 return Ok(all);
             }

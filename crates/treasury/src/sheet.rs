@@ -1,4 +1,4 @@
-//! Reads the member sheet, as CSV or as an .xlsx workbook.
+//! Reads the member sheet, or a [`list`] of payments, as CSV or as an .xlsx workbook.
 //!
 //! A sheet is read whole or not at all, and nothing is guessed. A row that cannot be right is a
 //! [`Mistake`]. A row whose bytes have two meanings is a [`Doubt`]. A sheet with doubts loads only if
@@ -9,12 +9,15 @@
 
 mod doubt;
 mod error;
+mod id;
+pub mod list;
 mod members;
 
 use std::collections::HashSet;
 use std::fmt;
 
 pub use self::doubt::{Doubt, Doubts};
+pub(crate) use self::error::BadRows;
 pub use self::error::{BadRow, Mistake, SheetErrors};
 use self::members::{Outcome, Reading};
 pub use crate::table::number::BadNumber;

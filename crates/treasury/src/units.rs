@@ -6,6 +6,8 @@
 
 use marrowgate_types::Units;
 
+use crate::{Order, PaymentKind, Prospect};
+
 /// Enough to get past every check in a method, and too few to wait for a payout.
 pub const TRIAL: Units = Units(5_000);
 
@@ -18,12 +20,54 @@ pub(crate) const OPENING: Units = Units(4_000);
 pub(crate) const VOTE: Units = Units(250);
 pub(crate) const PIECE: Units = Units(600);
 const PER_CHANGE: u64 = 100;
-const PAYOUT_PER_HUNDRED: u64 = 770;
+/// It leaves room for the 1% by which the register may grow before the call begins.
+const PAYOUT_PER_HUNDRED: u64 = 780;
+/// What rounding, a minimum and withholding add to a part that fits 64 bits, and to a larger one.
+const TERMS_PER_HUNDRED: [u64; 2] = [45, 250];
+/// To read a list's row with the longest note and amounts, and to pay it.
+const LIST_PER_HUNDRED: u64 = 850;
+/// To check and store such a row, if it is a leaver's.
+pub(crate) const PER_UPLOADED_ROW: u64 = 14;
+/// What a list's chunk takes beside its rows, in the deepest tree.
+pub(crate) const LIST_CHUNK: Units = Units(250);
+/// To pass an address that a member has left, and to follow one who did so after the record date.
+const PER_MOVE: u64 = 6;
+const PER_LATER_MOVE: u64 = 30;
 const TALLY_PER_HUNDRED: u64 = 400;
 
 /// The most that a dividend or a grant to this many members takes.
 pub fn payout(members: u64) -> Units {
     PROPOSAL + Units(members.div_ceil(100) * PAYOUT_PER_HUNDRED)
+}
+
+/// The most that `order` takes with this many `members`, none of whom has ever had another address.
+pub fn order(order: &Order, members: u64) -> Units {
+    match order.kind {
+        PaymentKind::Withdrawal { .. } => PROPOSAL,
+        PaymentKind::Dividend | PaymentKind::Grant => payout(members),
+        PaymentKind::DividendWith(terms) => {
+            let is_large = order.amount.max(terms.round_to).0 > u128::from(u64::MAX);
+            payout(members)
+                + Units(members.div_ceil(100) * TERMS_PER_HUNDRED[usize::from(is_large)])
+        }
+        PaymentKind::List(list) => {
+            let rows = list.rows.div_ceil(100).saturating_mul(LIST_PER_HUNDRED);
+            Units(rows.saturating_add(PROPOSAL.0 + 10 * u64::from(list.chunks)))
+        }
+    }
+}
+
+/// The most that `order` takes by its `prospect`.
+pub fn paying(paid: &Order, prospect: &Prospect) -> Units {
+    let members = prospect.record.members;
+    let rows = match paid.kind {
+        PaymentKind::Withdrawal { .. } => 0,
+        PaymentKind::List(list) => list.rows,
+        _ => members,
+    };
+    let [moves, later_moves] = [prospect.moves, prospect.later_moves].map(|it| it.min(rows));
+    // Until the call begins, someone may yet be moved who makes it pass all the earlier moves.
+    order(paid, members) + Units(moves * PER_MOVE + later_moves * PER_LATER_MOVE)
 }
 
 /// The most that a tally among this many members takes.

@@ -5,9 +5,11 @@ import { useState } from "preact/hooks";
 import {
   type Address,
   formatCoins,
+  listOf,
   type Payment,
   type Row,
   type Treasury,
+  termsOf,
   type Who,
 } from "../../client/index.ts";
 import { count, moment } from "../format.ts";
@@ -34,6 +36,8 @@ const ROWS_PER_PAGE = 25;
 const ROWS_PER_SEARCH = 1_000;
 /** About 1 MB. */
 const ROWS_SEARCHED_UNASKED = 5_000;
+
+const rowCount = ({ order, members }: Payment) => Number(listOf(order)?.rows ?? members);
 
 interface Props {
   treasury: Treasury;
@@ -63,7 +67,7 @@ function Paying({ dividend, row }: { dividend: Payment; row: Row | null }) {
  */
 function EarlierHolder(props: Props & { id: string; present: Row | null; none?: Children }) {
   const { treasury, dividend, id, present, none } = props;
-  const [asked, setAsked] = useState(Number(dividend.members) <= ROWS_SEARCHED_UNASKED);
+  const [asked, setAsked] = useState(rowCount(dividend) <= ROWS_SEARCHED_UNASKED);
   const [from, setFrom] = useState<Address | null>(null);
   const search = async () => {
     if (!asked) return undefined;
@@ -88,7 +92,7 @@ function EarlierHolder(props: Props & { id: string; present: Row | null; none?: 
       <p class="soft">That goes by who has this id now. Another member may have had it then.</p>
       <div class="actions">
         <button type="button" onClick={() => setAsked(true)}>
-          Search all {count(dividend.members)} rows
+          Search all {count(rowCount(dividend))} rows
         </button>
       </div>
     </>
@@ -152,7 +156,7 @@ function Rows({ treasury, dividend }: Props) {
       <Pager
         page={starts.length - 1}
         size={ROWS_PER_PAGE}
-        total={Number(dividend.members)}
+        total={rowCount(dividend)}
         turn={rows.value && turn}
       />
       <Loaded from={rows}>
@@ -183,24 +187,26 @@ function Rows({ treasury, dividend }: Props) {
 function Paid(props: Props) {
   const { order, paid, members, total_shares, height, time_ms } = props.dividend;
   const [who, choose] = useMember();
+  const list = listOf(order);
+  const kept = list || termsOf(order)?.withheld_ppm ? "Held back" : "Remainder";
   return (
     <>
       <p class="soft">
         It began in block <BlockLink height={height} /> on {moment(time_ms)}, and paid by the
-        register as it was then.
+        register as it was when it was proposed.
       </p>
       <div class="figures">
-        <Figure label="Amount" note="coins: paid + remainder">
+        <Figure label="Amount" note={`coins: paid + ${kept.toLowerCase()}`}>
           <Coins amount={order.amount} bare />
         </Figure>
         <Figure label="Paid" note="coins">
           <Coins amount={paid} bare />
         </Figure>
-        <Figure label="Remainder" note="coins, left in the treasury">
+        <Figure label={kept} note="coins, left in the treasury">
           <Coins amount={BigInt(order.amount) - BigInt(paid)} bare />
         </Figure>
-        <Figure label="Members" note={`with ${count(total_shares)} shares`}>
-          {count(members)}
+        <Figure label="Members" note={list ? "in the list" : `with ${count(total_shares)} shares`}>
+          {count(list?.rows ?? members)}
         </Figure>
       </div>
       <div class="pair">
@@ -216,7 +222,8 @@ function Paid(props: Props) {
 
 export function DividendPage({ treasury, id }: { treasury: Treasury; id: string }) {
   const payment = useLoad(() => treasury.payment(id), [id], SETTLED);
-  const isDividend = payment.value?.order.kind === "Dividend";
+  const order = payment.value?.order;
+  const isDividend = Boolean(order && (termsOf(order) ?? listOf(order)));
   const none = (
     <Notice tone="warn">
       {payment.value
@@ -229,7 +236,7 @@ export function DividendPage({ treasury, id }: { treasury: Treasury; id: string 
       <Heading
         above={
           <>
-            <TreasuryLink treasury={treasury} /> / Dividend
+            <TreasuryLink treasury={treasury} /> / {order && listOf(order) ? "List" : "Dividend"}
           </>
         }
         title={id}

@@ -1,7 +1,7 @@
 // A treasury: its money, dividends and ballots, and any member's statement.
 
 import type { ComponentChildren } from "preact";
-import { Treasury, type Who } from "../../client/index.ts";
+import { listOf, Treasury, type Who } from "../../client/index.ts";
 import { noteVisit } from "../device.ts";
 import { count, shorten } from "../format.ts";
 import { node, SETTLED, SLOW, useChain, useComputations, useLoad } from "../node.ts";
@@ -193,7 +193,7 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
                       {
                         name: "Members",
                         kind: "number extra",
-                        cell: ({ members }) => count(members),
+                        cell: ({ order, members }) => count(listOf(order)?.rows ?? members),
                       },
                       {
                         name: "Coins",

@@ -1,8 +1,30 @@
 // A member's part of a dividend, with its arithmetic worked again in this browser.
 
-import type { StatementLine } from "../../client/index.ts";
+import { portion, type Row, type StatementLine, termsOf } from "../../client/index.ts";
 import { count } from "../format.ts";
-import { Badge, Coins } from "./basics.tsx";
+import { Badge, Coins, Text } from "./basics.tsx";
+
+/** What is held back of a row, and what that leaves. */
+function Deductions({ row }: { row: Row }) {
+  const parts = (["withheld", "retained"] as const).filter((part) => BigInt(row[part]) > 0n);
+  if (parts.length === 0) return null;
+  return (
+    <>
+      {parts.map((part) => (
+        <div key={part}>
+          <span>−</span>
+          <Coins amount={row[part]} bare />
+          <span>{part}</span>
+        </div>
+      ))}
+      <div>
+        <span>=</span>
+        <Coins amount={row.amount} bare />
+        <span>coins paid</span>
+      </div>
+    </>
+  );
+}
 
 export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
   if (is_unknown) {
@@ -13,9 +35,29 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
       </p>
     );
   }
-  if (!row) return <p class="soft">Not a member when this dividend began.</p>;
-  const part =
+  const terms = termsOf(dividend.order);
+  if (!row) {
+    return (
+      <p class="soft">{terms ? "Not a member when this dividend began." : "Not in this list."}</p>
+    );
+  }
+  const gross = BigInt(row.amount) + BigInt(row.withheld) + BigInt(row.retained);
+  if (!terms) {
+    return (
+      <div class="sum">
+        <div>
+          <span />
+          <Coins amount={gross} bare />
+          <span>{row.note ? <Text>{row.note}</Text> : "coins in the list"}</span>
+        </div>
+        <Deductions row={row} />
+      </div>
+    );
+  }
+  const share =
     (BigInt(dividend.order.amount) * BigInt(row.member.shares)) / BigInt(dividend.total_shares);
+  const { paid, withheld } = portion(terms, share);
+  const isRight = paid === BigInt(row.amount) && withheld === BigInt(row.withheld);
   return (
     <div class="sum">
       <div>
@@ -35,18 +77,21 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
       </div>
       <div>
         <span>=</span>
-        <Coins amount={row.amount} bare />
+        <Coins amount={gross} bare />
         <span>
-          coins, rounded down{" "}
-          {part === BigInt(row.amount) ? (
+          {gross === 0n && BigInt(terms.minimum) > 0n
+            ? "coins: under the minimum"
+            : "coins, rounded down"}{" "}
+          {isRight ? (
             <Badge tone="good">adds up</Badge>
           ) : (
             <Badge tone="bad">
-              should be <Coins amount={part} />
+              should be <Coins amount={paid + withheld} />
             </Badge>
           )}
         </span>
       </div>
+      <Deductions row={row} />
     </div>
   );
 }

@@ -47,7 +47,7 @@ fn parse_name(name: &str) -> Result<String, String> {
     check_label(name).map(|()| name.into()).map_err(|why| format!("an id {why}"))
 }
 
-fn parse_title(title: &str) -> Result<String, String> {
+pub(crate) fn parse_title(title: &str) -> Result<String, String> {
     check_title(title).map(|()| title.into()).map_err(|why| format!("a title {why}"))
 }
 

@@ -186,7 +186,7 @@ fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
     assert!(!listed.contains(&story.pending), "the move lapses every pending approval");
     let again = run("key", &format!("treasury dividend {treasury} 55.5 --id q3"));
     assert_eq!(again["decision"], "pending");
-    run("bob", &format!("treasury approve {treasury} {}", story.pending));
+    run("bob", &format!("treasury approve {treasury} {}", again["proposal"].as_str().unwrap()));
 
     // Members 1 and 2 voted yes before.
     run("m2", &format!("treasury ballot vote {treasury} --id agm no"));

@@ -281,6 +281,15 @@ impl State {
         let Some(row) = row else { return Ok(None) };
         Ok(row.storage.get(&Space::Data.key(key))?.map(|value| value.bytes))
     }
+
+    /// Whether a contract keeps a snapshot under this key.
+    pub fn keeps_snapshot(&self, contract: Address, key: &[u8]) -> Result<bool> {
+        let Some(row) = self.world().contracts.get(contract.0)?.map(|row| row.storage.clone())
+        else {
+            return Ok(false);
+        };
+        Ok(row.get(&Space::Snapshots.key(key))?.is_some())
+    }
 }
 
 impl std::fmt::Debug for State {

@@ -99,7 +99,7 @@ const THIRD: Rulebook = Rulebook {
 
 const FOURTH: Rulebook = Rulebook {
     rules: Rules::FOURTH,
-    imports: 20,
+    imports: 21,
     features: Features::WITH_FLOATS,
     large_memory: Some(memory::FOURTH),
     charges_large_losers: true,

@@ -128,6 +128,7 @@ imports! {
     is_contract(1) -> true,
     halt_at(2) -> true,
     snapshot_start(0) -> true,
+    snapshot_remove(2) -> false,
 }
 
 impl marrowgate_vm::Host for Host {
@@ -362,6 +363,15 @@ impl Host {
         self.stores.keep_snapshot(store, &key)?;
         self.footprint.iter_mut().for_each(Footprint::hold_versions);
         self.count_write(Space::Snapshots, &key, 0)?;
+        Ok(0)
+    }
+
+    fn snapshot_remove(&mut self, [key, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        let key = self.take_key(guest, key, len, self.prices().write)?;
+        let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
+        guest.charge(self.prices().write_per_branch.times(depth))?;
+        self.count_write(Space::Snapshots, &key, 0)?;
+        self.stores.remove_snapshot(&key);
         Ok(0)
     }
 

@@ -204,6 +204,10 @@ impl Stores {
         Ok(())
     }
 
+    pub(crate) fn remove_snapshot(&mut self, key: &[u8]) {
+        self.writes.insert(Space::Snapshots.key(key), None);
+    }
+
     pub(crate) fn open_snapshot(&mut self, key: &[u8], limits: &Limits) -> Answer<Option<u32>> {
         let (key, own) = (Space::Snapshots.key(key), &self.trees[OWN_STORE as usize]);
         self.far_loads += far(own.reader()?.seek(&key)?);

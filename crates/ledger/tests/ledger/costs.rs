@@ -21,7 +21,7 @@ fn the_published_costs_are_those_in_the_code() {
         ("`storage_get` `iter_open` `snapshot_open` `snapshot_start`", CURRENT.read),
         ("`iter_next` on the contract's own storage", CURRENT.read),
         ("`iter_next` on a snapshot", CURRENT.scan),
-        ("`storage_set` `storage_remove`", CURRENT.write),
+        ("`storage_set` `storage_remove` `snapshot_remove`", CURRENT.write),
         ("`snapshot_keep`", CURRENT.keep),
         ("`transfer`", CURRENT.transfer),
         ("`mul_div`", CURRENT.mul_div),

@@ -39,6 +39,12 @@ impl Snapshot {
         host::snapshot_open(KeyBytes::of(KEPT_PREFIX, key).as_slice()).map(|store| Self { store })
     }
 
+    /// Frees the snapshot kept under this key, if there is one. If this call has opened it, it can
+    /// still read it.
+    pub fn forget(key: &impl Key) {
+        host::snapshot_remove(KeyBytes::of(KEPT_PREFIX, key).as_slice());
+    }
+
     /// A foreign collection's prefix is unchecked, so here it could be another collection's.
     pub(super) fn foreign_store(self) -> u32 {
         require!(self.store != OWN_STORE, "a foreign collection is not in this contract's storage");

@@ -1,4 +1,4 @@
-//! Checks that each dividend paid each member their part, once.
+//! Checks that each dividend and each list paid each member their part, once.
 //!
 //! The parts are worked out here, from the shares in the register that the dividend kept. In the
 //! block in which it lands, every member's wealth must then change by that part and by what the
@@ -19,7 +19,7 @@ use super::report::Findings;
 /// Far more than a page of rows takes.
 const VIEW_UNITS: Units = Units(10_000_000);
 
-/// A dividend that a treasury paid.
+/// A dividend or a list that a treasury paid.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Dividend {
     /// The treasury's address.
@@ -71,7 +71,7 @@ impl Dividends {
     ) -> Result<()> {
         let mut moves = self.attached_values(transactions, outcome);
         let payments = payments(outcome, after)?;
-        if !payments.iter().any(|(_, it)| it.order.kind == PaymentKind::Dividend) {
+        if !payments.iter().any(|(_, it)| it.order.kind.has_rows()) {
             return Ok(());
         }
         add_fees_and_transfers(&mut moves, transactions, outcome);
@@ -82,7 +82,7 @@ impl Dividends {
             match payment.order.kind {
                 PaymentKind::Withdrawal { to } => moves.give(to, payment.paid),
                 PaymentKind::Grant => untraced = untraced.saturating_add(payment.paid.0),
-                PaymentKind::Dividend => {
+                PaymentKind::Dividend | PaymentKind::DividendWith(_) | PaymentKind::List(_) => {
                     let parts = parts(after, *fund, payment);
                     self.enter(*fund, payment, parts.is_some(), after, found);
                     for (member, part) in parts.unwrap_or_default() {
@@ -220,23 +220,33 @@ fn payments(outcome: &Outcome, after: &State) -> Result<Vec<(Address, Payment)>>
 
 /// Each member's part, unless the members and their parts do not add up to the fund's record.
 fn parts(state: &State, fund: Address, payment: &Payment) -> Option<Vec<(Address, Amount)>> {
-    let (mut parts, mut shares, mut from) = (Vec::new(), 0, None);
+    let Payment { order, total_shares, .. } = payment;
+    // The sum of a dividend's shares, or of a list's amounts.
+    let (mut parts, mut weight, mut from) = (Vec::new(), 0, None);
     loop {
-        let page: Page<Row> = view(state, fund, "rows", &(&payment.order.id, from, None::<u32>))?;
-        for Row { member, .. } in page.items {
-            shares += u128::from(member.shares);
-            (shares <= payment.total_shares).then_some(())?;
-            parts.push((
-                member.address,
-                share_of(payment.order.amount, member.shares, payment.total_shares),
-            ));
+        let page: Page<Row> = view(state, fund, "rows", &(&order.id, from, None::<u32>))?;
+        for row in page.items {
+            let part = match order.kind.terms().filter(|terms| terms.are_sound()) {
+                Some(terms) => {
+                    weight += u128::from(row.member.shares);
+                    (weight <= *total_shares).then_some(())?;
+                    terms.portion(share_of(order.amount, row.member.shares, *total_shares)).paid
+                }
+                None => {
+                    weight = weight.checked_add(row.gross().0)?;
+                    row.amount
+                }
+            };
+            parts.push((row.member.address, part));
         }
         from = page.next;
         if from.is_none() {
             let paid: Amount = parts.iter().map(|&(_, part)| part).sum();
-            let found = (parts.len() as u64, shares, paid);
-            return (found == (payment.members, payment.total_shares, payment.paid))
-                .then_some(parts);
+            let recorded = match order.kind {
+                PaymentKind::List(list) => (list.rows, order.amount.0, payment.paid),
+                _ => (payment.members, *total_shares, payment.paid),
+            };
+            return ((parts.len() as u64, weight, paid) == recorded).then_some(parts);
         }
     }
 }

@@ -7,7 +7,7 @@ use marrowgate_types::{Address, ParseAddressError};
 
 use super::{BadNumber, Doubts, Flaw, Stated, TableError};
 use crate::table::quoted;
-use crate::{BadName, Cause, Former, Totals};
+use crate::{BadName, Cause, Former, MAX_NOTE_BYTES, Totals};
 
 /// How many rows with one kind of mistake are spelt out, and how many stretches of further lines.
 pub(super) const ROWS_SHOWN: usize = 5;
@@ -37,6 +37,44 @@ pub enum SheetErrors {
     WrongTotals { stated: Stated, found: Totals, doubts: Doubts },
     #[error("two readings of the sheet have the stated totals, so correct these rows:{0}")]
     Undecided(Doubts),
+    #[error(
+        "you stated {stated}, but the list has {found}: look for missing or changed rows{unread}"
+    )]
+    WrongListTotals { stated: String, found: String, unread: String },
+    #[error(
+        "the list has the stated total whether a point or a comma is its decimal mark, but other amounts: \
+         save them without thousands separators"
+    )]
+    UndecidedMark,
+    #[error(
+        "the column {} is not read, so nothing would be held back by it: name it with --withheld-column \
+         or --retained-column, or remove it", quoted(.0)
+    )]
+    UnreadDeduction(String),
+}
+
+/// The first mistakes of a file, which may have millions.
+#[derive(Default)]
+pub(crate) struct BadRows(Vec<BadRow>);
+
+impl BadRows {
+    const MOST: usize = 100_000;
+
+    pub(crate) fn add(&mut self, line: usize, mistake: Mistake) {
+        if self.0.len() < Self::MOST {
+            self.0.push(BadRow { line, mistake });
+        }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Fails with them in the order of their lines, if there are any.
+    pub(crate) fn check(mut self) -> Result<(), SheetErrors> {
+        self.0.sort_by_key(|row| row.line);
+        if self.0.is_empty() { Ok(()) } else { Err(SheetErrors::BadRows(self.0)) }
+    }
 }
 
 /// One mistake in one row.
@@ -97,6 +135,23 @@ pub enum Mistake {
     Dittos(char),
     #[error("this member stands above the header: move the header from line {0} to the top")]
     AboveHeader(usize),
+    #[error("{} {}: {}", .0, quoted(.1), .2)]
+    Money(&'static str, String, BadNumber),
+    #[error("more is withheld and retained than the amount")]
+    HoldsBackTooMuch,
+    #[error("the note must be one line of UTF-8, of at most {MAX_NOTE_BYTES} bytes")]
+    Note,
+    #[error(
+        "{0} may be one number that its comma cut in two: put quotes around it, or give every row as many cells as the header"
+    )]
+    SplitMoney(String),
+    #[error("member {} is not in the register, and never was", quoted(.0))]
+    UnknownMember(String),
+    #[error(
+        "member {} has left, and no address is known to be theirs under this id: give their last id, \
+         or pay them with `treasury withdraw`", quoted(.0)
+    )]
+    Untraced(String),
 }
 
 impl Mistake {

@@ -3,19 +3,12 @@
 use std::collections::{HashMap, HashSet};
 
 use marrowgate_types::Address;
-use unicode_normalization::UnicodeNormalization;
 
-use super::{BadRow, COLUMNS, Doubt, Doubts, Mistake, Options, SheetErrors, TableError};
+use super::{BadRow, COLUMNS, Doubt, Doubts, Mistake, Options, SheetErrors, TableError, id};
 use crate::export::Recogniser;
 use crate::table::number::{self, DECIMAL_MARKS, Marks};
 use crate::table::{ABSENT, DELIMITERS, Flaw, Header, Row, Table, shape, unescape};
-use crate::{Former, Member, NEW_ACCOUNT, UNSTATED, check_name};
-
-/// Words that label a row of totals. They only ever raise a doubt, since they are also names.
-const TOTALS: [&str; 12] = [
-    "total", "totals", "subtotal", "sum", "summe", "gesamt", "totaal", "totale", "totalt", "suma",
-    "summa", "somme",
-];
+use crate::{Former, Member, NEW_ACCOUNT, UNSTATED};
 
 /// One way to read a whole sheet. None mixes two ways, since among the many mixtures some wrong
 /// one might have the right sum.
@@ -136,7 +129,7 @@ impl Members<'_> {
         let [id, address, shares] = self.header.positions.map(|at| row.value(at));
         let is_uncomputed = |at| row.flaw(at) == Some(Flaw::Uncomputed);
         let [lacks_id, lacks_address, lacks_shares] = self.header.positions.map(is_uncomputed);
-        let is_labelled_total = || row.filled().any(|cell| has_word(cell, &TOTALS));
+        let is_labelled_total = || row.filled().any(id::may_label_total);
         let is_blank = || !row.filled().any(|cell| cell.contains(char::is_alphanumeric));
         if row.line < self.header.row.line {
             if resembles_member(row) || self.present.contains(id) && !shares.is_empty() {
@@ -341,22 +334,7 @@ impl Members<'_> {
     }
 
     fn new_id(&mut self, line: usize, cell: &str) -> Result<String, Mistake> {
-        let digits;
-        let cell = if number::is_formatted(cell) {
-            let number = number::parse(cell, None).map_err(|_| Mistake::IdRounded(cell.into()))?;
-            digits = number.value.to_string();
-            &digits
-        } else {
-            unescape(cell)
-        };
-        // Programs differ in how they store an accent, and the same id must stay the same member.
-        let id: String = if cell.is_ascii() { cell.into() } else { cell.nfc().collect() };
-        if id.contains(char::REPLACEMENT_CHARACTER) {
-            return Err(Mistake::IdNotUtf8(id));
-        }
-        if let Err(why) = check_name(&id) {
-            return Err(Mistake::Id(id, why));
-        }
+        let id = id::read(cell)?;
         let first_line = *self.id_lines.entry(id.clone()).or_insert(line);
         if first_line == line { Ok(id) } else { Err(Mistake::RepeatedId { id, first_line }) }
     }
@@ -399,8 +377,4 @@ fn resembles_member(row: &Row) -> bool {
     let parts = parts.flat_map(|line| line.split(DELIMITERS.map(char::from)));
     let parts: Vec<_> = parts.map(|part| part.trim_matches([' ', '"'])).collect();
     parts.len() >= COLUMNS.len() && parts.into_iter().any(resembles_address)
-}
-
-fn has_word(cell: &str, words: &[&str]) -> bool {
-    cell.to_lowercase().split(|c: char| !c.is_alphabetic()).any(|it| words.contains(&it))
 }

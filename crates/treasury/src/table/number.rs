@@ -3,6 +3,8 @@
 //! `1,200` has two meanings by itself. Only another cell of its column that can be written in just
 //! one way, such as `1,234,567`, leaves it one.
 
+use std::borrow::Cow;
+
 use unicode_normalization::UnicodeNormalization;
 
 /// Why a cell is not a whole number.
@@ -19,9 +21,13 @@ pub enum BadNumber {
     TooLarge,
     #[error("this is not a number")]
     NotANumber,
+    #[error("a coin has only {0} decimal places: round it")]
+    TooPrecise(u8),
 }
 
 pub(crate) const DECIMAL_MARKS: [char; 2] = ['.', ','];
+/// What a spreadsheet's format for money puts before or after a number.
+const CURRENCY_SIGNS: &str = "$€£¥₹₩";
 
 /// What a cell says.
 #[derive(Clone, Copy)]
@@ -90,6 +96,28 @@ pub(crate) fn parse(cell: &str, decimal_mark: Option<char>) -> Result<Number, Ba
         }
         [by_point, by_comma] => by_point.or(by_comma).ok_or(BadNumber::NotANumber)?.map(sure),
     }
+}
+
+/// An amount of money in base units, if `mark` is its decimal mark and a coin has that many `decimals`.
+pub(crate) fn parse_money(cell: &str, mark: char, decimals: u8) -> Result<u128, BadNumber> {
+    let cell = cell.trim_matches(|c: char| c.is_whitespace() || CURRENCY_SIGNS.contains(c));
+    if cell.starts_with(['-', '\u{2212}', '(']) || cell.ends_with('-') {
+        return Err(BadNumber::Negative);
+    }
+    let (whole, fraction) = cell.split_once(mark).unwrap_or((cell, "0"));
+    let whole: Cow<'_, str> = match whole {
+        _ if !is_digits(fraction) && is_scientific(cell) => return Err(BadNumber::Scientific),
+        _ if !is_digits(fraction) => return Err(BadNumber::NotANumber),
+        "" if !cell.is_empty() => "0".into(),
+        _ if is_digits(whole) => whole.into(),
+        _ if is_scientific(cell) => return Err(BadNumber::Scientific),
+        _ => ungrouped(whole).ok_or(BadNumber::NotANumber)?.into(),
+    };
+    let fraction = fraction.trim_end_matches('0');
+    let zeros = usize::from(decimals).checked_sub(fraction.len());
+    let zeros = std::iter::repeat_n(b'0', zeros.ok_or(BadNumber::TooPrecise(decimals))?);
+    let shift = |sum: u128, digit: u8| sum.checked_mul(10)?.checked_add((digit - b'0').into());
+    whole.bytes().chain(fraction.bytes()).chain(zeros).try_fold(0, shift).ok_or(BadNumber::TooLarge)
 }
 
 /// Whether only a spreadsheet's format for numbers writes such text: `1.2E+11`, or `1 005` with a

@@ -88,14 +88,22 @@ fn the_contracts_do_what_the_docs_say() {
     let reached = tell_all(seeds(0..200), |seed| Ok(begin(&world, seed))).reached;
     let after_waiting = [
         Rule::LapsesWithOfficers,
-        Rule::LapsesWithRegister,
+        Rule::KeepsRecordDate,
         Rule::LapsesWithCancel,
         Rule::IdUsedOnce,
         Rule::VoteCounts,
         Rule::VoteHeldBeforeMove,
         Rule::TallyIsExact,
     ];
-    for rule in [Rule::RevokedStaysSo, Rule::LatestVoteStands, Rule::NeedsCurrentBasis] {
+    for rule in [
+        Rule::RevokedStaysSo,
+        Rule::LatestVoteStands,
+        Rule::NeedsCurrentBasis,
+        Rule::LapsesWithRegister,
+        Rule::OutlastsOthersChanges,
+        Rule::ListIsPaid,
+        Rule::PaysPresentAddress,
+    ] {
         assert!(reached.contains(&(rule, false)), "no call was decided by {rule:?}");
     }
     for rule in after_waiting {

@@ -5,27 +5,34 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_treasury::{LastVote, Member, Officers, Order, Part, PaymentKind};
+use marrowgate_treasury::{LastVote, Member, Officers, Order, Part, PaymentKind, Terms};
 use marrowgate_types::{Address, Amount, Rules};
 
 use crate::register::{Person, Register};
 use crate::terms::{Act, Replaces, Request, Rule, Seen, Verdict};
+use crate::world::BYSTANDERS;
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Approvals {
     cancels: u64,
     all: Vec<(Act, Seen, BTreeSet<Address>)>,
+    /// The members when each payment or ballot was last proposed anew.
+    records: Vec<(Act, Members)>,
     /// Each approval that was taken back, in order.
     revoked: Vec<(Act, Seen, Address)>,
 }
 
-type Rows = BTreeMap<Person, (Member, Amount)>;
+type Members = BTreeMap<Person, Member>;
+/// Each row, with what it pays.
+pub(crate) type Rows = BTreeMap<Person, (Member, Amount)>;
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Fund {
     approvals: Approvals,
     pub(crate) paid: BTreeMap<String, Order>,
-    /// Each dividend's id and rows, oldest first.
+    /// Each list that has been uploaded.
+    pub(crate) lists: Vec<(Order, Rows)>,
+    /// The id and the rows of each dividend and list, oldest first.
     pub(crate) dividends: Vec<(String, Rows)>,
     pub(crate) credits: BTreeMap<Address, Amount>,
 }
@@ -69,6 +76,8 @@ pub(crate) struct Model {
     pub(crate) is_half_loaded: bool,
     term: u64,
     revision: u64,
+    /// The revision that last changed, added or removed the member with each id.
+    changed: BTreeMap<String, u64>,
     /// The time of the last block before rules 4, which is the end of time until they begin.
     pub(crate) upgraded_ms: u64,
     approvals: Approvals,
@@ -101,6 +110,7 @@ impl Model {
             is_half_loaded: false,
             term: 0,
             revision: 0,
+            changed: BTreeMap::new(),
             upgraded_ms: u64::MAX,
             approvals: Approvals::default(),
             fund: Fund::default(),
@@ -136,7 +146,7 @@ impl Model {
                     next.register.force_move(id, *to);
                     next.revision += 1;
                 } else {
-                    next.take(act).expect("no release takes an action that is impossible");
+                    next.take(act, None).expect("no release takes an action that is impossible");
                 }
             }
             (Request::Vote { ballot, .. }, Verdict::Done) => {
@@ -186,8 +196,18 @@ impl Model {
     }
 
     pub(crate) fn finish_import(&mut self, sheet: &[Member]) {
+        let before = Vec::from_iter(self.register.members.values().skip(BYSTANDERS).cloned());
+        let gone = before.iter().filter(|row| !sheet.contains(row));
+        for row in gone.chain(sheet[BYSTANDERS..].iter().filter(|row| !before.contains(row))) {
+            self.note_change(&row.id);
+        }
         self.register.import(sheet);
         (self.is_half_loaded, self.revision) = (false, self.revision + 1);
+    }
+
+    /// Notes that the next revision changes a member.
+    pub(crate) fn note_change(&mut self, id: &str) {
+        self.changed.insert(id.into(), self.revision + 1);
     }
 
     fn approvals(&mut self, part: Part) -> &mut Approvals {
@@ -252,12 +272,18 @@ impl Model {
 
     fn is_one_proposal(act: &Act, one: Seen, other: Seen) -> bool {
         let is_payout = act.part() == Part::Fund && act.uses_members();
-        one.term == other.term && (!is_payout || one.revision == other.revision)
+        let revision = |seen: Seen| (is_payout && seen.is_old).then_some(seen.revision);
+        one.term == other.term && revision(one) == revision(other)
     }
 
-    fn still_holds(act: &Act, then: Seen, now: Seen) -> Result<(), Rule> {
+    fn still_holds(&self, act: &Act, then: Seen, now: Seen) -> Result<(), Rule> {
         require(then.term == now.term, Rule::LapsesWithOfficers)?;
-        require(then.revision == now.revision || !act.uses_members(), Rule::LapsesWithRegister)?;
+        let is_overtaken = match act {
+            Act::Move { id, .. } if !then.is_old => self.changed.get(id) > Some(&then.revision),
+            Act::Pay(_) | Act::Open { .. } if !then.is_old => false,
+            _ => act.uses_members() && then.revision != now.revision,
+        };
+        require(!is_overtaken, Rule::LapsesWithRegister)?;
         require(
             then.cancels == now.cancels || matches!(act, Act::SetOfficers(_)),
             Rule::LapsesWithCancel,
@@ -273,18 +299,19 @@ impl Model {
             all.push((act.clone(), now, BTreeSet::new()));
             all.len() - 1
         });
-        let (_, then, approvers) = &mut all[known];
-        let then = std::mem::replace(then, now);
+        let then = std::mem::replace(&mut all[known].1, now);
         let holds = require(is_old || !then.is_old, Rule::LapsesWithUpgrade);
-        let lapse = holds.and(Self::still_holds(act, then, now)).err();
+        let lapse = holds.and(self.still_holds(act, then, now)).err();
+        let approvers = &mut self.approvals(act.part()).all[known].2;
         let lapse = lapse.filter(|_| !std::mem::take(approvers).is_empty());
         (approvers, lapse)
     }
 
     fn approve(&mut self, act: &Act, seen: Seen, joins: bool, at: Moment) -> Judged {
-        self.may_propose(act, at)?;
+        self.may_propose(act, seen, at)?;
         require(!seen.is_old || at.held_ms <= self.upgraded_ms, Rule::NeedsCurrentBasis)?;
-        Self::still_holds(act, seen, self.seen(act.part()))?;
+        let now = self.seen(act.part());
+        self.still_holds(act, seen, now)?;
         let threshold = usize::from(self.officers.threshold);
         let is_this = |(known, then, officer): &(Act, Seen, Address)| {
             (known, *officer) == (act, at.sender) && Self::is_one_proposal(act, *then, seen)
@@ -298,17 +325,51 @@ impl Model {
             None => otherwise,
         };
         require(!joins || !approvers.is_empty(), rule(Rule::NeedsProposal))?;
+        let is_first = approvers.is_empty();
         approvers.insert(at.sender);
-        if approvers.len() < threshold {
-            return Ok((Verdict::Pending(approvers.len()), rule(Rule::EnoughApprovals)));
+        let count = approvers.len();
+        if count >= threshold {
+            approvers.clear();
         }
-        approvers.clear();
-        self.take(act)?;
-        Ok((Verdict::Done, Rule::EnoughApprovals))
+        let record = (!seen.is_old).then(|| self.record(act, is_first)).transpose()?.flatten();
+        if count < threshold {
+            return Ok((Verdict::Pending(count), rule(Rule::EnoughApprovals)));
+        }
+        let has_moved =
+            |(person, then): (&Person, &Member)| self.register.address_of(*person) != then.address;
+        let list = self.fund.lists.iter().find(|(order, _)| *act == Act::Pay(order.clone()));
+        let rule = match (&record, list) {
+            (_, Some((_, rows))) if !rows.iter().any(|(who, row)| has_moved((who, &row.0))) => {
+                Rule::ListIsPaid
+            }
+            (_, Some(_)) => Rule::PaysPresentAddress,
+            (Some(record), _) if *record != self.register.members => Rule::KeepsRecordDate,
+            _ if matches!(act, Act::Move { .. }) && seen.revision != now.revision => {
+                Rule::OutlastsOthersChanges
+            }
+            _ => Rule::EnoughApprovals,
+        };
+        self.take(act, record)?;
+        Ok((Verdict::Done, rule))
+    }
+
+    /// The members that a dividend, a grant or a ballot goes by: those of its first approval.
+    fn record(&mut self, act: &Act, is_first: bool) -> Result<Option<Members>, Rule> {
+        let is_list = matches!(act, Act::Pay(Order { kind: PaymentKind::List(_), .. }));
+        if is_list || !act.uses_members() || act.part() == Part::Register {
+            return Ok(None);
+        }
+        if is_first {
+            require(!self.is_half_loaded, Rule::HalfLoaded)?;
+            let record = (act.clone(), self.register.members.clone());
+            self.approvals(act.part()).records.push(record);
+        }
+        let mut records = self.approvals(act.part()).records.iter();
+        Ok(records.rfind(|(known, _)| known == act).map(|(_, members)| members.clone()))
     }
 
     /// What stops even a first approval.
-    fn may_propose(&self, act: &Act, at: Moment) -> Result<(), Rule> {
+    fn may_propose(&self, act: &Act, seen: Seen, at: Moment) -> Result<(), Rule> {
         let is_new = |id: &str, used: Vec<&String>| {
             require(used.iter().all(|used| *used != id), Rule::IdUsedOnce)?;
             let is_like = |used: &&String| used.trim().eq_ignore_ascii_case(id);
@@ -323,7 +384,7 @@ impl Model {
                         Rule::RetiredIsNotPaid,
                     );
                 }
-                require(!self.is_half_loaded, Rule::HalfLoaded)
+                require(!self.is_half_loaded || !seen.is_old, Rule::HalfLoaded)
             }
             Act::Open { id, closes_ms } => {
                 is_new(id, self.ballots.opened.keys().collect())?;
@@ -340,13 +401,18 @@ impl Model {
         }
     }
 
-    fn take(&mut self, act: &Act) -> Result<(), Rule> {
+    fn take(&mut self, act: &Act, record: Option<Members>) -> Result<(), Rule> {
+        let has_record = record.is_some();
+        let members = record.unwrap_or_else(|| self.register.members.clone());
         match act {
-            Act::Pay(order) => self.pay(order),
+            Act::Pay(order) => {
+                require(!self.is_half_loaded || !act.uses_members(), Rule::HalfLoaded)?;
+                self.pay(order, &members);
+            }
             Act::Open { id, closes_ms } => {
-                require(!self.is_half_loaded, Rule::HalfLoaded)?;
+                require(!self.is_half_loaded || has_record, Rule::HalfLoaded)?;
                 let ballot = Ballot {
-                    roll: self.register.members.clone(),
+                    roll: members,
                     votes: BTreeMap::new(),
                     closes_ms: *closes_ms,
                     is_closed: false,
@@ -365,6 +431,9 @@ impl Model {
                     Rule::LapsesWithRegister,
                 )?;
                 require(self.register.relocate(id, *to, back_from.is_some()), Rule::AddressIsFree)?;
+                if present != Some(*to) {
+                    self.note_change(id);
+                }
                 self.revision += 1;
             }
             Act::Import { .. } => {
@@ -377,19 +446,37 @@ impl Model {
         Ok(())
     }
 
-    fn pay(&mut self, order: &Order) {
-        let members = &self.register.members;
+    fn pay(&mut self, order: &Order, members: &Members) {
         let total: u128 = members.values().map(|row| u128::from(row.shares)).sum();
-        let part = |row: &Member| Amount(order.amount.0 * u128::from(row.shares) / total);
+        let part = |row: &Member| {
+            let share = order.amount.0 * u128::from(row.shares) / total;
+            Amount(match order.kind {
+                PaymentKind::Grant => order.amount.0,
+                PaymentKind::DividendWith(Terms {
+                    round_to: Amount(step),
+                    minimum,
+                    withheld_ppm,
+                }) => {
+                    let gross =
+                        Some(share / step * step).filter(|&it| it >= minimum.0).unwrap_or(0);
+                    let steps = gross / step * u128::from(withheld_ppm);
+                    gross - (steps + 500_000) / 1_000_000 * step
+                }
+                _ => share,
+            })
+        };
+        let listed = self.fund.lists.iter().find(|(list, _)| list == order).map(|it| it.1.clone());
+        let by_shares =
+            || members.iter().map(|(&who, row)| (who, (row.clone(), part(row)))).collect();
+        let mut rows = listed.unwrap_or_else(by_shares);
+        rows.iter_mut().for_each(|(&who, (row, _))| row.address = self.register.address_of(who));
         let credits: Vec<_> = match order.kind {
             PaymentKind::Withdrawal { to } => vec![(to, order.amount)],
-            PaymentKind::Grant => members.values().map(|row| (row.address, order.amount)).collect(),
-            PaymentKind::Dividend => {
-                let rows = members.iter().map(|(&who, row)| (who, (row.clone(), part(row))));
-                self.fund.dividends.push((order.id.clone(), rows.collect()));
-                members.values().map(|row| (row.address, part(row))).collect()
-            }
+            _ => rows.values().map(|(row, amount)| (row.address, *amount)).collect(),
         };
+        if !matches!(order.kind, PaymentKind::Withdrawal { .. } | PaymentKind::Grant) {
+            self.fund.dividends.push((order.id.clone(), rows));
+        }
         for (to, amount) in credits {
             *self.fund.credits.entry(to).or_default() += amount;
         }

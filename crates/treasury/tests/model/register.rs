@@ -40,6 +40,21 @@ impl Register {
         self.members.iter().find(|(_, member)| member.id == id).map(|(&person, _)| person)
     }
 
+    /// A member's address, or the one with which they left.
+    pub(crate) fn address_of(&self, person: Person) -> Address {
+        self.members.get(&person).unwrap_or_else(|| &self.leavers[&person]).address
+    }
+
+    /// The leavers whom a list can name: nobody has had their id or their address since.
+    pub(crate) fn payable_leavers(&self) -> impl Iterator<Item = (&Person, &Member)> {
+        self.leavers.iter().filter(|&(person, Member { id, address, .. })| {
+            let is_last = self.with_id(id).is_none() && self.last_with_id.get(id) == Some(person);
+            is_last
+                && self.owner_of(*address) == Some(*person)
+                && !self.retired.contains_key(address)
+        })
+    }
+
     /// Who has this key, or had it last, even if it is retired.
     pub(crate) fn holder_of(&self, key: Address) -> Option<Person> {
         self.holders.get(&key).copied()

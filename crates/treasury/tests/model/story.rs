@@ -3,15 +3,16 @@
 //! Each story leaves out some kinds of step, so that the rest meet each other often.
 
 use marrowgate_treasury::{
-    Basis, Cause, Change, ImportPlan, Member, Officers, Order, Part, PaymentKind, Replaced,
+    Basis, Cause, Change, ImportPlan, ListPlan, ListRow, Listed, Member, Officers, Order, Part,
+    Payee, PaymentKind, Replaced, Terms,
 };
-use marrowgate_types::{Action, Address, Amount, Call, Hash, Rules, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, Rules, Units, encode};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::chain::yes_or_no;
-use crate::model::Moment;
+use crate::model::{Moment, Rows};
 use crate::terms::{Act, Replaces, Request, Rule, Seen, Verdict};
 use crate::world::{BYSTANDERS, Checked, Contracts, KEYS, SLOT_MS, STAFF, World, key};
 
@@ -22,10 +23,11 @@ const IDS: u8 = 7;
 type Step = fn(&mut Story) -> Checked;
 
 /// Each kind of step, and how often it is taken.
-const STEPS: [(Step, usize); 14] = [
+const STEPS: [(Step, usize); 15] = [
     (Story::import, 4),
     (Story::relocate, 3),
     (Story::pay, 4),
+    (Story::pay_list, 2),
     (Story::open_ballot, 2),
     (Story::vote, 7),
     (Story::end_ballot, 3),
@@ -212,7 +214,9 @@ impl Story {
         let (officer, part, treasury) = (self.officer(), act.part(), self.world.chain.treasury);
         for _ in 0..self.rng.random_range(2..6) {
             let (act, call) = match &act {
-                Act::Pay(order) if self.chance(0.3) => {
+                Act::Pay(order)
+                    if !matches!(order.kind, PaymentKind::List(_)) && self.chance(0.3) =>
+                {
                     let order = Order { amount: order.amount + Amount(1), ..order.clone() };
                     (Act::Pay(order.clone()), treasury.pay(&order, ROOM))
                 }
@@ -224,7 +228,7 @@ impl Story {
             } else {
                 let basis: Basis = self.world.chain.view(call.contract, "basis", ());
                 let revision = match act {
-                    Act::Pay(_) => encode(&act.uses_members().then_some(basis.revision)),
+                    Act::Pay(_) => encode(&None::<u64>),
                     _ => Vec::new(),
                 };
                 let named = [encode(&(call.contract, basis.term)), call.input, revision].concat();
@@ -258,10 +262,71 @@ impl Story {
             PaymentKind::Grant,
             PaymentKind::Withdrawal { to },
         ];
-        let (id, kind) = (self.name('p', 12), *kinds.choose(&mut self.rng).unwrap());
+        let (id, mut kind) = (self.name('p', 12), *kinds.choose(&mut self.rng).unwrap());
+        if kind == PaymentKind::Dividend && self.world.contracts == Contracts::Current {
+            kind = PaymentKind::dividend(Terms {
+                round_to: Amount(*[1, 1, 100].choose(&mut self.rng).unwrap()),
+                minimum: Amount(*[0, 0, 500].choose(&mut self.rng).unwrap()),
+                withheld_ppm: *[0, 0, 263_750].choose(&mut self.rng).unwrap(),
+            });
+        }
         let order = Order { id, kind, amount: Amount(self.rng.random_range(1..3) * 1_000_003) };
         let call = self.world.chain.treasury.pay(&order, ROOM);
         self.propose(Act::Pay(order), call)
+    }
+
+    /// Uploads a list of some members and leavers, and proposes it.
+    fn pay_list(&mut self) -> Checked {
+        let is_busy = self.world.open.values().any(|open| open.request.part() == Part::Fund);
+        let id = format!("p{}", self.rng.random_range(0..12));
+        let (model, treasury) = (&self.world.model, self.world.chain.treasury);
+        let is_taken = model.fund.paid.keys().any(|paid| paid.trim().eq_ignore_ascii_case(&id));
+        if is_busy || is_taken || self.world.contracts != Contracts::Current {
+            return Ok(());
+        }
+        let members = model.register.members.iter().skip(BYSTANDERS - 200);
+        let leavers = model.register.payable_leavers();
+        let people = members.map(|(&who, row)| (who, row.clone()));
+        let people =
+            people.chain(leavers.map(|(&who, row)| (who, Member { shares: 0, ..row.clone() })));
+        let (mut listed, mut rows, mut payees) = (Listed::default(), Rows::new(), Vec::new());
+        for (who, row) in people.collect::<Vec<_>>() {
+            let (_, found): (u64, Vec<Payee>) =
+                self.world.chain.view(treasury.fund, "payees", (None::<Order>, vec![&row.id]));
+            let is_in_doubt = found[0] != Payee::At(row.address) && self.world.may_lose_leaver(who);
+            if is_in_doubt || self.chance(0.2) {
+                continue;
+            }
+            self.world.expect(
+                Rule::ListIsPaid,
+                (&row.id, found[0]),
+                (&row.id, Payee::At(row.address)),
+            )?;
+            let [amount, withheld, retained] =
+                [1_000..2_000, 0..300, 0..2].map(|range| Amount(self.rng.random_range(range)));
+            listed.push(
+                0,
+                &row.id,
+                ListRow { address: row.address, amount, withheld, retained, note: b"" },
+            );
+            payees.push(found[0]);
+            rows.insert(who, (row, amount - withheld - retained));
+        }
+        let (revision, officer) =
+            (self.world.chain.summary().revision, self.world.model.officers.addresses[0]);
+        let plan = ListPlan::new(&id, &listed, (revision, payees), Units(600)).unwrap();
+        let order = plan.order().clone();
+        for call in std::iter::once(treasury.begin_list(&order)).chain(plan.calls(treasury)) {
+            self.world.chain.send(officer, call);
+        }
+        self.world.log.push(format!("{id} lists {:?}", Vec::from_iter(rows.range(BYSTANDERS..))));
+        self.world.block()?;
+        self.world.model.fund.lists.push((order.clone(), rows));
+        let call = treasury.pay(&order, 0);
+        if self.chance(0.5) {
+            self.relocate()?;
+        }
+        self.propose(Act::Pay(order), Call { max_units: call.max_units + Units(1_000), ..call })
     }
 
     fn relocate(&mut self) -> Checked {
@@ -378,6 +443,7 @@ impl Story {
             for change in &chunk.changes {
                 let (Change::Remove { id } | Change::Leave { id }) = change else { unreachable!() };
                 self.world.model.register.pass_through(id);
+                self.world.model.note_change(id);
             }
         }
         self.world.block()?;

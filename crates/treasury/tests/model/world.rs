@@ -11,7 +11,7 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_treasury::{
     Decision, ImportPlan, LastVote, Member, Officers, Part, Payment, ProposalId, Row, Standing,
-    Tally, Treasury, Who,
+    StatementLine, Tally, Treasury, Who,
 };
 use marrowgate_treasury_types::MAX_REPLACED;
 use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units, encode};
@@ -49,6 +49,7 @@ pub(crate) struct Fault {
     pub(crate) story: String,
 }
 
+type PaidRow = (Member, Amount);
 pub(crate) type Checked = Result<(), Fault>;
 
 /// A call that has not ended.
@@ -409,13 +410,23 @@ impl World {
         })
     }
 
+    /// Whether `person` has left, and an earlier release may have recorded too little of that.
+    pub(crate) fn may_lose_leaver(&self, person: Person) -> bool {
+        self.handed_on.is_some() && self.model.register.leavers.contains_key(&person)
+    }
+
     /// A statement's lines, each with whether it is unknown. The first release's did not say that.
-    fn statement(&self, who: &Who) -> Vec<(Payment, Option<Row>, bool)> {
+    fn statement(&self, who: &Who) -> Vec<(Payment, Option<PaidRow>, bool)> {
         let (fund, input) = (self.chain.treasury.fund, (who, 0u32));
         if self.contracts != Contracts::Released {
-            return self.chain.view(fund, "statement", input);
+            let lines: Vec<StatementLine> = self.chain.view(fund, "statement", input);
+            let row = |row: Row| (row.member, row.amount);
+            return lines
+                .into_iter()
+                .map(|it| (it.dividend, it.row.map(row), it.is_unknown))
+                .collect();
         }
-        let lines: Vec<(Payment, Option<Row>)> = self.chain.view(fund, "statement", input);
+        let lines: Vec<(Payment, Option<PaidRow>)> = self.chain.view(fund, "statement", input);
         lines.into_iter().map(|(dividend, row)| (dividend, row, false)).collect()
     }
 
@@ -445,7 +456,7 @@ impl World {
                 if is_unknown && self.may_be_unknown(person, right.as_ref().map(|it| &it.0)) {
                     continue;
                 }
-                let found = (&dividend.order.id, row.map(|it| (it.member, it.amount)), is_unknown);
+                let found = (&dividend.order.id, row, is_unknown);
                 self.expect(
                     Rule::StatementsFollowPeople,
                     (&who, found),
@@ -459,7 +470,8 @@ impl World {
                     Who::Address(key) if register.retired.contains_key(&key) => Vec::new(),
                     Who::Address(key) => register.voters(key).collect(),
                 };
-                if self.may_be_unknown(person, ballot.roll.get(&person))
+                let may_be_unknown = |&it: &Person| self.may_be_unknown(it, ballot.roll.get(&it));
+                if voters.iter().chain([&person]).any(may_be_unknown)
                     && self.chain.view(treasury.ballots, "standing_is_unknown", (id, &who))
                 {
                     continue;

@@ -69,20 +69,6 @@ fn approvals_of_different_terms_do_not_add_up_and_a_stuck_one_blocks_nothing() {
 }
 
 #[test]
-fn an_approval_of_a_dividend_lapses_when_the_register_changes() {
-    let mut chain = two_of_three();
-    let treasury = chain.treasury;
-    let dividend = treasury.dividend("d", AMOUNT, 10);
-    let proposal = first_approval::<Payment>(&mut chain, ANN, dividend.clone());
-    let amendment = treasury.amend(&[Change::SetShares { id: "m0000000".into(), shares: 1 }]);
-    first_approval::<Summary>(&mut chain, BOB, amendment.clone());
-    chain.done::<Summary>(CAT, amendment);
-    chain.refuses(BOB, treasury.approve(Part::Fund, proposal, 10), "the register has changed");
-    assert_ne!(first_approval::<Payment>(&mut chain, BOB, dividend.clone()), proposal);
-    chain.done::<Payment>(ANN, dividend);
-}
-
-#[test]
 fn an_approval_is_used_once_and_ends_with_a_revocation_or_a_change_of_officers() {
     let mut chain = two_of_three();
     let treasury = chain.treasury;

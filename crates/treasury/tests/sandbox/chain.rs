@@ -6,9 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_state::Store;
+use marrowgate_treasury::sheet::SheetErrors;
 use marrowgate_treasury::{
-    Basis, Change, Chunk, Decision, ImportPlan, LastVote, Member, Officers, Page, Question,
-    Register, RegisterAction, Replaced, StatementLine, Summary, Treasury, Who,
+    Basis, Change, Chunk, Decision, ImportPlan, LastVote, ListPlan, ListRow, Listed, Member,
+    Officers, Order, Page, Payee, Question, Register, RegisterAction, Replaced, StatementLine,
+    Summary, Treasury, Who, units,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, Rules, TxId, encode};
@@ -37,6 +39,16 @@ pub(crate) fn members(count: u64, id_bytes: usize) -> Vec<Member> {
 
 pub(crate) fn member(id: &str, address: Address, shares: u64) -> Member {
     Member { id: id.into(), address, shares }
+}
+
+/// A list of ids, each with its amount, what is withheld and retained, and a note.
+pub(crate) fn listed<'a>(rows: impl IntoIterator<Item = (&'a str, [u128; 3], &'a str)>) -> Listed {
+    let mut listed = Listed::default();
+    for (line, (id, money, note)) in (2..).zip(rows) {
+        let ([amount, withheld, retained], note) = (money.map(Amount), note.as_bytes());
+        listed.push(line, id, ListRow { address: ANN, amount, withheld, retained, note });
+    }
+    listed
 }
 
 #[derive(Clone)]
@@ -130,6 +142,34 @@ impl Chain {
     pub(crate) fn statement(&self, who: Who) -> Vec<(String, u128)> {
         let lines: Vec<StatementLine> = self.view(self.treasury.fund, "statement", (who, 0u32));
         lines.into_iter().filter_map(|it| Some((it.dividend.order.id, it.row?.amount.0))).collect()
+    }
+
+    /// The plan of a list, by the present register.
+    pub(crate) fn list<'a>(
+        &self,
+        id: &str,
+        listed: &'a Listed,
+    ) -> Result<ListPlan<'a>, SheetErrors> {
+        let (ids, mut payees) = (Vec::from_iter(listed.ids()), Vec::new());
+        for ids in ids.chunks(900) {
+            let (_, found): (u64, Vec<Payee>) =
+                self.view(self.treasury.fund, "payees", (None::<Order>, ids));
+            payees.extend(found);
+        }
+        let first_run = Params::default().first_run_units();
+        ListPlan::new(id, listed, (self.summary().revision, payees), first_run)
+    }
+
+    /// Uploads a list by short calls, and returns the most units that one used.
+    pub(crate) fn upload(&mut self, plan: &ListPlan<'_>) -> u64 {
+        self.run::<()>(ANN, self.treasury.begin_list(plan.order()));
+        self.run_all(plan.calls(self.treasury).map(|call| (ANN, call)))
+    }
+
+    /// An approval of `order` with the units that the commands prepay.
+    pub(crate) fn paying(&self, order: &Order) -> Call {
+        let prospect = self.view(self.treasury.fund, "prospect", order);
+        Call { max_units: units::paying(order, &prospect), ..self.treasury.pay(order, 0) }
     }
 
     pub(crate) fn import(&mut self, plan: &ImportPlan) {
@@ -241,6 +281,11 @@ impl Chain {
         sync.finish().unwrap();
         self.sandbox.reopen(store);
         bytes
+    }
+
+    /// The root of a contract's storage.
+    pub(crate) fn storage_root(&self, contract: Address) -> Hash {
+        self.sandbox.state().storage_root(contract).unwrap().unwrap()
     }
 
     pub(crate) fn summary(&self) -> Summary {

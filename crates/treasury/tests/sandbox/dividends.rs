@@ -227,10 +227,7 @@ fn a_statement_follows_a_member_to_a_new_address() {
     for (number, line) in lines.into_iter().enumerate() {
         let address = if number < 5 { member.address } else { new };
         assert_eq!(line.dividend.order.id, format!("d{number}"));
-        assert_eq!(
-            line.row,
-            Some(Row { member: Member { address, ..member.clone() }, amount: part })
-        );
+        assert_eq!(line.row, Some(Row::plain(Member { address, ..member.clone() }, part)));
     }
     assert_eq!(chain.sandbox.balance(new), Amount(15 * part.0));
 }

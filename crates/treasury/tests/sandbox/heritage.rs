@@ -284,7 +284,7 @@ fn the_chunks_of_the_first_releases_clients_fit_the_units_that_they_prepay() {
         (0..5).map(move |n| member(&id(mark, n), Address([1 + (n + turn) % 5; 32]), 1))
     };
     let mut chain = released(&Vec::from_iter(rows(0, 0)));
-    chain.sandbox.upgrade();
+    chain.sandbox.go_on_under(Rules::THIRD);
     // They correct the ids twice, and then pass the addresses round.
     for (old, new, turn) in [(0, 1, 0), (1, 2, 0), (2, 2, 1)] {
         let halves = [
@@ -292,7 +292,11 @@ fn the_chunks_of_the_first_releases_clients_fit_the_units_that_they_prepay() {
             rows(new, turn).map(Change::Add).collect(),
         ];
         let rest = half_load(&mut chain, halves);
-        chain.run_all([(ANN, Call { max_units: Units(400), ..rest })]);
+        let mut upgraded = chain.clone();
+        upgraded.sandbox.upgrade();
+        for chain in [&mut upgraded, &mut chain] {
+            chain.run_all([(ANN, Call { max_units: Units(400), ..rest.clone() })]);
+        }
     }
 }
 

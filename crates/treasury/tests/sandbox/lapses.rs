@@ -3,7 +3,7 @@
 use marrowgate_ledger::Status;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_treasury::{
-    Ballot, Change, Decision, FundAction, Officers, Part, Payment, Proposal, ProposalId, Summary,
+    Change, Decision, FundAction, Officers, Part, Payment, Proposal, ProposalId, Summary,
 };
 use marrowgate_types::{Action, Address, Amount, Params, TxId, Units};
 
@@ -34,20 +34,26 @@ fn newcomer() -> Change {
 }
 
 #[test]
-fn a_waiting_dividend_lapses_at_its_start_if_the_register_changes_and_a_withdrawal_does_not() {
+fn a_waiting_dividend_goes_by_the_register_of_its_start_unless_that_has_outgrown_its_units() {
     let (mut chain, _) = busy();
     let dividend = chain.bound(chain.treasury.dividend("d", AMOUNT, COUNT));
-    let withdrawal = chain.bound(chain.treasury.withdraw("w", STRANGER, Amount(5)));
-    let approvals = [ANN, BOB, CAT].map(|officer| chain.send(officer, dividend.clone()));
-    let [_, last] = [ANN, BOB].map(|officer| chain.send(officer, withdrawal.clone()));
+    let [_, last] = [ANN, BOB].map(|officer| chain.send(officer, dividend.clone()));
     chain.sandbox.block();
     amend_by_two(&mut chain, newcomer());
-    for id in approvals {
-        let receipt = chain.fails(id, "lapsed, because the register has changed");
-        assert!(receipt.call().unwrap().used.0 < 200);
+    let Decision::<Payment>::Done(paid) = output(&chain.sandbox.wait(last)) else { panic!() };
+    assert_eq!(paid.members, COUNT + 1);
+
+    for (joiners, is_paid) in [(130, true), (131, false)] {
+        let all = members(3_000 + joiners, 64);
+        let mut chain = Chain::with(&all[..3_000]);
+        let late = chain.bound(chain.treasury.dividend("d", AMOUNT, 3_000));
+        chain.import(&chain.plan(&all));
+        if is_paid {
+            chain.done::<Payment>(ANN, late);
+        } else {
+            chain.refuses(ANN, late, "has grown by over 1%");
+        }
     }
-    chain.sandbox.wait(last);
-    assert_eq!(chain.sandbox.balance(STRANGER), WEALTH + Amount(5));
 }
 
 /// Otherwise a payout that prepaid what its simulation took would fail in its last step.
@@ -86,17 +92,13 @@ fn an_approval_that_arrives_after_a_change_has_lapsed() {
     let mut chain = Chain::with(&members(3, 8));
     let treasury = chain.treasury;
     let moving = Change::Move { id: "m0000000".into(), address: BOB };
-    let [dividend, opening, amendment, withdrawal] = [
-        treasury.dividend("d", AMOUNT, 3),
-        treasury.open_ballot("b", &yes_or_no(None)),
-        treasury.amend(&[moving]),
-        treasury.withdraw("w", BOB, AMOUNT),
-    ]
-    .map(|call| chain.bound(call));
-    chain.amend(&[newcomer()]);
-    for late in [dividend, opening, amendment] {
-        chain.refuses(ANN, late, "lapsed, because the register has changed");
-    }
+    let [amendment, withdrawal] =
+        [treasury.amend(&[moving]), treasury.withdraw("w", BOB, AMOUNT)].map(|it| chain.bound(it));
+    let row = members(1, 8).remove(0);
+    // The row is as it was again, but the late approval may be the very mistake that was undone.
+    chain.amend(&[Change::Remove { id: row.id.clone() }]);
+    chain.amend(&[Change::Add(row)]);
+    chain.refuses(ANN, amendment, "lapsed, because the register has changed");
     chain.with_officers(1).refuses(ANN, withdrawal, "lapsed, because the officers have changed");
 }
 
@@ -170,18 +172,15 @@ fn a_cancel_in_the_register_ends_an_import_but_cannot_put_off_an_officers_remova
 }
 
 #[test]
-fn an_abandoned_move_or_opening_does_not_outlive_a_later_change() {
+fn an_abandoned_move_does_not_outlive_a_later_one() {
     let mut chain = Chain::with(&members(3, 8)).with_officers(2);
     let treasury = chain.treasury;
     let to = |byte| Change::Move { id: "m0000000".into(), address: Address([byte; 32]) };
-    let (abandoned, opening) =
-        (treasury.amend(&[to(1)]), treasury.open_ballot("b", &yes_or_no(None)));
+    let abandoned = treasury.amend(&[to(1)]);
     let proposal = first_approval::<Summary>(&mut chain, ANN, abandoned.clone());
-    first_approval::<Ballot>(&mut chain, ANN, opening.clone());
     amend_by_two(&mut chain, to(2));
     chain.refuses(CAT, treasury.approve(Part::Register, proposal, 0), "lapsed");
     first_approval::<Summary>(&mut chain, CAT, abandoned);
-    first_approval::<Ballot>(&mut chain, CAT, opening);
 }
 
 #[test]

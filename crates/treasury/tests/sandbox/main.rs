@@ -11,6 +11,8 @@ mod identity;
 mod imports;
 mod lapses;
 mod late;
+mod lists;
 mod load;
 mod moves;
+mod record_dates;
 mod upgrade;

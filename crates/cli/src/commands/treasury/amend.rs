@@ -141,8 +141,25 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
 pub(super) async fn link(args: Link, global: &Global) -> anyhow::Result<()> {
     let Link { send, member, old_address, old_id, undo } = args;
     let (desk, old_id) = (send.open(global).await?, old_id.unwrap_or_else(|| member.clone()));
+    ensure!(
+        undo || has_row(&desk.books, &old_id, old_address).await?,
+        "nothing was sent: no dividend or ballot has a row for {old_id:?} at {old_address}"
+    );
     let change = Change::Link { id: (!undo).then_some(member), old_id, old_address };
     desk.decide(desk.treasury.amend(&[change]), sheet::describe).await
+}
+
+/// Whether any dividend or ballot has a row with this id and address.
+async fn has_row(Books { reader, .. }: &Books, id: &str, address: Address) -> anyhow::Result<bool> {
+    let mut rows = Vec::new();
+    for dividend in reader.dividends().await? {
+        let page = reader.paid_rows(&dividend.order.id, Some(address), 1).await?;
+        rows.extend(page.items.into_iter().map(|row| row.member));
+    }
+    for ballot in reader.ballots().await? {
+        rows.extend(reader.roll_at(&ballot.id, address).await?);
+    }
+    Ok(rows.iter().any(|row| (&*row.id, row.address) == (id, address)))
 }
 
 /// Stops if the board could not act without a key that has never signed. That key may be lost, or the

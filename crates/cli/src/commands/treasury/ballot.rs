@@ -4,6 +4,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use marrowgate_treasury::{Ballot, Question, Reader, SeenVotes, Tally};
+use marrowgate_types::Timestamp;
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
@@ -11,9 +12,6 @@ use super::desk::SendArgs;
 use super::notes::Notes;
 use super::trial::DryRun;
 use crate::{Global, show};
-
-/// The last moment that RFC 3339 can write.
-const LAST_MS: u64 = 253_402_300_799_000;
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -138,10 +136,7 @@ async fn find(reader: &Reader, id: &str) -> anyhow::Result<Ballot> {
 
 /// Until when a ballot takes votes.
 pub(super) fn deadline(closes_ms: Option<u64>) -> String {
-    closes_ms.map_or("the officers close it".into(), |ms| {
-        let time = UNIX_EPOCH + Duration::from_millis(ms.min(LAST_MS));
-        humantime::format_rfc3339_seconds(time).to_string()
-    })
+    closes_ms.map_or("the officers close it".into(), |ms| show::time(Timestamp(ms)).to_string())
 }
 
 /// How far a ballot has come, in a few words. Halts may have moved `closes_ms` from the question's.

@@ -15,14 +15,15 @@ use super::books::{Books, ReadArgs};
 use super::desk::{Desk, SendArgs, await_what_was_read, under_way};
 use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
+use super::pay::Asked;
 use super::review::{self, Consent, ROWS_SHOWN};
-use super::{amend, ballot, motions, pay, rescue, sheet};
+use super::{amend, ballot, motions, pay, rescue, rows, sheet};
 use crate::{Global, show};
 
 const UNSEEN: &str = "the rows of this import are not published, or are not the ones that it loads. \
     Approve it by running `treasury import` with your own copy of the sheet";
 const NOT_PENDING: &str = "no such proposal is pending: it may be done or revoked, or it has lapsed \
-    because the register or the officers have changed, a payout was cancelled or the chain was upgraded. \
+    because the officers or the members whom it concerns have changed, a payout was cancelled or the chain was upgraded. \
     `marrowgate treasury proposals` lists those that are";
 const NOT_APPROVED: &str = "you have not approved this proposal, or had revoked it already, or it was \
     done first. Any approval of yours that is still on its way will not count";
@@ -71,7 +72,31 @@ enum Subject {
     Recovery(Recovery),
     Amendment(Vec<Change>),
     Officers(Officers),
-    Ballot,
+    Ballot(BallotAction),
+}
+
+impl Subject {
+    /// Notes its title and its record date, if it has them.
+    async fn add_context(
+        &self,
+        Books { reader, .. }: &Books,
+        notes: &mut Notes,
+    ) -> anyhow::Result<()> {
+        let record = match self {
+            Self::Payment(order) => {
+                if let Some(title) = reader.title(order).await? {
+                    notes.add("title", title);
+                }
+                Some(reader.prospect(order).await?).filter(|it| it.is_fixed).map(|it| it.record)
+            }
+            Self::Ballot(action) => reader.record_date(action).await?,
+            _ => None,
+        };
+        if let Some(record) = record {
+            notes.add_record_date(record);
+        }
+        Ok(())
+    }
 }
 
 pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Result<()> {
@@ -83,6 +108,8 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
         notes.text.add("proposal", Hash(id)).add("  for", &action);
         notes.text.add_each("  approved by", &approvers);
         let mut facts = Notes::default();
+        subject.add_context(&books, &mut facts).await?;
+        notes.text.append(std::mem::take(&mut facts.text));
         if let Subject::Import(action) = subject {
             match proposed_import(&books.reader, &action).await? {
                 Some(plan) => {
@@ -137,6 +164,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
     };
     let mut notes = Notes::default();
     notes.add("action", &*action);
+    subject.add_context(&desk.books, &mut notes).await?;
     if !consent.dry_run {
         eprintln!("approving: {}", show::printable(&action));
     }
@@ -158,9 +186,12 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             sheet::approve(&desk, call, &plan).await?;
             old_keys.check_again(&desk.books).await
         }
+        Subject::Payment(order) if consent.dry_run && order.kind.has_rows() => {
+            rows::print_to_pay(&desk.books, &order, notes, global).await
+        }
         _ if consent.dry_run => notes.print(global),
         Subject::Payment(order) => {
-            desk.pay(&order, pay::approval(&desk.books, &order, Some(id)).await?).await
+            desk.pay(&order, pay::approval(&desk.books, &order, Asked::Proposal(id)).await?).await
         }
         Subject::Recovery(recovery) => rescue::approve_recovery(&desk, recovery, call).await,
         Subject::Amendment(changes) => {
@@ -172,7 +203,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             amend::check_board(&desk.books, &officers, desk.session.signer.address()).await?;
             desk.decide(call, sheet::describe).await
         }
-        Subject::Ballot => desk.decide(call, ballot::describe).await,
+        Subject::Ballot(_) => desk.decide(call, ballot::describe).await,
     }
 }
 
@@ -336,7 +367,7 @@ async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
         }
     });
     let ballots = in_words(Part::Ballots, all.ballots, |action| {
-        let words = match action {
+        let words = match &action {
             BallotAction::Open { id, question } => {
                 let (text, choices, until) =
                     (&question.text, &question.choices, ballot::deadline(question.closes_ms));
@@ -344,7 +375,7 @@ async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
             }
             BallotAction::Close { id } => format!("close ballot {id:?}"),
         };
-        (words, Subject::Ballot)
+        (words, Subject::Ballot(action))
     });
     Ok((payments.chain(changes).chain(ballots).collect(), unlisted))
 }

@@ -8,6 +8,8 @@ mod cost;
 mod desk;
 mod govern;
 mod invite;
+mod list;
+mod list_rows;
 mod motions;
 mod notes;
 mod old_keys;
@@ -19,6 +21,7 @@ mod review;
 mod rows;
 mod sheet;
 mod sheet_file;
+mod stream;
 mod trial;
 mod undo;
 
@@ -41,11 +44,15 @@ enum Command {
     Import(sheet::Import),
     /// Share an amount among the members by their shares
     Dividend(pay::Dividend),
+    /// Pay each member the amount that a list gives them
+    Pay(list::Pay),
+    /// Remove a list that was uploaded and will not be paid
+    Discard(list::Discard),
     /// Give every member the same amount, so that they can pay fees
     Grant(pay::Grant),
     /// Pay one address from the treasury
     Withdraw(pay::Withdraw),
-    /// Print every row of a past dividend as CSV
+    /// Print every row of a dividend or a list as CSV
     Export(rows::Export),
     /// Open a ballot, vote in it, close it and tally it
     Ballot(ballot::Args),
@@ -90,6 +97,8 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Create(args) => sheet::create(args, global).await,
         Command::Import(args) => sheet::import(args, global).await,
         Command::Dividend(args) => pay::dividend(args, global).await,
+        Command::Pay(args) => list::pay(args, global).await,
+        Command::Discard(args) => list::discard(args, global).await,
         Command::Grant(args) => pay::grant(args, global).await,
         Command::Withdraw(args) => pay::withdraw(args, global).await,
         Command::Export(args) => rows::export(args, global).await,

@@ -1,11 +1,11 @@
 //! What a treasury command prints.
 
-use marrowgate_treasury::Decision;
-use marrowgate_types::{Address, Amount};
+use marrowgate_treasury::{Decision, RecordDate};
+use marrowgate_types::{Address, Amount, Timestamp};
 use serde_json::{Map, Value, json};
 
 use crate::Global;
-use crate::show::Fields;
+use crate::show::{self, Fields};
 
 /// What a command has to say, for people and for programs.
 #[derive(Default)]
@@ -32,6 +32,16 @@ impl Notes {
     ) -> &mut Self {
         self.text.add(name, amount.to_coins(decimals));
         self.json.insert(name.into(), json!(amount));
+        self
+    }
+
+    /// The moment whose members and shares a proposal goes by.
+    pub(super) fn add_record_date(&mut self, record: RecordDate) -> &mut Self {
+        let RecordDate { time_ms, members, total_shares, .. } = record;
+        let time = show::time(Timestamp(time_ms));
+        let words = format!("{time}, when {members} members had {total_shares} shares");
+        self.text.add("record date", words);
+        self.json.insert("record_ms".into(), time_ms.into());
         self
     }
 

@@ -85,18 +85,20 @@ impl OldKeys {
     }
 
     fn warning(&self, books: &Books, payout: &RunningPayout) -> String {
-        let RunningPayout { order, call, has_present_register, totals } = payout;
-        let part = |row: &Member| match order.kind {
-            PaymentKind::Dividend => totals.map(|(_, all)| {
-                share_of(order.amount, u128::from(row.shares).min(all) as u64, all)
+        let RunningPayout { order, call, has_present_shares: is_exact, totals, .. } = payout;
+        let part = |row: &Member| match (order.kind, order.kind.terms()) {
+            (PaymentKind::Grant, _) => Some(order.amount),
+            (_, terms) => terms.zip(*totals).map(|(terms, (_, all))| {
+                let shares = u128::from(row.shares).min(all) as u64;
+                terms.portion(share_of(order.amount, shares, all)).paid
             }),
-            _ => Some(order.amount),
         };
         let sum =
             self.0.iter().try_fold(0, |sum: u128, row| Some(sum.saturating_add(part(row)?.0)));
         let will_pay = match sum.map(|sum| books.coins(Amount(sum))) {
-            Some(coins) if *has_present_register => format!("will pay {coins}"),
+            Some(coins) if *is_exact => format!("will pay {coins}"),
             Some(coins) => format!("may pay about {coins}"),
+            None if order.kind.terms().is_none() => "may have a row to pay".into(),
             None => "may pay an unknown amount".into(),
         };
         let whose = match &self.0[..] {

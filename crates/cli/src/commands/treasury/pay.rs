@@ -1,10 +1,11 @@
 //! `dividend`, `grant` and `withdraw`.
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use marrowgate_treasury::{
-    Ahead, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, on, strands,
+    Ahead, List, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, Terms, on, strands,
+    units,
 };
-use marrowgate_types::{Address, Amount, Call, TxId};
+use marrowgate_types::{Address, Amount, Call, Hash, Params, TxId};
 
 use super::books::Books;
 use super::desk::SendArgs;
@@ -12,7 +13,7 @@ use super::notes::Notes;
 use super::rows;
 use super::trial::DryRun;
 use crate::Global;
-use crate::send::parse_coins;
+use crate::send::{parse_coins, parse_title};
 
 #[derive(clap::Args)]
 pub(super) struct Dividend {
@@ -27,12 +28,41 @@ pub(super) struct Dividend {
     /// what would stop it
     #[arg(long)]
     dry_run: bool,
+    #[command(flatten)]
+    title: Title,
+    /// Round each part down to a multiple of this, such as 0.01 [default: the base unit]
+    #[arg(long, value_name = "COINS")]
+    round_to: Option<String>,
+    /// Pay nothing to a member whose part is less than this. It stays in the treasury
+    #[arg(long, value_name = "COINS")]
+    minimum: Option<String>,
+    /// Withhold this percentage of each part, such as 26.375. It stays in the treasury
+    #[arg(long, value_name = "PERCENT", value_parser = parse_percent)]
+    withhold: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Title {
+    /// Any words about the payment, for the officers, the members and the books. They are public
+    #[arg(long, value_name = "TEXT", value_parser = parse_title)]
+    title: Option<String>,
+}
+
+/// A percentage with four decimal places is a count of millionths.
+const PERCENT_DECIMALS: u8 = 4;
+
+fn parse_percent(text: &str) -> Result<u32, &'static str> {
+    let ppm = Amount::from_coins(text.trim_end_matches('%'), PERCENT_DECIMALS).ok();
+    let ppm = ppm.and_then(|it| u32::try_from(it.0).ok()).filter(|&it| it < Terms::WHOLE_PPM);
+    ppm.ok_or("give a percentage below 100, with a point and at most four decimal places")
 }
 
 #[derive(clap::Args)]
 pub(super) struct Grant {
     #[command(flatten)]
     send: SendArgs,
+    #[command(flatten)]
+    title: Title,
     /// The coins that each member gets
     amount: String,
     /// A name for this grant. No name is ever paid twice
@@ -54,45 +84,65 @@ pub(super) struct Withdraw {
     /// A name for this withdrawal. No name is ever paid twice [default: a new one]
     #[arg(long, value_name = "NAME")]
     id: Option<String>,
+    #[command(flatten)]
+    title: Title,
 }
 
 pub(super) async fn dividend(args: Dividend, global: &Global) -> anyhow::Result<()> {
-    let Dividend { send, amount, id, dry_run } = args;
-    pay_all(&send, id, PaymentKind::Dividend, &amount, dry_run, global).await
+    let Dividend { send, amount, id, dry_run, title, round_to, minimum, withhold } = args;
+    let terms = |params: &Params| {
+        let coins =
+            |text: &Option<String>| text.as_ref().map(|it| parse_coins(it, params)).transpose();
+        let terms = Terms {
+            round_to: coins(&round_to)?.unwrap_or(Terms::PLAIN.round_to),
+            minimum: coins(&minimum)?.unwrap_or_default(),
+            withheld_ppm: withhold.unwrap_or(0),
+        };
+        ensure!(terms.are_sound(), "--round-to must be more than 0");
+        Ok(PaymentKind::dividend(terms))
+    };
+    pay_all(&send, (id, title), (terms, &amount), dry_run, global).await
 }
 
 pub(super) async fn grant(args: Grant, global: &Global) -> anyhow::Result<()> {
-    let Grant { send, amount, id, dry_run } = args;
-    pay_all(&send, id, PaymentKind::Grant, &amount, dry_run, global).await
+    let Grant { send, amount, id, dry_run, title } = args;
+    pay_all(&send, (id, title), (|_: &Params| Ok(PaymentKind::Grant), &amount), dry_run, global)
+        .await
 }
 
 async fn pay_all(
     send: &SendArgs,
-    id: Option<String>,
-    kind: PaymentKind,
-    coins: &str,
+    (id, title): (Option<String>, Title),
+    (kind, coins): (impl Fn(&Params) -> anyhow::Result<PaymentKind>, &str),
     is_dry: bool,
     global: &Global,
 ) -> anyhow::Result<()> {
     // No order, whatever its id, is larger than one with this.
     let id = id.unwrap_or_else(|| "x".repeat(MAX_ID_BYTES));
-    if !is_dry {
-        return pay(send, id, kind, coins, global).await;
+    let order = |params: &Params| {
+        anyhow::Ok(Order { id, kind: kind(params)?, amount: parse_coins(coins, params)? })
+    };
+    if is_dry {
+        let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
+        return dry_run(&books, (&order(&books.params)?, &title), send, global).await;
     }
-    let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
-    let order = Order { id, kind, amount: parse_coins(coins, &books.params)? };
-    dry_run(&books, &order, send, global).await
+    let desk = send.open(global).await?;
+    let order = order(&desk.books.params)?;
+    desk.pay(&order, approval(&desk.books, &order, Asked::Anew(&title)).await?).await
 }
 
 async fn dry_run(
     books: &Books,
-    order: &Order,
+    (order, title): (&Order, &Title),
     send: &SendArgs,
     global: &Global,
 ) -> anyhow::Result<()> {
-    let mut run =
-        DryRun::of(books, approval(books, order, None).await?, &send.call, global).await?;
-    let (members, decimals) = (books.reader.summary().await?.members, books.params.decimals);
+    let call = approval(books, order, Asked::Anew(title)).await?;
+    let mut run = DryRun::of(books, call, &send.call, global).await?;
+    let (prospect, decimals) = (books.reader.prospect(order).await?, books.params.decimals);
+    if prospect.is_fixed {
+        run.notes.add_record_date(prospect.record);
+    }
     let ahead = Ahead::read(&books.reader).await?;
     if !ahead.is_balance_unknown {
         run.notes.add_money("balance", ahead.balance, decimals);
@@ -109,11 +159,15 @@ async fn dry_run(
     if books.reader.payment(&order.id).await?.is_some_and(|paid| paid.order == *order) {
         run.obstacles.push(format!("{:?} was already paid: use a new id to pay again", order.id));
     }
-    if order.kind == PaymentKind::Dividend {
-        let dividend = books.reader.dry_run(order.amount).await?;
+    if order.kind.terms().is_some() {
+        let dividend = books.reader.dry_run(order).await?;
         return run.report(|notes| rows::print(&dividend, notes, books, global));
     }
-    run.notes.add("members", members).add_money("paid", ahead.cost(order), decimals);
+    run.notes.add("members", prospect.record.members).add_money(
+        "paid",
+        ahead.cost(order),
+        decimals,
+    );
     run.report(|notes| notes.print(global))
 }
 
@@ -142,12 +196,21 @@ pub(super) fn shortfall(books: &Books, ahead: &Ahead, order: &Order) -> Option<(
     (missing > Amount::ZERO).then_some((missing, words))
 }
 
-/// The call that approves `order`, or a `proposal` of it. The basis is read first, so the call
-/// lapses at its start if the register has outgrown its units.
+/// How an officer names what they approve.
+#[derive(Clone, Copy)]
+pub(super) enum Asked<'a> {
+    /// By its terms.
+    Anew(&'a Title),
+    /// By its proposal.
+    Proposal(ProposalId),
+}
+
+/// The call that approves `order`. The basis is read first, so the call fails at its start if the
+/// register has outgrown its units.
 pub(super) async fn approval(
     books: &Books,
     order: &Order,
-    proposal: Option<ProposalId>,
+    asked: Asked<'_>,
 ) -> anyhow::Result<Call> {
     if let PaymentKind::Withdrawal { to } = order.kind
         && let Some(what) = strands(&books.client, to).await?
@@ -156,14 +219,17 @@ pub(super) async fn approval(
     }
     let (reader, treasury) = (&books.reader, books.reader.treasury());
     let basis = reader.basis(treasury.fund).await?;
-    let proposing = treasury.pay(order, reader.summary().await?.members);
-    let max_units = proposing.max_units;
-    let call = proposal.map_or(proposing, |id| treasury.approve(Part::Fund, id, 0));
+    let max_units = units::paying(order, &reader.prospect(order).await?);
+    let call = match asked {
+        Asked::Anew(Title { title: None }) => treasury.pay(order, 0),
+        Asked::Anew(Title { title: Some(title) }) => treasury.pay_titled(order, title, 0),
+        Asked::Proposal(id) => treasury.approve(Part::Fund, id, 0),
+    };
     Ok(on(Call { max_units, ..call }, basis))
 }
 
 pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<()> {
-    let Withdraw { send, address: to, amount: coins, id } = args;
+    let Withdraw { send, address: to, amount: coins, id, title } = args;
     let kind = PaymentKind::Withdrawal { to };
     let desk = send.open(global).await?;
     let amount = desk.session.amount(&coins)?;
@@ -171,24 +237,13 @@ pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<
     if let Some(id) = id {
         desk.session.take_over_note(words, &id).await?;
         let order = Order { id, kind, amount };
-        return desk.pay(&order, approval(&desk.books, &order, None).await?).await;
+        return desk.pay(&order, approval(&desk.books, &order, Asked::Anew(&title)).await?).await;
     }
     // This comes first, since an earlier payment may have left too little for a trial of this one.
     let unnamed = desk.session.unnamed("withdrawal", words, None).await?;
     let order = Order { id: unnamed.name.clone(), kind, amount };
-    desk.pay_unnamed(unnamed, &order, approval(&desk.books, &order, None).await?).await
-}
-
-async fn pay(
-    send: &SendArgs,
-    id: String,
-    kind: PaymentKind,
-    coins: &str,
-    global: &Global,
-) -> anyhow::Result<()> {
-    let desk = send.open(global).await?;
-    let order = Order { id, kind, amount: desk.session.amount(coins)? };
-    desk.pay(&order, approval(&desk.books, &order, None).await?).await
+    desk.pay_unnamed(unnamed, &order, approval(&desk.books, &order, Asked::Anew(&title)).await?)
+        .await
 }
 
 /// An order in a few words.
@@ -198,17 +253,66 @@ pub(super) fn summarise(Order { id, kind, amount }: &Order, decimals: u8) -> Str
         PaymentKind::Dividend => format!("dividend {id:?} of {coins}"),
         PaymentKind::Grant => format!("grant {id:?} of {coins} to each member"),
         PaymentKind::Withdrawal { to } => format!("withdrawal {id:?} of {coins} to {to}"),
+        PaymentKind::DividendWith(terms) => {
+            format!("dividend {id:?} of {coins}{}", terms_in_words(terms, decimals))
+        }
+        PaymentKind::List(List { rows, root, withheld, retained, .. }) => {
+            let held = [(withheld, "withheld"), (retained, "retained")].map(|(sum, what)| {
+                if sum.0 == 0 {
+                    String::new()
+                } else {
+                    format!(", {} {what}", sum.to_coins(decimals))
+                }
+            });
+            format!(
+                "list {id:?} of {coins} in {rows} rows{}, with the hash {}",
+                held.concat(),
+                Hash(*root)
+            )
+        }
     }
+}
+
+/// Each term that is not the plain one, after a comma.
+pub(super) fn terms_in_words(terms: &Terms, decimals: u8) -> String {
+    let (mut words, Terms { round_to, minimum, withheld_ppm }) = (String::new(), *terms);
+    if round_to > Terms::PLAIN.round_to {
+        words += &format!(", each part rounded down to {}", round_to.to_coins(decimals));
+    }
+    if minimum > Amount::ZERO {
+        words += &format!(", none under {}", minimum.to_coins(decimals));
+    }
+    if withheld_ppm > 0 {
+        let percent = Amount(withheld_ppm.into()).to_coins(PERCENT_DECIMALS);
+        words += &format!(", {}% withheld", percent.trim_end_matches('0').trim_end_matches('.'));
+    }
+    words
 }
 
 pub(super) fn describe(payment: &Payment, decimals: u8, notes: &mut Notes) {
     let Payment { order, paid, members, .. } = payment;
     notes.text.add("order", summarise(order, decimals));
     notes.add_money("paid", *paid, decimals);
-    if order.kind == PaymentKind::Dividend {
-        notes.add_money("remainder", order.amount.saturating_sub(*paid), decimals);
+    let kept = order.amount.saturating_sub(*paid);
+    match order.kind {
+        PaymentKind::Withdrawal { .. } => return,
+        PaymentKind::List(List { rows, withheld, retained, .. }) => {
+            notes
+                .add_money("withheld", withheld, decimals)
+                .add_money("retained", retained, decimals);
+            notes.add("rows", rows);
+            return;
+        }
+        PaymentKind::DividendWith(terms) if terms.withheld_ppm > 0 => {
+            notes.add_money("kept", kept, decimals);
+            notes
+                .text
+                .add("", "that is what was withheld and the remainder: `treasury export` has each");
+        }
+        PaymentKind::Dividend | PaymentKind::DividendWith(_) => {
+            notes.add_money("remainder", kept, decimals);
+        }
+        PaymentKind::Grant => {}
     }
-    if !matches!(order.kind, PaymentKind::Withdrawal { .. }) {
-        notes.add("members", *members);
-    }
+    notes.add("members", *members);
 }

@@ -2,14 +2,14 @@
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::{
-    Cause, Former, Identity, Payment, Reader, Row, Standing, StatementLine, Who,
+    Cause, Former, Identity, Member, Payment, Reader, Row, Standing, StatementLine, Who,
 };
 use marrowgate_types::Amount;
 use serde_json::{Value, json};
 
 use super::books::{Books, ReadArgs};
 use super::notes::Notes;
-use super::{ballot, rescue, sheet};
+use super::{ballot, pay, rescue, sheet};
 use crate::{Global, show};
 
 const NOT_FOLLOWED: &str = "0.1.0 did not record what became of this member. If they are in the \
@@ -60,13 +60,20 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
     }
     notes.json.insert("running".into(), json!(running));
 
-    let dividends = reader.dividends().await?;
+    let is_dividend = |payment: &Payment| payment.order.kind.terms().is_some();
+    let (dividends, lists): (Vec<_>, _) =
+        reader.dividends().await?.into_iter().partition(is_dividend);
     for Payment { order, paid, members, height, .. } in &dividends {
         let (id, amount, paid) = (&order.id, books.coins(order.amount), books.coins(*paid));
         let line = format!("{id}: {paid} of {amount} to the {members} members of block {height}");
         notes.text.add("dividend", line);
     }
     notes.json.insert("dividends".into(), dividends.iter().map(dividend_json).collect());
+    for Payment { order, paid, .. } in &lists {
+        let (id, amount, paid) = (&order.id, books.coins(order.amount), books.coins(*paid));
+        notes.text.add("list", format_args!("{id}: {paid} of {amount}"));
+    }
+    notes.json.insert("lists".into(), lists.iter().map(dividend_json).collect());
 
     let ballots = reader.ballots().await?;
     for it in &ballots {
@@ -167,23 +174,44 @@ fn dividend_json(Payment { order, paid, members, total_shares, height, .. }: &Pa
 type Parts = (usize, Vec<String>);
 
 async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Result<Parts> {
-    let (mut lines, mut unknown) = (Vec::new(), Vec::new());
+    let (mut dividends, mut lists, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
     for StatementLine { dividend, row, is_unknown } in books.reader.statement(who).await? {
         unknown.extend(is_unknown.then(|| dividend.order.id.clone()));
-        let Some(Row { member, amount }) = row else { continue };
-        let (id, whole, part) =
-            (&dividend.order.id, books.coins(dividend.order.amount), books.coins(amount));
-        let (shares, total, address) = (member.shares, dividend.total_shares, member.address);
-        let line =
-            format!("{id}: {part} = {whole} × {shares} / {total}, rounded down, to {address}");
-        notes.text.add("dividend", line);
-        lines.push(json!({
-            "dividend": dividend_json(&dividend),
-            "address": address, "shares": shares.to_string(), "amount": amount,
-        }));
+        let Some(row) = row else { continue };
+        let Row { member: Member { address, shares, .. }, amount: paid, withheld, retained, note } =
+            &row;
+        let (id, part) = (&dividend.order.id, books.coins(row.gross()));
+        let mut rest = String::new();
+        for (held, what) in [(withheld, "withheld"), (retained, "retained")] {
+            if *held > Amount::ZERO {
+                rest += &format!(", less {} {what}", books.coins(*held));
+            }
+        }
+        if !rest.is_empty() {
+            rest += &format!(": {}", books.coins(*paid));
+        }
+        let mut line = json!({
+            "address": address, "amount": row.gross(), "withheld": withheld, "retained": retained,
+            "paid": paid,
+        });
+        let Some(terms) = dividend.order.kind.terms() else {
+            let remark = if note.is_empty() { note.clone() } else { format!(" ({note})") };
+            notes.text.add("list", format_args!("{id}: {part}{rest} to {address}{remark}"));
+            (line["list"], line["note"]) = (dividend_json(&dividend), json!(note));
+            lists.push(line);
+            continue;
+        };
+        let (whole, total) = (books.coins(dividend.order.amount), dividend.total_shares);
+        let terms = pay::terms_in_words(&terms, books.params.decimals);
+        let terms = if terms.is_empty() { ", rounded down".into() } else { terms };
+        let words =
+            format!("{id}: {part} = {whole} × {shares} / {total}{terms}{rest}, to {address}");
+        notes.text.add("dividend", words);
+        (line["dividend"], line["shares"]) = (dividend_json(&dividend), json!(shares.to_string()));
+        dividends.push(line);
     }
-    let count = lines.len();
-    notes.json.insert("dividends".into(), lines.into());
+    let count = dividends.len() + lists.len();
+    notes.json.extend([("dividends".into(), dividends.into()), ("lists".into(), lists.into())]);
     Ok((count, unknown))
 }
 

@@ -21,6 +21,7 @@ use crate::send::{Session, WaitArgs};
 
 const PUBLIC: &str =
     "note: each member's id, address and shares become public for good. No other column is sent";
+const CHUNKS: &str = "chunks of members";
 
 #[derive(clap::Args)]
 pub(super) struct Create {
@@ -67,7 +68,7 @@ pub(super) async fn create(
     notes
         .add("register", treasury.register.to_string())
         .add("ballots", treasury.ballots.to_string());
-    let loading = with_progress(&session, async |progress: &mut dyn FnMut(u64, u64)| {
+    let loading = with_progress(&session, CHUNKS, async |progress: &mut dyn FnMut(u64, u64)| {
         treasury::load_import(sender(&session), treasury, &plan, progress).await
     });
     let (loaded, reservation) = tokio::join!(loading, Reservation::attempt(&session, treasury));
@@ -137,7 +138,7 @@ pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> a
             treasury::load_import(sender(session), desk.treasury, plan, progress).await
         };
         let stopped = "the import is approved, but loading stopped: `treasury import` with the sheet resumes it";
-        loaded = Some(with_progress(session, loading).await.context(stopped)?);
+        loaded = Some(with_progress(session, CHUNKS, loading).await.context(stopped)?);
     }
     let describe = desk.if_taken(|begun, notes| describe(loaded.unwrap_or(begun), notes));
     desk.report(&session.join(approval.id).await?, |decision, notes| {
@@ -146,7 +147,7 @@ pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> a
     })
 }
 
-fn sender<'a>(session: &'a Session) -> Sender<'a> {
+pub(super) fn sender<'a>(session: &'a Session) -> Sender<'a> {
     Sender { client: &session.client, signer: &session.signer, wait: session.wait() }
 }
 
@@ -169,14 +170,15 @@ async fn load(
         treasury::import(sender(session), treasury, plan, progress).await
     };
     let decision =
-        with_progress(session, loading).await.with_context(|| stopped(treasury, sheet))?;
+        with_progress(session, CHUNKS, loading).await.with_context(|| stopped(treasury, sheet))?;
     describe_decision(decision, treasury.fund, notes);
     Ok(())
 }
 
 /// Shows how `work` advances, and gives up only if it stalls.
-async fn with_progress<T>(
+pub(super) async fn with_progress<T>(
     session: &Session<'_>,
+    label: &str,
     work: impl AsyncFnOnce(&mut dyn FnMut(u64, u64)) -> Result<T, treasury::Error>,
 ) -> anyhow::Result<T> {
     let (mut progress, moved, mut most_done) = (Progress::new(), Notify::new(), 0);
@@ -185,7 +187,7 @@ async fn with_progress<T>(
             most_done = done;
             moved.notify_one();
         }
-        progress.count("chunks of members", done, total);
+        progress.count(label, done, total);
     };
     session.unless_stalled(&moved, work(&mut hear)).await
 }

@@ -207,7 +207,7 @@ fn a_lapsed_proposal_is_not_called_done_because_the_same_was_done_earlier() {
         make(words);
     }
     let approve = approval_of(&office, treasury, &away);
-    make(&moving("m00000", office.address("bob")));
+    make(&moving("m00001", office.address("bob")));
     office.refuses("bob", &approve, "has lapsed");
 }
 

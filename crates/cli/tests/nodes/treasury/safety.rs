@@ -29,7 +29,7 @@ fn a_dry_run_names_what_stops_the_real_one_which_then_sends_nothing() {
             ("member", "0.1 --id a", "too few coins"),
             ("bob", "0.1 --id a", "only an officer"),
             ("ann", "0.1 --id Paid", "already paid"),
-            ("ann", "0.1 --id paid", "looks like"),
+            ("ann", "0.1 --id paid", "give its id exactly"),
             ("ann", "1000 --id a", "holds too little"),
         ] {
             for dry in ["--dry-run", ""] {

@@ -1,0 +1,144 @@
+//! The lists that have been uploaded.
+//!
+//! Every row is checked as its chunk is loaded, by short calls in any order. So a whole list pays only
+//! members and leavers of its record date, each once, and has the figures that its order states.
+
+use marrowgate_sdk::prelude::*;
+use marrowgate_treasury_types::{
+    Cause, Digest, List, ListChunk, ListRows, MAX_LIST_CHUNK_BYTES, MAX_PAGE, NOBODY, Order,
+    PaymentKind, Upload, proves,
+};
+use treasury_core::layout::HOLDINGS;
+use treasury_core::page;
+use treasury_core::record_dates::Record;
+
+use crate::REGISTER;
+
+/// By the id and the hash of the order. Lists with one id and other rows do not block one another.
+#[collection]
+const UPLOADS: Map<(String, Digest), Upload> = Map::new(b'4');
+/// By the hash of the order and the address of the chunk's last row.
+#[collection]
+const CHUNKS: Map<(Digest, Address), Vec<u8>> = Map::new(b'5');
+
+fn key_of(order: &Order) -> (String, Digest) {
+    (order.id.clone(), hash_of(order))
+}
+
+fn upload(key: &(String, Digest)) -> Upload {
+    UPLOADS.get(key).or_fail("this list has not been uploaded, or was discarded")
+}
+
+fn list_of(order: &Order) -> List {
+    let PaymentKind::List(list) = order.kind else { fail!("this order is no list") };
+    list
+}
+
+pub(crate) fn begin(order: Order) {
+    let (key, list) = (key_of(&order), list_of(&order));
+    if UPLOADS.contains(&key) {
+        return;
+    }
+    require!(
+        REGISTER.settled().revision == list.revision,
+        "the register has changed since this list was read: run the command again"
+    );
+    let record = Record::present(REGISTER);
+    record.keep(&key.1);
+    let (time_ms, [amount, withheld, retained]) = (record.time_ms, [Amount::ZERO; 3]);
+    UPLOADS
+        .insert(&key, &Upload { order, time_ms, chunks: 0, rows: 0, amount, withheld, retained });
+}
+
+pub(crate) fn load(order: &Order, ListChunk { index, rows: bytes, proof }: &ListChunk) {
+    let (key, list) = (key_of(order), list_of(order));
+    let mut upload = upload(&key);
+    require!(bytes.len() <= MAX_LIST_CHUNK_BYTES, "the chunk is too long");
+    let is_part = proves(&list.root, list.chunks, *index, hash(bytes), proof);
+    require!(is_part, "the chunk is not part of this list");
+    let first = ListRows::of(bytes).next().or_fail("the chunk has no row").address;
+    let next = chunks(order, Some(first)).next();
+    if next.as_ref() == Some(bytes) {
+        return;
+    }
+    let (register, mut rows, mut last) =
+        (Record::kept(&key.1, upload.time_ms).register, ListRows::of(bytes), first);
+    let (holdings, spell) = (HOLDINGS.at(register.0), register.counts().spell);
+    let is_leavers = |address| {
+        register.departure(&address).is_some_and(|last| last.cause_in(|| spell) == Cause::Left)
+    };
+    for row in rows.by_ref() {
+        require!(row.paid().is_some(), "a row holds back more than its amount");
+        let is_known = holdings.contains(&row.address) || is_leavers(row.address);
+        require!(is_known, "a row's address is no member's or leaver's");
+        upload.rows += 1;
+        upload.amount += row.amount;
+        upload.withheld += row.withheld;
+        upload.retained += row.retained;
+        last = row.address;
+    }
+    require!(rows.is_at_end(), "a row is malformed, repeated or out of order");
+    let following = next.and_then(|next| Some(ListRows::of(&next).next()?.address));
+    require!(following.is_none_or(|it| it > last), "the chunk's rows overlap another's");
+    upload.chunks += 1;
+    CHUNKS.insert(&(key.1, last), bytes);
+    UPLOADS.insert(&key, &upload);
+}
+
+pub(crate) fn discard(order: &Order) {
+    let key = key_of(order);
+    UPLOADS.remove(&key);
+    Record::forget(&key.1);
+    for (chunk, ()) in CHUNKS.heads::<()>().iter_under(&key.1) {
+        CHUNKS.remove(&chunk);
+    }
+}
+
+/// Fails the call unless all of the list is in, and its rows add up to what `order` states.
+pub(crate) fn require_whole(order: &Order, list: &List) {
+    let Upload { chunks, rows, amount, withheld, retained, .. } = upload(&key_of(order));
+    let all = list.chunks;
+    require!(
+        chunks == all,
+        "the list is half uploaded ({chunks} of {all} chunks): finish that first"
+    );
+    require!(
+        (rows, amount, withheld, retained)
+            == (list.rows, order.amount, list.withheld, list.retained),
+        "the list's rows do not have the count and the totals that its order states"
+    );
+}
+
+/// The record date of a list, which must have been begun.
+pub(crate) fn upload_record(order: &Order) -> Record {
+    let key = key_of(order);
+    Record::kept(&key.1, upload(&key).time_ms)
+}
+
+/// The record date of `order`, if it is a list that has been begun.
+pub(crate) fn record_of(order: &Order) -> Option<Record> {
+    let is_begun = matches!(order.kind, PaymentKind::List(_)) && UPLOADS.contains(&key_of(order));
+    is_begun.then(|| upload_record(order))
+}
+
+pub(crate) fn with_id(id: &String) -> Vec<Upload> {
+    page(UPLOADS.iter_under(id).map(|(_, upload)| upload))
+}
+
+/// The chunks in order, beginning with the first that may hold the address `from`.
+pub(crate) fn chunks(
+    order: &Order,
+    from: Option<Address>,
+) -> impl Iterator<Item = Vec<u8>> + use<> {
+    let list = hash_of(order);
+    let all = CHUNKS.iter_from(&(list, from.unwrap_or(NOBODY)));
+    all.take_while(move |((of, _), _)| *of == list).map(|(_, chunk)| chunk)
+}
+
+pub(crate) fn ends(order: &Order, after: Option<Address>) -> Vec<Address> {
+    let list = hash_of(order);
+    let keys =
+        CHUNKS.heads::<()>().iter_from(&(list, after.unwrap_or(NOBODY))).map(|(key, ())| key);
+    let own = keys.take_while(|(of, _)| *of == list).map(|(_, last)| last);
+    own.filter(|&last| Some(last) != after).take(MAX_PAGE as usize).collect()
+}

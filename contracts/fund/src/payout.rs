@@ -1,0 +1,113 @@
+//! Pays an order that has its approvals.
+//!
+//! A loop here may span hundreds of blocks. Nobody sees any of its transfers until the call ends.
+
+use marrowgate_sdk::prelude::*;
+use marrowgate_treasury_types::{
+    ListRows, Order, Particulars, Payment, PaymentKind, Portion, Terms, share_of,
+};
+use treasury_core::layout::Register;
+use treasury_core::payees::Forwarding;
+use treasury_core::record_dates::Record;
+
+use crate::{REGISTER, lists};
+
+/// By a payment's id and a row's address on the record date: the other address that was paid.
+#[collection]
+pub(crate) const FORWARDED: Map<(String, Address), Address> = Map::new(b'8');
+
+pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Payment, Particulars) {
+    let (context, summary) = (context(), record.register.summary());
+    let (members, total_shares, cost) =
+        (summary.members, summary.total_shares, order.cost(summary.members));
+    // Without this, an overdraft would show only at the end of a long payout, with its fee spent.
+    require!(cost <= context.balance, "the treasury holds too little: transfer more to it first");
+    let mut particulars = Particulars {
+        record_ms: record.time_ms,
+        withheld: Amount::ZERO,
+        retained: Amount::ZERO,
+        approvers,
+    };
+    let payout = || Payout::begin(&order, record.register);
+    let mut paid = cost;
+    match order.kind {
+        PaymentKind::Withdrawal { to } => transfer(&to, order.amount),
+        PaymentKind::Grant => payout().grant(),
+        PaymentKind::Dividend => paid = payout().dividend(),
+        PaymentKind::DividendWith(terms) => {
+            Portion { paid, withheld: particulars.withheld } = payout().dividend_with(&terms);
+        }
+        PaymentKind::List(list) => {
+            payout().list();
+            (particulars.withheld, particulars.retained) = (list.withheld, list.retained);
+        }
+    }
+    let (height, time_ms) = (context.height, context.time_ms);
+    (Payment { order, paid, members, total_shares, height, time_ms }, particulars)
+}
+
+/// A payment to the members of the register as it was `then`.
+struct Payout<'a> {
+    order: &'a Order,
+    then: Register,
+    forwarding: Forwarding,
+}
+
+impl<'a> Payout<'a> {
+    fn begin(order: &'a Order, then: Register) -> Self {
+        // An unfinished import may have taken members out whose new addresses are yet to come.
+        REGISTER.settled();
+        Self { order, then, forwarding: Forwarding::new(then, REGISTER) }
+    }
+
+    #[inline(always)]
+    fn send(&mut self, address: &Address, amount: Amount) {
+        match self.forwarding.of(address) {
+            None => transfer(address, amount),
+            Some(present) => self.forward(address, &present, amount),
+        }
+    }
+
+    #[cold]
+    fn forward(&self, address: &Address, present: &Address, amount: Amount) {
+        transfer(present, amount);
+        FORWARDED.insert(&(self.order.id.clone(), *address), present);
+    }
+
+    fn grant(mut self) {
+        for (address, _) in self.then.shares() {
+            self.send(&address, self.order.amount);
+        }
+    }
+
+    fn dividend(mut self) -> Amount {
+        let (amount, total_shares) = (self.order.amount, self.then.weighable().total_shares);
+        let mut paid = Amount::ZERO;
+        for (address, shares) in self.then.shares() {
+            let part = share_of(amount, shares, total_shares);
+            self.send(&address, part);
+            paid += part;
+        }
+        paid
+    }
+
+    /// Returns the sum of the portions.
+    fn dividend_with(mut self, terms: &Terms) -> Portion {
+        let (amount, total_shares) = (self.order.amount, self.then.weighable().total_shares);
+        let mut sum = Portion::default();
+        for (address, shares) in self.then.shares() {
+            let Portion { paid, withheld } = terms.portion(share_of(amount, shares, total_shares));
+            self.send(&address, paid);
+            sum = Portion { paid: sum.paid + paid, withheld: sum.withheld + withheld };
+        }
+        sum
+    }
+
+    fn list(mut self) {
+        for chunk in lists::chunks(self.order, None) {
+            for row in ListRows::of(&chunk) {
+                self.send(&row.address, row.paid().expect("each row was checked as it was loaded"));
+            }
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! `pay` and `discard`: a list, from its file to the fund.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use marrowgate_treasury::sheet::list::{self, ListOptions};
+use marrowgate_treasury::{Ahead, Error, ListPlan, Listed, Order, check_new_name};
+use serde_json::json;
+
+use super::books::Books;
+use super::desk::{Desk, SendArgs};
+use super::notes::Notes;
+use super::pay::{self, Asked, Title};
+use super::sheet::{sender, with_progress};
+use crate::Global;
+use crate::progress::Progress;
+use crate::send::parse_coins;
+
+#[derive(clap::Args)]
+pub(super) struct Pay {
+    #[command(flatten)]
+    send: SendArgs,
+    #[command(flatten)]
+    file: ListFile,
+    /// A name for this list, such as refund-2027. No name is ever paid twice
+    #[arg(long, value_name = "NAME")]
+    id: String,
+    #[command(flatten)]
+    title: Title,
+    /// Send nothing. Check every row, and print the totals and what would stop the payment
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(clap::Args)]
+struct ListFile {
+    /// CSV or .xlsx with the columns member and amount, and optionally withheld, retained and note
+    #[arg(value_name = "LIST")]
+    path: PathBuf,
+    /// How many rows it has, by your own records. A list with another count is refused
+    #[arg(long, value_name = "N")]
+    rows: u64,
+    /// The sum of its amounts in coins, before anything is withheld or retained
+    #[arg(long, value_name = "AMOUNT")]
+    total: String,
+    /// The heading of the column of ids, if it is not "member"
+    #[arg(long, value_name = "HEADING")]
+    member_column: Option<String>,
+    /// The heading of the column of amounts, if it is not "amount"
+    #[arg(long, value_name = "HEADING")]
+    amount_column: Option<String>,
+    /// The heading of the column of what is withheld, if it is not "withheld"
+    #[arg(long, value_name = "HEADING")]
+    withheld_column: Option<String>,
+    /// The heading of the column of what is retained, if it is not "retained"
+    #[arg(long, value_name = "HEADING")]
+    retained_column: Option<String>,
+    /// The heading of the column of notes, if it is not "note". Notes are public
+    #[arg(long, value_name = "HEADING")]
+    note_column: Option<String>,
+    /// The worksheet to read, if several have the columns
+    #[arg(long, value_name = "NAME")]
+    worksheet: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Discard {
+    #[command(flatten)]
+    send: SendArgs,
+    /// The name under which it was uploaded
+    #[arg(long, value_name = "NAME")]
+    id: String,
+}
+
+impl ListFile {
+    fn read(&self, books: &Books) -> anyhow::Result<Listed> {
+        let columns = [
+            &self.member_column,
+            &self.amount_column,
+            &self.withheld_column,
+            &self.retained_column,
+            &self.note_column,
+        ];
+        let options = ListOptions {
+            columns: columns.map(Clone::clone),
+            worksheet: self.worksheet.clone(),
+            rows: self.rows,
+            total: parse_coins(&self.total, &books.params)?,
+            decimals: books.params.decimals,
+        };
+        ensure!(options.total.0 > 0, "nothing was sent: the total is zero");
+        let bytes = std::fs::read(&self.path)
+            .with_context(|| format!("cannot read {}", self.path.display()))?;
+        list::read(&bytes, &options).with_context(|| self.blame())
+    }
+
+    async fn plan<'a>(
+        &self,
+        books: &Books,
+        id: &str,
+        listed: &'a Listed,
+    ) -> anyhow::Result<ListPlan<'a>> {
+        let mut progress = Progress::new();
+        let hear = |done, total| progress.count("members looked up", done, total);
+        match ListPlan::read(&books.reader, id, listed, hear).await {
+            Err(Error::Sheet(mistakes)) => Err(mistakes).with_context(|| self.blame()),
+            planned => planned.context("nothing was sent"),
+        }
+    }
+
+    fn blame(&self) -> String {
+        format!("nothing was sent, because of {}", self.path.display())
+    }
+}
+
+pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
+    let Pay { send, file, id, title, dry_run } = args;
+    if let Err(why) = check_new_name(&id) {
+        bail!("nothing was sent: the id {why}. Put any other words in --title");
+    }
+    if dry_run {
+        let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
+        let listed = file.read(&books)?;
+        return report_dry_run(&books, file.plan(&books, &id, &listed).await?.order(), global)
+            .await;
+    }
+    let desk = send.open(global).await?;
+    let listed = file.read(&desk.books)?;
+    let plan = file.plan(&desk.books, &id, &listed).await?;
+    let order = plan.order();
+    if desk.books.reader.payment(&id).await?.is_none() {
+        upload(&desk, &plan).await?;
+    }
+    desk.pay(order, pay::approval(&desk.books, order, Asked::Anew(&title)).await?).await
+}
+
+/// Uploads what the fund lacks of a list, unless this officer's approval of it must then fail.
+async fn upload(desk: &Desk<'_>, plan: &ListPlan<'_>) -> anyhow::Result<()> {
+    let (Desk { session, books, .. }, order) = (desk, plan.order());
+    if let Some(why) = desk.refusal_of(desk.treasury.begin_list(order)).await? {
+        bail!("nothing was sent: {}", crate::show::printable(&why));
+    }
+    let ahead = Ahead::read(&books.reader).await?;
+    match ahead.like(order) {
+        Some((same, _)) if same == order => return Ok(()),
+        Some((other, call)) => bail!("nothing was sent: {}", pay::taken_by(books, other, *call)),
+        None => {}
+    }
+    if let Some((_, words)) = pay::shortfall(books, &ahead, order)
+        && ahead.is_decided_by(order, session.signer.address())
+    {
+        bail!("nothing was sent: {words}");
+    }
+    if let Some(running) = &ahead.running {
+        let other = pay::summarise(&running.order, books.params.decimals);
+        eprintln!("the upload waits for the {other} to end");
+    }
+    let uploading = async |progress: &mut dyn FnMut(u64, u64)| {
+        plan.upload(sender(session), &books.reader, progress).await
+    };
+    let uploaded = with_progress(session, "parts of the list uploaded", uploading).await;
+    uploaded.context("nobody has been paid, and the upload stopped: the same command resumes it")
+}
+
+async fn report_dry_run(books: &Books, order: &Order, global: &Global) -> anyhow::Result<()> {
+    let (ahead, decimals) = (Ahead::read(&books.reader).await?, books.params.decimals);
+    let mut notes = Notes::default();
+    notes.add("order", pay::summarise(order, decimals));
+    notes.add_money("paid", ahead.cost(order), decimals);
+    let obstacle = match ahead.like(order) {
+        Some((other, call)) => Some(pay::taken_by(books, other, *call)),
+        None if books.reader.payment(&order.id).await?.is_some() => {
+            Some(format!("{:?} was already paid: use a new id to pay again", order.id))
+        }
+        None => pay::shortfall(books, &ahead, order).map(|(_, words)| words),
+    };
+    notes.json.insert("obstacles".into(), json!(Vec::from_iter(&obstacle)));
+    notes.print(global)?;
+    obstacle.map_or(Ok(()), |obstacle| bail!("it would not happen: {obstacle}"))
+}
+
+pub(super) async fn discard(Discard { send, id }: Discard, global: &Global) -> anyhow::Result<()> {
+    let desk = send.open(global).await?;
+    let paid = desk.books.reader.payment(&id).await?.map(|payment| payment.order);
+    let mut unpaid = desk.books.reader.uploads(&id).await?;
+    unpaid.retain(|upload| Some(&upload.order) != paid.as_ref());
+    let Some((last, others)) = unpaid.split_last() else {
+        bail!("nothing was sent: the treasury holds no unpaid list named {id:?}");
+    };
+    for upload in others {
+        let failure = desk.confirm(desk.treasury.discard_list(upload)).await?.failure;
+        failure.map_or(Ok(()), |it| bail!("{}", crate::show::printable(&it.to_string())))?;
+    }
+    let describe = |(), notes: &mut Notes| _ = notes.add("discarded", unpaid.len());
+    desk.send(desk.treasury.discard_list(last), describe).await
+}

@@ -1,0 +1,171 @@
+//! Lists, and dividends with terms and a record date.
+
+use marrowgate_treasury::ListPlan;
+use marrowgate_treasury::sheet::list::{self, ListOptions};
+
+use super::*;
+
+impl Office {
+    /// Makes Ann and Bob the board, both needed.
+    pub(super) fn share_with_bob(&self, treasury: Address) {
+        let [ann, bob] = ["ann", "bob"].map(|key| self.address(key));
+        self.run("ann", &format!("treasury officers {treasury} {ann} {bob} --threshold 2"));
+    }
+
+    /// Has Ann and Bob each run a command.
+    pub(super) fn both_run(&self, words: &str) -> Value {
+        assert_eq!(self.run("ann", words)["decision"], "pending");
+        self.run("bob", words)
+    }
+
+    pub(super) fn write(&self, name: &str, text: &str) {
+        std::fs::write(self.dir().join(name), text).unwrap();
+    }
+}
+
+/// Member `n` gets `n + 1` thousandths, of which a tenth is withheld.
+fn refunds(members: &[Member]) -> String {
+    let mut text = String::from("member,amount,withheld,note\n");
+    for Member { id, shares, .. } in members {
+        let [amount, withheld] =
+            [1_000, 100].map(|each| Amount(u128::from(*shares) * each).to_coins(6));
+        writeln!(text, "{id},{amount},{withheld},bought {shares}").unwrap();
+    }
+    text
+}
+
+#[test]
+fn a_board_pays_a_list_once_to_members_and_a_leaver_and_follows_a_move() {
+    let (office, all) = (Office::open(), members(1_000));
+    let treasury = office.create(&all);
+    office.write_sheet(&all[1..]);
+    office.run("ann", &format!("treasury import {treasury} sheet.csv"));
+    office.share_with_bob(treasury);
+    let pay = |rest: &str| format!("treasury pay {treasury} list.csv --id refund {rest}");
+    let right = pay("--rows 1000 --total 500.5 --title Refunds");
+
+    office.write("list.csv", &(refunds(&all[1..]) + "nobody,0.001,0,\n"));
+    office.refuses("ann", &right, "line 1001: member \"nobody\" is not in the register");
+    office.write("list.csv", &(refunds(&all[1..]) + "m00007,0.001,0,\n"));
+    office.refuses("ann", &right, "line 1001: member \"m00007\" is already on line 8");
+    office.write("list.csv", &refunds(&all));
+    office.refuses("ann", &pay("--rows 1000 --total 500"), "with a total of 500.500000");
+    office.refuses("member", &right, "only an officer");
+    assert_eq!(office.run("ann", &format!("{right} --dry-run"))["paid"], "450450000");
+    let reader = block_on(Reader::open(&office.network.client(0), treasury)).unwrap();
+    assert_eq!(block_on(reader.uploads("refund")).unwrap(), []);
+
+    let proposal = office.run("ann", &right)["proposal"].as_str().unwrap().to_owned();
+    let listed = &office.run("bob", &format!("treasury proposals {treasury}"))["proposals"][0];
+    assert!(
+        listed["action"].as_str().unwrap().contains("500.500000 in 1000 rows, 50.050000 withheld")
+    );
+    assert_eq!(listed["title"], "Refunds");
+    let rows = office.run("bob", &format!("treasury approve {treasury} {proposal} --dry-run"));
+    assert_eq!(
+        (rows["rows"].as_array().unwrap().len(), &rows["paid"]),
+        (1_000, &json!("450450000"))
+    );
+    let new = office.address("member");
+    office.both_run(&format!("treasury move {treasury} m00009 {new}"));
+
+    // Bob has his own copy, in another order.
+    office.write("list.csv", &refunds(&Vec::from_iter(all.iter().rev().cloned())));
+    let paid = office.run("bob", &right);
+    assert_eq!((&paid["decision"], &paid["paid"]), (&json!("done"), &json!("450450000")));
+    assert_eq!(office.run("ann", &right)["decision"], "already_done");
+    assert_eq!(office.balance(treasury), Amount(549_550_000));
+    assert_eq!(
+        [all[0].address, all[9].address, new].map(|it| office.balance(it).0),
+        [900, 0, 9_000]
+    );
+    office.write("list.csv", &refunds(&all).replace("bought 1\n", "other\n"));
+    office.refuses("ann", &right, "already paid, with other rows");
+
+    let statement = office.run("member", &format!("treasury statement {treasury}"));
+    let row = &statement["lists"][0];
+    assert_eq!(
+        (&row["paid"], &row["withheld"], &row["note"]),
+        (&json!("9000"), &json!("1000"), &json!("bought 10"))
+    );
+    let (export, _) = office.text(&format!("treasury export {treasury} --id refund"));
+    assert!(
+        export.contains(&format!("m00009,{new},0.010000,0.001000,0.000000,0.009000,bought 10\n"))
+    );
+    office.write("list.csv", &export);
+    assert_eq!(office.run("ann", &right)["decision"], "already_done");
+    let audit = support::json(office.dir(), &format!("audit --api {}", office.network.api(0)));
+    assert_eq!(
+        (&audit["violations"], &audit["dividends"][0]["each_paid_once"]),
+        (&json!(0), &json!(true))
+    );
+}
+
+#[test]
+fn an_upload_resumes_after_the_register_has_changed_and_another_is_discarded() {
+    let (office, all) = (Office::open(), members(1_000));
+    let (treasury, text) = (office.create(&all), refunds(&all));
+    let client = office.network.client(0);
+    let reader = block_on(Reader::open(&client, treasury)).unwrap();
+    let options =
+        ListOptions { rows: 1_000, total: Amount(500_500_000), decimals: 6, ..Default::default() };
+    let listed = list::read(text.as_bytes(), &options).unwrap();
+    let signer = block_on(client.signer(office.network.devnet.key().clone())).unwrap();
+    let send = |call| {
+        let sent = signer.sign(Action::Call(call)).unwrap();
+        let info = block_on(client.send(&sent, Wait::FINAL, |_| {})).unwrap();
+        assert_eq!(info.status, TxStatus::Succeeded);
+    };
+    let [order, _] = ["kept", "dropped"].map(|id| {
+        let plan = block_on(ListPlan::read(&reader, id, &listed, |_, _| ())).unwrap();
+        send(reader.treasury().begin_list(plan.order()));
+        plan.calls(reader.treasury()).step_by(3).for_each(send);
+        plan.order().clone()
+    });
+    office.run("ann", &format!("treasury move {treasury} m00001 {}", office.address("member")));
+    office.write("list.csv", &text);
+    office.run(
+        "ann",
+        &format!("treasury pay {treasury} list.csv --id kept --rows 1000 --total 500.5"),
+    );
+    assert_eq!(block_on(reader.payment("kept")).unwrap().unwrap().order, order);
+    assert_eq!(office.balance(office.address("member")), Amount(1_800));
+
+    office.refuses("ann", &format!("treasury discard {treasury} --id kept"), "no unpaid list");
+    office.run("ann", &format!("treasury discard {treasury} --id dropped"));
+    assert_eq!(block_on(reader.uploads("dropped")).unwrap(), []);
+}
+
+#[test]
+fn a_dividend_with_terms_and_a_ballot_keep_their_record_date_through_an_import() {
+    let (office, mut all) = (Office::open(), members(4));
+    let treasury = office.create(&all);
+    office.share_with_bob(treasury);
+    let dividend = format!(
+        "treasury dividend {treasury} 10.019 --id q1 --round-to 0.01 --minimum 1.5 --withhold 25"
+    );
+    let ballot = format!("treasury ballot open {treasury} --id agm Agreed?");
+    let moving = format!("treasury move {treasury} m00001 {}", office.address("member"));
+    for words in [&dividend, &ballot, &moving] {
+        assert_eq!(office.run("ann", words)["decision"], "pending");
+    }
+    all[3].shares = 5;
+    office.write_sheet(&all);
+    office.both_run(&format!("treasury import {treasury} sheet.csv"));
+
+    let planned = office.run("bob", &format!("{dividend} --dry-run"));
+    assert_eq!((&planned["total_shares"], &planned["withheld"]), (&json!("10"), &json!("2250000")));
+    for words in [&moving, &dividend, &ballot] {
+        assert_eq!(office.run("bob", words)["decision"], "done");
+    }
+    let addresses = [all[0].address, office.address("member"), all[2].address, all[3].address];
+    assert_eq!(addresses.map(|it| office.balance(it).0), [0, 1_500_000, 2_250_000, 3_000_000]);
+    let (csv, totals) = office.text(&format!("treasury export {treasury} --id q1"));
+    assert!(
+        csv.contains(&format!("m00003,{},4,4.000000,1.000000,3.000000", all[3].address)),
+        "{csv}"
+    );
+    assert!(totals.contains("10.019000 = paid 6.750000 + withheld 2.250000 + remainder 1.019000"));
+    let shown = office.run("ann", &format!("treasury statement {treasury} m00003"));
+    assert_eq!(shown["ballots"][0]["weight"], "4");
+}

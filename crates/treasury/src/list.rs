@@ -1,0 +1,288 @@
+//! From a list's rows by id to its chunks by address, and their upload.
+//!
+//! The chunks depend only on the rows and on the record date, and not on the order of the file. So
+//! officers who each have a copy approve the same root, and an upload resumes with no local record.
+//!
+//! A row takes about 60 bytes here, and nothing is read of the register but the listed ids.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use futures_util::{StreamExt, stream};
+use marrowgate_treasury_types::{ListRows, MAX_LIST_CHUNK_BYTES};
+use marrowgate_types::{Address, Amount, Call, Hash, Units};
+
+use crate::merkle::Tree;
+use crate::sheet::{BadRows, Mistake, SheetErrors};
+use crate::{
+    Error, List, ListChunk, ListRow, NOBODY, Order, Payee, PaymentKind, Reader, Sender, Treasury,
+    units,
+};
+
+/// How many ids one view looks up. The longest still fit its input.
+const IDS_PER_VIEW: usize = 900;
+const VIEWS_AT_ONCE: usize = 8;
+/// How often the ids are looked up again, if the register changes meanwhile.
+const ATTEMPTS: usize = 5;
+/// Stands for a row's address until that is known, and takes two bytes.
+const UNKNOWN: Address = {
+    let mut bytes = [0; 32];
+    bytes[31] = 1;
+    Address(bytes)
+};
+
+/// A list's rows as its file has them, each with a member's id.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Listed {
+    /// For each row: its line in four bytes, the length of its id, the id, and the rest as in a chunk.
+    bytes: Vec<u8>,
+    starts: Vec<usize>,
+    /// The sums of the amounts, of what is withheld and of what is retained.
+    sums: [Amount; 3],
+}
+
+impl Listed {
+    /// Adds a row, whose address is ignored. Its id and note must fit, and so must the sum of the amounts.
+    pub fn push(&mut self, line: u32, id: &str, row: ListRow<'_>) {
+        self.starts.push(self.bytes.len());
+        self.bytes.extend(line.to_le_bytes());
+        self.bytes.push(id.len().try_into().expect("an id is short"));
+        self.bytes.extend(id.as_bytes());
+        ListRow { address: UNKNOWN, ..row }.write(&NOBODY, &mut self.bytes);
+        for (sum, part) in self.sums.iter_mut().zip([row.amount, row.withheld, row.retained]) {
+            *sum += part;
+        }
+    }
+
+    /// How many rows it has.
+    pub fn rows(&self) -> u64 {
+        self.starts.len() as u64
+    }
+
+    /// The sum of their amounts.
+    pub fn total(&self) -> Amount {
+        self.sums[0]
+    }
+
+    /// Their ids, in the file's order.
+    pub fn ids(&self) -> impl Iterator<Item = &str> {
+        self.starts.iter().map(|&start| self.id(start))
+    }
+
+    fn line(&self, start: usize) -> usize {
+        u32::from_le_bytes(self.bytes[start..].as_chunks().0[0]) as usize
+    }
+
+    fn id(&self, start: usize) -> &str {
+        let id = &self.bytes[start + 5..][..self.bytes[start + 4].into()];
+        str::from_utf8(id).expect("it was text")
+    }
+
+    fn row(&self, start: usize) -> ListRow<'_> {
+        let rest = &self.bytes[start + 5 + usize::from(self.bytes[start + 4])..];
+        ListRows::of(rest).next().expect("it was written as a row")
+    }
+}
+
+/// A list as the fund takes it.
+pub struct ListPlan<'a> {
+    order: Order,
+    listed: &'a Listed,
+    /// Each row's address and start, in order.
+    rows: Vec<(Address, usize)>,
+    /// The rows of each chunk.
+    chunks: Vec<Range<usize>>,
+    tree: Tree,
+}
+
+impl<'a> ListPlan<'a> {
+    /// The plan of the list `id` on a chain whose first runs have that many units. `payees` are those of
+    /// its rows, in the file's order, at this `revision` of the register.
+    pub fn new(
+        id: &str,
+        listed: &'a Listed,
+        (revision, payees): (u64, impl IntoIterator<Item = Payee>),
+        first_run: Units,
+    ) -> Result<Self, SheetErrors> {
+        let mut placing = Placing::of(listed);
+        placing.add(payees);
+        placing.finish(id, revision, first_run)
+    }
+
+    /// Looks up the members. If an upload of these very rows has been begun or paid as `id`, it is that
+    /// one's plan. `progress` hears how many rows of how many have been looked up.
+    pub async fn read(
+        reader: &Reader,
+        id: &str,
+        listed: &'a Listed,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<Self, Error> {
+        let paid = reader.payment(id).await?.map(|payment| payment.order);
+        let may_be_it = |order: &Order| {
+            let PaymentKind::List(List { rows, withheld, retained, .. }) = order.kind else {
+                return false;
+            };
+            (rows, [order.amount, withheld, retained]) == (listed.rows(), listed.sums)
+                && paid.as_ref().is_none_or(|paid| paid == order)
+        };
+        let mut begun = reader.uploads(id).await?;
+        begun.sort_by_key(|upload| std::cmp::Reverse(upload.time_ms));
+        for order in begun.iter().map(|upload| &upload.order).filter(|order| may_be_it(order)) {
+            match Self::look_up(reader, id, listed, Some(order), &mut progress).await {
+                Ok(plan) if plan.order == *order => return Ok(plan),
+                Ok(_) | Err(Error::Sheet(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if paid.is_some() {
+            return Err(Error::PaidOtherwise(id.into()));
+        }
+        for _ in 1..ATTEMPTS {
+            match Self::look_up(reader, id, listed, None, &mut progress).await {
+                Err(Error::KeepsChanging) => {}
+                planned => return planned,
+            }
+        }
+        Self::look_up(reader, id, listed, None, &mut progress).await
+    }
+
+    async fn look_up(
+        reader: &Reader,
+        id: &str,
+        listed: &'a Listed,
+        upload: Option<&Order>,
+        progress: &mut impl FnMut(u64, u64),
+    ) -> Result<Self, Error> {
+        let ask = |starts: &[usize]| {
+            let ids = Vec::from_iter(starts.iter().map(|&start| listed.id(start)));
+            async move { Ok::<_, Error>((ids.len(), reader.payees(upload, &ids).await?)) }
+        };
+        let mut answers =
+            stream::iter(listed.starts.chunks(IDS_PER_VIEW)).map(ask).buffered(VIEWS_AT_ONCE);
+        let (mut placing, mut first_revision) = (Placing::of(listed), None);
+        while let Some(answer) = answers.next().await {
+            let (asked, (revision, payees)) = answer?;
+            if *first_revision.get_or_insert(revision) != revision {
+                return Err(Error::KeepsChanging);
+            } else if payees.len() != asked {
+                return Err(Error::BadReply("payees".into()));
+            }
+            placing.add(payees);
+            progress(placing.placed as u64, listed.rows());
+        }
+        let first_run = reader.client().params().await?.first_run_units();
+        Ok(placing.finish(id, first_revision.unwrap_or(0), first_run)?)
+    }
+
+    /// What the officers approve.
+    pub fn order(&self) -> &Order {
+        &self.order
+    }
+
+    /// The short calls that load the chunks, once [`Treasury::begin_list`] has succeeded. Any order will
+    /// do, and so will repeats.
+    pub fn calls(&self, treasury: Treasury) -> impl Iterator<Item = Call> {
+        (0..self.tree.chunks).map(move |index| self.call(treasury, index))
+    }
+
+    fn call(&self, treasury: Treasury, index: u32) -> Call {
+        let rows = &self.rows[self.chunks[index as usize].clone()];
+        let (bytes, _) = fill_chunk(self.listed, rows);
+        let chunk = ListChunk { index, rows: bytes, proof: self.tree.proof(index) };
+        treasury.load_list(&self.order, &chunk, rows.len())
+    }
+
+    /// Uploads whatever the fund lacks. `progress` hears how many chunks of how many are in.
+    pub async fn upload(
+        &self,
+        sender: Sender<'_>,
+        reader: &Reader,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<(), Error> {
+        let (sender, treasury) = (sender.in_passing(), reader.treasury());
+        if !reader.uploads(&self.order.id).await?.iter().any(|it| it.order == self.order) {
+            let begin = std::iter::once(treasury.begin_list(&self.order));
+            sender.send_stages(&[1], begin, |_, _| ()).await?;
+        }
+        let present = BTreeSet::from_iter(reader.uploaded(&self.order).await?);
+        let is_missing =
+            |&index: &u32| !present.contains(&self.rows[self.chunks[index as usize].end - 1].0);
+        let missing = Vec::from_iter((0..self.tree.chunks).filter(is_missing));
+        let calls = missing.iter().map(|&index| self.call(treasury, index));
+        sender.send_stages(&[missing.len()], calls, progress).await
+    }
+}
+
+/// A list whose rows are being given their addresses.
+struct Placing<'a> {
+    listed: &'a Listed,
+    placed: usize,
+    rows: Vec<(Address, usize)>,
+    bad_rows: BadRows,
+}
+
+impl<'a> Placing<'a> {
+    fn of(listed: &'a Listed) -> Self {
+        let rows = Vec::with_capacity(listed.starts.len());
+        Self { listed, placed: 0, rows, bad_rows: BadRows::default() }
+    }
+
+    fn add(&mut self, payees: impl IntoIterator<Item = Payee>) {
+        let listed = self.listed;
+        for (payee, &start) in payees.into_iter().zip(&listed.starts[self.placed..]) {
+            self.placed += 1;
+            let (line, id) = (listed.line(start), || listed.id(start).into());
+            match payee {
+                Payee::At(address) => self.rows.push((address, start)),
+                Payee::Unknown => self.bad_rows.add(line, Mistake::UnknownMember(id())),
+                Payee::Untraced => self.bad_rows.add(line, Mistake::Untraced(id())),
+            }
+        }
+    }
+
+    fn finish(
+        self,
+        id: &str,
+        revision: u64,
+        first_run: Units,
+    ) -> Result<ListPlan<'a>, SheetErrors> {
+        let Self { listed, mut rows, mut bad_rows, .. } = self;
+        rows.sort_unstable();
+        for same in rows.chunk_by(|one, other| one.0 == other.0) {
+            for &(_, start) in &same[1..] {
+                let (id, first_line) = (listed.id(start).into(), listed.line(same[0].1));
+                bad_rows.add(listed.line(start), Mistake::RepeatedId { id, first_line });
+            }
+        }
+        bad_rows.check()?;
+        let most_rows = first_run.saturating_sub(units::LIST_CHUNK).0 / units::PER_UPLOADED_ROW;
+        let (mut chunks, mut leaves, mut start) = (Vec::new(), Vec::new(), 0);
+        while start < rows.len() {
+            let end = rows.len().min(start + most_rows.max(1) as usize);
+            let (bytes, count) = fill_chunk(listed, &rows[start..end]);
+            leaves.push(Hash::of(&bytes).0);
+            chunks.push(start..start + count);
+            start += count;
+        }
+        let (tree, [amount, withheld, retained]) = (Tree::new(leaves), listed.sums);
+        let (root, count) = (tree.root(), listed.rows());
+        let list = List { root, chunks: tree.chunks, rows: count, withheld, retained, revision };
+        let order = Order { id: id.into(), kind: PaymentKind::List(list), amount };
+        Ok(ListPlan { order, listed, rows, chunks, tree })
+    }
+}
+
+/// The chunk of as many of the first `rows` as fit one, and their count.
+fn fill_chunk(listed: &Listed, rows: &[(Address, usize)]) -> (Vec<u8>, usize) {
+    let (mut bytes, mut before) = (Vec::new(), NOBODY);
+    for (count, &(address, start)) in rows.iter().enumerate() {
+        let length = bytes.len();
+        ListRow { address, ..listed.row(start) }.write(&before, &mut bytes);
+        if bytes.len() > MAX_LIST_CHUNK_BYTES {
+            bytes.truncate(length);
+            return (bytes, count);
+        }
+        before = address;
+    }
+    (bytes, rows.len())
+}

@@ -1,0 +1,40 @@
+//! The cell that names a member, in a sheet or a list.
+
+use unicode_normalization::UnicodeNormalization;
+
+use super::Mistake;
+use crate::check_name;
+use crate::table::{number, unescape};
+
+/// Words that label a row of totals. They only ever raise a doubt, since they are also names.
+const TOTALS: [&str; 12] = [
+    "total", "totals", "subtotal", "sum", "summe", "gesamt", "totaal", "totale", "totalt", "suma",
+    "summa", "somme",
+];
+
+/// The id as the register has it.
+pub(super) fn read(cell: &str) -> Result<String, Mistake> {
+    let digits;
+    let cell = if number::is_formatted(cell) {
+        let number = number::parse(cell, None).map_err(|_| Mistake::IdRounded(cell.into()))?;
+        digits = number.value.to_string();
+        &digits
+    } else {
+        unescape(cell)
+    };
+    // Programs differ in how they store an accent, and the same id must stay the same member.
+    let id: String = if cell.is_ascii() { cell.into() } else { cell.nfc().collect() };
+    if id.contains(char::REPLACEMENT_CHARACTER) {
+        return Err(Mistake::IdNotUtf8(id));
+    }
+    if let Err(why) = check_name(&id) {
+        return Err(Mistake::Id(id, why));
+    }
+    Ok(id)
+}
+
+/// Whether the cell has one of the words that label a row of totals.
+pub(super) fn may_label_total(cell: &str) -> bool {
+    let is_label = |word: &str| TOTALS.iter().any(|label| label.eq_ignore_ascii_case(word));
+    cell.split(|c: char| !c.is_alphabetic()).any(is_label)
+}

@@ -1,0 +1,237 @@
+//! Reads a list of payments, as CSV or as an .xlsx workbook.
+//!
+//! Its count and total are always stated, and they settle what a file leaves open: which mark is the
+//! decimal one, and whether a row is a payment, a total or a remark.
+
+use marrowgate_types::Amount;
+
+use super::{BadNumber, BadRows, COLUMNS, Mistake, SheetErrors, id};
+use crate::table::number::{self, DECIMAL_MARKS};
+use crate::table::{ABSENT, Column, Flaw, Header, Row, Table, TableError, unescape};
+use crate::{ListRow, Listed, MAX_NOTE_BYTES, NOBODY};
+
+/// The usual headings, and others that can only mean the same. The first two columns must be there.
+const LIST_COLUMNS: [(&str, &[&str]); 5] = [
+    COLUMNS[0],
+    ("amount", &["gross", "grossamount"]),
+    ("withheld", &["withholding", "taxwithheld", "withheldtax", "withholdingtax"]),
+    ("retained", &["retention", "retainedequity"]),
+    ("note", &["notes", "memo"]),
+];
+/// Parts of a heading that suggest a deduction. Ignoring such a column would pay too much.
+const DEDUCTIONS: [&str; 5] = ["withh", "withel", "retain", "retention", "deduct"];
+/// How many lines that were not taken for payments an error names.
+const LINES_SHOWN: usize = 10;
+
+/// What the treasurer says about a list.
+#[derive(Debug, Clone, Default)]
+pub struct ListOptions {
+    /// The headings for the member, the amount, what is withheld, what is retained and the note, if not the usual.
+    pub columns: [Option<String>; 5],
+    /// The one worksheet of a workbook to read.
+    pub worksheet: Option<String>,
+    /// How many rows there are.
+    pub rows: u64,
+    /// The sum of their amounts.
+    pub total: Amount,
+    /// How many decimal places a coin has.
+    pub decimals: u8,
+}
+
+/// The rows of a list, which have the stated count and total.
+pub fn read(bytes: &[u8], options: &ListOptions) -> Result<Listed, SheetErrors> {
+    let columns = std::array::from_fn(|at| {
+        let (name, also) = LIST_COLUMNS[at];
+        Column { name, also, chosen: options.columns[at].as_deref(), is_optional: at >= 2 }
+    });
+    let mut table = Table::open(bytes, &columns, options.worksheet.as_deref())?;
+    check_deductions_are_read(&table.header)?;
+    let mut read = |mark, skips_totals| -> Result<_, TableError> {
+        let mut rows = Rows {
+            options,
+            header: table.header.clone(),
+            delimiter: table.delimiter(),
+            mark,
+            skips_totals,
+            listed: Listed::default(),
+            bad_rows: BadRows::default(),
+            skipped: Vec::new(),
+            has_skipped_total: false,
+            has_doubtful_mark: false,
+            has_unlike_lengths: false,
+            split: None,
+        };
+        table.visit_rows(|row| rows.add(&row))?;
+        Ok(rows.finish())
+    };
+    let (mut chosen, mut closest) = (None::<Listed>, None::<Rows<'_>>);
+    for mark in DECIMAL_MARKS {
+        let mut rows = read(mark, true)?;
+        if !rows.matches() && rows.has_skipped_total {
+            rows = Some(read(mark, false)?).filter(Rows::matches).unwrap_or(rows);
+        }
+        if !rows.matches() {
+            closest = closest.filter(|it| it.distance() <= rows.distance()).or(Some(rows));
+        } else if chosen.as_ref().is_some_and(|chosen| *chosen != rows.listed) {
+            return Err(SheetErrors::UndecidedMark);
+        } else if rows.has_doubtful_mark {
+            chosen = Some(rows.listed);
+        } else {
+            return Ok(rows.listed);
+        }
+    }
+    chosen.ok_or_else(|| closest.expect("each mark gave a reading").error())
+}
+
+fn check_deductions_are_read(Header { row, positions }: &Header<5>) -> Result<(), SheetErrors> {
+    let is_deduction = |heading: &&str| {
+        let heading = heading.to_lowercase();
+        let is_rate = heading.contains('%') || heading.contains("rate");
+        let has_word = !is_rate && DEDUCTIONS.iter().any(|part| heading.contains(part));
+        (heading == "tax" && positions[2] == ABSENT)
+            || (has_word && positions[2..4].contains(&ABSENT))
+    };
+    let unread = (0..row.cells.len()).filter(|at| !positions.contains(at));
+    match unread.map(|at| row.value(at)).find(is_deduction) {
+        Some(heading) => Err(SheetErrors::UnreadDeduction(heading.into())),
+        None => Ok(()),
+    }
+}
+
+/// One reading of the whole file.
+struct Rows<'a> {
+    options: &'a ListOptions,
+    header: Header<5>,
+    /// Only a CSV file has one.
+    delimiter: Option<char>,
+    /// The decimal mark.
+    mark: char,
+    /// Whether a row that is labelled as a total is taken for one, and not for a member of that name.
+    skips_totals: bool,
+    listed: Listed,
+    bad_rows: BadRows,
+    /// The first lines that were not taken for payments.
+    skipped: Vec<usize>,
+    has_skipped_total: bool,
+    /// Whether some cell is another sound number by the other mark.
+    has_doubtful_mark: bool,
+    /// Whether some row has more or fewer cells than the header, as rows that are typed by hand do.
+    has_unlike_lengths: bool,
+    /// The first deduction that a comma may have cut in two, with its line. No total would show that.
+    split: Option<(usize, String)>,
+}
+
+impl Rows<'_> {
+    fn add(&mut self, row: &Row) {
+        let [member, amount, ..] = self.header.positions.map(|at| row.value(at));
+        if row.line <= self.header.row.line || self.header.is_repeated_by(row) {
+            return;
+        } else if row.swallows_cells {
+            return self.bad_rows.add(row.line, Mistake::OpenQuote);
+        }
+        let is_total = self.skips_totals && id::may_label_total(member);
+        let is_flawed =
+            self.header.positions[..2].iter().any(|&at| row.flaw(at) == Some(Flaw::Uncomputed));
+        if is_total || (!is_flawed && (member.is_empty() || amount.is_empty())) {
+            self.has_skipped_total |= is_total;
+            self.skipped.extend(Some(row.line).filter(|_| self.skipped.len() < LINES_SHOWN));
+        } else if let Err(mistake) = self.add_payment(row) {
+            self.bad_rows.add(row.line, mistake);
+        }
+    }
+
+    fn add_payment(&mut self, row: &Row) -> Result<(), Mistake> {
+        let (width, named) = (row.cells.len(), self.header.row.cells.len());
+        if let Some(delimiter) = self.delimiter {
+            self.has_unlike_lengths |= width != named;
+            if (named..width).any(|at| !row.value(at).is_empty()) {
+                return Err(Mistake::TooManyCells(delimiter));
+            }
+        }
+        let id = id::read(self.cell(row, 0)?)?;
+        let (amount, withheld, retained) =
+            (self.money(row, 1)?, self.money(row, 2)?, self.money(row, 3)?);
+        let note = unescape(self.cell(row, 4)?);
+        let is_unfit = |c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER;
+        if note.len() > MAX_NOTE_BYTES || note.contains(is_unfit) {
+            return Err(Mistake::Note);
+        }
+        let payment =
+            ListRow { address: NOBODY, amount, withheld, retained, note: note.as_bytes() };
+        payment.paid().ok_or(Mistake::HoldsBackTooMuch)?;
+        let too_large = || Mistake::Money("amount", amount.to_string(), BadNumber::TooLarge);
+        self.listed.total().checked_add(amount).ok_or_else(too_large)?;
+        if self.delimiter == Some(',') && self.split.is_none() {
+            self.split = self.cut_deduction(row, amount).map(|number| (row.line, number));
+        }
+        self.listed.push(u32::try_from(row.line).unwrap_or(u32::MAX), &id, payment);
+        Ok(())
+    }
+
+    /// A deduction of at most `amount` that goes on in the next cell, as `1,200` does.
+    fn cut_deduction(&self, row: &Row, amount: Amount) -> Option<String> {
+        let is_whole = |&at: &usize| row.value(at).len() <= 3 && number::is_digits(row.value(at));
+        self.header.positions[2..4].iter().copied().filter(is_whole).find_map(|at| {
+            let joined = format!("{},{}", row.value(at), row.value(at + 1));
+            let is_unquoted = !row.quoted.contains(&at) && !row.quoted.contains(&(at + 1));
+            let value = number::parse_money(&joined, '.', self.options.decimals).ok();
+            value.is_some_and(|it| is_unquoted && it <= amount.0).then_some(joined)
+        })
+    }
+
+    /// The value of one of [`LIST_COLUMNS`], which is empty if the list lacks that.
+    fn cell<'r>(&self, row: &'r Row, column: usize) -> Result<&'r str, Mistake> {
+        let at = self.header.positions[column];
+        match row.flaw(at) {
+            Some(Flaw::Fraction | Flaw::Formatted) if column > 0 => Ok(row.value(at)),
+            Some(flaw) => Err(Mistake::Flawed(LIST_COLUMNS[column].0, flaw)),
+            None => Ok(row.value(at)),
+        }
+    }
+
+    fn money(&mut self, row: &Row, column: usize) -> Result<Amount, Mistake> {
+        let (cell, decimals) = (self.cell(row, column)?, self.options.decimals);
+        if cell.is_empty() {
+            return Ok(Amount::ZERO);
+        }
+        let bad = |why| Mistake::Money(LIST_COLUMNS[column].0, cell.into(), why);
+        let value = number::parse_money(cell, self.mark, decimals).map_err(bad)?;
+        let is_other = |mark| number::parse_money(cell, mark, decimals).is_ok_and(|it| it != value);
+        self.has_doubtful_mark = self.has_doubtful_mark
+            || DECIMAL_MARKS.into_iter().filter(|&mark| mark != self.mark).any(is_other);
+        Ok(Amount(value))
+    }
+
+    fn finish(mut self) -> Self {
+        if let Some((line, number)) = self.split.take().filter(|_| self.has_unlike_lengths) {
+            self.bad_rows.add(line, Mistake::SplitMoney(number));
+        }
+        self
+    }
+
+    fn matches(&self) -> bool {
+        let stated = (self.options.rows, self.options.total);
+        self.bad_rows.len() == 0 && (self.listed.rows(), self.listed.total()) == stated
+    }
+
+    /// How far it is from what was stated. The closest reading is the one whose faults are told.
+    fn distance(&self) -> (usize, u128) {
+        (self.bad_rows.len(), self.listed.total().0.abs_diff(self.options.total.0))
+    }
+
+    fn error(self) -> SheetErrors {
+        if let Err(mistakes) = self.bad_rows.check() {
+            return mistakes;
+        }
+        let words = |rows, total: Amount| {
+            format!("{rows} rows with a total of {}", total.to_coins(self.options.decimals))
+        };
+        let lines = Vec::from_iter(self.skipped.iter().map(usize::to_string)).join(", ");
+        let unread = format!(". These lines lack a member or an amount, or are totals: {lines}");
+        SheetErrors::WrongListTotals {
+            stated: words(self.options.rows, self.options.total),
+            found: words(self.listed.rows(), self.listed.total()),
+            unread: if lines.is_empty() { lines } else { unread },
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Lists as spreadsheets save them give the clean list's rows, or a message with the cause.
+
+use marrowgate_treasury::sheet::SheetErrors;
+use marrowgate_treasury::sheet::list::{ListOptions, read};
+use marrowgate_treasury::{ListRow, Listed, NOBODY};
+use marrowgate_treasury_types::ListRows;
+use marrowgate_types::{Address, Amount};
+use proptest::prelude::*;
+use rust_xlsxwriter::{Format, Workbook};
+
+fn stated(rows: u64, cents: u128) -> ListOptions {
+    ListOptions { rows, total: Amount(cents), decimals: 2, ..ListOptions::default() }
+}
+
+/// Two rows from this line on.
+fn clean(line: u32) -> Listed {
+    let mut listed = Listed::default();
+    let rows = [("007", [123_450, 30_000, 0], "fuel, 2027"), ("Zoë", [500, 0, 100], "")];
+    for (line, (id, money, note)) in (line..).zip(rows) {
+        let ([amount, withheld, retained], note) = (money.map(Amount), note.as_bytes());
+        listed.push(line, id, ListRow { address: NOBODY, amount, withheld, retained, note });
+    }
+    listed
+}
+
+#[track_caller]
+fn refusal(text: &str, options: &ListOptions) -> String {
+    read(text.as_bytes(), options).unwrap_err().to_string()
+}
+
+#[test]
+fn every_locale_gives_the_same_rows() {
+    for (first_line, text) in [
+        (2, "member,amount,withheld,retained,note\n007,1234.5,300,,\"fuel, 2027\"\nZoë,5,0,1,\n"),
+        (
+            2,
+            "\u{feff}Member No;Amount;Withheld;Retained;Memo\r\n007;1.234,50 €;300,00 €;;fuel, 2027\r\nZoe\u{308};5,00 €;;1,00 €;\r\n",
+        ),
+        (
+            2,
+            "note\tretained\tmember\tpurchases\tgross\twithholding\nfuel, 2027\t\t007\t9\t$1,234.50\t300\n\t1\tZoë\t8\t$5\t\n",
+        ),
+        (
+            4,
+            "Refunds\n\nmember;amount;withheld;retained;note\n007;1 234,5;300;0;fuel, 2027\nZoë;5;0;1\nTotal;1 239,50;300;1\n;1239,5\nPrinted today\n",
+        ),
+    ] {
+        assert_eq!(read(text.as_bytes(), &stated(2, 123_950)), Ok(clean(first_line)), "{text}");
+    }
+}
+
+#[test]
+fn so_does_a_workbook() {
+    let (mut workbook, money) = (Workbook::new(), Format::new().set_num_format("#,##0.00 €"));
+    let sheet = workbook.add_worksheet();
+    sheet.write_row(0, 0, ["member", "amount", "withheld", "retained", "note"]).unwrap();
+    sheet.write_with_format(1, 0, 7, &Format::new().set_num_format("000")).unwrap();
+    sheet.write_row_with_format(1, 1, [1234.5, 300.0], &money).unwrap();
+    sheet.write(1, 4, "fuel, 2027").unwrap().write(2, 0, "Zoë").unwrap();
+    sheet.write_row(2, 1, [5, 0, 1]).unwrap();
+    assert_eq!(read(&workbook.save_to_buffer().unwrap(), &stated(2, 123_950)), Ok(clean(2)));
+}
+
+#[test]
+fn the_stated_totals_settle_a_mark_and_a_member_called_total() {
+    let total = |text: &str, options| read(text.as_bytes(), &options).map(|it| it.total().0);
+    assert_eq!(total("member;amount\na;1.200\n", stated(1, 120)), Ok(120));
+    assert_eq!(total("member;amount\na;1.200\n", stated(1, 120_000)), Ok(120_000));
+    assert_eq!(total("member,amount\na,1\nTotal,1\n", stated(1, 100)), Ok(100));
+    assert_eq!(total("member,amount\na,1\nTotal,1\n", stated(2, 200)), Ok(200));
+    let undecided = total("member;amount;withheld\na;5000;1.200\n", stated(1, 500_000));
+    assert_eq!(undecided, Err(SheetErrors::UndecidedMark));
+}
+
+#[test]
+fn each_mistake_is_named_with_its_line() {
+    let header = "member,amount,withheld,note\na,1,0,\n";
+    for (row, words) in [
+        ("b,-5,0,", "line 3: amount \"-5\": it cannot be negative"),
+        ("b,1.005,0,\nc,1.5,0,", "line 3: amount \"1.005\": a coin has only 2 decimal places"),
+        ("b,five,0,", "line 3: amount \"five\": this is not a number"),
+        ("b,1E+3,0,", "line 3: amount \"1E+3\": scientific"),
+        ("b,#N/A,0,", "line 3: the amount cell holds a spreadsheet's error"),
+        ("b,5,6,", "line 3: more is withheld and retained than the amount"),
+        ("b,1,200.50,0,x", "line 3: the row has more cells"),
+        ("b,5000,1,200\nc,1", "line 3: 1,200 may be one number"),
+        ("b,5,0,\"two\nlines\"", "line 3: the note must be one line"),
+        (
+            "b,5,0,\nc,,0,",
+            "you stated 2 rows with a total of 9.00, but the list has 2 rows with a total of 6.00",
+        ),
+        ("b,5,0,\nc,,0,", "lack a member or an amount, or are totals: 4"),
+    ] {
+        let refusal = refusal(&format!("{header}{row}\n"), &stated(2, 900));
+        assert!(refusal.contains(words), "{refusal}");
+    }
+}
+
+#[test]
+fn a_column_that_may_be_a_deduction_is_not_ignored() {
+    for heading in ["Tax", "witheld", "Retained 2027"] {
+        let text = format!("member,amount,{heading}\na,5,1\n");
+        assert!(refusal(&text, &stated(1, 500)).contains("is not read"), "{heading}");
+        let mut options = stated(1, 500);
+        options.columns[2] = Some(heading.into());
+        assert!(read(text.as_bytes(), &options).is_ok());
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_chunk_reads_back_as_it_was_written(
+        rows in prop::collection::btree_map((0..3u8, 1..=u8::MAX), (any::<[u128; 3]>(), 0..128u32, ".{0,20}"), 0..20)
+    ) {
+        let (mut bytes, mut before, mut written) = (Vec::new(), NOBODY, Vec::new());
+        for (&(first, last), (money, shift, note)) in &rows {
+            let mut address = Address([first; 32]);
+            address.0[31] = last;
+            let [amount, withheld, retained] = money.map(|it| Amount(it >> shift));
+            let row = ListRow { address, amount, withheld, retained, note: note.as_bytes() };
+            row.write(&std::mem::replace(&mut before, address), &mut bytes);
+            written.push(row);
+        }
+        prop_assert_eq!(Vec::from_iter(ListRows::of(&bytes)), written);
+    }
+
+    #[test]
+    fn any_bytes_give_rows_whose_addresses_rise(bytes in prop::collection::vec(prop_oneof![0..3u8, 29..35u8, any::<u8>()], 0..200)) {
+        let rows = Vec::from_iter(ListRows::of(&bytes));
+        prop_assert!(rows.is_sorted_by(|one, other| one.address < other.address));
+    }
+}
