@@ -234,8 +234,9 @@ fn check_served(served: &BlockOutcomes, replayed: &BlockOutcomes, found: &mut Fi
     let same = (served.block, served.producer, &served.continuations, &served.repeats)
         == (replayed.block, replayed.producer, &replayed.continuations, &replayed.repeats);
     found.require(same, Check::P1, "the node describes another block than it serves");
-    let mut served = served.outcomes.iter();
-    if let Some(due) = replayed.outcomes.iter().find(|&due| served.next() != Some(due)) {
+    // A node may be unable to prove an outcome that is right. The replay is that proof.
+    let mut served = served.outcomes.iter().map(|&it| api::Outcome { unverified: false, ..it });
+    if let Some(due) = replayed.outcomes.iter().find(|&&due| served.next() != Some(due)) {
         let api::Outcome { id, status, fee, .. } = due;
         let wrong =
             format_args!("{id} is {status} for a fee of {fee}, and the node says otherwise");
