@@ -39,7 +39,7 @@ export interface List {
   revision: string;
 }
 
-export interface Order {
+export interface PaymentOrder {
   id: string;
   kind:
     | "Dividend"
@@ -51,12 +51,12 @@ export interface Order {
 }
 
 /** A dividend's terms, or null for any other payment. */
-export function termsOf({ kind }: Order): Terms | null {
+export function termsOf({ kind }: PaymentOrder): Terms | null {
   if (kind === "Dividend") return { round_to: "1", minimum: "0", withheld_ppm: 0 };
   return typeof kind === "object" && "DividendWith" in kind ? kind.DividendWith : null;
 }
 
-export function listOf({ kind }: Order): List | null {
+export function listOf({ kind }: PaymentOrder): List | null {
   return typeof kind === "object" && "List" in kind ? kind.List : null;
 }
 
@@ -69,7 +69,7 @@ export function portion(terms: Terms, share: bigint): { paid: bigint; withheld: 
 }
 
 export interface Payment {
-  order: Order;
+  order: PaymentOrder;
   paid: Amount;
   members: string;
   total_shares: string;
