@@ -43,17 +43,6 @@ So a block still names its rules, and they may be earlier than its epoch's.
 A follower with no seeds is refused at its start, by looking for its key in the genesis. That check was first moved behind the opening of the replica, to ask the current epoch.
 But then a producer with the wrong key file would open its data as a follower before it was refused. The check went back. It is right as it is, since a producer that joins later starts as a follower and needs seeds too.
 
-## What a further epoch still needs
+## Further epochs
 
-`Epochs::followed_by` makes one, and only tests call it. They show that slots number on, and that a replica's verifier then counts each vote and certificate by its block's epoch.
-
-| Where | What is missing |
-| --- | --- |
-| `World::open`, `World::commit` | storing handovers. Today every state is given the genesis's one epoch. The charter's parameters must then be the current epoch's. |
-| `Epochs::voters` | It goes by height along one branch. A certificate from beyond that branch's end, or from a rival branch across a change, needs the set that its header names. |
-| `Consensus` | It keeps the epochs that it started with, and has no input for new ones. Its tally and its peers are indexed by producer id. Changing that changes the voting rules, so it needs the model check first. |
-| `Replica::follow_epoch` | the node's own role and id, and the tables by producer id in health, clocks and vouching. Ids are positions in one committee, so peers must come to be known by key. |
-| `Config::is_alone`, the vote file | They are needed before any state is open, and read the genesis. |
-| the ledger | The cache of modules takes its memory limit from the genesis, and the scheduler's groups their number. A call of rules 1 pays the genesis's price, which stays right. |
-| clients | `Client::params` and both checks of a proof know only the genesis. The API has no route for epochs. |
-| the audit, the simulator's checkers, the bench | The allowed gap between steps and the price are read once. |
+[handover.md](handover.md) says how they are made. Since then a certificate is judged by its round's epoch, and no longer by its height.

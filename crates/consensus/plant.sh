@@ -13,7 +13,10 @@ plant() {
     mkdir -p "$scratch/crates"
     sed 's|^members = .*|members = ["crates/*"]|' "$root/Cargo.toml" >"$scratch/Cargo.toml"
     cp "$root/Cargo.lock" "$scratch"
-    cp -RLp "$root/crates/types" "$scratch/crates"
+    if ! diff -r "$root/crates/types" "$scratch/crates/types" >/dev/null 2>&1; then
+        rm -rf "$scratch/crates/types"
+        cp -RL "$root/crates/types" "$scratch/crates"
+    fi
     cp -RL "$root/crates/consensus" "$scratch/crates"
     source=crates/consensus/src/$2
     sed "$3" "$root/$source" >"$scratch/$source"
@@ -55,13 +58,37 @@ plant copies-as-witnesses machine/inbound.rs 's/if self.record.behind {$/if fals
     model copies_are_no_witnesses 'counterexample'
 plant backed-anchors certified.rs 's/let counts = backed || .*/let counts = backed || true;/' \
     model of_three_an_old_disk 'conflicting Finalize'
-plant sure-backers machine/recovering.rs 's/is_thin() && self.restart.is_sure()/is_thin()/' \
+plant sure-backers machine/recovering.rs 's/is_thin && self.restart.is_sure()/is_thin/' \
     model of_three_an_old_disk 'conflicting Finalize'
-plant thin-recovery restart.rs 's/ || committee.is_thin() && !trust_disk;/;/' \
+plant thin-recovery restart.rs 's/ || is_thin && !trust_disk;/;/' \
     model of_three_an_old_disk 'conflicting Finalize'
 plant votes-on-their-way restart.rs 's/State::Trusting | State::Recovered(_) | State::Overruled)/State::Waiting(_) | &/' \
     model in_a_later_round 'conflicting Finalize'
-plant trusted-minority restart.rs 's/ && is_recovering && self.replied.*/ \&\& is_recovering/' \
+plant trusted-minority restart.rs 's/ && has_heard$/ \&\& (has_heard || true)/' \
     committee the_operators_word 'panicked'
 plant trusted-floor restart.rs 's/= (horizon.max(round), false)/= (Round::ZERO, false)/' \
     model a_trusted_copy 'counterexample'
+
+# The rules of a handover, in the order of machine/handover.rs.
+plant founders-quorum machine/inbound.rs 's/committees.of(block.round)/committees.of(Round::ZERO)/' \
+    committee all_of_seven_are_replaced 'panicked'
+plant founders-keys message.rs 's/Ok(committees.of(round)/Ok(committees.of(Round::ZERO)/' \
+    committee a_key_counts_only 'panicked'
+plant asked-handover restart.rs 's/match answer.reach >= handover/match false/' \
+    model wiped_in_a_handover_never 'counterexample'
+plant unseen-handover restart.rs 's/true => committees.of(handover).*/true => Some(handover),/' \
+    model a_wiped_newcomer 'counterexample'
+plant carried-locks machine/rounds.rs \
+    's/self.retire_if_unseated();/& (self.record.soft_lock, self.record.hard_lock) = (None, None);/' \
+    model a_newcomer_without_locks 'conflicting'
+plant one-seat ../../types/src/committee.rs \
+    's/next.ids.remove(position);/& if next.ids.len() > 1 { next.ids.remove(position); }/' \
+    model a_leaver_takes_no_block 'conflicting'
+plant old-witnesses restart.rs 's/counts = self.active.iter()/&.rev().take(1)/' \
+    model wiped_in_a_handover 'counterexample'
+plant new-witnesses restart.rs 's/counts = self.active.iter()/&.take(1)/' \
+    model a_wiped_newcomer 'counterexample'
+plant leavers-floor machine/handover.rs '/self.record.floor = /d' \
+    model wiped_in_a_handover 'counterexample'
+plant unseated-votes rules.rs 's/ && has_seat(round)/ \&\& (has_seat(round) || true)/' \
+    model a_newcomer_without_locks 'panicked'

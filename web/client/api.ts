@@ -23,6 +23,7 @@ export interface Problem {
     | "wrong_chain"
     | "bad_module"
     | "cannot_pay"
+    | "cannot_change"
     | "nonce_used"
     | "expired"
     | "call_failed"
@@ -168,6 +169,40 @@ export interface BalanceProof {
   balance: Amount;
   certificate: Certificate;
   proof: Hex;
+  /** They lead from the genesis to the certificate's committee, if that has changed. */
+  handovers?: HandoverProof[];
+}
+
+export interface HandoverProof {
+  certificate: Certificate;
+  proof: Hex;
+}
+
+export type ChainChange =
+  | { add_producer: { name: string; key: Address } }
+  | { remove_producer: Address }
+  | { params: Params }
+  | { steward: Address }
+  | { rules: { rules: number; release: string } };
+
+/** The producers, parameters and rules of the next block, and the changes to them. */
+export interface ChainInfo {
+  height: number;
+  epoch: number;
+  rules: number;
+  params: Params;
+  steward: Address;
+  producers: { id: number; name: string; key: Address }[];
+  final_quorum: number;
+  changes: { proposal: Hex; epoch: number; change: ChainChange; first_height: number | null }[];
+  proposals: {
+    proposal: Hex;
+    change: ChainChange;
+    until: number;
+    approvals: number[];
+    ready: Address[];
+    ready_needed: number;
+  }[];
 }
 
 export interface Call {

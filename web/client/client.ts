@@ -77,6 +77,11 @@ export class Client {
     return this.#genesis;
   }
 
+  /** The producers, parameters and rules as they are now. They may change, so each call asks. */
+  chain(signal?: AbortSignal): Promise<api.ChainInfo> {
+    return this.#http.request("/v1/chain", { timeless: true, signal });
+  }
+
   block(height: number): Promise<api.BlockInfo> {
     return this.#read(`/v1/blocks/${height}`);
   }

@@ -18,6 +18,7 @@ const STATUSES: Record<Problem["code"], number> = {
   wrong_chain: 422,
   bad_module: 422,
   cannot_pay: 422,
+  cannot_change: 422,
   denied: 403,
   nonce_used: 422,
   expired: 422,

@@ -3,7 +3,7 @@
 // Once it has left, `cannot_pay` shows nothing: a proxy may have left a copy at a node that took it
 // while the money was there, and that copy is paid when money comes again.
 
-import type { Account, AccountKeys, Amount, Genesis, Hex, Transaction } from "./api.ts";
+import type { Account, AccountKeys, Amount, ChainInfo, Genesis, Hex, Transaction } from "./api.ts";
 import { Refused, unlessNotFound } from "./errors.ts";
 import { leastBalance, NONCES_PER_WORD, transactionId } from "./transaction.ts";
 import type { Transport } from "./transport.ts";
@@ -16,6 +16,8 @@ type Terms = { chain: Hex; genesis: Genesis };
 export class Funds {
   readonly #http: Transport;
   #terms: Terms | undefined;
+  /** As it was when a sender last seemed short. */
+  #unitPrice: Amount | undefined;
 
   constructor(http: Transport) {
     this.#http = http.with({ allowStale: true, patienceMs: 0 });
@@ -32,7 +34,7 @@ export class Funds {
   async #find(transaction: Transaction, signal: AbortSignal): Promise<Refused | null> {
     const terms = await (this.#terms ??
       this.#http.request<Terms>("/v1/genesis", { timeless: true, signal }));
-    const unitPrice: Amount = terms.genesis.params.unit_price;
+    let unitPrice = this.#unitPrice ?? terms.genesis.params.unit_price;
     this.#terms = terms;
     const [account, nonce] = [`/v1/accounts/${transaction.sender}`, BigInt(transaction.nonce)];
     const read = async (demand = {}) => {
@@ -54,6 +56,9 @@ export class Funds {
     if (!isDenied && (await read()) >= least(true)) return null;
     // Only a refusal needs all that is confirmed by now, which takes a node longer.
     const balance = await read({ max_age_ms: 0 });
+    // A node of an earlier release has no such route, and its chain has had no change.
+    const present = this.#http.request<ChainInfo>("/v1/chain", { timeless: true, signal });
+    unitPrice = this.#unitPrice = (await unlessNotFound(present))?.params.unit_price ?? unitPrice;
     const opensWord =
       nonce > 0n &&
       nonce % BigInt(NONCES_PER_WORD) === 0n &&

@@ -1,13 +1,9 @@
-// The genesis as the root of trust: its hash, and the certificates of the producers that it names.
+// The genesis as the root of trust: its hash, and the id of its chain.
 
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { addressBytes } from "./address.ts";
-import type { Certificate, Genesis, Hex } from "./api.ts";
-import { digest, fromHex, integer, list, option, string, variant } from "./borsh.ts";
-import { BadProof } from "./errors.ts";
-import { holds, statement } from "./key.ts";
-
-const FINALIZE = 2;
+import type { Genesis, Hex } from "./api.ts";
+import { digest, integer, list, option, string } from "./borsh.ts";
 
 const u64 = (value: number) => integer("u64", value);
 
@@ -40,40 +36,4 @@ export function genesisHash(genesis: Genesis): Hex {
 /** The id that every signature on the chain covers. */
 export function chainId(genesis: Genesis): Hex {
   return genesisHash(genesis).slice(0, 32);
-}
-
-/** The votes that make a block final. */
-export function finalQuorum({ producers: { length }, params }: Genesis): number {
-  return params.final_quorum ?? Math.floor(length < 4 ? length / 2 : (2 * length) / 3) + 1;
-}
-
-/** Throws unless the certificate makes its block final on the chain that starts with `genesis`. */
-export function verifyCertificate(
-  { phase, block, signatures }: Certificate,
-  genesis: Genesis,
-): void {
-  if (phase !== "finalize") throw new BadProof("the certificate does not hold finalize votes");
-  const quorum = finalQuorum(genesis);
-  if (signatures.length < quorum) {
-    throw new BadProof(`the certificate has ${signatures.length} votes and needs ${quorum}`);
-  }
-  const vote = variant(
-    FINALIZE,
-    u64(block.round),
-    u64(block.height),
-    fromHex(block.hash, 32),
-    fromHex(block.state_root, 32),
-  );
-  const message = statement("marrowgate.vote", digest("sign", fromHex(chainId(genesis)), vote));
-  let previous = -1;
-  for (const [voter, signature] of signatures) {
-    const producer = Number.isInteger(voter) && voter > previous && genesis.producers[voter];
-    if (!producer) {
-      throw new BadProof("the certificate's voters are not distinct producers in ascending order");
-    }
-    if (!holds(producer.key, message, signature)) {
-      throw new BadProof("a signature in the certificate is not valid on this chain");
-    }
-    previous = voter;
-  }
 }

@@ -3,6 +3,7 @@ export { addressBytes, addressOf, contractAddress } from "./address.ts";
 export { formatCoins, parseCoins } from "./amount.ts";
 export type * from "./api.ts";
 export { Client, type ClientOptions } from "./client.ts";
+export { finalQuorum, verifyCertificate } from "./committee.ts";
 export { type CallOptions, Contract, type PreparedCall } from "./contract.ts";
 export type { WaitOptions } from "./delivery.ts";
 export {
@@ -15,7 +16,7 @@ export {
   Unreachable,
   WouldFail,
 } from "./errors.ts";
-export { chainId, finalQuorum, genesisHash, verifyCertificate } from "./genesis.ts";
+export { chainId, genesisHash } from "./genesis.ts";
 export { Key, type SigningKey } from "./key.ts";
 export { Invitation, MAX_MEMO_BYTES, memberAddress, memberNumber } from "./members.ts";
 export { provenBalance, type VerifiedBalance, verifyBalance } from "./proof.ts";

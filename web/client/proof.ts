@@ -1,21 +1,19 @@
 // Checking a balance without trusting the node.
 //
-// The genesis names the producers, their certificate makes a state root final, and a Merkle proof
-// leads from that root to the balance. A node can still show an old balance, so look at the height.
+// The genesis names the first producers, and each handover those who follow. Their certificate makes
+// a state root final, and a Merkle proof leads from that root to the balance.
+// A node can still show an old balance, so look at the height.
 
 import { blake3 } from "@noble/hashes/blake3.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { addressBytes } from "./address.ts";
 import type { Address, Amount, BalanceProof, Genesis, Hex } from "./api.ts";
 import { fromHex, Reader } from "./borsh.ts";
+import { verifyCertificate } from "./committee.ts";
 import { BadProof, messageOf } from "./errors.ts";
-import { verifyCertificate } from "./genesis.ts";
 import { Chunks, type Entry } from "./merkle.ts";
+import { linksOf, NAMESAKES } from "./root.ts";
 
-/** The key of the root's one entry. A new layout of the state gets a new key. */
-const ROOT_KEY = bytesToHex(utf8ToBytes("ledger.1"));
-/** The link to accounts whose addresses begin like an earlier one's, if there are any. */
-const NAMESAKES = 10;
 /** The stage of a layer whose computation has landed. */
 const PUBLISHED = 1;
 const NOT_A_STATE = "the root is not that of a state which this version can read";
@@ -33,7 +31,7 @@ const leadingAmount = ({ bytes }: Entry) => new Reader(bytes).unsigned(16);
 /** The balance in the state `root`: its base, and the credits that have landed but are not folded. */
 export function provenBalance(proof: Hex, root: Hex, address: Address): Amount {
   const chunks = new Chunks(fromHex(proof));
-  const links = chunks.get(root, ROOT_KEY)?.links ?? [];
+  const links = linksOf(chunks, root);
   const [accounts, credits, layers] = links;
   if (!accounts || !credits || !layers) throw new BadProof(NOT_A_STATE);
   const key = bytesToHex(addressBytes(address));
@@ -56,7 +54,7 @@ export function verifyBalance(
   trusted: Genesis,
 ): VerifiedBalance {
   try {
-    verifyCertificate(claim.certificate, trusted);
+    verifyCertificate(claim.certificate, trusted, claim.handovers);
     const { height, state_root } = claim.certificate.block;
     const balance = provenBalance(claim.proof, state_root, address);
     if (

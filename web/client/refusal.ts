@@ -20,6 +20,7 @@ const REFUSALS: Record<Problem["code"], Refusal> = {
   bad_request: "declined",
   // It holds of this node at this moment. A proxy may have tried another before, which took it.
   cannot_pay: "turned away",
+  cannot_change: "turned away",
   denied: "turned away",
   nonce_used: "turned away",
   busy: "turned away",

@@ -268,7 +268,7 @@ export class Treasury {
     if (sinceAsked() > PROMPT_MS && seen.length > 0) {
       const [{ height }, { params }] = await Promise.all([
         this.client.openCalls(voter),
-        this.client.genesis(),
+        this.client.chain(),
       ]);
       const isRecent = ({ held_height }: SeenVote) =>
         held_height !== "0" &&

@@ -3,10 +3,10 @@
 // Nothing here reads the device's date, which may be wrong.
 
 import { useRef } from "preact/hooks";
-import { finalQuorum, type Genesis, OtherChain, type Status } from "../client/index.ts";
+import { OtherChain, type Status } from "../client/index.ts";
 import { Finality } from "./finality.ts";
 import { count, counted, duration } from "./format.ts";
-import { type Chain, LIVE, node, useAnythingOld, useLoad } from "./node.ts";
+import { type Chain, LIVE, node, SLOW, useAnythingOld, useLoad } from "./node.ts";
 import { Notice, Text } from "./parts/basics.tsx";
 
 /** A block or two ahead of finality is the normal course of a round. */
@@ -28,17 +28,21 @@ export interface Health {
 export function useHealth(): Health {
   const rise = useRef({ height: -1, at: 0 });
   // Pages that have been drawn stay, so that a moment's trouble loses nothing that was typed.
-  const known = useRef<Genesis | null>(null);
+  const known = useRef<(Pick<Chain, "genesis" | "terms"> & { at: number }) | null>(null);
   const finality = useRef(new Finality()).current;
   const load = async () => {
     try {
       const status = await node.status(AbortSignal.timeout(SILENCE_MS));
       const [height, now] = [status.confirmed_height, performance.now()];
       if (height !== rise.current.height) rise.current = { height, at: now };
-      if (status.confirmed) known.current = await node.genesis();
+      if (status.confirmed && now - (known.current?.at ?? -Infinity) >= SLOW()) {
+        const terms = node.chain(AbortSignal.timeout(SILENCE_MS));
+        const [genesis, present] = await Promise.all([node.genesis(), terms]);
+        known.current = { genesis, terms: present, at: now };
+      }
       const history = await finality.check(status);
       if (history === "rewritten") return history;
-      return { status, genesis: known.current, stillMs: now - rise.current.at, history };
+      return { status, basis: known.current, stillMs: now - rise.current.at, history };
     } catch (error) {
       if (error instanceof OtherChain) return "replaced" as const;
       throw error;
@@ -49,13 +53,13 @@ export function useHealth(): Health {
   );
   if (typeof value === "string") return { chain: null, trouble: value };
   if (!value) return { chain: null, trouble: error ? "silent" : null };
-  const { status, genesis, stillMs, history } = value;
+  const { status, basis, stillMs, history } = value;
   const stalled =
     status.reason !== null ||
-    stillMs > Math.max(STALL.ms, STALL.slots * (genesis?.params.block_time_ms ?? 0));
+    stillMs > Math.max(STALL.ms, STALL.slots * (basis?.terms.params.block_time_ms ?? 0));
   const ailment = !status.ready ? "not ready" : stalled ? "stalled" : null;
   const trouble = error ? "silent" : history === "gone back" ? history : ailment;
-  const chain = genesis && { genesis, status, moving: !trouble };
+  const chain = basis && { genesis: basis.genesis, terms: basis.terms, status, moving: !trouble };
   return { chain, status, seenHeight: finality.seen?.height, trouble };
 }
 
@@ -126,14 +130,14 @@ function Trouble({ status, seenHeight, trouble }: Health) {
   }
 }
 
-function Lag({ genesis, status }: Chain) {
+function Lag({ terms, status }: Chain) {
   const lag = status.confirmed_height - status.final_height;
   if (lag < LAG_BLOCKS) return null;
   return (
     <Notice tone="warn">
       <strong>Finality lags by {counted(lag, "block")}.</strong> Nothing after block{" "}
-      {count(status.final_height)} is saved until {finalQuorum(genesis)} of the{" "}
-      {genesis.producers.length} producers vote for it.
+      {count(status.final_height)} is saved until {terms.final_quorum} of the{" "}
+      {terms.producers.length} producers vote for it.
     </Notice>
   );
 }

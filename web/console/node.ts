@@ -2,7 +2,13 @@
 
 import { createContext } from "preact";
 import { useContext, useEffect, useLayoutEffect, useState } from "preact/hooks";
-import { Client, type Computations, type Genesis, type Status } from "../client/index.ts";
+import {
+  type ChainInfo,
+  Client,
+  type Computations,
+  type Genesis,
+  type Status,
+} from "../client/index.ts";
 import { type Loading, refresh } from "./refresh.ts";
 import { useWatched, Watched } from "./storage.ts";
 
@@ -17,6 +23,8 @@ export const sender = new Client(node, { patienceMs: 30_000 });
 
 export interface Chain {
   genesis: Genesis;
+  /** The producers and parameters of today. */
+  terms: ChainInfo;
   status: Status;
   /** The node is current and blocks are coming. Otherwise no rate or time left means anything. */
   moving: boolean;

@@ -120,4 +120,7 @@ pub struct BalanceProof {
     /// The Merkle proof from that root to the balance, in borsh.
     #[schema(value_type = schema::Hex)]
     pub proof: Bytes,
+    /// The handovers that lead from the genesis to the certificate's committee, if there are any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<crate::HandoverProof>,
 }

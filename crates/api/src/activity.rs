@@ -13,7 +13,7 @@ pub struct BlockActivity {
     /// Its time, in milliseconds since 1970.
     #[schema(value_type = u64)]
     pub time: Timestamp,
-    /// The position of its leader in the genesis.
+    /// The id of its leader.
     #[schema(value_type = u16)]
     pub producer: ProducerId,
     /// How many transactions it included.

@@ -76,7 +76,7 @@ pub struct Status {
     pub chain: ChainId,
     /// The version of its software.
     pub version: String,
-    /// Its position in the genesis, or null for a follower.
+    /// Its id as a producer, or null for a follower.
     #[schema(value_type = Option<u16>)]
     pub producer: Option<ProducerId>,
     /// The height of the latest confirmed block.
@@ -138,7 +138,7 @@ pub struct GenesisInfo {
     /// The id that every transaction must name.
     #[schema(value_type = schema::Hex)]
     pub chain: ChainId,
-    /// The genesis file, with the chain's parameters under `params`.
+    /// The genesis file, with the chain's first parameters under `params`.
     #[schema(value_type = Object)]
     pub genesis: Genesis,
 }
@@ -199,7 +199,7 @@ pub struct BlockInfo {
     /// Its time, in milliseconds since 1970.
     #[schema(value_type = u64)]
     pub time: Timestamp,
-    /// The position of its leader in the genesis.
+    /// The id of its leader.
     #[schema(value_type = u16)]
     pub producer: ProducerId,
     /// Whether it is saved.
@@ -236,7 +236,7 @@ pub struct RawBlock {
 pub struct BlockOutcomes {
     /// The block.
     pub block: BlockSummary,
-    /// The position of its leader in the genesis.
+    /// The id of its leader.
     #[schema(value_type = u16)]
     pub producer: ProducerId,
     /// The steps that it took. Of a block's events, only the first lists them.

@@ -6,6 +6,7 @@
 mod account;
 mod activity;
 mod chain;
+mod changes;
 mod contract;
 mod freshness;
 pub mod limits;
@@ -25,6 +26,7 @@ pub use chain::{
     BlockInfo, BlockOutcomes, BlockSummary, DoubleVote, DoubleVotes, Event, GenesisInfo, Holdings,
     Level, RawBlock, Status, UnknownLevel,
 };
+pub use changes::{ChainInfo, DecidedChange, HandoverProof, ProposalInfo, Seat};
 pub use contract::{
     Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractInfo, Contracts,
     LineSummary, Lines, Simulation, UpgradeApproval, Upgraders, View,

@@ -51,6 +51,8 @@ pub enum ErrorCode {
     InDoubt,
     /// The key that signed may not act for the sender, or the invitation does not work.
     Denied,
+    /// The step towards a change of the chain cannot be taken.
+    CannotChange,
 }
 
 impl ErrorCode {

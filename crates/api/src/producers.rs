@@ -30,10 +30,10 @@ pub struct Producers {
 /// One producer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProducerInfo {
-    /// Its place in the genesis.
+    /// Its number: its place in the genesis, or the next free one when it joined.
     #[schema(value_type = u16)]
     pub id: ProducerId,
-    /// Its name in the genesis.
+    /// What people call it.
     pub name: String,
     /// Whether it votes in good time.
     pub healthy: bool,

@@ -62,7 +62,7 @@ pub struct Vote {
     pub phase: String,
     /// What it is for.
     pub block: BlockRef,
-    /// The producer's position in the genesis.
+    /// The producer's id.
     pub voter: u16,
     /// The producer's signature.
     pub signature: Hex,
@@ -75,7 +75,7 @@ pub struct Certificate {
     pub phase: String,
     /// What the votes are for.
     pub block: BlockRef,
-    /// Pairs of a producer's position in the genesis and its signature.
+    /// Pairs of a producer's id and its signature.
     pub signatures: Vec<(u16, String)>,
 }
 
@@ -126,4 +126,35 @@ pub struct Motion {
     pub until: Number,
     /// What is to be done.
     pub order: Order,
+}
+
+/// What the next epoch does differently.
+#[derive(ToSchema, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "`marrowgate_types::Change` describes the fields")]
+pub enum ChainChange {
+    /// Gives this producer a seat.
+    AddProducer { name: String, key: Address },
+    /// Takes its seat from the producer with this key.
+    RemoveProducer(Address),
+    /// Replaces all the parameters.
+    #[schema(value_type = Object)]
+    Params(()),
+    /// Names the account that may make reservations.
+    Steward(Address),
+    /// Moves to a later version of the rules, which this release has.
+    Rules { rules: u16, release: String },
+}
+
+/// A step towards a change of the chain.
+#[derive(ToSchema, serde::Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "`marrowgate_types::ChangeStep` describes the fields")]
+pub enum ChangeStep {
+    /// A producer proposes a change that is to end this epoch, and approves it.
+    Propose { epoch: Number, change: ChainChange },
+    /// A producer approves a proposal, in place of any that it approved before.
+    Approve { proposal: Hex },
+    /// A node says that it can carry the change out. Nodes send this by themselves.
+    Ready { proposal: Hex, run: Hex },
 }

@@ -4,8 +4,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, ChainId, Hash, Height, KeyChange, Motion, Nonce,
-    Signature, Timestamp, Transaction, TxId, Units,
+    Action, Address, Amount, Body, Call, ChainId, ChangeStep, Hash, Height, KeyChange, Motion,
+    Nonce, Signature, Timestamp, Transaction, TxId, Units,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -176,6 +176,12 @@ pub enum JsonAction {
         #[schema(value_type = Option<schema::Address>)]
         authority: Option<Address>,
     },
+    /// A step towards a change of the producers, the parameters, the steward or the rules.
+    Change {
+        /// The step.
+        #[schema(value_type = schema::ChangeStep)]
+        step: ChangeStep,
+    },
     /// Changes the keys of a member's account.
     Keys {
         /// The change.
@@ -201,6 +207,7 @@ impl From<&Transaction> for JsonTransaction {
             Action::TransferWithMemo { to, amount, memo } => {
                 JsonAction::Transfer { to, amount, memo: Some(memo) }
             }
+            Action::Change(step) => JsonAction::Change { step },
             Action::Keys(change) => JsonAction::Keys { change },
             Action::Guard { motion, approval } => JsonAction::Guard { motion, approval },
             Action::Deploy { code, reads } => {
@@ -259,6 +266,7 @@ impl JsonTransaction {
         let Self { chain, sender, nonce, expires, key, action, signature } = self;
         let action = match action {
             JsonAction::Transfer { to, amount, memo } => Action::transfer(to, amount, memo),
+            JsonAction::Change { step } => Action::Change(step),
             JsonAction::Keys { change } => Action::Keys(change),
             JsonAction::Guard { motion, approval } => Action::Guard { motion, approval },
             JsonAction::Deploy { code, reads, upgradable: false } => {

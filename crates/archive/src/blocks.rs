@@ -6,12 +6,13 @@ use std::sync::{Arc, OnceLock};
 use marrowgate_disk::Disk;
 use marrowgate_store::packing::{pack, unpack};
 use marrowgate_store::{BlockLog, CheckpointList, LogError, LoggedBlock, Summary, Window, intact};
-use marrowgate_types::{BlockHash, Committee, Hash, Height, ProducerId, Ranges, encode};
+use marrowgate_types::{BlockHash, Committees, Hash, Height, ProducerId, Ranges, encode};
 use parking_lot::Mutex;
 
 use crate::code::{STRIPE_BYTES, Seal};
 use crate::files::{Part, Stage};
 use crate::holdings::Holdings;
+use crate::seat::Seating;
 use crate::segments::{Need, SegmentStore};
 
 /// A segment that outlasts the window while some piece is not held stays in the log, which takes no
@@ -24,7 +25,7 @@ pub(crate) const TIGHT_BYTES: u64 = 256 << 20;
 #[derive(Debug, Clone)]
 pub struct Options {
     /// The producers, among whom history is shared.
-    pub committee: Committee,
+    pub committees: Committees,
     /// Which of them this node is, if any.
     pub me: Option<ProducerId>,
     /// Whether it keeps every segment whole.
@@ -94,6 +95,12 @@ impl BlockStore {
             base: Arc::default(),
             outside: Arc::default(),
         })
+    }
+
+    /// Takes the `committees` as they are now, of which this node is producer `me`. Says whether its
+    /// share has changed.
+    pub fn reseat(&self, committees: &Committees, me: Option<ProducerId>) -> bool {
+        self.segment_store.reseat(Seating::new(committees, me))
     }
 
     /// Stops counting on what lies beyond the last block that is known to be final. A copy of a
@@ -331,7 +338,7 @@ impl BlockStore {
     fn is_behind_log(&self, segment: u64) -> bool {
         let (segment_store, stage) = (&self.segment_store, self.segment_store.sound_stage(segment));
         let is_last_copy =
-            segment_store.me.is_some() && stage < Some(Stage::Shared) && self.is_logged(segment);
+            segment_store.is_producer() && stage < Some(Stage::Shared) && self.is_logged(segment);
         let is_light = |(seal, _): (Seal, _)| seal.table.ends.last() <= Some(&LIGHT_BYTES);
         if is_last_copy
             && !segment_store.holds(segment, Part::Whole)
@@ -341,7 +348,7 @@ impl BlockStore {
             segment_store.want(segment, Part::Whole);
         }
         let whole = is_last_copy
-            || segment_store.me.is_some() && segment_store.is_wanted(segment, Part::Whole);
+            || segment_store.is_producer() && segment_store.is_wanted(segment, Part::Whole);
         let mut parts = segment_store.share().chain(whole.then_some(Part::Whole));
         parts.all(|part| stage.is_some() && segment_store.holds(segment, part))
     }
@@ -349,7 +356,7 @@ impl BlockStore {
     /// Deletes a segment's whole, if this node has no use for it and it is safe elsewhere.
     pub(crate) fn release(&self, segment: u64) -> Result<(), LogError> {
         let segment_store = &self.segment_store;
-        let is_safe = match segment_store.me {
+        let is_safe = match segment_store.seating().me {
             Some(_) => segment_store.sound_stage(segment) >= Some(Stage::Shared),
             // A seal says that the producers once had the segment, and not that they still do. But a
             // follower is no holder, and does not fill its disk for them.

@@ -242,7 +242,7 @@ impl Fill {
                 let fetched =
                     || Some((Seal::clone(&*segment_store.cache.seal(segment)?), Stage::Sealed));
                 let own = segment_store.own_seal(segment);
-                let own = own.filter(|it| it.1 > Stage::Tabled || segment_store.me.is_some());
+                let own = own.filter(|it| it.1 > Stage::Tabled || segment_store.is_producer());
                 let Some((seal, stage)) = own.or_else(fetched) else {
                     return Ok(Some(vec![Need::seal(segment)]));
                 };

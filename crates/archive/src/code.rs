@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::iter::successors;
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{ChainId, Claim, Committee, Hash, ProducerId, Signature, Statement, encode};
@@ -15,15 +16,12 @@ pub(crate) const STRIPE_BYTES: usize = 256 << 10;
 /// Pieces are a multiple of this size, for which the code's output is the same in every version.
 const ALIGNMENT_BYTES: usize = 64;
 
-/// How one chain's history is shared among its producers. Piece `i` belongs to producer `i`.
+/// How one chain's history is cut, which its founders' number settles for good.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Code {
     pub(crate) pieces: usize,
     /// How many pieces restore a stripe: 20 of 60. As many of a final quorum are honest.
     pub(crate) needed: usize,
-    /// How many signatures make a seal: 22 of 60, one more than the liars that finality survives.
-    /// It is never all of them, or a producer that missed the blocks could not get them.
-    pub(crate) seal_quorum: usize,
 }
 
 /// One producer's part of a stripe.
@@ -79,11 +77,16 @@ pub fn has_pieces(committee: &Committee) -> bool {
     Code::new(committee).divides()
 }
 
+/// How many signatures make a seal: 22 of 60, one more than the liars that finality survives.
+/// It is never all of them, or a producer that missed the blocks could not get them.
+pub(crate) fn seal_quorum(committee: &Committee) -> usize {
+    (2 * committee.final_quorum() - committee.size()).min(committee.size() - 1).max(1)
+}
+
 impl Code {
     pub(crate) fn new(committee: &Committee) -> Self {
         let (pieces, quorum) = (committee.size(), committee.final_quorum());
-        let seal_quorum = (2 * quorum - pieces).min(pieces - 1).max(1);
-        Self { pieces, needed: pieces.div_ceil(3).min(pieces - quorum + 1), seal_quorum }
+        Self { pieces, needed: pieces.div_ceil(3).min(pieces - quorum + 1) }
     }
 
     /// Whether a piece is smaller than its stripe. If not, every producer keeps the whole instead.
@@ -198,7 +201,7 @@ pub(crate) fn claim(
     (signer, signature): (ProducerId, Signature),
 ) -> Option<Claim> {
     let statement = statement(committee.chain(), digest, assurance);
-    Some(Claim { signer: committee.key(signer)?, statement, signature })
+    Some(Claim { signer: *committee.roster().get(signer.index())?, statement, signature })
 }
 
 impl Seal {
@@ -217,10 +220,14 @@ impl Seal {
         self.assurance() == Assurance::Receipts
     }
 
-    /// The signatures to check, if there are enough and all name producers.
-    pub(crate) fn claims(&self, committee: &Committee) -> Option<Vec<Claim>> {
+    /// The signatures to check, if they are enough of some one of `committees`. Any committee may seal
+    /// a segment that an earlier one has left unsealed.
+    pub(crate) fn claims(&self, committees: &[Arc<Committee>]) -> Option<Vec<Claim>> {
+        let committee = committees.iter().rev().find(|it| {
+            self.signatures.len() >= seal_quorum(it) && self.signatures.keys().all(|&id| it.has(id))
+        })?;
         let signed = (self.table.digest(), self.signed);
         let claims = self.signatures.iter().map(|(&id, &it)| claim(committee, signed, (id, it)));
-        (self.signatures.len() >= Code::new(committee).seal_quorum).then(|| claims.collect())?
+        claims.collect()
     }
 }

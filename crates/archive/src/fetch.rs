@@ -148,7 +148,7 @@ impl Fetcher {
         (sources, below): (&[Peer], &[Peer]),
         random: &mut ChaCha8Rng,
     ) {
-        let (now_ms, is_producer) = (context.uptime_ms, segment_store.me.is_some());
+        let (now_ms, is_producer) = (context.uptime_ms, segment_store.is_producer());
         let (usual, quick_ms) = match is_producer {
             true => (PRODUCER_WANTS, PRODUCER_QUICK_MS),
             false => (FOLLOWER_WANTS, FOLLOWER_QUICK_MS),
@@ -202,7 +202,8 @@ impl Want {
     /// Restores the stripe once there are enough pieces, this node's own among them.
     fn join(&mut self, context: &mut Context, segment_store: &Arc<SegmentStore>) {
         let (need, Some(stripe)) = (self.need, self.need.stripe) else { return };
-        if self.joining || self.pieces.is_empty() || self.missing(segment_store) > 0 {
+        // Its own pieces alone may be enough, if few producers are left. A single block has no pieces.
+        if self.joining || need.item.block.is_some() || self.missing(segment_store) > 0 {
             return;
         }
         self.joining = true;
@@ -266,7 +267,7 @@ impl Want {
         {
             return;
         }
-        let is_follower = segment_store.me.is_none();
+        let is_follower = !segment_store.is_producer();
         let sources = if is_follower { self.in_turn(context, sources) } else { sources };
         let awaited = self.asked.iter().filter(|(peer, _)| sources.contains(peer));
         let awaited = awaited.filter(|&(_, &until_ms)| !context.reached(until_ms)).count();

@@ -183,7 +183,7 @@ impl Archive {
                  `marrowgate restore` that producer's backup into {} producers in all, and they will \
                  seal them",
                 store.segment_store.heights_of(segment).end(),
-                store.segment_store.code.seal_quorum,
+                store.segment_store.seal_quorum(),
             );
         }
         // A survey's patch goes first. If a patch that failed led to another, nothing else would be tried.

@@ -82,8 +82,10 @@ impl Holders {
 
     /// The segments that enough holders have a piece of, or that one has whole with its seal.
     pub(crate) fn restorable(&self, segment_store: &SegmentStore) -> Ranges {
-        let pieces =
-            Ranges::common_to(segment_store.code.needed, self.0.values().map(|it| &it.sealed));
+        // With fewer producers than pieces, each keeps several.
+        let (code, seats) = (segment_store.code, segment_store.seating().committee.size());
+        let enough = code.needed.div_ceil(code.pieces.div_ceil(seats));
+        let pieces = Ranges::common_to(enough, self.0.values().map(|it| &it.sealed));
         let wholes =
             self.0.values().map(|it| segment_store.complete_in(&it.blocks).within(&it.sealed));
         wholes.fold(pieces, |all, wholes| all.with(&wholes))
@@ -126,7 +128,7 @@ impl Archive {
     pub fn acts_as_archive(&self) -> bool {
         let segment_store = &self.store.segment_store;
         segment_store.is_archive
-            || segment_store.me.is_none()
+            || !segment_store.is_producer()
                 && !segment_store.sealed().without(&segment_store.shared()).is_empty()
     }
 
@@ -139,7 +141,7 @@ impl Archive {
             {
                 let own = segment_store.sealed();
                 let all = self.holders.producers().map(|it| &it.sealed).chain([&own]);
-                let shared = Ranges::common_to(signer.final_quorum, all);
+                let shared = Ranges::common_to(signer.final_quorum(), all);
                 // To claim a gap here would let a follower delete what may be the last copy.
                 segment_store.set_shared(shared.ranges().rev().take(MAX_RANGES).collect());
             }
@@ -170,8 +172,9 @@ impl Archive {
     /// Those of the `absent` segments that every producer has said that it cannot give.
     fn missing(&self, absent: &Ranges) -> Ranges {
         let segment_store = &self.store.segment_store;
-        let has_heard_all = self.holders.producers().count() + 1 == segment_store.code.pieces;
-        match segment_store.me.is_some() && has_heard_all && !absent.is_empty() {
+        let has_heard_all =
+            self.holders.producers().count() + 1 >= segment_store.seating().committee.size();
+        match segment_store.is_producer() && has_heard_all && !absent.is_empty() {
             true => absent.clone().without(&self.obtainable()),
             false => Ranges::default(),
         }
@@ -180,18 +183,18 @@ impl Archive {
     /// Whether this is a producer that lacks some of its share, and may yet get it.
     pub fn is_rebuilding(&self) -> bool {
         let segment_store = &self.store.segment_store;
-        if segment_store.me.is_none() {
+        if !segment_store.is_producer() {
             return false;
         }
         let absent = self.absent().without(&self.forgotten);
         let mut awaited = absent.clone().without(&self.missing(&absent));
-        awaited.set(self.frontier, self.has_skipped() && segment_store.code.pieces > 1);
+        awaited.set(self.frontier, self.has_skipped() && !segment_store.is_alone());
         // The newest blocks can be fetched only once their segment is sealed. They are safe meanwhile
         // if as many other producers have them as make a seal, and more than one.
         let is_safe = |segment: u64| {
             let first = *segment_store.heights_of(segment).start();
             segment + 1 >= self.frontier
-                && self.holders.blocks(segment_store.code.seal_quorum.max(2)).contains(first)
+                && self.holders.blocks(segment_store.seal_quorum().max(2)).contains(first)
         };
         !awaited.iter().all(is_safe)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_store::LogError;
-use marrowgate_types::{Claim, Committee, Hash, Height, Peer, ProducerId, SecretKey, Signature};
+use marrowgate_types::{Claim, Committees, Hash, Height, Peer, ProducerId, SecretKey, Signature};
 
 use crate::blocks::BlockStore;
 use crate::code::{self, Assurance, Piece, STRIPE_BYTES, Seal};
@@ -59,10 +59,12 @@ pub enum Supply {
 
 impl ArchiveMessage {
     /// Checks everything but the signatures and the hashes, and returns the signatures. `None` is for a
-    /// message that no honest node sends.
+    /// message that no honest node sends, if it knows the same `committees`. A seal counts only from
+    /// the `first_sealers` of its segment on, so that keys which have retired seal nothing new.
     pub fn claims(
         &self,
-        committee: &Committee,
+        committees: &Committees,
+        first_sealers: impl FnOnce(u64) -> usize,
         from: Peer,
         is_producer: bool,
     ) -> Option<Vec<Claim>> {
@@ -75,12 +77,12 @@ impl ArchiveMessage {
             | Self::Ask { item: Item { block: Some(_), .. }, .. } => colleague.map(|_| Vec::new()),
             Self::Holding(_, Some(Holding { digest, assurance, signature, .. })) => colleague
                 .and_then(|signer| {
-                    code::claim(committee, (*digest, *assurance), (signer, *signature))
+                    code::claim(committees.latest(), (*digest, *assurance), (signer, *signature))
                 })
                 .map(|claim| vec![claim]),
-            Self::Answer(item, Supply::Seal(seal)) => {
-                seal.claims(committee).filter(|_| Need::seal(seal.table.segment).item == *item)
-            }
+            Self::Answer(item, Supply::Seal(seal)) => seal
+                .claims(committees.all().get(first_sealers(seal.table.segment)..)?)
+                .filter(|_| Need::seal(seal.table.segment).item == *item),
             Self::Ask { .. } | Self::Answer(..) => Some(Vec::new()),
         }
     }

@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 
 use crate::blocks::{Lookup, Options};
 use crate::cache::Cache;
-use crate::code::{Code, Piece, Seal, Stripe};
+use crate::code::{Code, Piece, Seal, Stripe, seal_quorum};
 use crate::dictionary::{self, Dictionaries};
 use crate::files::{self, PARTIAL, Part, Read, Stage};
+use crate::seat::Seating;
 
 /// Something that this node lacks, and can ask its peers for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -77,6 +78,8 @@ struct Catalog {
     changed: BTreeSet<u64>,
     /// The segments with a block whose copy in the log is unverified, and whether it is served yet.
     unverified: BTreeMap<u64, bool>,
+    /// The pieces that this producer is to keep.
+    duty: BTreeSet<ProducerId>,
     /// What follows from `files`: the segments with a whole, with this node's share, and with a seal
     /// beside a piece or the whole.
     wholes: Ranges,
@@ -89,18 +92,24 @@ struct Catalog {
 }
 
 impl Catalog {
-    fn set(&mut self, me: Option<ProducerId>, segment: u64, part: Part, is_here: bool) {
+    fn set(&mut self, segment: u64, part: Part, is_here: bool) {
         _ = if is_here {
             self.files.insert((segment, part))
         } else {
             self.files.remove(&(segment, part))
         };
         self.damaged.remove(&(segment, part));
+        self.review(segment);
+    }
+
+    fn review(&mut self, segment: u64) {
         let has = |wanted: &dyn Fn(Part) -> bool| parts(&self.files, segment).any(wanted);
         let has_whole = has(&|it| it == Part::Whole);
         let is_sealed = has(&|it| matches!(it, Part::Seal(stage) if stage.is_sealed()))
             && has(&|it| !matches!(it, Part::Seal(_)));
-        self.own_shares.set(segment, has_whole || has(&|it| Some(it) == me.map(Part::Piece)));
+        let has_piece = |&piece| self.files.contains(&(segment, Part::Piece(piece)));
+        let has_pieces = !self.duty.is_empty() && self.duty.iter().all(has_piece);
+        self.own_shares.set(segment, has_whole || has_pieces);
         self.wholes.set(segment, has_whole);
         self.is_resealed |= is_sealed != self.sealed.contains(segment);
         self.sealed.set(segment, is_sealed);
@@ -116,7 +125,7 @@ pub(crate) struct SegmentStore {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) chain: ChainId,
     pub(crate) code: Code,
-    pub(crate) me: Option<ProducerId>,
+    seating: Mutex<Arc<Seating>>,
     pub(crate) is_archive: bool,
     pub(crate) segment_blocks: u64,
     pub(crate) cache: Cache,
@@ -126,28 +135,56 @@ pub(crate) struct SegmentStore {
 
 impl SegmentStore {
     pub(crate) fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Self, LogError> {
-        let mut catalog = Catalog::default();
+        let seating = Seating::new(&options.committees, options.me);
+        let mut catalog = Catalog { duty: seating.own_duty(), ..Catalog::default() };
         let names = disk.list().map_err(LogError::io("the archive"))?;
         let has_wholes = names.iter().any(|it| it.contains("whole-") && !it.ends_with(PARTIAL));
         for name in &names {
             Part::parse(name)
                 .into_iter()
-                .for_each(|(segment, part)| catalog.set(options.me, segment, part, true));
+                .for_each(|(segment, part)| catalog.set(segment, part, true));
             if name.ends_with(PARTIAL) || name.starts_with(dictionary::PREFIX) && !has_wholes {
                 disk.remove(name).map_err(LogError::io(name))?;
             }
         }
         Ok(Self {
             disk,
-            chain: options.committee.chain(),
-            code: Code::new(&options.committee),
-            me: options.me,
+            chain: options.committees.chain(),
+            code: Code::new(&options.committees.all()[0]),
+            seating: Mutex::new(Arc::new(seating)),
             is_archive: options.is_archive,
             segment_blocks: options.segment_blocks,
             cache: Cache::default(),
             dictionaries: Dictionaries::after(&names),
             catalog: Mutex::new(catalog),
         })
+    }
+
+    pub(crate) fn seating(&self) -> Arc<Seating> {
+        self.seating.lock().clone()
+    }
+
+    pub(crate) fn is_producer(&self) -> bool {
+        self.seating.lock().me.is_some()
+    }
+
+    /// How many signatures make a new seal.
+    pub(crate) fn seal_quorum(&self) -> usize {
+        seal_quorum(&self.seating().committee)
+    }
+
+    /// Takes the seats as they are now, and says whether this node's share has changed.
+    pub(crate) fn reseat(&self, seating: Seating) -> bool {
+        let (duty, me) = (seating.own_duty(), seating.me);
+        let before = std::mem::replace(&mut *self.seating.lock(), Arc::new(seating));
+        let mut catalog = self.catalog.lock();
+        let has_changed = before.me != me || catalog.duty != duty;
+        if has_changed {
+            catalog.duty = duty;
+            let held: BTreeSet<_> = catalog.files.iter().map(|&(segment, _)| segment).collect();
+            held.into_iter().for_each(|segment| catalog.review(segment));
+        }
+        has_changed
     }
 
     pub(crate) fn segment_of(&self, height: Height) -> u64 {
@@ -251,18 +288,22 @@ impl SegmentStore {
 
     /// Whether this is its chain's only producer.
     pub(crate) fn is_alone(&self) -> bool {
-        self.me.is_some() && self.code.pieces == 1
+        self.is_producer() && self.seating().committee.size() == 1
     }
 
     /// Whether this node keeps every segment whole.
     pub(crate) fn keeps_wholes(&self) -> bool {
-        self.is_archive || self.me.is_some() && !self.code.divides()
+        self.is_archive || self.is_producer() && !self.code.divides()
     }
 
     /// What this node keeps of every segment, beside its seal.
     pub(crate) fn share(&self) -> impl Iterator<Item = Part> + use<> {
-        let piece = self.me.filter(|_| self.code.divides()).map(Part::Piece);
-        self.keeps_wholes().then_some(Part::Whole).into_iter().chain(piece)
+        let pieces =
+            if self.code.divides() { self.seating().own_duty() } else { Default::default() };
+        self.keeps_wholes()
+            .then_some(Part::Whole)
+            .into_iter()
+            .chain(pieces.into_iter().map(Part::Piece))
     }
 
     /// The whole and the pieces that this node ought to hold, and does not.
@@ -276,7 +317,7 @@ impl SegmentStore {
 
     /// Whether the segment's seal is yet to come. A producer collects the signatures itself.
     pub(crate) fn lacks_seal(&self, segment: u64) -> bool {
-        let least = if self.me.is_some() { Stage::Tabled } else { Stage::Sealed };
+        let least = if self.is_producer() { Stage::Tabled } else { Stage::Sealed };
         self.sound_stage(segment) < Some(least) && !self.parts(segment).is_empty()
     }
 
@@ -290,7 +331,7 @@ impl SegmentStore {
         let mut catalog = self.catalog.lock();
         let files = catalog.files.split_off(&(first, Part::Whole));
         catalog.changed.extend(files.iter().map(|&(segment, _)| segment));
-        files.iter().for_each(|&(segment, part)| catalog.set(self.me, segment, part, false));
+        files.iter().for_each(|&(segment, part)| catalog.set(segment, part, false));
         drop(catalog);
         self.cache.clear();
         if !files.is_empty() {
@@ -353,11 +394,11 @@ impl SegmentStore {
 
     /// Notes a file that has just been given its name.
     pub(crate) fn add(&self, segment: u64, part: Part) {
-        self.catalog.lock().set(self.me, segment, part, true);
+        self.catalog.lock().set(segment, part, true);
     }
 
     pub(crate) fn remove(&self, segment: u64, part: Part) -> Result<(), LogError> {
-        self.catalog.lock().set(self.me, segment, part, false);
+        self.catalog.lock().set(segment, part, false);
         let name = part.name(segment);
         self.disk.remove(&name).map_err(LogError::io(&name))
     }

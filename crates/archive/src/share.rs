@@ -12,7 +12,7 @@ use marrowgate_store::LogError;
 use marrowgate_types::{Peer, ProducerId, SecretKey};
 
 use crate::blocks::BlockStore;
-use crate::code::{Assurance, Code};
+use crate::code::{Assurance, Code, seal_quorum};
 use crate::context::{Context, TaskKind};
 use crate::files::{Part, Stage};
 use crate::message::{ArchiveMessage, Holding, holding};
@@ -57,7 +57,6 @@ pub(crate) struct Signer {
     pub(crate) store: BlockStore,
     pub(crate) me: ProducerId,
     pub(crate) key: Option<SecretKey>,
-    pub(crate) final_quorum: usize,
     pub(crate) window_bytes: u64,
 }
 
@@ -126,6 +125,10 @@ impl Sharing {
 }
 
 impl Signer {
+    pub(crate) fn final_quorum(&self) -> usize {
+        self.store.segment_store.seating().committee.final_quorum()
+    }
+
     /// How long a seat may be absent before the first stand-in. The log cannot be cut meanwhile, so
     /// at high rates that is only as long as a quarter of the window takes to fill.
     fn first_patience_ms(&self, segment: u64, segment_ms: u64) -> u64 {
@@ -141,20 +144,21 @@ impl Signer {
         let own =
             holding(segment_store, self.key.as_ref(), segment).zip(segment_store.own_seal(segment));
         let Some((own, (mut seal, was))) = own else { return Ok(Verdict::TooFew) };
+        let seating = segment_store.seating();
+        answers.retain(|&id, _| seating.committee.has(id));
         let all = answers.len();
         answers.retain(|_, answer| answer.digest == own.digest);
-        if all - answers.len() >= segment_store.code.seal_quorum {
+        if all - answers.len() >= segment_store.seal_quorum() {
             tracing::error!(segment, "the others pack these blocks differently: report this");
         }
-        answers.insert(self.me, own);
+        answers.extend(seating.committee.has(self.me).then_some((self.me, own)));
         if was == Stage::Tabled {
+            let quorum = seal_quorum(&seating.committee);
             let signed = |assurance| {
                 let alike = answers.iter().filter(|(_, answer)| answer.assurance == assurance);
                 let signatures = alike.map(|(&id, answer)| (id, answer.signature));
-                let signatures: BTreeMap<_, _> =
-                    signatures.take(segment_store.code.seal_quorum).collect();
-                (signatures.len() == segment_store.code.seal_quorum)
-                    .then_some((assurance, signatures))
+                let signatures: BTreeMap<_, _> = signatures.take(quorum).collect();
+                (signatures.len() == quorum).then_some((assurance, signatures))
             };
             let Some(best) = signed(Assurance::Receipts).or_else(|| signed(Assurance::Blocks))
             else {
@@ -162,12 +166,14 @@ impl Signer {
             };
             (seal.signed, seal.signatures) = best;
         }
-        let present = answers.iter().filter(|(id, answer)| answer.pieces.contains(id));
+        let present = answers
+            .iter()
+            .filter(|(id, answer)| seating.duty(**id).all(|it| answer.pieces.contains(&it)));
         let present: Vec<_> = present.map(|(&id, _)| id).collect();
         let unheld = unheld(segment_store.code, &answers);
         let verdict = match () {
             () if !segment_store.code.divides() => Verdict::Done,
-            () if present.len() < self.final_quorum => Verdict::TooFew,
+            () if present.len() < self.final_quorum() => Verdict::TooFew,
             () if unheld.is_empty() => Verdict::Done,
             () => Verdict::Quorate,
         };

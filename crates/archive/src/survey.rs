@@ -96,7 +96,7 @@ impl Survey {
             claimants.filter_map(|(peer, _)| peer.producer()).all(|id| answers.contains_key(&id));
         let work = move || {
             answers.extend(outlines(&signer.store, segment)?.map(|own| (signer.me, own)));
-            let may_be_few = have_all_answered && answers.len() >= signer.final_quorum;
+            let may_be_few = have_all_answered && answers.len() >= signer.final_quorum();
             let patch = Patch::agreed(&signer, segment, &answers, may_be_few);
             let (answers, agree) = (answers.len(), patch.is_some());
             tracing::debug!(segment, answers, have_all_answered, agree, "a survey has ended");
@@ -135,7 +135,7 @@ impl Patch {
             let backers = |outline| given.iter().filter(|&it| it == outline).count();
             given
                 .iter()
-                .find(|&it| backers(it) >= segment_store.code.seal_quorum)
+                .find(|&it| backers(it) >= segment_store.seal_quorum())
                 .map(|&it| it.clone())
                 .or_else(|| {
                     let only =

@@ -11,7 +11,7 @@ use proptest::prelude::*;
 
 use crate::code::Code;
 
-const SIXTY: Code = Code { pieces: 60, needed: 20, seal_quorum: 22 };
+const SIXTY: Code = Code { pieces: 60, needed: 20 };
 
 proptest! {
     #[test]

@@ -55,6 +55,11 @@ impl Upkeep {
         Self { next_to_scrub: segment, scrub_due_ms: Some(0), ..Self::default() }
     }
 
+    /// Has every final segment looked at again, since this node's share of each has changed.
+    pub(crate) fn look_again(&mut self) {
+        self.frontier = 0;
+    }
+
     /// The final segments that lack something, and that the log may yet give.
     pub(crate) fn lacking(&self) -> Ranges {
         let mut lacking = self.untried.clone();

@@ -111,7 +111,7 @@ impl<'a> Session<'a> {
     pub(crate) async fn open(global: &'a Global, args: &WaitArgs) -> anyhow::Result<Self> {
         let key = global.secret_key()?;
         let client = args.connect(global).await?;
-        let params = client.genesis().await?.params.clone();
+        let params = client.params().await?;
         let signer = client.signer_for(global.account.unwrap_or(key.address()), key).await?;
         Ok(Self { signer, client, params, global, args: *args })
     }
@@ -331,6 +331,11 @@ impl<'a> Session<'a> {
             Some(failure) => bail!("it failed: {}", show::printable(&failure.to_string())),
             None => Ok(()),
         }
+    }
+
+    /// Prints the result of a command that had nothing to send.
+    pub(crate) fn print(&self, json: &Value, text: show::Fields) -> anyhow::Result<()> {
+        self.global.print(json, text)
     }
 
     /// Sends `action` and prints what became of it.

@@ -36,8 +36,8 @@ fn cost(
 impl Client {
     /// Why `transaction` need not be sent, if a current node shows that its sender is short.
     pub(crate) async fn shortage(&self, transaction: &Transaction) -> Option<Problem> {
-        // A cancel may be paid from what it frees.
-        if matches!(transaction.body().action, Action::Cancel { .. }) {
+        // A cancel may be paid from what it frees, and a step towards a change is free.
+        if matches!(transaction.body().action, Action::Cancel { .. } | Action::Change(_)) {
             return None;
         }
         let once = self.at(Level::Confirmed).allow_stale().with_patience(Duration::ZERO);

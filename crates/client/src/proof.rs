@@ -1,10 +1,12 @@
 //! Checking a balance without trusting the node.
 //!
-//! The genesis names the producers, their certificate makes a state root final, and a Merkle proof
-//! leads from that root to the balance. A node can still show an old balance, so look at the height.
+//! The genesis names the first producers, and each handover those who follow. Their certificate makes
+//! a state root final, and a Merkle proof leads from that root to the balance.
+//! A node can still show an old balance, so look at the height.
 
-use marrowgate_api::BalanceProof;
-use marrowgate_types::{Address, Amount, Epochs, Genesis, Height};
+use marrowgate_api::{BalanceProof, HandoverProof};
+use marrowgate_proof::{follow, proven_decision};
+use marrowgate_types::{Address, Amount, Committees, Genesis, Handover, Height};
 
 use crate::{Client, Error, Result};
 
@@ -17,6 +19,11 @@ pub struct VerifiedBalance {
     pub balance: Amount,
 }
 
+fn handover(HandoverProof { certificate, proof }: &HandoverProof) -> Option<Handover> {
+    let decision = proven_decision(certificate, &proof.0)?;
+    Some(Handover { decision, certificate: certificate.clone(), proof: proof.0.clone() })
+}
+
 /// Checks that `claim` shows the balance of `address` on the chain that starts with `trusted`.
 pub fn verify_balance(
     claim: &BalanceProof,
@@ -25,8 +32,11 @@ pub fn verify_balance(
 ) -> Result<VerifiedBalance> {
     let invalid = |cause: &dyn std::fmt::Display| Error::BadProof(cause.to_string());
     let block = claim.certificate.block;
-    let epochs = Epochs::new(trusted);
-    claim.certificate.verify_final(epochs.voters(&block)).map_err(|error| invalid(&error))?;
+    let handovers: Option<Vec<_>> = claim.handovers.iter().map(handover).collect();
+    let handovers = handovers.ok_or_else(|| invalid(&"a handover shows no decision"))?;
+    let committees = follow(&Committees::new(trusted), &handovers).map_err(|it| invalid(&it))?;
+    let voters = committees.voters(&claim.certificate);
+    voters.and_then(|it| claim.certificate.verify_final(it)).map_err(|error| invalid(&error))?;
     let proof: marrowgate_proof::BalanceProof =
         borsh::from_slice(&claim.proof).map_err(|error| invalid(&error))?;
     let balance = proof.verify(block.state_root, address).map_err(|error| invalid(&error))?;

@@ -66,9 +66,18 @@ impl Client {
         self.genesis.get_or_try_init(fetch).await
     }
 
-    /// The parameters of the chain's current epoch, which today are always those of its genesis.
+    /// The chain's producers, parameters and rules as they are now, and the changes to them.
+    pub async fn chain(&self) -> Result<marrowgate_api::ChainInfo> {
+        self.get("/v1/chain").await
+    }
+
+    /// The parameters of the next block. They may change, so each call asks the node.
     pub async fn params(&self) -> Result<Params> {
-        Ok(self.genesis().await?.params.clone())
+        match self.find::<marrowgate_api::ChainInfo>("/v1/chain").await? {
+            Some(chain) => Ok(chain.params),
+            // A node of an earlier release has no such route, and its chain has had no change.
+            None => Ok(self.genesis().await?.params.clone()),
+        }
     }
 
     /// The time in the latest confirmed block of a node that is current.

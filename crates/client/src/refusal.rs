@@ -25,7 +25,9 @@ impl Refusal {
         match problem.map(|it| it.code) {
             Some(BadSignature | BadModule | Expired) => Self::Hopeless,
             Some(WrongChain | TooLarge | BadRequest) => Self::Declined,
-            Some(CannotPay | Denied | NonceUsed | Busy | NotReady) => Self::TurnedAway,
+            Some(CannotPay | CannotChange | Denied | NonceUsed | Busy | NotReady) => {
+                Self::TurnedAway
+            }
             Some(InDoubt | Internal | HistoryUnavailable | NotFound | CallFailed) | None => {
                 Self::InDoubt
             }

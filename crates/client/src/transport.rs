@@ -22,7 +22,7 @@ use crate::{Client, Error, Result};
 const JSON: &str = "application/json";
 pub(crate) const SUBMIT: &str = "/v1/transactions";
 /// What these routes answer is never stale, though their node may be.
-const ALWAYS_SERVED: [&str; 4] = ["/v1/status", "/v1/genesis", SUBMIT, "/metrics"];
+const ALWAYS_SERVED: [&str; 5] = ["/v1/status", "/v1/genesis", "/v1/chain", SUBMIT, "/metrics"];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A connection may die in silence. So a request of up to this size that has had no answer for this
 /// long is made on another too. A larger one may just be slow to send.

@@ -1,24 +1,30 @@
 //! Rounds: who leads one, and what entitles a producer to enter one.
 //!
 //! Every entry has a proof that can be passed on, so liars cannot leave honest producers in
-//! different rounds by asking only some of them. Nobody asks more than one rotation ahead.
+//! different rounds by asking only some of them. Nobody asks more than one rotation ahead, except
+//! for the first round of the next epoch.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    Certificate, Claim, Committee, Phase, ProducerId, Round, Signature, Statement,
+    Certificate, Claim, Committee, Committees, Phase, ProducerId, Round, Signature, Statement,
 };
 
+use crate::message::committee_of;
 use crate::{BadMessage, Signer};
 
-/// The producer that proposes in `round`.
+/// The producer that proposes in `round`, which is of the epoch of `committee`.
 pub fn leader(committee: &Committee, round: Round) -> ProducerId {
-    let index = round.0 % committee.size() as u64;
-    ProducerId(index.try_into().expect("every position in a committee is a producer id"))
+    committee.at(leading_seat(committee, round)).expect("the position is below the size")
 }
 
-/// The furthest round that may be asked for from `round`.
+/// That producer's position in the committee.
+pub(crate) fn leading_seat(committee: &Committee, round: Round) -> usize {
+    (round.0 % committee.size() as u64) as usize
+}
+
+/// The furthest round of its own epoch that may be asked for from `round`.
 pub(crate) fn furthest(committee: &Committee, round: Round) -> Round {
     Round(round.0.saturating_add(committee.size() as u64))
 }
@@ -51,10 +57,13 @@ impl Ask {
         Self { asker, from, to, signature: signer.sign(&statement(committee, from, to)) }
     }
 
-    pub(crate) fn claim(&self, committee: &Committee) -> Result<Claim, BadMessage> {
-        if self.to <= self.from || self.to > furthest(committee, self.from) {
+    pub(crate) fn claim(&self, committees: &Committees) -> Result<Claim, BadMessage> {
+        let committee = committee_of(committees, self.from)?;
+        let hands_over = self.to == Round::first_of(committee.epoch() + 1);
+        if self.to <= self.from || self.to > furthest(committee, self.from) && !hands_over {
             return Err(BadMessage::AskOutOfRange { from: self.from, to: self.to });
         }
+        committee_of(committees, self.to)?;
         Ok(Claim {
             signer: committee.key(self.asker).ok_or(BadMessage::NoSuchProducer(self.asker))?,
             statement: statement(committee, self.from, self.to),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Certificate, ChainId, Epochs, Height, Phase, ProducerId, Round,
-    SecretKey, Signature, Statement, Timestamp, Vote,
+    Block, BlockHash, BlockRef, Certificate, ChainId, Committees, Height, Phase, ProducerId, Round,
+    SecretKey, Signature, Slots, Statement, Timestamp, Vote,
 };
 
 use crate::{DoubleVote, Message, Record};
@@ -12,8 +12,10 @@ use crate::{DoubleVote, Message, Record};
 /// What a producer starts with.
 #[derive(Debug, Clone)]
 pub struct Config {
-    /// The chain's epochs, which give the producers and the slots.
-    pub epochs: Epochs,
+    /// The committees that are known. [`crate::Consensus::set_committees`] takes later ones.
+    pub committees: Committees,
+    /// The slots, until [`Chain::slots_after`] gives others.
+    pub slots: Slots,
     /// Block 0, which is final without any votes.
     pub genesis: BlockRef,
     /// Which producer this is.
@@ -33,7 +35,7 @@ pub struct Config {
 #[derive(Debug, Clone)]
 #[allow(clippy::large_enum_variant, reason = "there is one for each producer")]
 pub enum Signer {
-    /// With its genesis key.
+    /// With the key of its seat.
     Key(SecretKey),
     /// With zeros, at no cost. This is for simulators, which do not check signatures.
     Blank,
@@ -72,6 +74,11 @@ pub trait Chain {
     /// the last final block or later. A block that conflicts with the last final one but has a
     /// higher round may be somebody's soft lock, so it must stay known and available to others.
     fn descends(&self, block: &BlockRef, ancestor: &BlockRef) -> Option<bool>;
+
+    /// The slots of the children of `block`, if the caller has run it. Safety does not rest on this.
+    fn slots_after(&self, _block: &BlockRef) -> Option<Slots> {
+        None
+    }
 }
 
 /// How far the caller has got with a block.

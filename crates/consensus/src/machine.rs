@@ -5,6 +5,7 @@
 //! Invariant: a vote or an ask leaves only after a record that covers it has been synced.
 
 mod fitness;
+mod handover;
 mod inbound;
 mod leading;
 mod outbound;
@@ -13,7 +14,9 @@ mod rounds;
 
 use std::collections::BTreeMap;
 
-use marrowgate_types::{BlockHash, BlockRef, Epochs, Phase, ProducerId, Round, Timestamp, Vote};
+use marrowgate_types::{
+    BlockHash, BlockRef, Committees, Phase, ProducerId, Round, Timestamp, Vote,
+};
 
 use self::leading::Turn;
 use crate::certified::Certified;
@@ -24,7 +27,8 @@ use crate::restart::Restart;
 use crate::rules::{Proposed, Rules};
 use crate::tally::Tally;
 use crate::{
-    Action, Ask, Chain, Config, DoubleVote, Holding, Message, Readiness, Record, Signer, Standing,
+    Action, Ask, Chain, Config, DoubleVote, Entry, Holding, Message, Readiness, Record, Signer,
+    Standing,
 };
 
 /// A slot that starts within this time is near.
@@ -55,7 +59,7 @@ struct Due {
 /// One producer's part in consensus.
 #[derive(Debug, Clone)]
 pub struct Consensus {
-    epochs: Epochs,
+    committees: Committees,
     me: ProducerId,
     signer: Signer,
     timing: Timing,
@@ -67,6 +71,8 @@ pub struct Consensus {
     /// What waits for the save that is under way.
     saving: Option<Unsent>,
     restart: Restart,
+    /// The record that it started with, while that names an epoch which is not known.
+    unrecalled: Option<Record>,
 
     tally: Tally,
     certified: Certified,
@@ -100,10 +106,14 @@ pub struct Consensus {
 impl Consensus {
     /// Starts a producer. It votes only after enough others have answered its challenge.
     pub fn new(config: Config, now: Timestamp) -> Self {
-        let Config { epochs, genesis, me, signer, record, challenge, trust_disk } = config;
+        let Config { committees, slots, genesis, me, signer, record, challenge, trust_disk } =
+            config;
         let mut record = record.unwrap_or_else(Record::lost);
         record.unproven &= !trust_disk;
-        let (timing, committee) = (Timing::new(epochs.current().slots), epochs.committee());
+        let entry = Some(record.entry.clone()).filter(|it| committees.of(it.round()).is_some());
+        let (timing, entry) = (Timing::new(slots), entry.unwrap_or(Entry::Genesis));
+        let committee = committees.of(entry.round()).expect("its epoch is known");
+        let ever = committees.latest().roster().len();
         let mut machine = Self {
             me,
             signer,
@@ -112,13 +122,14 @@ impl Consensus {
             record: record.clone(),
             unsaved: None,
             saving: None,
-            restart: Restart::new(committee, &record, challenge, trust_disk),
-            tally: Tally::new(committee.size()),
+            unrecalled: Some(record.clone()),
+            restart: Restart::new(me, committee, &committees, &record, challenge, trust_disk),
+            tally: Tally::new(ever),
             certified: Certified::new(genesis),
             proposals: BTreeMap::new(),
             announced: (Round::ZERO, Round::ZERO),
-            pacing: Pacing::new(timing, record.entry.clone()),
-            peers: Peers::new(me, committee.size()),
+            pacing: Pacing::new(timing, entry),
+            peers: Peers::new(me, committee.clone(), ever),
             turn: Turn::Waiting,
             asked: Round::ZERO,
             blames_leader: false,
@@ -131,12 +142,9 @@ impl Consensus {
             status_changed: false,
             wake_at: 0,
             actions: Vec::new(),
-            epochs,
+            committees,
         };
-        machine.add_votes(record.last_vote);
-        machine.add_certificates(&record.soft_lock);
-        machine.add_anchor(&record.hard_lock);
-        machine.add_entry(&record.entry);
+        machine.recall_record();
         machine
     }
 
@@ -163,6 +171,7 @@ impl Consensus {
         self.wake_at = self.clock.ms + self.timing.slot_ms;
         self.count_backing();
         self.certified.review(chain, &self.record.soft_lock);
+        self.follow_slots(chain);
         let tip = chain.holding(self.tip().hash);
         self.end_recovery(tip);
         self.assess_readiness(tip);
@@ -292,6 +301,8 @@ impl Consensus {
         // A stuck disk must not let votes pile up.
         while self.standing() == Standing::Voting && self.saving.is_none() {
             let rules = Rules {
+                me: self.me,
+                committees: &self.committees,
                 record: &self.record,
                 certified: &self.certified,
                 proposals: &self.proposals,
@@ -301,10 +312,10 @@ impl Consensus {
             };
             let Some(allowed) = rules.next_vote() else { return };
             let (phase, block) = allowed.subject();
-            let vote = self.signer.vote(self.epochs.committee().chain(), phase, block, self.me);
+            let vote = self.signer.vote(self.committees.chain(), phase, block, self.me);
             allowed.lock(&mut self.record);
             self.record.last_vote = Some(vote);
-            let backs = self.backs(phase).then_some(block);
+            let backs = self.backs(phase, &block).then_some(block);
             let unsent = self.unsaved.get_or_insert_default();
             unsent.votes.push(vote);
             unsent.backs = backs.or(unsent.backs);
@@ -317,10 +328,16 @@ impl Consensus {
         }
     }
 
+    /// The record's entry is the further one only while its epoch is unknown.
+    fn furthest_entry(&self) -> Entry {
+        let is_ahead = self.record.entry.round() > self.round();
+        if is_ahead { &self.record.entry } else { &self.pacing.entry }.clone()
+    }
+
     fn save(&mut self) {
         if self.saving.is_none() && self.unsaved.is_some() {
             self.saving = self.unsaved.take();
-            self.record.entry = self.pacing.entry.clone();
+            self.record.entry = self.furthest_entry();
             self.actions.push(Action::Save(self.record.clone()));
         }
     }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    BadCertificate, Block, BlockRef, Certificate, Claim, Epochs, Phase, ProducerId, Round, Vote,
+    BadCertificate, Block, BlockRef, Certificate, Claim, Committee, Committees, Handover, Phase,
+    ProducerId, Round, Vote,
 };
 
 use crate::{Ask, DoubleVote, Entry};
@@ -161,14 +162,30 @@ pub enum BadMessage {
     NotADoubleVote,
     #[error("blocks are backed only in a thin committee")]
     NeedlessBacking,
+    /// An honest producer may send this to one that has yet to see a handover.
+    #[error("the message is of epoch {0}, whose handover has not been shown")]
+    UnknownEpoch(u64),
+}
+
+/// Rule 1 of a handover: whatever belongs to a round is judged by the committee of that round's epoch.
+pub(crate) fn committee_of(
+    committees: &Committees,
+    round: Round,
+) -> Result<&Committee, BadMessage> {
+    Ok(committees.of(round).ok_or(BadMessage::UnknownEpoch(round.epoch()))?)
 }
 
 impl Message {
     /// Checks everything that needs no state, and returns the signatures left to check.
-    pub fn claims(&self, epochs: &Epochs) -> Result<Vec<Claim>, BadMessage> {
-        let mut check = Check { epochs, claims: Vec::new(), listed: Vec::new() };
+    pub fn claims(&self, committees: &Committees) -> Result<Vec<Claim>, BadMessage> {
+        let mut check = Check { committees, claims: Vec::new(), listed: Vec::new() };
         match self {
             Self::Proposal(proposal) => {
+                committee_of(committees, proposal.block.round)?;
+                if let Some(Handover { certificate, .. }) = proposal.block.handover.as_deref() {
+                    let quorum = committee_of(committees, certificate.block.round)?.final_quorum();
+                    check.certificate(certificate, Phase::Finalize, quorum)?;
+                }
                 check.anchor(proposal.anchor.as_deref())?;
                 check.certificates(proposal.parent.as_slice())?;
                 check.entry(proposal.entry.as_ref())?;
@@ -194,7 +211,7 @@ impl Message {
                 check.votes([&proof.first, &proof.second])?;
             }
             Self::DoubleVote(_) => return Err(BadMessage::NotADoubleVote),
-            Self::Backing(_) if !epochs.committee().is_thin() => {
+            Self::Backing(block) if !committee_of(committees, block.round)?.is_thin() => {
                 return Err(BadMessage::NeedlessBacking);
             }
             Self::Anchor(anchor) => check.anchor(Some(anchor))?,
@@ -210,7 +227,7 @@ fn at_most(found: usize, most: usize) -> Result<(), BadMessage> {
 
 /// Gathers one message's claims. A certificate that appears twice is listed once.
 struct Check<'a> {
-    epochs: &'a Epochs,
+    committees: &'a Committees,
     claims: Vec<Claim>,
     listed: Vec<&'a Certificate>,
 }
@@ -218,7 +235,7 @@ struct Check<'a> {
 impl<'a> Check<'a> {
     fn votes(&mut self, votes: impl IntoIterator<Item = &'a Vote>) -> Result<(), BadMessage> {
         for vote in votes {
-            let claim = vote.claim(self.epochs.voters(&vote.block));
+            let claim = vote.claim(committee_of(self.committees, vote.block.round)?);
             self.claims.push(claim.ok_or(BadMessage::NoSuchProducer(vote.voter))?);
         }
         Ok(())
@@ -226,7 +243,7 @@ impl<'a> Check<'a> {
 
     fn asks(&mut self, asks: &[Ask]) -> Result<(), BadMessage> {
         for ask in asks {
-            self.claims.push(ask.claim(self.epochs.committee())?);
+            self.claims.push(ask.claim(self.committees)?);
         }
         Ok(())
     }
@@ -238,7 +255,7 @@ impl<'a> Check<'a> {
         quorum: usize,
     ) -> Result<(), BadMessage> {
         self.claims.extend(certificate.claims(
-            self.epochs.voters(&certificate.block),
+            committee_of(self.committees, certificate.block.round)?,
             phase,
             quorum,
         )?);
@@ -249,7 +266,8 @@ impl<'a> Check<'a> {
     fn certificates(&mut self, certificates: &'a [Arc<Certificate>]) -> Result<(), BadMessage> {
         at_most(certificates.len(), MAX_CERTIFICATES)?;
         for certificate in certificates {
-            let quorum = self.epochs.voters(&certificate.block).quorum(certificate.phase);
+            let quorum =
+                committee_of(self.committees, certificate.block.round)?.quorum(certificate.phase);
             if !self.listed.contains(&&**certificate) {
                 self.certificate(certificate, certificate.phase, quorum)?;
             }
@@ -259,7 +277,7 @@ impl<'a> Check<'a> {
 
     fn anchor(&mut self, anchor: Option<&'a Certificate>) -> Result<(), BadMessage> {
         let Some(anchor) = anchor else { return Ok(()) };
-        let quorum = self.epochs.voters(&anchor.block).final_quorum();
+        let quorum = committee_of(self.committees, anchor.block.round)?.final_quorum();
         self.certificate(anchor, anchor.phase.max(Phase::Confirm), quorum)
     }
 
@@ -269,7 +287,8 @@ impl<'a> Check<'a> {
             Some(Entry::Certified(proof)) => self.certificates(std::slice::from_ref(proof)),
             Some(Entry::Asked(asks)) => {
                 let in_order = asks.is_sorted_by(|a, b| a.asker < b.asker && a.from == b.from);
-                if !in_order || asks.len() < self.epochs.committee().majority() {
+                let from = asks.first().ok_or(BadMessage::BadAsks)?.from;
+                if !in_order || asks.len() < committee_of(self.committees, from)?.majority() {
                     return Err(BadMessage::BadAsks);
                 }
                 self.asks(asks)

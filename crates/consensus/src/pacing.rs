@@ -51,7 +51,7 @@ const REPEAT_MS_PER_PRODUCER: Ms = 25;
 const MAX_WAIT_DOUBLINGS: u32 = 4;
 
 /// The lengths of time that follow from the block time.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Timing {
     slots: Slots,
     pub(crate) slot_ms: Ms,
@@ -195,6 +195,11 @@ impl Pacing {
             proposal_ms: timing.timeout_ms,
             step_ms: *STEP_MS.start(),
         }
+    }
+
+    /// Takes the timing of another epoch. The time-outs that were measured still hold.
+    pub(crate) fn retime(&mut self, timing: Timing) {
+        self.timing = timing;
     }
 
     /// Enters a later round. Failures count only if enough producers were `able` to succeed,

@@ -4,7 +4,9 @@
 //! call* marks those who did not as *silent*, all at once, until they are heard again. So finding
 //! dead leaders costs no messages while the chain is healthy.
 
-use marrowgate_types::{BlockRef, ProducerId, Round};
+use std::sync::Arc;
+
+use marrowgate_types::{BlockRef, Committee, ProducerId, Round};
 
 use crate::pacing::Ms;
 use crate::{Ask, Readiness, Summary};
@@ -77,18 +79,26 @@ impl Peer {
     }
 }
 
-/// One entry for each producer, this one included, which is never silent.
+/// One entry for each producer that has ever had a seat. This one is never silent.
 #[derive(Debug, Clone)]
 pub(crate) struct Peers {
     me: ProducerId,
     peers: Vec<Peer>,
+    /// That of the current round. Only its members are counted.
+    committee: Arc<Committee>,
     /// When the open roll call began.
     pub(crate) roll_call: Option<Ms>,
     last_pulled: ProducerId,
 }
 
 impl Peers {
-    pub(crate) fn new(me: ProducerId, producers: usize) -> Self {
+    pub(crate) fn new(me: ProducerId, committee: Arc<Committee>, producers: usize) -> Self {
+        let mut peers = Self { me, peers: Vec::new(), committee, roll_call: None, last_pulled: me };
+        peers.make_room(producers);
+        peers
+    }
+
+    pub(crate) fn make_room(&mut self, producers: usize) {
         let peer = Peer {
             bench: Bench::default(),
             heard_at: None,
@@ -99,15 +109,25 @@ impl Peers {
             backs: None,
             next_reply_at: [0; 5],
         };
-        Self { me, peers: vec![peer; producers], roll_call: None, last_pulled: me }
+        self.peers.resize(producers, peer);
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (ProducerId, &Peer)> + Clone {
+    pub(crate) fn seat(&mut self, committee: Arc<Committee>) {
+        self.committee = committee;
+    }
+
+    /// Everyone, with a seat or not.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (ProducerId, &Peer)> + Clone {
         (0..).map(ProducerId).zip(&self.peers)
     }
 
+    /// The members of the committee, in order.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (ProducerId, &Peer)> + Clone {
+        self.committee.seats().iter().map(|&id| (id, &self[id]))
+    }
+
     pub(crate) fn count(&self, test: impl Fn(&Peer) -> bool) -> usize {
-        self.peers.iter().filter(|peer| test(peer)).count()
+        self.iter().filter(|(_, peer)| test(peer)).count()
     }
 
     pub(crate) fn heard(&mut self, from: ProducerId, now: Ms) {
@@ -131,7 +151,7 @@ impl Peers {
     /// The peers who claim to have news for a producer with `summary`.
     pub(crate) fn ahead_of(&self, summary: Summary) -> impl Iterator<Item = ProducerId> + Clone {
         let ahead = move |peer: &Peer| !peer.silent && peer.summary.has_news_for(&summary);
-        self.iter().filter(move |(_, peer)| ahead(peer)).map(|(id, _)| id)
+        self.all().filter(move |(_, peer)| ahead(peer)).map(|(id, _)| id)
     }
 
     /// Whom to pull from next. Taking turns keeps a liar's empty claims from hiding true ones.

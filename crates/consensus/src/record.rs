@@ -142,6 +142,12 @@ impl Record {
         self
     }
 
+    /// The last round that any proof in it is of.
+    pub(crate) fn furthest_round(&self) -> Round {
+        let blocks = self.locks().chain(self.last_vote.map(|vote| vote.block));
+        blocks.map(|block| block.round).fold(self.entry.round(), Round::max)
+    }
+
     pub(crate) fn lost() -> Self {
         Self { behind: true, ..Self::first() }
     }

@@ -10,6 +10,9 @@
 //! - Their answers after voting above the horizon carry their locks. They can add no vote to its
 //!   forgotten ones any more, so those locks cover every certificate that it helped to make.
 //!
+//! While one committee hands over to the next, it may have been part of a majority of either, so it
+//! needs witnesses in both. A final block of the later one ends that: it is above all earlier votes.
+//!
 //! In a [thin](Committee::is_thin) committee every producer recovers after every start. One whose
 //! record looks good votes meanwhile, but is not *sure* of its past, and backs no anchor.
 //!
@@ -17,12 +20,16 @@
 //! but votes only once every other has answered and shown no vote that it lacks, or it has recovered.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use marrowgate_types::{Committee, ProducerId, Round, Vote};
+use marrowgate_types::{Committee, Committees, ProducerId, Round, Vote};
 
 use crate::entry::furthest;
-use crate::record::raise;
+use crate::record::{Proof, raise, round_of};
 use crate::{Answer, Hindrance, Record, Standing};
+
+/// One that has retired casts no more votes, just as if it had voted above every horizon.
+pub(crate) const NEVER_AGAIN: Round = Round(u64::MAX);
 
 #[derive(Debug, Clone)]
 enum State {
@@ -50,20 +57,47 @@ pub(crate) struct Restart {
     /// Who has answered, or said that it cannot.
     replied: BTreeSet<ProducerId>,
     trust_disk: bool,
-    producers: usize,
-    majority: usize,
-    witnesses: usize,
+    me: ProducerId,
+    /// That of the round that it has entered.
+    committee: Arc<Committee>,
+    /// Those in each of which it needs witnesses, the earlier first.
+    active: Vec<Arc<Committee>>,
+    /// Whether it had enough answers in an earlier committee.
+    has_begun: bool,
+}
+
+/// Enough others to overlap every majority.
+fn witnesses(committee: &Committee) -> usize {
+    committee.size() - committee.majority() + 1
+}
+
+/// The furthest round that the sender of `answer` can have asked for. That is unknown if it has asked
+/// for an epoch whose handover has not been shown, and it is then no witness yet.
+fn credible_reach(committees: &Committees, answer: &Answer) -> Option<Round> {
+    let entered = answer.entry.round();
+    let handover = Round::first_of(entered.epoch() + 1);
+    match answer.reach >= handover {
+        true => committees.of(handover).map(|_| handover),
+        false => Some(answer.reach.clamp(entered, furthest(committees.of(entered)?, entered))),
+    }
+}
+
+fn members(committee: &Committee, some: &BTreeSet<ProducerId>) -> usize {
+    some.iter().filter(|&&id| committee.has(id)).count()
 }
 
 impl Restart {
     pub(crate) fn new(
-        committee: &Committee,
+        me: ProducerId,
+        committee: &Arc<Committee>,
+        committees: &Committees,
         record: &Record,
         challenge: [u8; 32],
         trust_disk: bool,
     ) -> Self {
-        let recovers = record.behind || record.unproven || committee.is_thin() && !trust_disk;
-        let (producers, majority) = (committee.size(), committee.majority());
+        let active = committees.active().to_vec();
+        let is_thin = active.iter().any(|it| it.is_thin() && it.has(me));
+        let recovers = record.behind || record.unproven || is_thin && !trust_disk;
         Self {
             challenge,
             state: if recovers { State::Bounding(record.floor) } else { State::Trusting },
@@ -71,18 +105,62 @@ impl Restart {
             greeted: BTreeSet::new(),
             replied: BTreeSet::new(),
             trust_disk,
-            producers,
-            majority,
-            witnesses: producers - majority + 1,
+            me,
+            committee: committee.clone(),
+            active,
+            has_begun: false,
         }
+    }
+
+    /// Takes the `committee` of the current round, and those that are `active`.
+    pub(crate) fn follow(&mut self, committee: &Arc<Committee>, active: &[Arc<Committee>]) {
+        self.has_begun = self.has_enough_answers();
+        (self.committee, self.active) = (committee.clone(), active.to_vec());
+        // It started on a disk from before the committee became thin.
+        let is_thin = active.iter().any(|it| it.is_thin());
+        if matches!(self.state, State::Trusting) && is_thin && !self.has_begun && !self.trust_disk {
+            self.state = State::Bounding(Round::ZERO);
+            self.answered.clear();
+        }
+        self.fix_horizon();
+    }
+
+    /// Whether an answer from `peer` can be of any use.
+    pub(crate) fn counts(&self, peer: ProducerId) -> bool {
+        peer != self.me && self.active.iter().chain([&self.committee]).any(|it| it.has(peer))
+    }
+
+    /// How many of the current committee are among `some`, or are this producer.
+    fn with_itself(&self, some: &BTreeSet<ProducerId>) -> usize {
+        members(&self.committee, some) + usize::from(self.committee.has(self.me))
     }
 
     /// A majority with itself, or else all who can answer: of two producers, one that restarts
     /// while the other recovers would otherwise wait for it for ever, and be waited for in turn.
     /// Even then they must overlap every majority, or it cannot know how far the chain has come.
     fn has_enough_answers(&self) -> bool {
-        let all_replied = self.replied.len() + 1 == self.producers;
-        self.greeted.len() + 1 >= if all_replied { self.witnesses } else { self.majority }
+        let committee = &self.committee;
+        let all_replied = self.with_itself(&self.replied) == committee.size();
+        let needed = if all_replied { witnesses(committee) } else { committee.majority() };
+        self.has_begun || self.with_itself(&self.greeted) >= needed
+    }
+
+    /// How many witnesses have answered and how many must, in a committee that has too few.
+    fn shortfall(&self) -> Option<(usize, usize)> {
+        // Rule 4 of a handover: witnesses in every committee that is active.
+        let mut counts = self.active.iter().map(|it| (members(it, &self.answered), witnesses(it)));
+        counts.find(|(answered, needed)| answered < needed)
+    }
+
+    /// Ends the first stage of a recovery, if its witnesses have all answered.
+    fn fix_horizon(&mut self) {
+        if let State::Bounding(horizon) = self.state
+            && self.shortfall().is_none()
+        {
+            // The committee that opened the earliest active epoch has not been asked.
+            self.state = State::Waiting(horizon.max(Round::first_of(self.active[0].epoch())));
+            self.answered.clear();
+        }
     }
 
     pub(crate) fn excuse(&mut self, peer: ProducerId, challenge: [u8; 32]) {
@@ -110,11 +188,12 @@ impl Restart {
     /// The answers that its recovery still waits for, if any.
     pub(crate) fn hindrance(&self, record: &Record) -> Option<Hindrance> {
         if record.unproven && !record.behind {
-            return Some(Hindrance::Unproven { missing: self.producers - 1 - self.greeted.len() });
+            let missing = self.committee.size() - self.with_itself(&self.greeted);
+            return Some(Hindrance::Unproven { missing });
         }
-        let (answered, needed) = (self.answered.len(), self.witnesses);
+        let (answered, needed) = self.shortfall()?;
         let waits = matches!(self.state, State::Bounding(_) | State::Waiting(_));
-        (waits && answered < needed).then_some(match record.behind {
+        waits.then_some(match record.behind {
             true => Hindrance::TooFewWitnesses { answered, needed },
             false => Hindrance::Unsure { answered, needed },
         })
@@ -131,11 +210,12 @@ impl Restart {
     }
 
     /// Ends the doubt about an unproven record if every other producer has answered.
-    pub(crate) fn prove(&mut self, committee: &Committee, record: &mut Record) -> bool {
-        let proven = record.unproven && !record.behind && self.greeted.len() + 1 == self.producers;
+    pub(crate) fn prove(&mut self, record: &mut Record) -> bool {
+        let all_greeted = self.with_itself(&self.greeted) == self.committee.size();
+        let proven = record.unproven && !record.behind && all_greeted;
         if proven {
             record.unproven = false;
-            if !committee.is_thin() {
+            if !self.committee.is_thin() {
                 self.state = State::Trusting;
             }
         }
@@ -156,17 +236,21 @@ impl Restart {
     /// Counts an answer to this run's challenge, and adopts its locks.
     pub(crate) fn answered(
         &mut self,
-        committee: &Committee,
+        committees: &Committees,
         from: ProducerId,
         answer: &Answer,
         record: &mut Record,
     ) {
         let vote = answer.my_vote.filter(|vote| vote.voter == from);
-        let wanted = self.wants_answer(from, || vote.map_or(Round::ZERO, |vote| vote.block.round));
+        let voted = vote.map_or(Round::ZERO, |vote| vote.block.round);
+        let has_retired =
+            committees.of(answer.entry.round()).is_some_and(|it| it.has_retired(from));
+        let wanted = self.wants_answer(from, || if has_retired { NEVER_AGAIN } else { voted });
         if !wanted && !self.awaits(from, record) {
             return;
         }
-        self.answered.extend(wanted.then_some(from));
+        let reach = credible_reach(committees, answer);
+        self.answered.extend(reach.filter(|_| wanted).map(|_| from));
         self.greeted.insert(from);
         self.replied.insert(from);
         for lock in answer.soft_lock.iter().chain(&answer.hard_lock) {
@@ -175,15 +259,11 @@ impl Restart {
         if let Some(lock) = &answer.hard_lock {
             raise(&mut record.hard_lock, lock);
         }
-        let entered = answer.entry.round();
-        let reach = answer.reach.clamp(entered, furthest(committee, entered));
+        let Some(reach) = reach else { return };
         match &mut self.state {
             State::Bounding(horizon) => {
                 *horizon = reach.next().max(*horizon);
-                if self.answered.len() >= self.witnesses {
-                    self.state = State::Waiting(*horizon);
-                    self.answered.clear();
-                }
+                self.fix_horizon();
             }
             // It has forgotten its own asks too, and will be a witness for others.
             State::Waiting(_) => record.reach = record.reach.max(reach),
@@ -192,9 +272,15 @@ impl Restart {
     }
 
     /// Ends the recovery if the witnesses have all answered. Call it once caught up.
-    pub(crate) fn finish(&mut self, record: &mut Record) -> bool {
-        let done = self.horizon().filter(|_| self.answered.len() >= self.witnesses);
-        let Some(horizon) = done else { return false };
+    pub(crate) fn finish(&mut self, finalized: &Proof, record: &mut Record) -> bool {
+        let done = self.horizon().filter(|_| self.shortfall().is_none());
+        // A final block stands in for the locks of the committees that are no longer asked.
+        let is_covered = round_of(finalized).epoch() >= self.active[0].epoch();
+        let Some(horizon) = done.filter(|_| is_covered) else { return false };
+        if let Some(finalized) = finalized.as_ref().filter(|it| it.block.round.epoch() > 0) {
+            raise(&mut record.soft_lock, finalized);
+            raise(&mut record.hard_lock, finalized);
+        }
         (record.floor, record.behind, record.unproven) = (horizon, false, false);
         self.state = State::Recovered(horizon);
         true
@@ -206,7 +292,8 @@ impl Restart {
     /// need this producer's answer before they vote, and it gives none while it is behind.
     pub(crate) fn may_overrule(&self) -> bool {
         let is_recovering = matches!(self.state, State::Bounding(_) | State::Waiting(_));
-        self.trust_disk && is_recovering && self.replied.len() + 1 >= self.majority
+        let has_heard = self.with_itself(&self.replied) >= self.committee.majority();
+        self.trust_disk && is_recovering && has_heard
     }
 
     /// Gives up the recovery. It will vote only above `round`, and above all that it knows of.

@@ -15,7 +15,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_types::{BlockHash, BlockRef, Certificate, Phase, Round, Timestamp};
+use marrowgate_types::{
+    BlockHash, BlockRef, Certificate, Committees, Phase, ProducerId, Round, Timestamp,
+};
 
 use crate::certified::Certified;
 use crate::pacing::Timing;
@@ -66,6 +68,8 @@ impl AllowedVote {
 
 /// Everything that the rules look at.
 pub(crate) struct Rules<'a, C> {
+    pub(crate) me: ProducerId,
+    pub(crate) committees: &'a Committees,
     pub(crate) record: &'a Record,
     pub(crate) certified: &'a Certified,
     pub(crate) proposals: &'a BTreeMap<Round, Proposed>,
@@ -77,7 +81,8 @@ pub(crate) struct Rules<'a, C> {
 impl<C: Chain> Rules<'_, C> {
     /// The earliest vote that may be cast now. Casting a later one first would forfeit it.
     pub(crate) fn next_vote(&self) -> Option<AllowedVote> {
-        let open = |round, phase| self.record.precedes((round, phase));
+        let has_seat = |round| self.committees.of(round).is_some_and(|it| it.has(self.me));
+        let open = |round, phase| self.record.precedes((round, phase)) && has_seat(round);
         let prepare = (self.proposals.iter())
             .filter(|(round, _)| open(**round, Phase::Prepare))
             .find_map(|(_, proposed)| self.rule_2_prepare(proposed));
@@ -97,8 +102,9 @@ impl<C: Chain> Rules<'_, C> {
         // A prepared block that a power cut loses is just dropped. Only a lock needs it on disk.
         let (block, time) = self.chain.holding(proposed.hash).executed()?;
         let (_, parent_time) = self.chain.holding(proposed.parent.hash).executed()?;
-        let earliest = self.timing.next_slot_start(parent_time);
-        let timely = (earliest..=self.now.after_ms(self.timing.slot_ms)).contains(&time);
+        let timing = self.chain.slots_after(&proposed.parent).map_or(self.timing, Timing::new);
+        let earliest = timing.next_slot_start(parent_time);
+        let timely = (earliest..=self.now.after_ms(timing.slot_ms)).contains(&time);
         let anchor = self.anchor_past_hard_lock(&proposed.parent, Some(proposed))?;
         let soft_lock = self.certified.block(&self.record.soft_lock);
         let past_soft_lock = proposed.parent.round >= soft_lock.round;

@@ -46,6 +46,11 @@ impl Tally {
         Self { votes: vec![BTreeMap::new(); producers], double_votes: BTreeMap::new() }
     }
 
+    /// Makes room for the votes of all who have ever had a seat.
+    pub(crate) fn make_room(&mut self, producers: usize) {
+        self.votes.resize(producers, BTreeMap::new());
+    }
+
     /// Keeps `vote`, unless its voter has already voted in that round and phase. No round
     /// after `begun` is known to have begun.
     pub(crate) fn add(&mut self, vote: Vote, begun: Round) -> Result<(), Box<DoubleVote>> {

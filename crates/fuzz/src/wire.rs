@@ -10,8 +10,8 @@ use marrowgate_replica::{
     Config, Header, HeldBatch, Message, Peer, Place, Replica, Request, Response, Status, Verifier,
 };
 use marrowgate_types::{
-    Batch, BatchKind, Block, Certificate, Genesis, Hash, Height, Phase, ProducerId, Round, Rules,
-    SecretKey, Signature, encode,
+    Batch, BatchKind, Block, Certificate, Change, Decision, Genesis, Handover, Hash, Height, Phase,
+    ProducerId, Round, Rules, SecretKey, Signature, encode,
 };
 
 use crate::canonical;
@@ -32,6 +32,7 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
     let block = Arc::new(Block {
         rules: Rules::CURRENT,
         extensions: 0,
+        handover: None,
         round,
         height,
         parent,
@@ -47,11 +48,15 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
     let proposal =
         consensus::Proposal { block: block.clone(), anchor: proof.clone(), parent: None, entry };
     let header = Header { block: block.clone(), certificate: proof };
+    let decision = Decision { change: Change::Steward(genesis.fee_account), run: None };
+    let proof = encode(&Sandbox::new().state().prove_balance(genesis.fee_account).unwrap());
+    let handover = Handover { decision, certificate: (*certificate).clone(), proof };
     let reply = |response| Message::Reply { id: 1, response };
     let messages = [
         Message::Consensus(consensus::Message::Proposal(Arc::new(proposal))),
         Message::Consensus(consensus::Message::Vote(vote)),
         Message::Status(Status { endpoint: Some("a:1".into()), ..Status::default() }),
+        Message::Handovers { handovers: vec![handover.into()], settled: None },
         Message::Batches(vec![batch]),
         Message::Transactions(sample_transactions()),
         Message::Certified { certificate, block: Some(block) },

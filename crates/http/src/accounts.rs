@@ -90,7 +90,8 @@ pub(super) async fn proof(api: App, Path(address): Path<Address>) -> Reply {
         })?;
         let (height, balance) = (tip.block.height, tip.state.balance(address)?);
         let proof = Bytes(encode(&tip.state.prove_balance(address)?));
-        Ok(json(&BalanceProof { height, address, balance, certificate, proof }))
+        let handovers = super::changes::handovers(&tip.state)?;
+        Ok(json(&BalanceProof { height, address, balance, certificate, proof, handovers }))
     })
     .await
 }

@@ -13,8 +13,8 @@ use super::reply::{Reply, json};
 pub(super) async fn producers(api: App) -> Reply {
     let view = api.node.view();
     let committee = &view.epoch().committee;
-    let describe = |(id, (name, seen)): (u16, (&String, &ProducerView))| ProducerInfo {
-        id: ProducerId(id),
+    let describe = |(id, (name, seen)): (ProducerId, (&String, &ProducerView))| ProducerInfo {
+        id,
         name: name.clone(),
         healthy: seen.condition == Condition::Healthy,
         condition: seen.condition.name().into(),
@@ -29,7 +29,7 @@ pub(super) async fn producers(api: App) -> Reply {
         link_delay_ms: seen.vitals.map(|it| it.link_delay_ms),
         backlog_bytes: seen.vitals.map(|it| it.backlog_bytes),
     };
-    let producers = (0..).zip(committee.names().iter().zip(&view.producers));
+    let producers = committee.ids().zip(committee.names().iter().zip(&view.producers));
     Ok(json(&Producers {
         height: view.confirmed.block.height,
         seen_by: view.producer,

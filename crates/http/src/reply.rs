@@ -131,7 +131,7 @@ impl IntoResponse for Refused {
             BadRequest => StatusCode::BAD_REQUEST,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             BadSignature | WrongChain | BadModule | CannotPay | NonceUsed | Expired
-            | CallFailed => StatusCode::UNPROCESSABLE_ENTITY,
+            | CannotChange | CallFailed => StatusCode::UNPROCESSABLE_ENTITY,
             Denied => StatusCode::FORBIDDEN,
             Internal => StatusCode::INTERNAL_SERVER_ERROR,
         };

@@ -138,6 +138,7 @@ impl World {
         let block = Arc::new(Block {
             rules: Rules::CURRENT,
             extensions: 0,
+            handover: None,
             round: Round(self.rounds),
             height: state.height(),
             parent: parent.block.hash,

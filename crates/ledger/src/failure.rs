@@ -82,6 +82,8 @@ pub enum Cause {
     OutOfMemory { max_bytes: u64 },
     #[error("{0}")]
     CannotUpgrade(BadUpgrade),
+    #[error("{0}")]
+    CannotChange(Obstacle),
 }
 
 /// Why a contract's code cannot be replaced.
@@ -175,6 +177,33 @@ pub enum BadKeyChange {
     Revoked,
 }
 
+/// Why a step towards a change of the chain cannot be taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Obstacle {
+    #[error("the sender has no seat: sign with a producer's key")]
+    NoSeat,
+    #[error("a change has been decided and is being carried out: wait until it has taken effect")]
+    UnderWay,
+    #[error(
+        "no such proposal is open. One lapses after a week, and when any change is decided: propose \
+         it again"
+    )]
+    NotOpen,
+    #[error("the change would break a promise or stop the chain: a node that is sent it says why")]
+    Unsound,
+    #[error(
+        "the computations and reservations that there are now would not fit these parameters: wait \
+         until some have ended"
+    )]
+    NoRoom,
+    #[error(
+        "the newcomer's node has not said that it is ready: start it with a producer among its \
+         `peers.seeds` and with `peers.advertise` set, and wait until it has caught up"
+    )]
+    NewcomerNotReady,
+}
+
 /// Why a reservation cannot be made or ended.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -220,6 +249,7 @@ impl Cause {
             Self::OverCap { .. } => "over_cap",
             Self::OutOfMemory { .. } => "out_of_memory",
             Self::CannotUpgrade(_) => "cannot_upgrade",
+            Self::CannotChange(_) => "cannot_change",
         }
     }
 

@@ -38,9 +38,11 @@ mod world;
 pub use chain::apply::Begun;
 pub use chain::state::{Account, Contract, State};
 pub use engine::ledger::{Landing, Ledger};
-pub use failure::{BadKeyChange, BadReservation, BadUpgrade, Cause, Denial, Failure, Limit};
+pub use failure::{
+    BadKeyChange, BadReservation, BadUpgrade, Cause, Denial, Failure, Limit, Obstacle,
+};
 pub use fault::{Fault, Result};
-pub use marrowgate_proof::{BadProof, BalanceProof};
+pub use marrowgate_proof::{BadHandover, BadProof, BalanceProof, handover_claims};
 pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use query::admission::{Admission, Refusal, check_chain};
 pub use query::members::{Guardian, MemberAccount};
@@ -53,6 +55,7 @@ pub use receipt::{
 pub use rules::costs;
 pub use rules::costs::NONCE_WORD_UNITS;
 pub use runtime::modules::BadModule;
+pub use world::changes::{PROPOSAL_MS, Proposal, READY_MS};
 pub use world::charter::MAX_RESERVATIONS;
 pub use world::facts::{Halt, MAX_HALTS};
 pub use world::guardians::{Batch, FeeAllowance, OpenMotion};

@@ -5,7 +5,7 @@
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Amount, Height, MAX_MEMO_BYTES, Nonce, TxId, Units};
+use marrowgate_types::{Address, Amount, Hash, Height, MAX_MEMO_BYTES, Nonce, TxId, Units};
 
 use crate::{Cause, Failure};
 
@@ -257,6 +257,11 @@ pub enum Kind {
     Keys,
     /// An officer's word on an order.
     Guard(Box<GuardReceipt>),
+    /// A step towards a change of the chain.
+    Change {
+        /// The id of its proposal.
+        proposal: Hash,
+    },
 }
 
 /// What came of an officer's word on an order.

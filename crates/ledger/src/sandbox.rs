@@ -91,12 +91,21 @@ impl Sandbox {
 
     /// A chain whose state is in `store`.
     pub fn with_store(params: Params, store: Store) -> Self {
+        Self::start(params, store, vec![Producer { name: "sandbox".to_owned(), key: FEE_ACCOUNT }])
+    }
+
+    /// A chain with these `producers`, who can change it.
+    pub fn with_producers(params: Params, producers: Vec<Producer>) -> Self {
+        Self::start(params, Store::in_memory(), producers)
+    }
+
+    fn start(params: Params, store: Store, producers: Vec<Producer>) -> Self {
         let genesis = Genesis {
             name: "sandbox".to_owned(),
             time: START,
             params,
             fee_account: FEE_ACCOUNT,
-            producers: vec![Producer { name: "sandbox".to_owned(), key: FEE_ACCOUNT }],
+            producers,
             allocations: vec![Allocation { address: FAUCET, balance: SUPPLY }],
         };
         genesis.check().unwrap_or_else(|error| panic!("{error}"));

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Claim, SecretKey, SharedEpochs, Signature, Statement, Timestamp};
+use marrowgate_types::{
+    Address, Claim, MAX_PRODUCERS, SecretKey, SharedEpochs, Signature, Statement, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Endpoint;
@@ -33,14 +35,13 @@ pub struct AddressBook {
 }
 
 impl AddressBook {
-    /// A book with this node's record, if it is a producer that can be dialled at `own`.
+    /// A book with this node's record, if it can be dialled at `own`. Only a producer passes that on.
     pub fn new(
         key: &SecretKey,
         epochs: SharedEpochs,
         own: Option<Endpoint>,
         now: Timestamp,
     ) -> Self {
-        let own = own.filter(|_| epochs.current().committee.id_of(key.address()).is_some());
         let (records, news) = Default::default();
         let mut book = Self { key: key.clone(), epochs, own, records, news };
         book.issue(now);
@@ -67,10 +68,11 @@ impl AddressBook {
         self.records.insert(record.key, record);
     }
 
-    /// Keeps the records that are later than the book's. A forged one is an error.
+    /// Keeps the producers' records that are later than the book's. A forged one is an error.
     pub(super) fn learn(&mut self, records: Vec<Record>) -> io::Result<()> {
-        let committee = &self.epochs.current().committee;
-        if records.len() > committee.size() {
+        let committees = self.epochs.committees();
+        // Two committees are active during a handover, and the later may have one more seat.
+        if records.len() > MAX_PRODUCERS + 1 {
             return Err(io::Error::other("it sent more addresses than there are producers"));
         }
         for record in records {
@@ -80,13 +82,14 @@ impl AddressBook {
                 true => issued >= known.issued && *endpoint != known.endpoint,
                 false => issued > known.issued,
             };
-            if !self.records.get(&key).is_none_or(outranks) {
+            let has_seat = committees.peer(key).producer().is_some();
+            if !has_seat || !self.records.get(&key).is_none_or(outranks) {
                 continue;
             }
             let claim =
                 Claim { signer: key, statement: self.statement(issued, endpoint), signature };
             let well_formed = endpoint.parse::<Endpoint>().is_ok();
-            if !(well_formed && committee.id_of(key).is_some() && claim.holds()) {
+            if !(well_formed && claim.holds()) {
                 return Err(io::Error::other("it sent an address that no producer signed"));
             }
             if is_own { self.issue(issued.after_ms(1)) } else { self.insert(record) }
@@ -95,7 +98,9 @@ impl AddressBook {
     }
 
     pub(super) fn all(&self) -> Vec<Record> {
-        self.records.values().cloned().collect()
+        let committees = self.epochs.committees();
+        let has_seat = |record: &&Record| committees.peer(record.key).producer().is_some();
+        self.records.values().filter(has_seat).cloned().collect()
     }
 
     /// The records that have changed since the last call.

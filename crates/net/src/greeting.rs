@@ -2,8 +2,12 @@
 //!
 //! They are in the clear so that a wrong version or chain gets a plain explanation. Nothing in them
 //! is believed until the TLS handshake, which signs a digest of both greetings, has succeeded.
+//!
+//! Each end names the versions of the protocol that it speaks, and a link uses the latest that both do.
+//! So operators can upgrade one at a time. Every later version keeps this form of the greeting.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, ChainId, encode};
@@ -17,7 +21,9 @@ const MAGIC: [u8; 10] = *b"marrowgate";
 pub struct Greeting {
     /// The magic and the version open the greeting of every version, whatever follows them.
     magic: [u8; 10],
+    /// The latest version that the sender speaks, and the earliest.
     version: u16,
+    earliest_version: u16,
     chain: ChainId,
     /// The key that the sender is about to prove.
     pub key: Address,
@@ -39,8 +45,6 @@ pub(super) enum HandshakeError {
     Chain { theirs: ChainId, ours: ChainId },
     #[error("the connections of one link reached different nodes: list each node's own address")]
     Scattered,
-    #[error("it is a follower, and a producer's seeds must be producers")]
-    NotAProducer,
     #[error("it did not answer in time")]
     Silent,
     #[error("full-size packets get lost on the way")]
@@ -60,11 +64,25 @@ impl HandshakeError {
 
 impl Greeting {
     /// The length of the encoding.
-    pub const BYTES: usize = 77;
+    pub const BYTES: usize = 79;
     const FIXED_BYTES: usize = 12;
 
-    pub(super) fn new(version: u16, chain: ChainId, key: Address, incarnation: u64) -> Self {
-        Self { magic: MAGIC, version, chain, key, incarnation, dial: 0, lane: 0 }
+    pub(super) fn new(
+        versions: RangeInclusive<u16>,
+        chain: ChainId,
+        key: Address,
+        incarnation: u64,
+    ) -> Self {
+        let (earliest_version, version) = versions.into_inner();
+        Self { magic: MAGIC, version, earliest_version, chain, key, incarnation, dial: 0, lane: 0 }
+    }
+
+    /// The latest version that both ends speak.
+    fn agree(&self, theirs: &Self) -> Result<u16, HandshakeError> {
+        let version = self.version.min(theirs.version);
+        let is_common = version >= self.earliest_version.max(theirs.earliest_version);
+        let apart = HandshakeError::Version { theirs: theirs.version, ours: self.version };
+        is_common.then_some(version).ok_or(apart)
     }
 
     /// Reads the encoding, without judging it.
@@ -87,11 +105,12 @@ impl Greeting {
         if start.magic != MAGIC {
             return Err(HandshakeError::NotAPeer);
         }
-        if start.version != self.version {
-            return Err(HandshakeError::Version { theirs: start.version, ours: self.version });
-        }
+        // Releases before version 4 send a shorter greeting.
+        self.agree(&start)?;
         socket.read_exact(&mut bytes[Self::FIXED_BYTES..]).await?;
         let theirs = Self::decode(&bytes);
+        let version = self.agree(&theirs)?;
+        tracing::trace!(version, peer = %theirs.key, "agreed on a protocol");
         if theirs.chain != self.chain {
             return Err(HandshakeError::Chain { theirs: theirs.chain, ours: self.chain });
         }

@@ -90,18 +90,22 @@ impl Transport {
         let missing: Vec<_> =
             keys.filter(|key| *key != self.greeting.key && !links.contains_key(key)).collect();
         drop(links);
-        if missing.is_empty() {
+        if missing.is_empty() || !self.is_producer(self.greeting.key) {
             return BTreeSet::new();
         }
         let book = self.addresses.lock();
         let known = missing.iter().filter_map(|&key| book.endpoint_of(key));
-        let seeds = seeds.iter().filter(|(_, key)| key.is_none_or(|key| missing.contains(&key)));
+        let may_help = |key| missing.contains(&key) || !self.is_producer(key);
+        let seeds = seeds.iter().filter(|(_, key)| key.is_none_or(may_help));
         known.chain(seeds.map(|(seed, _)| seed.as_str())).map(str::to_owned).collect()
     }
 
     async fn gossip_addresses(&self, file: PathBuf) {
         loop {
             tokio::time::sleep(GOSSIP_INTERVAL).await;
+            if !self.is_producer(self.greeting.key) {
+                continue;
+            }
             let news = self.addresses.lock().take_news();
             if news.is_empty() {
                 continue;
@@ -137,8 +141,9 @@ impl Transport {
     }
 
     pub(super) fn take_addresses(&self, peer: Address, frame: &[u8]) -> io::Result<()> {
+        // It may have seen a handover that this node has not, and sends them again on the next link.
         if !self.is_producer(peer) {
-            return Err(io::Error::other("a follower sent addresses"));
+            return Ok(());
         }
         let records: Vec<Record> = borsh::from_slice(frame)?;
         self.addresses.lock().learn(records)

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use marrowgate_types::{Epochs, Genesis, Params, Producer, Timestamp};
+use marrowgate_types::{Genesis, Params, Producer, Timestamp};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -64,14 +64,14 @@ const PRODUCERS: u16 = 4;
 
 fn epochs(name: &str) -> SharedEpochs {
     let producer = |number| Producer { name: String::new(), key: key(number).address() };
-    SharedEpochs::new(Epochs::new(&Genesis {
+    SharedEpochs::first(&Genesis {
         name: name.into(),
         time: Timestamp::ZERO,
         params: Params::default(),
         fee_account: key(0).address(),
         producers: (0..PRODUCERS).map(producer).collect(),
         allocations: Vec::new(),
-    }))
+    })
 }
 
 struct End {
@@ -90,10 +90,10 @@ impl Drop for End {
 
 impl End {
     async fn new(number: u16) -> Self {
-        Self::on(number, "test", 1).await
+        Self::on(number, "test", 3..=4).await
     }
 
-    async fn on(number: u16, chain: &str, version: u16) -> Self {
+    async fn on(number: u16, chain: &str, version: std::ops::RangeInclusive<u16>) -> Self {
         let here = Handle::current;
         let pools = Pools { dials: here(), votes: here(), bulk: here(), guests: here() };
         let (handler, heard) = mpsc::unbounded_channel();
@@ -330,12 +330,25 @@ async fn a_producer_s_key_cannot_be_claimed_without_its_secret() {
 #[tokio::test]
 async fn another_chain_or_version_is_refused_with_the_reason() {
     let b = End::new(1).await;
-    for (chain, version, reason) in [("other", 1, "genesis hashes"), ("test", 2, "upgrade")] {
+    for (chain, version, reason) in
+        [("other", 3..=4, "genesis hashes"), ("test", 5..=6, "upgrade"), ("test", 1..=2, "upgrade")]
+    {
         let mut a = End::on(0, chain, version).await;
         let error = a.connect_as(a.transport.greeting, &b).await.unwrap_err();
         assert!(error.to_string().contains(reason), "{error}");
         a.transport.dial(b.endpoint.clone());
         assert!(matches!(a.next().await, Heard::DialFailed));
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_have_one_version_in_common_link() {
+    for versions in [4..=5, 2..=3] {
+        let (a, mut b) = (End::on(0, "test", versions).await, End::new(1).await);
+        a.transport.dial(b.endpoint.clone());
+        until(|| a.is_linked_to(&b)).await;
+        a.send(&b, 0, "hello");
+        while !matches!(b.next().await, Heard::Frame(..)) {}
     }
 }
 

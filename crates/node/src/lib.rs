@@ -22,3 +22,15 @@ pub use marrowgate_process::{now, raise_open_file_limit, stop_signal};
 pub use marrowgate_store::{Contents, Manifest};
 pub use runtime::{NodeError, Options, run};
 pub use settings::{PeerSettings, ProcessSettings, Settings};
+
+/// The latest rules that this program has.
+///
+/// A build for tests also contains trial rules, but plays a release that lacks them unless
+/// `MARROWGATE_TRIAL_RULES` is set. So one binary can stand for both ends of an upgrade.
+pub fn latest_rules() -> marrowgate_types::Rules {
+    #[cfg(debug_assertions)]
+    if std::env::var_os("MARROWGATE_TRIAL_RULES").is_some() {
+        return marrowgate_types::Rules::TRIAL;
+    }
+    marrowgate_types::Rules::CURRENT
+}

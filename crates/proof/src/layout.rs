@@ -12,12 +12,21 @@ pub const ACCOUNTS: usize = 0;
 pub const CREDITS: usize = 1;
 /// That of the layers, by number.
 pub const LAYERS: usize = 2;
+/// That of the facts about the chain, among them the decision that starts each epoch.
+pub const FACTS: usize = 9;
 /// That of the accounts whose addresses begin like an earlier account's. A state may lack this link.
 pub const NAMESAKES: usize = 10;
 
 /// The key of an account's row among the [`NAMESAKES`].
 pub fn namesake_key(address: Address) -> [u8; 32] {
     Hash::of(&address.0).0
+}
+
+/// The key among the [`FACTS`] of the decision that starts this epoch.
+pub fn decision_key(epoch: u64) -> [u8; 9] {
+    let mut key = [16; 9];
+    key[1..].copy_from_slice(&epoch.to_be_bytes());
+    key
 }
 
 /// Whether a layer's credits count.

@@ -6,7 +6,7 @@ use marrowgate_archive as archive;
 use marrowgate_state::Options;
 use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
-use marrowgate_types::{Epochs, Genesis, Rules, SecretKey, Timestamp};
+use marrowgate_types::{Committees, Genesis, Rules, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
@@ -20,7 +20,7 @@ const SEGMENT_BLOCKS: u64 = 64;
 pub struct Config {
     /// The chain. It must have passed [`Genesis::check`].
     pub genesis: Arc<Genesis>,
-    /// The node is a producer if the genesis names this key, and otherwise a follower.
+    /// The node is a producer while this key has a seat, and otherwise a follower.
     pub key: SecretKey,
     /// Randomness that is fresh on every start.
     pub entropy: [u8; 32],
@@ -56,6 +56,8 @@ pub struct Config {
     pub segment_blocks: u64,
     /// The rules of the blocks that it proposes. Only a simulator lowers them, to play an earlier release.
     pub rules: Rules,
+    /// The latest rules that it has. Only tests differ in this from the program that they run.
+    pub latest_rules: Rules,
 }
 
 impl Config {
@@ -79,11 +81,10 @@ impl Config {
 
     /// What the node keeps of history.
     pub fn archive_options(&self) -> archive::Options {
-        let (committee, settings) =
-            (Epochs::new(&self.genesis).committee().clone(), &self.settings);
+        let (committees, settings) = (Committees::new(&self.genesis), &self.settings);
         archive::Options {
-            me: committee.id_of(self.key.address()),
-            committee,
+            me: committees.peer(self.key.address()).producer(),
+            committees,
             is_archive: settings.archive == Some(true),
             segment_blocks: self.segment_blocks,
             window: settings
@@ -95,6 +96,7 @@ impl Config {
     /// How backups are read and restored for this node.
     pub fn backup_setup(&self) -> archive::backup::Setup {
         archive::backup::Setup {
+            key: Some(self.key.address()),
             genesis: self.genesis.clone(),
             archive: self.archive_options(),
             state: Options { cache_bytes: self.settings.cache_bytes, pack_bytes: self.pack_bytes },
@@ -120,6 +122,7 @@ impl Config {
             pack_bytes,
             segment_blocks: SEGMENT_BLOCKS,
             rules: Rules::CURRENT,
+            latest_rules: Rules::CURRENT,
         }
     }
 }

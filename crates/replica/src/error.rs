@@ -2,9 +2,9 @@
 
 use marrowgate_consensus::OwnKeyInUse;
 use marrowgate_disk::DiskError;
-use marrowgate_ledger::Fault;
+use marrowgate_ledger::{BadHandover, Fault};
 use marrowgate_state::StateError;
-use marrowgate_types::{BadCertificate, BlockHash, Hash, Height, Nonce};
+use marrowgate_types::{BadCertificate, BlockHash, Hash, Height, Nonce, Rules};
 
 use crate::{LogError, MAX_MESSAGE_BYTES, StoreError};
 
@@ -37,6 +37,11 @@ pub enum Halt {
          operators must settle which branch stands, and empty the data folders that hold the other"
     )]
     ConflictingFinal { height: Height, hash: BlockHash },
+    #[error(
+        "the producers have moved the chain to rules {rules}, which this program lacks: install \
+         release {release:?} or a later one, and start it on the same data"
+    )]
+    LacksRules { rules: Rules, release: String },
     #[error(transparent)]
     OwnKeyInUse(#[from] Box<OwnKeyInUse>),
 }
@@ -85,7 +90,7 @@ pub enum Refusal {
     Ledger(#[from] marrowgate_ledger::Refusal),
 }
 
-/// Why a peer's message is rejected. An honest peer never sends one.
+/// Why a peer's message is rejected. An honest peer sends one only if it [is untimely](Self::is_untimely).
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BadMessage {
@@ -95,10 +100,27 @@ pub enum BadMessage {
     Undecodable(#[from] std::io::Error),
     #[error("the message breaks the protocol: {0}")]
     Malformed(&'static str),
+    #[error("the message does not fit the seats as this node knows them: {0}")]
+    Misplaced(&'static str),
+    #[error(transparent)]
+    Handover(#[from] BadHandover),
     #[error("a signature in the message is not valid")]
     BadSignature,
     #[error(transparent)]
     Certificate(#[from] BadCertificate),
     #[error(transparent)]
     Consensus(#[from] marrowgate_consensus::BadMessage),
+}
+
+impl BadMessage {
+    /// Whether it may be right for a sender that has seen more or fewer handovers than this node. Such
+    /// a message is dropped, but its link is kept, since that is how the handovers will come.
+    pub fn is_untimely(&self) -> bool {
+        matches!(
+            self,
+            Self::Misplaced(_)
+                | Self::Certificate(BadCertificate::UnknownEpoch(_))
+                | Self::Consensus(marrowgate_consensus::BadMessage::UnknownEpoch(_))
+        )
+    }
 }

@@ -53,15 +53,26 @@ pub(crate) struct Health {
 
 impl Health {
     pub(crate) fn new(committee: &Committee, last: BlockRef, since: Timestamp) -> Self {
-        let seen = vec![Seen::default(); committee.size()];
+        let seen = vec![Seen::default(); committee.roster().len()];
         Self { since, last, last_ms: 0, seen, measured: Vitals::default(), capacity: Units::ZERO }
+    }
+
+    /// Makes room for a newcomer, and forgets what it has measured of those who have left.
+    pub(crate) fn make_room(&mut self, committee: &Committee) {
+        self.seen.resize(committee.roster().len(), Seen::default());
+        for (id, seen) in (0..).map(ProducerId).zip(&mut self.seen) {
+            if committee.has_retired(id) {
+                *seen = Seen::default();
+            }
+        }
     }
 
     /// Takes the next confirmed block.
     pub(crate) fn confirmed(&mut self, committee: &Committee, logged: &LoggedBlock, now_ms: u64) {
         self.last_ms = now_ms;
         let (block, last) = (&logged.block, std::mem::replace(&mut self.last, logged.reference));
-        let skipped = (block.parent == last.hash).then_some(last.round.next().0..block.round.0);
+        let first = last.round.next().max(Round::first_of(committee.epoch()));
+        let skipped = (block.parent == last.hash).then_some(first.0..block.round.0);
         for round in skipped.into_iter().flatten() {
             let seen = &mut self.seen[leader(committee, Round(round)).index()];
             seen.missed_turns += u64::from(block.time >= self.since);
@@ -139,8 +150,9 @@ impl Evidence<'_> {
             }
             return views;
         }
-        for id in split_off(self.cut_links(&views)) {
-            views[id.index()].condition = Condition::Split;
+        let split = split_off(self.cut_links(&views));
+        for position in split.into_iter().filter_map(|id| self.port.epoch.committee.position(id)) {
+            views[position].condition = Condition::Split;
         }
         views
     }
@@ -148,7 +160,8 @@ impl Evidence<'_> {
     /// The pairs of healthy producers of which one says that it does not hear the other.
     fn cut_links(&self, views: &[ProducerView]) -> BTreeSet<[ProducerId; 2]> {
         let is_healthy = |id: &ProducerId| {
-            views.get(id.index()).is_some_and(|view| view.condition == Condition::Healthy)
+            let position = self.port.epoch.committee.position(*id);
+            position.is_some_and(|at| views[at].condition == Condition::Healthy)
         };
         let mut cuts = BTreeSet::new();
         for id in self.port.epoch.committee.ids().filter(is_healthy) {

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use marrowgate_types::{Committee, Epoch, Params, Slots, Timestamp};
+use marrowgate_types::{Committee, Committees, Epoch, Params, Slots, Timestamp};
 
 use crate::{Action, Halt, Job, JobKind, Message, Now, Peer};
 
@@ -13,6 +13,8 @@ use crate::{Action, Halt, Job, JobKind, Message, Now, Peer};
 pub(crate) struct Port {
     /// The epoch of the next block, which the chain lends.
     pub(crate) epoch: Arc<Epoch>,
+    /// Every committee that is known to have been decided. They may be ahead of the chain.
+    pub(crate) committees: Committees,
     pub(crate) me: Peer,
     /// This node's own clocks at the last event.
     pub(crate) clocks: Now,
@@ -28,10 +30,11 @@ pub(crate) struct Port {
 }
 
 impl Port {
-    pub(crate) fn new(epoch: Arc<Epoch>, me: Peer, clocks: Now) -> Self {
+    pub(crate) fn new(epoch: Arc<Epoch>, committees: Committees, me: Peer, clocks: Now) -> Self {
         let (now, actions) = (clocks.wall, VecDeque::new());
         Self {
             epoch,
+            committees,
             me,
             clocks,
             now,
@@ -47,9 +50,10 @@ impl Port {
         Io {
             params: &self.epoch.params,
             slots: self.epoch.slots,
-            committee: &self.epoch.committee,
+            roomiest: self.committees.roomiest(),
+            committee: self.committees.latest(),
             me: self.me,
-            producers: self.epoch.committee.size(),
+            producers: self.committees.latest().size(),
             now: self.now,
             uptime_ms: self.uptime_ms,
             wake_ms: &mut self.wake_ms,
@@ -68,9 +72,12 @@ impl Port {
 }
 
 pub(crate) struct Io<'a> {
-    /// The parameters, the slots and the committee of the current epoch.
+    /// The parameters and the slots of the current epoch.
     pub(crate) params: &'a Params,
     pub(crate) slots: Slots,
+    /// The parameters that allow the heaviest blocks, of any epoch.
+    pub(crate) roomiest: &'a Params,
+    /// The latest committee that is known.
     pub(crate) committee: &'a Committee,
     pub(crate) me: Peer,
     /// How many producers there are.

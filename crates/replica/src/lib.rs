@@ -13,6 +13,7 @@
 //! | `wire` | the messages between nodes |
 //! | `peers` | what is known of each link, and the heartbeat |
 //! | `chain` | the block tree and its epochs: logs, executes, commits and checkpoints blocks |
+//! | `succession` | learns of later committees, and shows their handovers to peers that lack them |
 //! | `pool` | admits transactions, keeps them on disk, and takes them into batches and to other nodes |
 //! | `sync` | fetches the blocks or the state that the node lacks, and serves peers that lack some |
 //! | `overlay` | the follower tree: finding an upstream, giving places and feeding |
@@ -37,6 +38,7 @@ mod producer;
 mod replica;
 mod sample;
 mod stages;
+mod succession;
 mod sync;
 #[cfg(test)]
 mod testing;
@@ -68,6 +70,6 @@ pub use view::{
     Activity, Condition, Counters, PassedOn, PeerView, ProducerView, Relation, Tip, Update, View,
 };
 pub use wire::{
-    Exchange, Lane, Message, PROTOCOL_VERSION, Pace, Packet, Place, Pulse, Request, Response,
+    Exchange, Lane, Message, PROTOCOL_VERSIONS, Pace, Packet, Place, Pulse, Request, Response,
     Status, Strain, Tending, Vitals, wide_connections,
 };

@@ -33,6 +33,9 @@ pub(crate) fn batch_weight(params: &Params) -> Units {
     Units((params.ordinary_units.0 / 8).min(65_536))
 }
 
+/// The most handovers in one message.
+pub(crate) const MAX_HANDOVERS: usize = 32;
+
 /// The pool takes ordinary transactions up to two blocks' weight: the block that is being
 /// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
 pub(crate) fn pool_weight(capacity: Units) -> Units {

@@ -3,9 +3,11 @@
 use marrowgate_types::{Address, Epochs, Genesis, Params, Producer, SecretKey, Timestamp};
 
 /// The epochs of a new chain with so many `producers`.
-pub(crate) fn epochs(producers: u8, params: Params) -> Epochs {
-    let producer =
-        |at| Producer { name: format!("p{at}"), key: SecretKey::from_seed([at; 32]).address() };
+pub(crate) fn epochs(producers: usize, params: Params) -> Epochs {
+    let producer = |at: usize| Producer {
+        name: format!("p{at}"),
+        key: SecretKey::from_seed([at as u8; 32]).address(),
+    };
     Epochs::new(&Genesis {
         name: "test".into(),
         time: Timestamp(0),

@@ -74,6 +74,11 @@ pub struct View {
 }
 
 impl View {
+    /// How this node is doing as a producer, if it has a seat in the epoch of the next block.
+    pub fn own_health(&self) -> Option<&ProducerView> {
+        self.producers.get(self.epoch().committee.position(self.producer?)?)
+    }
+
     /// The epoch of the next block.
     pub fn epoch(&self) -> &Epoch {
         self.confirmed.state.epoch()

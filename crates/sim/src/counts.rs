@@ -26,6 +26,20 @@ macro_rules! seen {
                 Self::RivalMigration,
             ];
 
+            /// Those that only a run with changes reaches.
+            pub const OF_CHANGES: [Self; 10] = [
+                Self::SeatAdded,
+                Self::SeatRemoved,
+                Self::TermsChanged,
+                Self::HandoverUnderComputation,
+                Self::RivalDecisions,
+                Self::BareMajorityInHandover,
+                Self::WipedInHandover,
+                Self::LiarInHandover,
+                Self::SleptThroughTwo,
+                Self::Untimely,
+            ];
+
             /// What it is, for a report.
             pub fn words(self) -> &'static str {
                 match self {
@@ -96,6 +110,16 @@ seen! {
     MigrationUnderComputation: "that block with a computation live",
     MigrationUnderLine: "that block with calls waiting",
     RivalMigration: "executed block of later rules dropped for a rival",
+    SeatAdded: "producer added",
+    SeatRemoved: "producer removed",
+    TermsChanged: "parameters or steward changed",
+    HandoverUnderComputation: "handover with a computation live",
+    RivalDecisions: "rival changes decided in confirmed blocks",
+    BareMajorityInHandover: "bare majority goes on in a handover",
+    WipedInHandover: "disk wiped in a handover",
+    LiarInHandover: "handover beside a liar",
+    SleptThroughTwo: "node slept through two changes",
+    Untimely: "message passed over for its epoch or its seats",
     HeldPlaces: "stranger takes the places",
     Flood: "stranger floods the lines",
     Junk: "stranger sends junk to the treasury",

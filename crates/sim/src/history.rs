@@ -29,7 +29,8 @@ impl Cluster {
     /// While a final quorum have never lost one, there are none.
     pub(crate) fn count_forfeits(&mut self) {
         let (producers, quorum) = (self.setup.producers, self.committee().final_quorum());
-        if self.audit.sound_producers() >= quorum {
+        // A run with changes loses one disk at most, which excuses nothing.
+        if self.audit.sound_producers() >= quorum || self.setup.seats_change {
             return;
         }
         let keeps_history = |&at: &usize| {
@@ -62,14 +63,15 @@ impl Run {
             let mut is_held = false;
             for at in 0..self.size() {
                 let Some(replica) = &self.cluster.nodes[at].replica else { continue };
-                let store = replica.block_store();
+                let (store, is_producer) =
+                    (replica.block_store(), replica.view().producer.is_some());
                 if let Ok(Lookup::Found(block)) = store.block(height)
                     && replica.view().finalized.block.height >= height
                 {
                     self.cluster.audit.served_old(at, &block)?;
                     self.cluster.audit.counts[Seen::Archived] +=
                         u64::from(!store.log().holds(height));
-                    is_held |= at < self.cluster.setup.producers;
+                    is_held |= is_producer;
                 }
             }
             if !is_held && !self.cluster.forfeits.contains(&segment) {

@@ -12,6 +12,7 @@
 //! | `run`, `sweep` | one seed from its start to its healing, and many seeds |
 //! | `survey` | measures the follower tree under load |
 
+mod changes;
 mod check;
 mod clients;
 mod cluster;
@@ -33,8 +34,8 @@ pub use cluster::{Cluster, Line, Node, Processor, Tamper, Weather};
 pub use counts::{Counts, Seen};
 pub use lies::Lie;
 pub use run::{
-    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_READ_ERRORS,
-    FIRST_SEED_WITH_UPGRADE, Report, Run,
+    FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS,
+    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_UPGRADE, Report, Run,
 };
 pub use setup::{FUNDS, Setup, key};
 pub use strangers::Stranger;

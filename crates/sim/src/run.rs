@@ -19,6 +19,8 @@ pub const FIRST_SEED_WITH_LARGE_RIVALS: u64 = 1_500_000;
 pub const FIRST_SEED_WITH_MEMBERS: u64 = 1_750_000;
 /// From this seed on, a chain begins under the rules of the last release, and is upgraded among its faults.
 pub const FIRST_SEED_WITH_UPGRADE: u64 = 2_000_000;
+/// From this seed on, the operators change seats and parameters among a narrower set of faults.
+pub const FIRST_SEED_WITH_CHANGES: u64 = 3_000_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a
 /// node are about 30 s: a shunned peer, and a round's longest time-out.
 const HEALING_MS: u64 = 90_000;
@@ -82,6 +84,9 @@ impl Run {
 
     /// The whole run of a seed. Each seed uses only some kinds of fault, so that those meet often.
     pub(crate) fn of_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
+        if seed >= FIRST_SEED_WITH_CHANGES {
+            return Self::of_changing_seed(seed, producers);
+        }
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut setup = Setup::draw(&mut random, producers);
         if seed % 5 == 1 {
@@ -89,7 +94,7 @@ impl Run {
         }
         setup.segment_blocks = [2, 4, 8][seed as usize % 3];
         if seed >= FIRST_SEED_WITH_UPGRADE {
-            setup.rules = Rules::ALL[Rules::ALL.len() - 2];
+            setup.rules = Rules::THIRD;
         }
         tracing::info!(?setup);
         let mut run = Self::new(setup, random.random())?;

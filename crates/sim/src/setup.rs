@@ -69,6 +69,9 @@ pub struct Setup {
     pub members: usize,
     /// If set, this account has money too, and every signature is made and checked for real.
     pub signer: Option<Address>,
+    /// Whether seats may change. Followers must then get theirs in their order, so that a producer's id
+    /// is its node's index.
+    pub seats_change: bool,
 }
 
 impl Setup {
@@ -90,6 +93,7 @@ impl Setup {
             workers: 2,
             members: 0,
             signer: None,
+            seats_change: false,
         }
     }
 

@@ -27,14 +27,15 @@ pub struct HeldBatch(Arc<Inner>);
 #[derive(Debug)]
 struct Inner {
     batch: Batch,
-    weight: OnceLock<Units>,
+    /// The sum of its transactions' handling.
+    handling: OnceLock<Units>,
     sent: OnceLock<Vec<u8>>,
 }
 
 impl HeldBatch {
     /// Shares `batch`.
     pub fn new(batch: Batch) -> Self {
-        Self(Arc::new(Inner { batch, weight: OnceLock::new(), sent: OnceLock::new() }))
+        Self(Arc::new(Inner { batch, handling: OnceLock::new(), sent: OnceLock::new() }))
     }
 
     /// The length of the plain encoding.
@@ -49,7 +50,10 @@ impl HeldBatch {
 
     /// [`Batch::weight`], summed only once. The verifier does that, off the replica's thread.
     pub fn weight(&self, params: &Params) -> Units {
-        *self.0.weight.get_or_init(|| self.0.batch.weight(params))
+        let sum = || self.transactions().iter().map(Transaction::handling).sum();
+        // The parameters matter only to a transaction that is heavier than a whole block.
+        let handling = *self.0.handling.get_or_init(sum);
+        if handling <= params.ordinary_units { handling } else { self.0.batch.weight(params) }
     }
 
     /// The bytes that travel.

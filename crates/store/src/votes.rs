@@ -61,6 +61,11 @@ pub fn create_producer(disk: &Arc<dyn Disk>, genesis: &Genesis) -> Result<(), St
     create(&**disk, genesis, &Record::first())
 }
 
+/// Whether the disk has the file in which a producer keeps its votes, sound or not.
+pub fn has_vote_record(disk: &dyn Disk) -> Result<bool, StoreError> {
+    Ok(disk.list().map_err(LogError::io(NAME))?.iter().any(|name| name == NAME))
+}
+
 pub(crate) fn create(
     disk: &dyn Disk,
     genesis: &Genesis,
@@ -83,7 +88,8 @@ fn last_saved(disk: &dyn Disk, genesis: &Genesis) -> Result<Option<(Record, Orig
         }
     })?;
     // A crash tears one record at most, and no vote was sent on the strength of that one.
-    let largest_record = 1_024 + 256 * genesis.producers.len() as u64;
+    // A record grows with its committee, which may have outgrown the genesis's by now.
+    let largest_record = (1_024 + 256 * genesis.producers.len() as u64).max(2 * last.len() as u64);
     if reader.size()? - end > largest_record {
         tracing::warn!("the vote record is damaged, so this producer starts as if without one");
         disk.remove(NAME).map_err(LogError::io(NAME))?;

@@ -10,7 +10,7 @@ const LEDGER: [&str; 12] = [
     "chain", "query", "sandbox",
 ];
 
-const REPLICA: [&str; 21] = [
+const REPLICA: [&str; 22] = [
     "testing",
     "time",
     "limits",
@@ -25,6 +25,7 @@ const REPLICA: [&str; 21] = [
     "io",
     "peers",
     "chain",
+    "succession",
     "pool",
     "sync",
     "overlay",

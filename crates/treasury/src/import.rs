@@ -34,7 +34,7 @@ impl Sender<'_> {
     /// Gets a treasury a reserved place, without which strangers can hold up its payouts. Only the
     /// chain's steward may, and only while the chain has room for one.
     pub async fn reserve(self, treasury: Treasury) -> Result<(), Error> {
-        let steward = self.client.genesis().await?.steward();
+        let steward = self.client.chain().await?.steward;
         if self.signer.address() != steward {
             return Err(Error::NotSteward(steward));
         }
@@ -148,7 +148,7 @@ async fn found_in_stages(
 
 /// The units of a call's first run on this chain.
 async fn first_run(client: &Client) -> Result<Units, Error> {
-    Ok(client.genesis().await?.params.first_run_units())
+    Ok(client.params().await?.first_run_units())
 }
 
 /// Deploys a treasury and loads `members`. `progress` hears how many chunks of how many are in.

@@ -25,10 +25,8 @@ pub(crate) enum Tag {
     Keys = 17,
     Guard = 18,
 
-    // 32 to 47, reserved: changes of the producers, the parameters or the rules.
-    ProposeChange = 32,
-    ApproveChange = 33,
-    DeclareReady = 34,
+    // 32 to 47: changes of the producers, the parameters or the rules.
+    Change = 32,
 
     // 48 to 63: upgrades of contracts, and calls with large memory.
     DeployUpgradable = 48,

@@ -9,7 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::hash::digest;
-use crate::{BatchHash, BlockHash, Hash, Height, ProducerId, Round, Timestamp, TxId, Units};
+use crate::{
+    BatchHash, BlockHash, Handover, Hash, Height, ProducerId, Round, Timestamp, TxId, Units,
+};
 
 /// What a block that names its rules begins with, where one of the first rules has its round.
 const NAMES_RULES: u64 = u64::MAX;
@@ -30,6 +32,7 @@ pub const MAX_EXTENSIONS: u8 = 24;
     BorshSerialize,
     BorshDeserialize,
     Serialize,
+    Deserialize,
 )]
 #[serde(transparent)]
 pub struct Rules(u16);
@@ -43,11 +46,27 @@ impl Rules {
     pub const THIRD: Self = Self(3);
     /// Those of the fourth release.
     pub const FOURTH: Self = Self(4);
+    /// A further version that only tests contain, with which they try an upgrade by approval.
+    #[cfg(debug_assertions)]
+    pub const TRIAL: Self = Self(5);
     /// Every version that this program knows, oldest first.
-    pub const ALL: [Self; 4] = [Self::FIRST, Self::SECOND, Self::THIRD, Self::FOURTH];
-    /// The latest of them, which every block that this program proposes names. Code that is about
+    pub const ALL: &[Self] = &[
+        Self::FIRST,
+        Self::SECOND,
+        Self::THIRD,
+        Self::FOURTH,
+        #[cfg(debug_assertions)]
+        Self::TRIAL,
+    ];
+    /// Those that a chain's new blocks name until its producers approve later ones. Code that is about
     /// one version uses that version's own name.
-    pub const CURRENT: Self = Self::ALL[Self::ALL.len() - 1];
+    pub const CURRENT: Self = Self::FOURTH;
+
+    /// The version after it, which this program need not know.
+    #[must_use]
+    pub const fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
 
     /// The version's number.
     pub fn number(self) -> u16 {
@@ -100,6 +119,8 @@ pub struct Block {
     pub extensions: u8,
     /// The batches whose transactions it runs, in order.
     pub batches: Vec<BatchHash>,
+    /// What the first block of each later epoch carries, and no other.
+    pub handover: Option<Box<Handover>>,
 }
 
 impl Block {
@@ -126,12 +147,15 @@ impl BorshSerialize for Block {
             continuations,
             extensions,
             batches,
+            handover,
         } = self;
         if *rules != Rules::FIRST {
             BorshSerialize::serialize(&(NAMES_RULES, rules, extensions), writer)?;
         }
         let fields = (round, height, parent, time, producer, continuations, batches);
-        BorshSerialize::serialize(&fields, writer)
+        BorshSerialize::serialize(&fields, writer)?;
+        // No block of the first epoch can have one, so those keep the encoding of earlier releases.
+        if round.epoch() > 0 { BorshSerialize::serialize(handover, writer) } else { Ok(()) }
     }
 }
 
@@ -155,7 +179,10 @@ impl BorshDeserialize for Block {
         };
         let (height, parent, time, producer, continuations, batches) =
             BorshDeserialize::deserialize_reader(reader)?;
+        let has_field = round.epoch() > 0;
+        let handover = if has_field { BorshDeserialize::deserialize_reader(reader)? } else { None };
         Ok(Self {
+            handover,
             rules,
             round,
             height,

@@ -1,14 +1,23 @@
 //! The producers of one epoch, and how many of them make each quorum.
+//!
+//! A producer's id is its own for good. The founders have their positions in the genesis, each
+//! newcomer gets the next number, and neither an id nor a key is ever given a second seat. So the ids
+//! of a committee may have gaps.
 
-use crate::{Address, ChainId, Genesis, Params, Phase, Producer, ProducerId};
+use crate::{Address, ChainId, Change, Genesis, Phase, ProducerId};
 
 /// Everything needed to check a vote or a certificate.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Committee {
     chain: ChainId,
-    keys: Vec<Address>,
+    epoch: u64,
+    /// The key of everyone who has ever had a seat, by id.
+    roster: Vec<Address>,
+    /// Those who have one now, in ascending order, and their names.
+    ids: Vec<ProducerId>,
     names: Vec<String>,
-    final_quorum: usize,
+    /// The parameter `final_quorum`.
+    chosen_quorum: Option<u16>,
 }
 
 pub(crate) fn majority(producers: usize) -> usize {
@@ -19,20 +28,43 @@ pub(crate) fn two_thirds(producers: usize) -> usize {
     2 * producers / 3 + 1
 }
 
+/// Below four producers, two thirds would mean all of them, so the default is a majority.
+pub(crate) fn final_quorum(producers: usize, chosen: Option<u16>) -> usize {
+    let default = if producers < 4 { majority(producers) } else { two_thirds(producers) };
+    chosen.map_or(default, usize::from)
+}
+
 impl Committee {
     /// The producers that `genesis` names. Everyone else asks an [`Epoch`](crate::Epoch).
     pub(crate) fn new(genesis: &Genesis) -> Self {
-        Self::of(genesis.chain(), &genesis.producers, &genesis.params)
+        let producers = genesis.producers.iter();
+        let (roster, names): (Vec<_>, _) = producers.map(|it| (it.key, it.name.clone())).unzip();
+        let ids = (0..).map(ProducerId).take(roster.len()).collect();
+        let chosen_quorum = genesis.params.final_quorum;
+        Self { chain: genesis.chain(), epoch: 0, roster, ids, names, chosen_quorum }
     }
 
-    /// A later epoch's committee on the same chain, with the final quorum that `params` give it.
-    pub fn succeeded_by(&self, producers: &[Producer], params: &Params) -> Self {
-        Self::of(self.chain, producers, params)
-    }
-
-    fn of(chain: ChainId, producers: &[Producer], params: &Params) -> Self {
-        let (keys, names) = producers.iter().map(|it| (it.key, it.name.clone())).unzip();
-        Self { chain, keys, names, final_quorum: params.final_quorum_of(producers.len()) }
+    /// The committee of the next epoch. It differs by one seat at most, so every quorum of the one
+    /// has a member in common with every quorum of the other. All safety across a change rests on that.
+    #[must_use]
+    pub fn after(&self, change: &Change) -> Self {
+        let mut next = Self { epoch: self.epoch + 1, ..self.clone() };
+        match change {
+            Change::AddProducer(producer) => {
+                next.ids.push(ProducerId(self.roster.len() as u16));
+                next.roster.push(producer.key);
+                next.names.push(producer.name.clone());
+            }
+            Change::RemoveProducer(key) => {
+                if let Some(position) = self.id_of(*key).and_then(|id| self.position(id)) {
+                    next.ids.remove(position);
+                    next.names.remove(position);
+                }
+            }
+            Change::Params(params) => next.chosen_quorum = params.final_quorum,
+            Change::Steward(_) | Change::Rules { .. } => {}
+        }
+        next
     }
 
     /// The chain that they produce.
@@ -40,19 +72,54 @@ impl Committee {
         self.chain
     }
 
+    /// The number of their epoch.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
     /// How many producers there are.
     pub fn size(&self) -> usize {
-        self.keys.len()
+        self.ids.len()
     }
 
     /// Every producer, in order.
-    pub fn ids(&self) -> impl Iterator<Item = ProducerId> + use<> {
-        (0..).map(ProducerId).take(self.size())
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = ProducerId> + Clone + use<> {
+        self.ids.clone().into_iter()
     }
 
-    /// The producer's public key, if there is such a producer.
+    /// The same, borrowed.
+    pub fn seats(&self) -> &[ProducerId] {
+        &self.ids
+    }
+
+    /// Every producer's key, in the order of their ids.
+    pub fn keys(&self) -> impl Iterator<Item = Address> {
+        self.ids.iter().map(|id| self.roster[id.index()])
+    }
+
+    /// Where the producer stands among [`Self::ids`], if it has a seat.
+    pub fn position(&self, id: ProducerId) -> Option<usize> {
+        self.ids.binary_search(&id).ok()
+    }
+
+    /// The producer at that position.
+    pub fn at(&self, position: usize) -> Option<ProducerId> {
+        self.ids.get(position).copied()
+    }
+
+    /// Whether the producer has a seat.
+    pub fn has(&self, id: ProducerId) -> bool {
+        self.position(id).is_some()
+    }
+
+    /// Whether the producer had a seat in an earlier epoch, and has none now.
+    pub fn has_retired(&self, id: ProducerId) -> bool {
+        id.index() < self.roster.len() && !self.has(id)
+    }
+
+    /// The producer's public key, if it has a seat.
     pub fn key(&self, id: ProducerId) -> Option<Address> {
-        self.keys.get(id.index()).copied()
+        self.has(id).then(|| self.roster[id.index()])
     }
 
     /// What people call the producers, in the order of their ids.
@@ -60,9 +127,19 @@ impl Committee {
         &self.names
     }
 
-    /// The producer that has this public key, if any.
+    /// What people call the producer, if it has a seat.
+    pub fn name(&self, id: ProducerId) -> Option<&str> {
+        Some(&self.names[self.position(id)?])
+    }
+
+    /// The producer that has this public key, if it has a seat.
     pub fn id_of(&self, key: Address) -> Option<ProducerId> {
-        self.ids().find(|&id| self.key(id) == Some(key))
+        self.ids.iter().copied().find(|id| self.roster[id.index()] == key)
+    }
+
+    /// The keys of all who have had a seat up to this epoch, by id.
+    pub fn roster(&self) -> &[Address] {
+        &self.roster
     }
 
     /// The votes that prepare or confirm a block: 31 of 60.
@@ -80,11 +157,11 @@ impl Committee {
 
     /// The votes that make a block an anchor, or final: by default 41 of 60.
     pub fn final_quorum(&self) -> usize {
-        self.final_quorum
+        final_quorum(self.size(), self.chosen_quorum)
     }
 
     /// Whether two final quorums of several producers may have just one in common, as with 2 of 3.
     pub fn is_thin(&self) -> bool {
-        self.size() > 1 && 2 * self.final_quorum == self.size() + 1
+        self.size() > 1 && 2 * self.final_quorum() == self.size() + 1
     }
 }

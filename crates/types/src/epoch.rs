@@ -1,14 +1,16 @@
 //! Epochs: the stretches of a chain in which its producers, parameters and rules stay the same.
 //!
-//! The genesis only starts the first epoch. Whoever needs a committee, a parameter or a slot asks
-//! an [`Epoch`], and picks it by what is being judged: a block, a vote or a certificate belongs to
-//! the epoch of its height, and new work belongs to the current one.
+//! The genesis starts the first epoch, and each [`Change`] another. Whoever needs a parameter or a
+//! slot asks an [`Epoch`], and picks it by what is being judged: a block is run in the epoch of its
+//! height, and new work belongs to the current one. Votes are counted by [`Committees`].
 //!
-//! No transaction starts a further epoch yet, so every running chain has exactly one.
+//! The block that carries a handover belongs to both epochs. The new committee proposes it and votes
+//! on it, and it is the last to be run with the old parameters and rules, so that what runs ahead of
+//! a slot never depends on who will propose in it.
 
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
-use crate::{BlockRef, Committee, Genesis, Height, Params, Rules, Timestamp};
+use crate::{BlockRef, Change, Committee, Committees, Genesis, Height, Params, Rules, Timestamp};
 
 /// How an epoch divides time into slots, each of which holds at most one block.
 ///
@@ -66,7 +68,7 @@ impl Slots {
 pub struct Epoch {
     /// Counts from 0.
     pub number: u64,
-    /// The height of its first block. The first epoch begins with the genesis.
+    /// The height of the first block that is run in it. The first epoch begins with the genesis.
     pub first_height: Height,
     /// Its slots.
     pub slots: Slots,
@@ -76,15 +78,6 @@ pub struct Epoch {
     pub params: Params,
     /// The rules of the blocks that are proposed in it. The first epoch may also hold blocks that
     /// earlier releases made under earlier rules.
-    pub rules: Rules,
-}
-
-/// What a further epoch begins with.
-#[derive(Debug, Clone)]
-#[allow(missing_docs, reason = "they become the epoch's fields of the same names")]
-pub struct Handover {
-    pub committee: Committee,
-    pub params: Params,
     pub rules: Rules,
 }
 
@@ -110,16 +103,29 @@ impl Epochs {
         })]))
     }
 
-    /// These epochs and one more, which begins after the block of this `height` and `time`. That
+    /// These epochs and one more, whose handover the block of this `height` and `time` carries. That
     /// block must be in the current epoch.
-    pub fn followed_by(&self, height: Height, time: Timestamp, handover: Handover) -> Self {
-        let (last, Handover { committee, params, rules }) = (self.current(), handover);
+    #[must_use]
+    pub fn followed_by(&self, height: Height, time: Timestamp, change: &Change) -> Self {
+        let last = self.current();
         assert!(height >= last.first_height, "an epoch has at least one block");
+        let params = if let Change::Params(params) = change { params } else { &last.params };
+        let rules = if let Change::Rules { rules, .. } = change { *rules } else { last.rules };
         let (first, start) = (last.slots.number(time) + 1, last.slots.next_start(time));
-        let slots = Slots { first, start, length_ms: params.block_time_ms };
-        let (number, first_height) = (last.number + 1, height.next());
-        let next = Epoch { number, first_height, slots, committee, params, rules };
+        let next = Epoch {
+            number: last.number + 1,
+            first_height: height.next(),
+            slots: Slots { first, start, length_ms: params.block_time_ms },
+            committee: last.committee.after(change),
+            params: params.clone(),
+            rules,
+        };
         Self(self.0.iter().cloned().chain([Arc::new(next)]).collect())
+    }
+
+    /// All of them, oldest first.
+    pub fn all(&self) -> &[Arc<Epoch>] {
+        &self.0
     }
 
     /// The epoch of the branch's next block.
@@ -137,35 +143,49 @@ impl Epochs {
         &self.current().committee
     }
 
-    /// The producers whose votes count for `block`. Every certificate is checked against these.
+    /// The producers whose votes count for `block`, which must be on this branch.
     pub fn voters(&self, block: &BlockRef) -> &Committee {
-        &self.at(block.height).committee
+        &self.0[block.round.epoch() as usize].committee
     }
 }
 
 /// A node's epochs as its parts and threads see them. The chain replaces them as it moves, and all
 /// clones see that at once. So ask again for each piece of work, and keep nothing that you are given.
 #[derive(Debug, Clone)]
-pub struct SharedEpochs(Arc<RwLock<Epochs>>);
+pub struct SharedEpochs(Arc<RwLock<(Epochs, Committees)>>);
 
 impl SharedEpochs {
-    /// Shares `epochs`.
-    pub fn new(epochs: Epochs) -> Self {
-        Self(Arc::new(RwLock::new(epochs)))
+    /// Shares `epochs` and `committees`.
+    pub fn new(epochs: Epochs, committees: Committees) -> Self {
+        Self(Arc::new(RwLock::new((epochs, committees))))
+    }
+
+    /// Shares those of a chain that has just started at `genesis`.
+    pub fn first(genesis: &Genesis) -> Self {
+        Self::new(Epochs::new(genesis), Committees::new(genesis))
+    }
+
+    fn read(&self) -> RwLockReadGuard<'_, (Epochs, Committees)> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The epochs of the confirmed branch.
     pub fn get(&self) -> Epochs {
-        self.0.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.read().0.clone()
     }
 
     /// The epoch of that branch's next block.
     pub fn current(&self) -> Arc<Epoch> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner).current().clone()
+        self.read().0.current().clone()
     }
 
-    /// Replaces the epochs for everyone. Only the owner of the chain does this.
-    pub fn replace(&self, epochs: Epochs) {
-        *self.0.write().unwrap_or_else(PoisonError::into_inner) = epochs;
+    /// Every committee that is known to have been decided. They may be ahead of the branch.
+    pub fn committees(&self) -> Committees {
+        self.read().1.clone()
+    }
+
+    /// Replaces both for everyone. Only the owner of the chain does this.
+    pub fn replace(&self, epochs: Epochs, committees: Committees) {
+        *self.0.write().unwrap_or_else(PoisonError::into_inner) = (epochs, committees);
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::committee::{majority, two_thirds};
+use crate::committee::{final_quorum, majority, two_thirds};
 use crate::hash::digest;
 use crate::{
     Address, Amount, BYTES_PER_UNIT, BlockHash, BlockRef, ChainId, Hash, Height, MAX_DECIMALS,
@@ -70,7 +70,7 @@ impl Default for Params {
     }
 }
 
-/// A producer as the genesis names it.
+/// A producer as the genesis or a change names it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Producer {
@@ -144,6 +144,11 @@ fn distinct(list: &'static str, mut keys: impl Iterator<Item = Address>) -> Resu
         .map_or(Ok(()), |key| Err(BadGenesis::Repeated { list, key }))
 }
 
+pub(crate) fn check_committee(size: usize, final_quorum: usize) -> Result<(), BadGenesis> {
+    in_range("producers", size as u128, 1, MAX_PRODUCERS as u64)?;
+    in_range("final_quorum", final_quorum as u128, majority(size) as u64, two_thirds(size) as u64)
+}
+
 impl Params {
     /// The most computations in one scheduling group: the most steps that a block must hold.
     pub fn group_size(&self) -> u64 {
@@ -161,14 +166,14 @@ impl Params {
         Units(size.saturating_add(self.step_units.0))
     }
 
-    /// The final quorum among so many producers. Below four, two thirds would mean all of them, so
-    /// the default is a majority.
-    pub(crate) fn final_quorum_of(&self, producers: usize) -> usize {
-        let default = if producers < 4 { majority(producers) } else { two_thirds(producers) };
-        self.final_quorum.map_or(default, usize::from)
+    /// What only new parameters must pass: earlier releases took others, and their chains still open.
+    pub(crate) fn check_pace(&self) -> Result<(), BadGenesis> {
+        let needed = Units(self.group_size() * self.step_units.0) + self.first_run_units();
+        let most = Units(UNCUT_UNITS_PER_MS * self.block_time_ms).max(LEAST_UNCUT_UNITS);
+        (needed <= most).then_some(()).ok_or(BadGenesis::StepsTooSlow { needed, most })
     }
 
-    fn check(&self) -> Result<(), BadGenesis> {
+    pub(crate) fn check(&self) -> Result<(), BadGenesis> {
         let least_step = Self::default().step_units.0;
         for (name, value, least, most) in [
             ("block_time_ms", self.block_time_ms, 20, 60_000),
@@ -200,9 +205,7 @@ impl Genesis {
     pub fn check(&self) -> Result<(), BadGenesis> {
         self.params.check()?;
         let count = self.producers.len();
-        in_range("producers", count as u128, 1, MAX_PRODUCERS as u64)?;
-        let (least, most) = (majority(count) as u64, two_thirds(count) as u64);
-        in_range("final_quorum", self.params.final_quorum_of(count) as u128, least, most)?;
+        check_committee(count, final_quorum(count, self.params.final_quorum))?;
         distinct("producers", self.producers.iter().map(|producer| producer.key))?;
         distinct("allocations", self.allocations.iter().map(|allocation| allocation.address))?;
         let mut balances = self.allocations.iter().map(|allocation| allocation.balance);
@@ -214,10 +217,7 @@ impl Genesis {
     /// others, and their chains still open.
     pub fn check_new(&self) -> Result<(), BadGenesis> {
         self.check()?;
-        let params = &self.params;
-        let needed = Units(params.group_size() * params.step_units.0) + params.first_run_units();
-        let most = Units(UNCUT_UNITS_PER_MS * params.block_time_ms).max(LEAST_UNCUT_UNITS);
-        (needed <= most).then_some(()).ok_or(BadGenesis::StepsTooSlow { needed, most })
+        self.params.check_pace()
     }
 
     /// The hash that operators compare, which is also the hash of block 0.

@@ -99,7 +99,7 @@ number!(
     Height(u64)
 );
 number!(
-    /// One leader's turn to propose. The genesis has round 0.
+    /// One leader's turn to propose. The genesis has round 0. A round [names its epoch](Round::epoch).
     Round(u64)
 );
 number!(
@@ -111,7 +111,7 @@ number!(
     Timestamp(u64)
 );
 number!(
-    /// A producer's position in the genesis.
+    /// A producer's number: its position in the genesis, or the next free one when it joined.
     ProducerId(u16)
 );
 number!(
@@ -138,8 +138,23 @@ impl Timestamp {
     }
 }
 
+impl Round {
+    /// More than any epoch can use, and a power of ten so that people can read the epoch off a round.
+    const PER_EPOCH: u64 = 1_000_000_000_000;
+
+    /// The epoch whose committee leads it and votes in it.
+    pub const fn epoch(self) -> u64 {
+        self.0 / Self::PER_EPOCH
+    }
+
+    /// The round that an epoch begins with.
+    pub const fn first_of(epoch: u64) -> Self {
+        Self(epoch.saturating_mul(Self::PER_EPOCH))
+    }
+}
+
 impl ProducerId {
-    /// The position as an index.
+    /// The number as an index into a table of all who have ever had a seat.
     pub fn index(self) -> usize {
         usize::from(self.0)
     }

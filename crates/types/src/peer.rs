@@ -4,25 +4,20 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, Committee, ProducerId};
+use crate::{Address, ProducerId};
 
 /// Another node, known by the key that it proved when the link was made.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub enum Peer {
-    /// A node whose key the genesis names.
+    /// A node whose key has a seat.
     Producer(ProducerId),
     /// Any other node.
     Follower(Address),
 }
 
 impl Peer {
-    /// The node that holds `key`.
-    pub fn of(committee: &Committee, key: Address) -> Self {
-        committee.id_of(key).map_or(Self::Follower(key), Self::Producer)
-    }
-
     /// Its id, if it is a producer.
     pub fn producer(self) -> Option<ProducerId> {
         match self {

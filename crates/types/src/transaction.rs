@@ -19,8 +19,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::action_tag::Tag;
 use crate::hash::digest;
 use crate::{
-    Address, Amount, ChainId, Claim, Hash, KeyChange, MAX_ORDER_MEMBERS, Motion, Nonce, Params,
-    SecretKey, Signature, Statement, Timestamp, TxId, Units, encode, hash_each, invitation,
+    Address, Amount, ChainId, ChangeStep, Claim, Hash, KeyChange, MAX_NAME_BYTES,
+    MAX_ORDER_MEMBERS, Motion, Nonce, Params, SecretKey, Signature, Statement, Timestamp, TxId,
+    Units, encode, hash_each, invitation,
 };
 
 /// The largest module that can be deployed.
@@ -190,6 +191,8 @@ pub enum Action {
         /// The most memory that it may have. It waits until the chain has that much to spare.
         max_memory_mib: u16,
     } = Tag::CallWithMemory as u8,
+    /// A step towards a change of the producers, the parameters, the steward or the rules.
+    Change(ChangeStep) = Tag::Change as u8,
 }
 
 /// A transaction without its signature.
@@ -370,6 +373,7 @@ impl Action {
             | Action::Unreserve { .. }
             | Action::Keys(_)
             | Action::Guard { .. }
+            | Action::Change(_)
             | Action::SetAuthority { .. } => Amount::ZERO,
         }
     }
@@ -393,6 +397,7 @@ impl Action {
             Action::Guard { motion, .. } => {
                 within("order", "entries", motion.order.length(), MAX_ORDER_MEMBERS)
             }
+            Action::Change(step) => within("name", "bytes", step.name_bytes(), MAX_NAME_BYTES),
             Action::Reserve { contracts } => {
                 within("reservation", "contracts", contracts.len(), MAX_RESERVED_CONTRACTS)
             }
@@ -499,7 +504,7 @@ impl Transaction {
                 | Action::Reserve { .. }
                 | Action::Unreserve { .. }
                 | Action::SetAuthority { .. } => self.size_units() + CANCEL_UNITS,
-                Action::TopUp { .. } => self.size_units() + TOP_UP_UNITS,
+                Action::TopUp { .. } | Action::Change(_) => self.size_units() + TOP_UP_UNITS,
             }
     }
 

@@ -120,6 +120,8 @@ pub enum BadCertificate {
     BadVoters,
     #[error("a signature in the certificate is not valid on this chain")]
     BadSignature,
+    #[error("the certificate is of epoch {0}, whose handover has not been shown")]
+    UnknownEpoch(u64),
 }
 
 impl Certificate {

@@ -50,6 +50,7 @@ fn encodings_match_their_golden_values() {
     let block = Block {
         rules: Rules::FIRST,
         extensions: 0,
+        handover: None,
         round: Round(9),
         height: Height(8),
         parent: BlockHash([1; 32]),
@@ -130,6 +131,8 @@ fn each_action_keeps_its_tag_and_every_other_tag_is_refused() {
         Action::ApproveUpgrade { contract, digest: None },
     ];
     let by_tag = (0..).zip(by_tag).chain((16..).zip(of_members));
+    let approval = marrowgate_types::ChangeStep::Approve { proposal: marrowgate_types::Hash::ZERO };
+    let by_tag = by_tag.chain([(32, Action::Change(approval))]);
     let by_tag = Vec::from_iter(by_tag.chain((48..).zip(of_contracts)));
     for tag in 0..=u8::MAX {
         if let Some((_, action)) = by_tag.iter().find(|it| it.0 == tag) {

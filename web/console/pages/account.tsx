@@ -21,7 +21,7 @@ import { routes } from "../routes.ts";
 import { MemberStatement } from "./treasury.tsx";
 
 function Balance({ address }: { address: string }) {
-  const { genesis } = useChain();
+  const { genesis, terms } = useChain();
   const latest = useLoad(() => node.verifiedBalance(address, genesis), [address], SLOW);
   // An earlier proof says nothing of the balance now.
   const verified = latest.error ? { error: latest.error } : latest;
@@ -37,9 +37,10 @@ function Balance({ address }: { address: string }) {
               <Coins amount={balance} />
             </p>
             <p class="soft">
-              {votes} of the {genesis.producers.length} producers signed the state after block{" "}
+              {votes} of the {terms.producers.length} producers signed the state after block{" "}
               <BlockLink height={height} />, and a Merkle proof leads from it to this balance. Their
-              keys come from the genesis with this hash, which you can compare with your own:
+              keys come {terms.epoch > 0 && "by signed handovers "}from the genesis with this hash,
+              which you can compare with your own:
             </p>
             <p class="mono soft">{genesisHash(genesis)}</p>
           </>

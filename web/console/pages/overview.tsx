@@ -1,6 +1,6 @@
 // The chain, live.
 
-import { type BlockActivity, finalQuorum } from "../../client/index.ts";
+import type { BlockActivity } from "../../client/index.ts";
 import { visitedTreasuries } from "../device.ts";
 import { count, counted, duration, rate, shorten } from "../format.ts";
 import {
@@ -75,8 +75,8 @@ function Figures({ blocks }: { blocks: BlockActivity[] }) {
 }
 
 function Plots({ blocks }: { blocks: BlockActivity[] }) {
-  const { genesis, status } = useChain();
-  const scale = { slotMs: genesis.params.block_time_ms, slots: PLOT_SLOTS };
+  const { terms, status } = useChain();
+  const scale = { slotMs: terms.params.block_time_ms, slots: PLOT_SLOTS };
   const latest = blocks.at(-1)?.time ?? 0;
   // A block that ends a halt holds what was sent in all of it. What came before the first is unknown.
   const rates = blocks.slice(1).map(({ height, time, transactions }, before) => {
@@ -96,7 +96,7 @@ function Plots({ blocks }: { blocks: BlockActivity[] }) {
 }
 
 function Computations() {
-  const { max_live } = useChain().genesis.params;
+  const { max_live } = useChain().terms.params;
   const live = useComputations();
   return (
     <Card
@@ -151,15 +151,15 @@ function Lines() {
 }
 
 function Producers({ blocks }: { blocks: BlockActivity[] }) {
-  const { genesis, status, moving } = useChain();
-  const { length } = genesis.producers;
+  const { terms, status, moving } = useChain();
+  const { length } = terms.producers;
   // Leaders take turns, so in two full turns everyone who is up makes a block.
   const turns = moving ? blocks.slice(-2 * length) : [];
   const judged = turns.length === 2 * length;
   return (
-    <Card title="Producers" aside={`${finalQuorum(genesis)} of ${length} make a block final`}>
+    <Card title="Producers" aside={`${terms.final_quorum} of ${length} make a block final`}>
       <ul class="producers">
-        {genesis.producers.map(({ name, key }, id) => {
+        {terms.producers.map(({ id, name, key }) => {
           const last = turns.findLast((block) => block.producer === id);
           const state = last
             ? last === turns.at(-1)
@@ -222,14 +222,14 @@ async function loadMoment() {
 }
 
 export function OverviewPage() {
-  const { genesis, status: first, moving } = useChain();
+  const { genesis, terms, status: first, moving } = useChain();
   const { value, old } = useLoad(loadMoment, [], LIVE);
   const { status, blocks } = value ?? { status: first, blocks: [] };
   const treasuries = visitedTreasuries(status.chain);
   return (
-    <ChainContext.Provider value={{ genesis, status, moving: moving && !old }}>
+    <ChainContext.Provider value={{ genesis, terms, status, moving: moving && !old }}>
       <Heading title={genesis.name}>
-        <Badge tone="plain">a block every {duration(genesis.params.block_time_ms)}</Badge>
+        <Badge tone="plain">a block every {duration(terms.params.block_time_ms)}</Badge>
         <Badge tone="plain">{counted(status.peers, "peer")}</Badge>
         <Badge tone="plain">{count(status.pending)} pending here</Badge>
       </Heading>

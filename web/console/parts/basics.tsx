@@ -43,7 +43,12 @@ export function BlockLink({ height }: { height: number | string }) {
 }
 
 export function ProducerName({ id }: { id: number }) {
-  return <Text>{useChain().genesis.producers[id]?.name ?? `producer ${id}`}</Text>;
+  const { genesis, terms } = useChain();
+  // Ids are given out in the order of joining, and those who have left keep theirs.
+  const joined = terms.changes.flatMap(({ change }) =>
+    "add_producer" in change ? [change.add_producer] : [],
+  );
+  return <Text>{[...genesis.producers, ...joined][id]?.name ?? `producer ${id}`}</Text>;
 }
 
 export function Badge({ tone, children }: { tone: Tone; children: Children }) {

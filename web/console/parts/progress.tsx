@@ -21,7 +21,7 @@ const SURE_BLOCK_UNITS = 10_000;
 
 /** Where blocks offer more, effort may end each step early, so the same units may take longer. */
 function useRoughly(): string {
-  return Number(useChain().genesis.params.block_units) > SURE_BLOCK_UNITS ? "at least" : "about";
+  return Number(useChain().terms.params.block_units) > SURE_BLOCK_UNITS ? "at least" : "about";
 }
 
 export function Place({ waiting: { place, estimate_ms } }: { waiting: Waiting }) {

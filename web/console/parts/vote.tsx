@@ -124,7 +124,7 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
   const [signing, setSigning] = useState(false);
   const busy = sending || signing;
   const [choice, setChoice] = useState<number | null>(null);
-  const { genesis, moving } = useChain();
+  const { terms, moving } = useChain();
   const isMember = memberNumber(voter) !== null;
   // The vote is made ready before the press, which then needs no answer from the node. So it names
   // no vote that was cast after the press.
@@ -147,7 +147,7 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
     [choice, ...signed],
     SLOW,
   );
-  const fee = quote.value && maxFee(quote.value.action, genesis.params.unit_price, isMember);
+  const fee = quote.value && maxFee(quote.value.action, terms.params.unit_price, isMember);
   const isSponsored = quote.value && fee && BigInt(quote.value.sponsorship) >= BigInt(fee);
   const affordable =
     isSponsored || (quote.value && fee && BigInt(quote.value.balance) >= BigInt(fee));

@@ -23,7 +23,7 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::Fault;
 use marrowgate_state::StateError;
 use marrowgate_store::{Contents, LogError, StoreError};
-use marrowgate_types::{Genesis, Height, Ranges};
+use marrowgate_types::{Address, Genesis, Height, Ranges};
 
 pub use self::complete::{Remote, complete};
 use self::merge::Merged;
@@ -39,6 +39,8 @@ pub struct Setup {
     pub genesis: Arc<Genesis>,
     /// What the node keeps of history. Only a restore depends on which node it is.
     pub archive: Options,
+    /// The key of the node, which tells whether it has a seat in the restored chain.
+    pub key: Option<Address>,
     /// How states are stored.
     pub state: marrowgate_state::Options,
     /// Whether signatures are real. Only a simulator that makes none turns this off.

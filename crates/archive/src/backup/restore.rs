@@ -18,9 +18,11 @@ use marrowgate_types::{Certificate, Hash, Height, Phase, Ranges};
 use super::merge::{Found, Inventory, Merged};
 use super::replay::{Replay, copy_state};
 use super::{Flaw, Setup, Source};
+use crate::Options;
 use crate::blocks::{Packed, TIGHT_BYTES};
 use crate::build::{Draft, scrub};
 use crate::files::{Part, Stage};
+use crate::seat::Seating;
 use crate::{BlockStore, Seal, forget};
 
 /// To prove some receipts, a restore runs at most this many blocks before them unless it is told
@@ -90,11 +92,14 @@ impl Restore {
             .filter_map(Source::best_certificate)
             .max_by_key(|it| it.block.height)
             .cloned();
+        let known = sources.iter().map(|it| &it.setup.archive.committees);
+        let latest = known.max_by_key(|it| it.latest().epoch()).expect("its own data is a source");
+        let setup = setup.among(latest.clone());
         let merged = Merged::new(sources, tip);
         let mut restore = Self {
             inventory: merged.inventory()?,
             disk: disk.clone(),
-            setup: setup.clone(),
+            setup,
             base: None,
             replays_all: choices.replays_all,
             merged,
@@ -193,7 +198,8 @@ impl Restore {
 
     /// A source that has this producer's piece of a segment, with the seal that it goes with.
     fn own_piece(&self, segment: u64) -> Option<(&Source, Part, Arc<Seal>)> {
-        let part = Part::Piece(self.setup.archive.me?);
+        let Options { committees, me, .. } = &self.setup.archive;
+        let part = Part::Piece(Seating::new(committees, *me).own_duty().pop_first()?);
         let ends = Height(*self.merged.layout().heights_of(segment).end());
         let mut holders = self
             .merged
@@ -484,7 +490,7 @@ impl Writer<'_> {
     fn begin_draft(&mut self, segment: u64, has_seal: bool) -> Result<Option<Draft>, Flaw> {
         let segment_store = &self.blocks.segment_store;
         scrub(segment_store, segment);
-        let is_producer = segment_store.me.is_some();
+        let is_producer = segment_store.is_producer();
         let wants_whole = is_producer && !(self.restored.has_pieces_only && has_seal);
         let is_sound = segment_store.sound_stage(segment).is_some()
             && segment_store.lacking(segment).is_empty()

@@ -4,9 +4,10 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, Overlay};
+use marrowgate_ledger::{Ledger, handover_claims};
 use marrowgate_state::Store;
 use marrowgate_store::{BlockLog, Checkpoint, CheckpointList, LogError, intact};
-use marrowgate_types::{Certificate, Claim, Height, Ranges};
+use marrowgate_types::{Certificate, Claim, Committees, Height, Ranges, Round};
 
 use super::{Flaw, Setup};
 use crate::build::table_from_whole;
@@ -38,12 +39,58 @@ pub struct Source {
 
 impl Setup {
     pub(super) fn proves_final(&self, certificate: &Certificate) -> bool {
-        !self.checks_signatures || certificate.verify_final(&self.archive.committee).is_ok()
+        let voters = self.archive.committees.voters(certificate);
+        voters.is_ok_and(|it| !self.checks_signatures || certificate.verify_final(it).is_ok())
     }
 
     pub(super) fn is_signed(&self, seal: &Seal) -> bool {
-        let claims = seal.claims(&self.archive.committee);
+        let claims = seal.claims(self.archive.committees.all());
         claims.is_some_and(|claims| !self.checks_signatures || Claim::all_hold(&claims))
+    }
+
+    /// The same for a chain that has come to these `committees`.
+    pub(super) fn among(&self, committees: Committees) -> Self {
+        let seat = self.key.and_then(|key| committees.peer(key).producer());
+        let me = if committees.latest().epoch() == 0 { self.archive.me } else { seat };
+        Self { archive: Options { committees, me, ..self.archive.clone() }, ..self.clone() }
+    }
+
+    /// The committees that the handovers in a node's files lead to: those in its last state that can be
+    /// read, and those in the blocks that follow.
+    fn follow(
+        &self,
+        disk: &Arc<dyn Disk>,
+        saved: &[Checkpoint],
+        log: &BlockLog,
+    ) -> Result<Committees, Flaw> {
+        let (mut handovers, mut base) = (Vec::new(), Height::ZERO);
+        if saved.iter().any(|it| it.block.round.epoch() > 0) {
+            let ledger = Ledger::new(&self.genesis, Store::new(disk.clone(), self.state)?);
+            let read = |checkpoint: &Checkpoint| {
+                let state = ledger.open_state(checkpoint.block.state_root).ok()?;
+                let all = (1..=state.epoch().number).map(|epoch| state.handover(epoch).ok()?);
+                Some((all.collect::<Option<Vec<_>>>()?, state.height()))
+            };
+            (handovers, base) = saved.iter().rev().find_map(read).unwrap_or_default();
+        }
+        let last = log.entry(log.finalized())?.map_or(0, |entry| entry.block.round.epoch());
+        for height in (base.0 + 1).max(log.oldest().0)..=log.finalized().0 {
+            if handovers.len() as u64 >= last {
+                break;
+            }
+            let header = intact(log.header(Height(height)))?.flatten();
+            handovers.extend(header.and_then(|it| it.block.handover.as_deref().cloned()));
+        }
+        let mut committees = Committees::new(&self.genesis);
+        for handover in &handovers {
+            match handover_claims(&committees, [handover]) {
+                Ok((next, claims)) if !self.checks_signatures || Claim::all_hold(&claims) => {
+                    committees = next.with_final(Round::first_of(handover.epoch()));
+                }
+                _ => break,
+            }
+        }
+        Ok(committees)
     }
 
     /// The options of a node that keeps nothing, and so lacks nothing.
@@ -62,6 +109,7 @@ impl Source {
             .as_ref()
             .map_or_else(Default::default, |it| (it.final_height(), it.needed_segment()));
         let mut checkpoints = list.map(|it| it.finals).unwrap_or_default();
+        let setup = &setup.among(setup.follow(&disk, &checkpoints, &log)?);
         checkpoints.retain(|checkpoint| {
             let certificate = checkpoint.certificate.as_ref();
             certificate.is_some_and(|it| it.block == checkpoint.block && setup.proves_final(it))

@@ -64,8 +64,8 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     };
     let key = home.init_with(save_card)?.address();
     let text = format!(
-        "Made the key {key}.\nTo be a producer, send {} to whoever assembles the genesis. It holds \
-         no secret.\nWhen you have the genesis, run `marrowgate genesis join`.",
+        "Made the key {key}.\nTo be a producer, send {} to whoever assembles the genesis, or to a \
+         producer of a chain that runs. It holds no secret.\nWhen you have the genesis, run `marrowgate genesis join`.",
         file.display()
     );
     global.print(&card(key), text)

@@ -6,6 +6,7 @@ mod backup;
 mod balance;
 mod bench;
 mod cancel;
+mod chain;
 mod completions;
 mod contract;
 mod demo;
@@ -61,6 +62,8 @@ pub(crate) enum Command {
     Status(status::Args),
     /// Show each producer's health, and how many more may fail
     Producers,
+    /// Show or change the producers, the parameters and the rules
+    Chain(chain::Args),
     /// Cancel your computation or waiting call
     Cancel(cancel::Args),
     /// Raise the prepaid units or the tip of your waiting or running call
@@ -93,6 +96,7 @@ impl Command {
             Command::Claim(args) => block_on(account::claim(args, global)),
             Command::Account(args) => block_on(account::run(args, global)),
             Command::Producers => block_on(producers::run(global)),
+            Command::Chain(args) => block_on(chain::run(args, global)),
             Command::Status(args) => block_on(status::run(args, global)),
             Command::Cancel(args) => block_on(cancel::run(args, global)),
             Command::TopUp(args) => block_on(top_up::run(args, global)),

@@ -4,6 +4,7 @@ mod api;
 mod audit;
 mod author;
 mod backup;
+mod changes;
 mod corrections;
 mod devnet_command;
 mod faults;

@@ -3,6 +3,7 @@
 //!
 //! To make the file anew: `cargo test -p marrowgate-client --test vectors -- --ignored`.
 
+mod changes;
 mod make;
 
 use marrowgate_abi::Type;

@@ -29,7 +29,7 @@ const PAYER: &str = r#"(module
       (br_if 0 (i32.lt_u (i32.load (i32.const 0)) (i32.const 3000))))
     (if (call $input (i32.const 0) (i32.const 0)) (then unreachable))))"#;
 
-fn key(index: u8) -> SecretKey {
+pub(crate) fn key(index: u8) -> SecretKey {
     SecretKey::from_seed([index; 32])
 }
 
@@ -79,7 +79,7 @@ pub(crate) fn vectors() -> Vectors {
         transactions: transactions(chain),
         geneses: geneses.map(described).into(),
         certificates: certificates(chain),
-        proofs: proofs(chain),
+        proofs: [proofs(chain), crate::changes::proofs(chain)].concat(),
     }
 }
 
@@ -319,7 +319,14 @@ fn proofs(id: ChainId) -> Vec<(String, BalanceProof, bool)> {
         let (state, height) = (chain.state(), chain.state().height());
         let certificate = certify(id, Phase::Finalize, height, state.root(), &[0, 1, 2]);
         let proof = Bytes(encode(&state.prove_balance(address).unwrap()));
-        BalanceProof { height, address, balance: Amount(balance), certificate, proof }
+        BalanceProof {
+            handovers: Vec::new(),
+            height,
+            address,
+            balance: Amount(balance),
+            certificate,
+            proof,
+        }
     };
     let (mut chain, owner) = (Sandbox::new(), key(0).address());
     chain.fund(owner, Amount(1 << 60));

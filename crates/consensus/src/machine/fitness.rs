@@ -20,7 +20,7 @@ impl Consensus {
 
     /// How many of the producers that can vote are not needed to make a block final, if any can be.
     pub fn spare_voters(&self) -> Option<usize> {
-        self.peers.count(Peer::can_vote).checked_sub(self.epochs.committee().final_quorum())
+        self.peers.count(Peer::can_vote).checked_sub(self.committee().final_quorum())
     }
 
     /// How `producer` looks from here.
@@ -32,13 +32,13 @@ impl Consensus {
             _ if peer.silent => Fitness::Silent,
             Readiness::Forgetful | Readiness::Restarting => Fitness::Recovering,
             _ if self.lags(producer, VOTE_LAG_BLOCKS) => Fitness::Behind,
-            _ if self.epochs.committee().is_thin() && !backs_lately => Fitness::Recovering,
+            _ if self.committee().is_thin() && !backs_lately => Fitness::Recovering,
             _ if peer.bench.holds(self.round()) => Fitness::Benched,
             Readiness::CatchingUp | Readiness::Ready => Fitness::Fit,
         }
     }
 
-    /// Whether each producer should lead. Those that lag or are benched are passed over only while
+    /// Whether each seat should lead. Those that lag or are benched are passed over only while
     /// a majority is not, since trouble that most of them share is no leader's fault.
     pub(super) fn fit_leaders(&self) -> Vec<bool> {
         let has_had_time = self.clock.ms >= self.pacing.entered_at + self.timing.timeout_ms;
@@ -48,14 +48,13 @@ impl Consensus {
             peer.can_lead() && !peer.bench.holds(self.round()) && !self.lags(id, lag_blocks)
         });
         let quick: Vec<_> = quick.collect();
-        let enough =
-            quick.iter().filter(|&&quick| quick).count() >= self.epochs.committee().majority();
+        let enough = quick.iter().filter(|&&quick| quick).count() >= self.committee().majority();
         if enough { quick } else { able }
     }
 
     /// Whether the leader of the current round may be unfit. This is cheap, unlike being certain.
     pub(super) fn doubts_leader(&self) -> bool {
-        let id = leader(self.epochs.committee(), self.round());
+        let id = leader(self.committee(), self.round());
         !self.peers[id].can_lead() || self.peers[id].bench.holds(self.round()) || self.lags(id, 0)
     }
 
@@ -63,21 +62,23 @@ impl Consensus {
     /// is passed over anyway, and leads again as soon as it is back.
     pub(super) fn bench_leader(&mut self) {
         let (round, able) = (self.round(), self.majority_can_lead());
-        let peer = &mut self.peers[leader(self.epochs.committee(), round)];
+        let (id, producers) = (leader(self.committee(), round), self.committee().size());
+        let peer = &mut self.peers[id];
         if able && peer.can_lead() {
-            peer.bench.strike(round, self.epochs.committee().size());
+            peer.bench.strike(round, producers);
         }
     }
 
     /// Notes that the block of `round` came in time.
     pub(super) fn credit_leader(&mut self, round: Round) {
-        self.peers[leader(self.epochs.committee(), round)].bench.clear();
+        let id = leader(self.committee(), round);
+        self.peers[id].bench.clear();
     }
 
     /// Whether a final quorum has voted on one of the last so many `blocks`.
     pub(super) fn quorum_is_within(&self, blocks: u64) -> bool {
         let near = self.peers.iter().filter(|&(id, it)| it.can_vote() && !self.lags(id, blocks));
-        near.count() >= self.epochs.committee().final_quorum()
+        near.count() >= self.committee().final_quorum()
     }
 
     fn confirmed_height(&self) -> u64 {

@@ -59,8 +59,10 @@ impl Consensus {
 
     pub(super) fn add_votes(&mut self, votes: impl IntoIterator<Item = Vote>) {
         for vote in votes {
-            self.note(vote, self.round());
-            self.count(vote.phase, vote.block);
+            if self.knows(vote.block.round) {
+                self.note(vote, self.round());
+                self.count(vote.phase, vote.block);
+            }
         }
     }
 
@@ -69,6 +71,9 @@ impl Consensus {
         certificates: impl IntoIterator<Item = &'a Arc<Certificate>>,
     ) {
         for certificate in certificates {
+            if !self.knows(certificate.block.round) {
+                continue;
+            }
             let begun = self.round().max(certificate.block.round);
             certificate.votes().for_each(|vote| self.note(vote, begun));
             self.adopt(certificate.clone());
@@ -84,7 +89,9 @@ impl Consensus {
     ) {
         for anchor in anchor {
             self.add_certificates([anchor]);
-            self.certified.add(self.epochs.voters(&anchor.block), anchor, true);
+            if let Some(voters) = self.committees.of(anchor.block.round) {
+                self.certified.add(voters, anchor, true);
+            }
         }
     }
 
@@ -105,14 +112,20 @@ impl Consensus {
     }
 
     fn count(&mut self, phase: Phase, block: BlockRef) {
-        let quorum = self.certified.quorum_wanted(self.epochs.voters(&block), phase, &block);
+        let voters = self.committees.of(block.round);
+        let quorum = voters.and_then(|it| self.certified.quorum_wanted(it, phase, &block));
         if let Some(certificate) = quorum.and_then(|at| self.tally.certificate(phase, block, at)) {
             self.adopt(Arc::new(certificate));
         }
     }
 
     fn adopt(&mut self, certificate: Arc<Certificate>) {
-        self.certified.add(self.epochs.voters(&certificate.block), &certificate, false);
+        let Some(voters) = self.committees.of(certificate.block.round) else { return };
+        let settled = round_of(&self.certified.finalized).epoch();
+        self.certified.add(voters, &certificate, false);
+        if round_of(&self.certified.finalized).epoch() > settled {
+            self.follow_committees();
+        }
         self.enter(Entry::Certified(certificate));
     }
 
@@ -148,7 +161,8 @@ impl Consensus {
 
         let anchor = self.certified.block(anchor);
         let parent = parent.as_ref().map_or(anchor, |parent| parent.block);
-        let well_formed = from == leader(self.epochs.committee(), block.round)
+        let voters = self.committees.of(block.round);
+        let well_formed = voters.is_some_and(|it| from == leader(it, block.round))
             && block.producer == from
             && (block.parent, block.height) == (parent.hash, parent.height.next())
             && (anchor.round..block.round).contains(&parent.round);
@@ -197,7 +211,8 @@ impl Consensus {
             self.reply(from, Reply::Proofs, |_| Message::Proofs { entry, certificates });
         }
         let anchor = self.certified.anchor.clone().filter(|it| it.block.round > summary.anchor);
-        if let Some(anchor) = anchor.filter(|_| self.epochs.committee().is_thin()) {
+        let is_thin = |round| self.committees.of(round).is_some_and(|it| it.is_thin());
+        if let Some(anchor) = anchor.filter(|it| is_thin(it.block.round)) {
             self.reply(from, Reply::Anchor, |_| Message::Anchor(anchor));
         }
     }
@@ -207,10 +222,13 @@ impl Consensus {
         if self.record.behind {
             return self.reply(from, Reply::Answer, |_| Message::Forgotten(challenge));
         }
+        if self.is_retiring() {
+            return;
+        }
         self.reply(from, Reply::Answer, |this| {
             Message::Answer(Arc::new(Answer {
                 challenge,
-                entry: this.pacing.entry.clone(),
+                entry: this.furthest_entry(),
                 reach: this.record.reach,
                 soft_lock: this.record.soft_lock.clone(),
                 hard_lock: this.record.hard_lock.clone(),
@@ -228,7 +246,7 @@ impl Consensus {
         self.add_certificates(answer.soft_lock.iter().chain(&answer.certificates));
         self.add_entry(&answer.entry);
         if answer.challenge == self.restart.challenge {
-            self.restart.answered(self.epochs.committee(), from, answer, &mut self.record);
+            self.restart.answered(&self.committees, from, answer, &mut self.record);
         }
     }
 

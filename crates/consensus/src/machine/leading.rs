@@ -42,7 +42,7 @@ impl Consensus {
 
     pub(super) fn lead(&mut self, chain: &impl Chain) {
         let round = self.round();
-        let my_turn = leader(self.epochs.committee(), round) == self.me
+        let my_turn = leader(self.committee(), round) == self.me
             && matches!(self.turn, Turn::Waiting)
             && self.standing() == Standing::Voting
             && self.pacing.stage != Stage::Idle

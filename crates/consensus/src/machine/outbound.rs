@@ -8,6 +8,7 @@ use super::Consensus;
 use crate::message::MAX_STATUS_VOTES;
 use crate::pacing::{Stage, backed_off};
 use crate::record::round_of;
+use crate::restart::NEVER_AGAIN;
 use crate::{Action, Chain, Holding, Message, Standing, Status, Summary};
 
 impl Consensus {
@@ -68,12 +69,13 @@ impl Consensus {
 
     pub(super) fn challenge(&mut self) {
         let challenging = self.standing() == Standing::Challenging;
-        let wanted: Vec<_> = (self.peers.iter())
-            .filter(|(id, peer)| *id != self.me && (challenging || !peer.silent))
+        let wanted: Vec<_> = (self.peers.all())
+            .filter(|(id, peer)| self.restart.counts(*id) && (challenging || !peer.silent))
             .map(|(id, _)| id)
             .filter(|&id| {
-                self.restart.wants_answer(id, || self.last_voted(id))
-                    || self.restart.awaits(id, &self.record)
+                let has_retired = self.committee().has_retired(id);
+                let voted = || if has_retired { NEVER_AGAIN } else { self.last_voted(id) };
+                self.restart.wants_answer(id, voted) || self.restart.awaits(id, &self.record)
             })
             .collect();
         self.due.challenges *= u32::from(!wanted.is_empty());

@@ -35,8 +35,8 @@ impl Consensus {
     /// What doubts about the producers' disks are holding up, if anything.
     pub fn hindrance(&self) -> Option<Hindrance> {
         let restored = self.peers.count(|it| !it.silent && it.readiness == Readiness::Forgetful);
-        let producers = self.epochs.committee().size();
-        let stranded = restored >= self.epochs.committee().majority();
+        let producers = self.committee().size();
+        let stranded = restored >= self.committee().majority();
         let stranded = stranded.then_some(Hindrance::TooManyRestored { restored, producers });
         stranded.or_else(|| self.restart.hindrance(&self.record))
     }
@@ -59,17 +59,17 @@ impl Consensus {
 
     /// Ends the recovery when the witnesses have spoken, or in their stead the operator.
     pub(super) fn end_recovery(&mut self, tip: Holding) {
-        if self.restart.prove(self.epochs.committee(), &mut self.record) {
+        if self.restart.prove(&mut self.record) {
             self.unsaved.get_or_insert_default();
         }
         // While a majority makes blocks, the recovery ends by itself and needs nobody's word.
         let is_about_to_trust = self.is_about_to_trust();
         self.due.overrule.take_if(|_| !is_about_to_trust);
         let Holding::Held { block, .. } = tip else { return };
-        if self.restart.finish(&mut self.record) {
+        if self.restart.finish(&self.certified.finalized, &mut self.record) {
             self.unsaved.get_or_insert_default();
         } else if is_about_to_trust {
-            let wait_ms = if self.epochs.committee().size() == 1 { 0 } else { LAST_CALL_MS };
+            let wait_ms = if self.committee().size() == 1 { 0 } else { LAST_CALL_MS };
             let due = *self.due.overrule.get_or_insert(self.clock.ms + wait_ms);
             if self.reached(due) && !self.is_awaiting_followers {
                 self.restart.overrule(self.round(), &mut self.record);
@@ -80,8 +80,9 @@ impl Consensus {
     }
 
     /// Whether the vote that is being cast backs its block.
-    pub(super) fn backs(&self, phase: Phase) -> bool {
-        phase == Phase::Confirm && self.epochs.committee().is_thin() && self.restart.is_sure()
+    pub(super) fn backs(&self, phase: Phase, block: &BlockRef) -> bool {
+        let is_thin = self.committees.of(block.round).is_some_and(|it| it.is_thin());
+        phase == Phase::Confirm && is_thin && self.restart.is_sure()
     }
 
     /// Tells the others of the last block that this producer backs, unless that is an anchor.
@@ -93,14 +94,17 @@ impl Consensus {
 
     /// Makes an anchor of the block that a final quorum backs, once their votes are here.
     pub(super) fn count_backing(&mut self) {
-        let quorum = self.epochs.committee().final_quorum();
-        let backed = |block: &BlockRef| {
-            block.round > round_of(&self.certified.anchor)
-                && self.peers.count(|peer| peer.backs == Some(*block)) >= quorum
+        let backed = |block: BlockRef| {
+            let committee = self.committees.of(block.round)?;
+            let backers = committee.ids().filter(|&id| self.peers[id].backs == Some(block));
+            let quorum = committee.final_quorum();
+            (backers.count() >= quorum)
+                .then(|| self.tally.certificate(Phase::Confirm, block, quorum))?
         };
-        let block = self.peers.iter().filter_map(|(_, peer)| peer.backs).find(backed);
-        if let Some(proof) = block.and_then(|it| self.tally.certificate(Phase::Confirm, it, quorum))
-        {
+        let blocks = self.peers.all().filter_map(|(_, peer)| peer.backs);
+        let anchor = round_of(&self.certified.anchor);
+        let proof = blocks.filter(|block| block.round > anchor).find_map(backed);
+        if let Some(proof) = proof {
             self.add_anchor([&proof.into()]);
         }
     }

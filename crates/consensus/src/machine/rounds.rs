@@ -5,23 +5,24 @@ use std::cell::LazyCell;
 use marrowgate_types::Round;
 
 use super::{Consensus, Turn};
-use crate::entry::furthest;
+use crate::entry::{furthest, leading_seat};
 use crate::pacing::{Awaited, FINALITY_LAG_BLOCKS, FUTILE_LAG_BLOCKS, Stage};
 use crate::peers::Peer;
-use crate::{Ask, Chain, Entry, Holding, Readiness, Standing, leader};
+use crate::{Ask, Chain, Entry, Holding, Readiness, Standing};
 
 impl Consensus {
     pub(super) fn enter(&mut self, entry: Entry) {
-        if entry.round() > self.round() {
+        if entry.round() > self.round() && self.knows(entry.round()) {
             if std::mem::take(&mut self.blames_leader) && matches!(entry, Entry::Asked(_)) {
                 self.bench_leader();
             }
-            self.pacing.enter(
-                entry,
-                self.clock.ms,
-                self.majority_can_lead(),
-                self.epochs.committee().size(),
-            );
+            let (able, producers) = (self.majority_can_lead(), self.committee().size());
+            let is_new_epoch = entry.round().epoch() > self.round().epoch();
+            self.pacing.enter(entry, self.clock.ms, able, producers);
+            if is_new_epoch {
+                self.follow_committees();
+                self.retire_if_unseated();
+            }
             (self.turn, self.asked) = (Turn::Waiting, Round::ZERO);
             self.due.status = self.clock.ms + self.pacing.beat_ms();
         }
@@ -29,7 +30,7 @@ impl Consensus {
 
     pub(super) fn enter_if_asked(&mut self) {
         let asks = self.peers.asks(self.round()).collect();
-        if let Some(entry) = Entry::granted(self.epochs.committee(), asks) {
+        if let Some(entry) = Entry::granted(self.committee(), asks) {
             self.enter(entry);
         }
     }
@@ -54,7 +55,7 @@ impl Consensus {
         let round = self.round();
         let lacking = self.peers.asks(round).filter(|ask| self.last_voted(ask.asker) < round);
         self.pacing.waits_for == Awaited::Others
-            && lacking.count() + self.epochs.committee().majority() > self.epochs.committee().size()
+            && lacking.count() + self.committee().majority() > self.committee().size()
     }
 
     /// Works out what the round is waiting for. The leader's time begins only when this producer
@@ -121,27 +122,29 @@ impl Consensus {
         }
     }
 
-    /// Asks for a later round if this one has timed out or its leader cannot lead.
+    /// Asks for a later round if this one has timed out, its leader cannot lead or its epoch is over.
     pub(super) fn ask(&mut self) {
         let Some(to) = self.round_wanted().filter(|&to| to > self.asked) else { return };
         self.asked = to;
         self.record.reach = self.record.reach.max(to);
-        let ask = Ask::sign(self.epochs.committee(), self.me, self.round(), to, &self.signer);
+        let ask = Ask::sign(self.committee(), self.me, self.round(), to, &self.signer);
         self.unsaved.get_or_insert_default().ask = Some(ask);
     }
 
     fn round_wanted(&self) -> Option<Round> {
         let round = self.round();
         let fit = LazyCell::new(|| self.fit_leaders());
-        let can_lead = |round: &Round| fit[leader(self.epochs.committee(), *round).index()];
+        let can_lead = |round: &Round| fit[leading_seat(self.committee(), *round)];
         // A producer that hears no majority is itself cut off, and knows nothing of the others.
-        let informed = self.peers.count(|peer| !peer.silent) >= self.epochs.committee().majority();
+        let informed = self.peers.count(|peer| !peer.silent) >= self.committee().majority();
         let stride = match self.pacing.stage {
-            _ if self.standing() == Standing::Halted => return None,
+            _ if self.standing() == Standing::Halted || !self.has_seat() => return None,
             // Without witnesses no round is of any use, and these asks may be forgotten in turn.
             _ if self.standing() == Standing::Challenging && self.record.behind => return None,
+            // Rule 2 of a handover: the next epoch is entered by asking, like any later round.
+            _ if self.handover_round().is_some() => return self.handover_round(),
             Stage::TimedOut if !informed => return Some(round.next()),
-            Stage::TimedOut => self.pacing.stride(self.epochs.committee().size()),
+            Stage::TimedOut => self.pacing.stride(self.committee().size()),
             _ if self.own_round_for_recovery() > round && self.is_kept_waiting() => 1,
             _ if self.proposals.contains_key(&round) => return None,
             _ if !self.doubts_leader() || can_lead(&round) => return None,
@@ -149,7 +152,7 @@ impl Consensus {
             _ if !self.majority_can_lead() => return None,
             _ => 1,
         };
-        let last = furthest(self.epochs.committee(), round);
+        let last = furthest(self.committee(), round);
         let first = Round(round.0 + stride).max(self.round_for_recovery()).min(last);
         Some((first.0..=last.0).map(Round).find(can_lead).unwrap_or(first))
     }
@@ -177,7 +180,7 @@ impl Consensus {
     }
 
     pub(super) fn majority_can_lead(&self) -> bool {
-        self.peers.count(Peer::can_lead) >= self.epochs.committee().majority()
+        self.peers.count(Peer::can_lead) >= self.committee().majority()
     }
 
     pub(super) fn finality_is_possible(&self) -> bool {
@@ -196,7 +199,7 @@ impl Consensus {
             && confirmed.height.0.is_multiple_of(period)
             && self.finality_is_possible()
             // Where a majority is a final quorum, nobody slower is needed.
-            && !self.epochs.committee().is_thin()
+            && !self.committee().is_thin()
         {
             self.pacing.await_finality(confirmed.round);
         }

@@ -150,7 +150,7 @@ fn a_backing_is_refused_unless_the_committee_is_thin_and_may_then_name_any_block
     let mut sim = Sim::running(3, 2_000, 0);
     let far = marrowgate_types::Height(u64::MAX);
     let backing = Message::Backing(BlockRef { height: far, ..sim.watch.confirmed });
-    assert!(backing.claims(&Sim::new(4, 2_000, 0).setup.epochs).is_err());
+    assert!(backing.claims(Sim::new(4, 2_000, 0).setup.committees()).is_err());
     let machine = sim.nodes[0].machine.as_mut().unwrap();
     machine.receive(marrowgate_types::Timestamp(sim.now), ProducerId(1), backing);
     assert_eq!(machine.fitness(ProducerId(1)), marrowgate_consensus::Fitness::Fit);

@@ -1,6 +1,7 @@
 //! Whole committees in virtual time. Every run is checked for conflicting blocks and double votes,
 //! and ends by healing and demanding progress. Times are virtual, so they hold on any machine.
 
+mod handover;
 mod liars;
 mod messages;
 mod pacing;

@@ -210,7 +210,7 @@ fn no_vote_goes_to_a_state_root_that_the_producer_did_not_compute() {
 fn messages_without_enough_proof_are_refused() {
     let mut one = One::new();
     let (block, subject) = one.block(1, one.setup.genesis, 2_000);
-    let refusal = |message: Message| message.claims(&one.setup.epochs).unwrap_err();
+    let refusal = |message: Message| message.claims(one.setup.committees()).unwrap_err();
     let entry = |entry| Message::Proofs { entry: Some(entry), certificates: Vec::new() };
     let proofs = |phase, votes, copies| Message::Proofs {
         entry: None,
@@ -235,7 +235,7 @@ fn messages_without_enough_proof_are_refused() {
     let accusation = Message::DoubleVote(Arc::new(DoubleVote { first, second }));
     assert_eq!(refusal(accusation), BadMessage::NotADoubleVote);
 
-    let unsigned = entry(asks(1, 2, 1..5)).claims(&one.setup.epochs).unwrap();
+    let unsigned = entry(asks(1, 2, 1..5)).claims(one.setup.committees()).unwrap();
     assert!(!Claim::all_hold(&unsigned));
 }
 

@@ -7,13 +7,13 @@ use rand::seq::IndexedRandom;
 
 use crate::sim::Sim;
 
-fn seeds() -> std::ops::Range<u64> {
+pub(crate) fn seeds() -> std::ops::Range<u64> {
     let count = std::env::var("MARROWGATE_SEEDS").map_or(300, |count| count.parse().unwrap());
     0..count
 }
 
 /// Names the seed if its run panics.
-struct Seed(u64);
+pub(crate) struct Seed(pub(crate) u64);
 
 impl Drop for Seed {
     fn drop(&mut self) {
@@ -23,13 +23,13 @@ impl Drop for Seed {
     }
 }
 
-fn committee(seed: u64, sizes: &[usize]) -> Sim {
+pub(crate) fn committee(seed: u64, sizes: &[usize]) -> Sim {
     let slot_ms = [50, 200, 2_000][seed as usize % 3];
     Sim::running(sizes[seed as usize / 3 % sizes.len()], slot_ms, seed)
 }
 
 /// Applies one fault that loses no synced data, and lets some time pass.
-fn disturb(sim: &mut Sim) {
+pub(crate) fn disturb(sim: &mut Sim) {
     let slot_ms = sim.setup.epochs.current().params.block_time_ms;
     let index = sim.rng.random_range(0..sim.nodes.len());
     match sim.rng.random_range(0..10) {

@@ -11,8 +11,8 @@ use marrowgate_consensus::{
     Action, Ask, Chain, Consensus, Holding, Message, Record, Signer, Standing, Status,
 };
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Claim, Height, Params, ProducerId, Round, Signature, Timestamp,
-    Vote,
+    Block, BlockHash, BlockRef, Certificate, Claim, Height, Params, ProducerId, Round, Signature,
+    Timestamp, Vote,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -27,6 +27,8 @@ const SYNC_MS: Range<u64> = 1..6;
 #[derive(Clone)]
 pub(crate) struct Disk {
     pub(crate) record: Option<Record>,
+    /// The last epoch whose handover it has made or saved.
+    decided: usize,
     /// When each block has been executed.
     blocks: BTreeMap<BlockHash, u64>,
 }
@@ -54,6 +56,8 @@ pub(crate) struct Node {
     pub(crate) confirmed: Height,
     pub(crate) finalized: Height,
     pub(crate) convicted: Vec<ProducerId>,
+    /// The last epoch that it knows of.
+    pub(crate) known: usize,
     /// Counts starts, so that a crash cancels the work under way.
     life: u64,
     wake_at: u64,
@@ -61,10 +65,13 @@ pub(crate) struct Node {
 }
 
 enum Event {
-    Message(ProducerId, Message),
-    Saved(Box<Record>),
+    /// With the last epoch that its sender knew of.
+    Message(ProducerId, usize, Message),
+    /// With the last epoch that was known when the save began.
+    Saved(Box<Record>, usize),
     Built(Arc<Block>),
     Fetched(BlockHash),
+    Learn(usize),
     Executed,
     Deadline,
 }
@@ -81,6 +88,8 @@ pub(crate) struct Sim {
     pub(crate) tree: Tree,
     pub(crate) watch: Watch,
     pub(crate) messages: u64,
+    /// For each planned change that is final, the certificate that made it so.
+    pub(crate) handovers: Vec<Arc<Certificate>>,
     queue: BTreeMap<(u64, u64), (usize, u64, Event)>,
     serial: u64,
 }
@@ -122,6 +131,7 @@ impl Sim {
             tree: Tree::new(setup.genesis),
             watch: Watch::new(setup.genesis),
             messages: 0,
+            handovers: Vec::new(),
             queue: BTreeMap::new(),
             serial: 0,
             setup,
@@ -154,6 +164,7 @@ impl Sim {
             confirmed: Height::ZERO,
             finalized: Height::ZERO,
             convicted: Vec::new(),
+            known: 0,
             life: 0,
             wake_at: 0,
             busy_until: 0,
@@ -162,7 +173,7 @@ impl Sim {
     }
 
     pub(crate) fn empty_disk(&self) -> Disk {
-        Disk { record: None, blocks: BTreeMap::from([(self.setup.genesis.hash, 0)]) }
+        Disk { record: None, decided: 0, blocks: BTreeMap::from([(self.setup.genesis.hash, 0)]) }
     }
 
     pub(crate) fn standing(&self, node: usize) -> Option<Standing> {
@@ -193,6 +204,10 @@ impl Sim {
 
     pub(crate) fn restart(&mut self, index: usize) {
         self.stop(index);
+        let joins = self.setup.joins(self.nodes[index].id);
+        if joins > self.handovers.len() {
+            return;
+        }
         self.serial += 1;
         let (now, node) = (self.clock(index), &mut self.nodes[index]);
         let mut config = self.setup.config(node.id, node.disk.record.clone(), self.serial);
@@ -202,7 +217,35 @@ impl Sim {
         }
         (node.machine, node.wake_at) = (Some(Consensus::new(config, now)), 0);
         (node.confirmed, node.finalized) = Default::default();
+        // Its disk holds the handovers to the blocks that it holds.
+        let held = node.disk.blocks.keys().map(|hash| self.tree.0[hash].block.round.epoch());
+        let known = joins.max(held.max().unwrap_or(0) as usize).max(node.disk.decided);
+        node.known = 0;
+        self.learn(index, known);
         self.poll(index);
+    }
+
+    fn learn(&mut self, index: usize, epoch: usize) {
+        let (now, node) = (self.clock(index), &mut self.nodes[index]);
+        if let Some(machine) = node.machine.as_mut().filter(|_| epoch > node.known) {
+            node.known = epoch;
+            machine.set_committees(self.setup.known[epoch].clone());
+            machine.learn(now, self.handovers[epoch - 1].clone());
+        }
+    }
+
+    /// Any final block of its epoch decides a planned change. A newcomer then starts.
+    fn hand_over(&mut self, index: usize, proof: Arc<Certificate>) {
+        let next = proof.block.round.epoch() as usize + 1;
+        if next == self.handovers.len() + 1 && next < self.setup.known.len() {
+            self.handovers.push(proof);
+            self.nodes[index].disk.decided = next;
+            self.schedule(index, 0, Event::Learn(next));
+            let is_newcomer = |node: &Node| self.setup.joins(node.id) == next;
+            if let Some(newcomer) = self.nodes.iter().position(is_newcomer) {
+                self.restart(newcomer);
+            }
+        }
     }
 
     pub(crate) fn restart_on(&mut self, index: usize, disk: Disk) {
@@ -234,7 +277,7 @@ impl Sim {
 
     /// Ends every fault, and demands that every producer votes and sees new blocks become final.
     pub(crate) fn heal_and_demand_progress(&mut self) {
-        let producers = self.setup.committee.size();
+        let producers = self.setup.everyone().count();
         (self.loss_percent, self.delay_ms) = (0, 1..20);
         (producers..self.nodes.len()).for_each(|twin| self.stop(twin));
         for index in 0..producers {
@@ -251,17 +294,21 @@ impl Sim {
         let most_ms =
             60_000 + 2 * producers as u64 * self.setup.epochs.current().params.block_time_ms;
         self.run_until(most_ms, |sim| {
-            (0..producers).all(|index| {
-                let node = &sim.nodes[index];
-                let excused = sim.watch.liars.contains(&node.id);
-                node.finalized >= goal && (excused || sim.standing(index) == Some(Standing::Voting))
-            })
+            let last = sim.setup.committees().latest();
+            let has_begun = sim.watch.finalized.round.epoch() == last.epoch();
+            has_begun
+                && last.ids().map(ProducerId::index).all(|index| {
+                    let node = &sim.nodes[index];
+                    let excused = sim.watch.liars.contains(&node.id);
+                    node.finalized >= goal
+                        && (excused || sim.standing(index) == Some(Standing::Voting))
+                })
         });
     }
 
     fn describe(&self) -> String {
         let line = |(index, node): (usize, &Node)| {
-            let state = node.machine.as_ref().map(|m| (m.standing(), m.round(), m.next_parent()));
+            let state = node.machine.as_ref().map(|m| (m.standing(), m.round(), m.hindrance()));
             format!("{index}: confirmed {} final {} {state:?}\n", node.confirmed, node.finalized)
         };
         self.nodes.iter().enumerate().map(line).collect()
@@ -281,9 +328,17 @@ impl Sim {
         let (now, node) = (self.clock(index), &mut self.nodes[index]);
         let Some(machine) = &mut node.machine else { return };
         match event {
-            Event::Message(from, message) => machine.receive(now, from, message),
-            Event::Saved(record) => {
+            Event::Message(from, known, message) => {
+                let is_linked = self.setup.joins(from) <= node.known;
+                if is_linked && message.claims(&self.setup.known[node.known]).is_ok() {
+                    machine.receive(now, from, message);
+                }
+                self.learn(index, known);
+            }
+            Event::Learn(epoch) => self.learn(index, epoch),
+            Event::Saved(record, known) => {
                 node.disk.record = Some(*record);
+                node.disk.decided = node.disk.decided.max(known);
                 machine.saved();
             }
             Event::Built(block) => machine.built(block),
@@ -317,7 +372,8 @@ impl Sim {
             Action::Broadcast(message) => self.send(index, &message, |other| other != id),
             Action::Save(record) => {
                 let sync_ms = self.rng.random_range(SYNC_MS);
-                self.schedule(index, sync_ms, Event::Saved(Box::new(record)));
+                let known = self.nodes[index].known;
+                self.schedule(index, sync_ms, Event::Saved(Box::new(record), known));
             }
             Action::Build { round, parent, time } => {
                 let block = self.setup.block(round, parent, time, self.serial);
@@ -344,6 +400,7 @@ impl Sim {
             Action::Final(proof) => {
                 self.nodes[index].finalized = proof.block.height;
                 self.watch.finalize(&self.tree, proof.block, self.now);
+                self.hand_over(index, proof);
             }
             Action::DoubleVote(proof) => {
                 assert!(self.watch.liars.contains(&proof.first.voter), "{proof:?}");
@@ -355,7 +412,7 @@ impl Sim {
     }
 
     fn send(&mut self, from: usize, message: &Message, to: impl Fn(ProducerId) -> bool) {
-        let Node { id, side, withholds, drags, .. } = self.nodes[from];
+        let Node { id, side, withholds, drags, known, .. } = self.nodes[from];
         let message = &match message {
             Message::Status(status) if drags => {
                 let (from, signature) = (status.summary.entered, Signature::ZERO);
@@ -370,18 +427,20 @@ impl Sim {
             let place = |vote: &Vote| (vote.block.round, vote.phase);
             assert!(saved.map(place) >= Some(place(vote)), "sent before it was saved: {vote:?}");
         }
-        let claims = message.claims(&self.setup.epochs).expect("honest messages are well formed");
+        let claims =
+            message.claims(self.setup.committees()).expect("honest messages are well formed");
         assert!(!self.signed || Claim::all_hold(&claims), "{message:?}");
         for index in 0..self.nodes.len() {
             let node = &self.nodes[index];
-            let linked = to(node.id) && node.side == side && node.machine.is_some();
+            let is_up = node.machine.is_some() && self.setup.joins(node.id) <= known;
+            let linked = to(node.id) && node.side == side && is_up;
             if linked
                 && !withholds(message, index)
                 && !self.rng.random_ratio(self.loss_percent, 100)
             {
                 self.messages += 1;
                 let delay = self.rng.random_range(self.delay_ms.clone());
-                self.schedule(index, delay, Event::Message(id, message.clone()));
+                self.schedule(index, delay, Event::Message(id, known, message.clone()));
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use marrowgate_consensus::{Ask, Entry, Message, Proposal, leader};
-use marrowgate_types::{BlockRef, Certificate, Phase, ProducerId, Round, Signature};
+use marrowgate_types::{BlockRef, Certificate, Committee, Phase, ProducerId, Round, Signature};
 
 use crate::producer::{Input, Output, World};
 
@@ -17,6 +17,8 @@ pub(crate) struct Adversary {
     /// A proof for each round that can be opened without showing a block.
     asked: BTreeMap<Round, Entry>,
     proposals: Vec<Arc<Proposal>>,
+    /// The last epoch whose handover it can show.
+    decided: usize,
     target: ProducerId,
 }
 
@@ -24,10 +26,10 @@ impl Adversary {
     /// Where it has the choice, it leaves the `target`'s own signature out, which keeps a producer
     /// on an old disk from finding out.
     pub(crate) fn new(world: &World, held: &[&Output], target: ProducerId) -> Self {
-        let committee = &world.setup.committee;
         let liars = || world.bounds.liars.iter().copied().map(ProducerId);
-        let signers = |honest: &BTreeSet<ProducerId>, quorum| {
-            let mut signers: Vec<_> = liars().chain(honest.iter().copied()).collect();
+        let signers = |committee: &Committee, honest: &BTreeSet<ProducerId>, quorum| {
+            let liars = liars().filter(|&liar| committee.has(liar));
+            let mut signers: Vec<_> = liars.chain(honest.iter().copied()).collect();
             signers.sort_by_key(|&signer| signer == target);
             signers.get(..quorum).map(|chosen| chosen.iter().copied().collect::<BTreeSet<_>>())
         };
@@ -47,49 +49,62 @@ impl Adversary {
 
         let mut certificates = Vec::new();
         for (&(block, phase), voters) in &votes {
+            let committee = world.setup.voters(block.round);
             let quorums = match phase {
                 Phase::Prepare => BTreeSet::from([committee.majority()]),
                 Phase::Confirm => BTreeSet::from([committee.majority(), committee.final_quorum()]),
                 Phase::Finalize => BTreeSet::from([committee.final_quorum()]),
             };
-            for signers in quorums.into_iter().filter_map(|quorum| signers(voters, quorum)) {
+            for signers in
+                quorums.into_iter().filter_map(|quorum| signers(committee, voters, quorum))
+            {
                 let signatures = signers.into_iter().map(|id| (id, Signature::ZERO));
                 certificates.push(Arc::new(Certificate::new(phase, block, signatures)));
             }
         }
 
-        let backed = |block| backers.get(block).is_some_and(|&it| it >= committee.final_quorum());
-        let anchors = (certificates.iter())
-            .filter(|it| it.phase == Phase::Confirm)
-            .filter(|it| it.vote_count() >= committee.final_quorum())
-            .filter(|it| !committee.is_thin() || backed(&it.block))
-            .map(|it| it.block)
-            .collect();
+        let is_anchor = |it: &&Arc<Certificate>| {
+            let committee = world.setup.voters(it.block.round);
+            let backed = backers.get(&it.block).is_some_and(|&it| it >= committee.final_quorum());
+            it.phase == Phase::Confirm
+                && it.vote_count() >= committee.final_quorum()
+                && (!committee.is_thin() || backed)
+        };
+        let anchors = certificates.iter().filter(is_anchor).map(|it| it.block).collect();
+
+        // The genesis has decided on the first change, and any final block on the one after its own.
+        let finals = certificates.iter().filter(|it| it.phase == Phase::Finalize);
+        let settled = finals.map(|it| it.block.round.epoch() as usize).max().unwrap_or(0);
+        let last = world.bounds.changes.len();
+        let decided = if world.bounds.hasty { last } else { last.min(settled + 1) };
 
         let mut asked = BTreeMap::from([(Round(1), Entry::Genesis)]);
         for &Ask { from, to, .. } in &asks {
             let allows = |ask: &&Ask| ask.from == from && ask.to >= to;
             let askers = asks.iter().filter(allows).map(|ask| ask.asker).collect();
-            if let Some(askers) = signers(&askers, committee.majority()) {
+            let committee = world.setup.voters(from);
+            if let Some(askers) = signers(committee, &askers, committee.majority()) {
                 let ask = |asker| Ask { asker, from, to, signature: Signature::ZERO };
                 let entry = Entry::Asked(Arc::new(askers.into_iter().map(ask).collect()));
                 asked.entry(to).or_insert(entry);
             }
         }
         if world.bounds.forged_asks {
-            for &round in world.bounds.rounds.iter().filter(|&&round| round > 1) {
+            let can_open = |round: &&u64| **round > 1 && Round(**round).epoch() <= decided as u64;
+            for &round in world.bounds.rounds.iter().filter(can_open) {
                 let (from, to) = (Round(round - 1), Round(round));
+                let committee = world.setup.voters(from);
                 let ask = |asker| Ask { asker, from, to, signature: Signature::ZERO };
                 asked.insert(to, Entry::Asked(Arc::new(committee.ids().map(ask).collect())));
             }
         }
-        Self { certificates, anchors, asked, proposals, target }
+        Self { certificates, anchors, asked, proposals, decided, target }
     }
 
     /// Every step that it can make its target take, apart from those of a restart.
     pub(crate) fn steps(&self, world: &mut World) -> Vec<Vec<Input>> {
-        let committee = world.setup.committee.clone();
-        let other = committee.ids().find(|&id| id != self.target).expect("there are several");
+        let setup = world.setup.clone();
+        let other = setup.everyone().find(|&id| id != self.target).expect("there are several");
         let proofs =
             |entry, certificates| Input::Receive(other, Message::Proofs { entry, certificates });
         let certified = self.certificates.iter().cloned().map(Entry::Certified);
@@ -97,7 +112,7 @@ impl Adversary {
 
         let show =
             |anchor: &Arc<Certificate>| Input::Receive(other, Message::Anchor(anchor.clone()));
-        let anchors = self.anchors(world).filter(|_| committee.is_thin());
+        let anchors = self.anchors(world).filter(|it| setup.voters(it.block.round).is_thin());
         let mut steps: Vec<_> = anchors.map(|anchor| vec![show(&anchor)]).collect();
         let mut proposals = self.proposals.clone();
         for entry in &entries {
@@ -106,7 +121,10 @@ impl Adversary {
             if !world.bounds.forged_asks {
                 steps.extend([0, 1].map(|skip| vec![enter.clone(), Input::TimeOut { skip }]));
             }
-            let leader = leader(&committee, round);
+            if !world.bounds.forged_asks && (round.epoch() as usize) < self.decided {
+                steps.push(vec![enter.clone(), Input::Learn(round.epoch() as usize + 1)]);
+            }
+            let leader = leader(setup.voters(round), round);
             if !world.bounds.rounds.contains(&round.0) {
                 continue;
             }
@@ -134,9 +152,10 @@ impl Adversary {
     }
 
     fn anchors(&self, world: &World) -> impl Iterator<Item = Arc<Certificate>> + use<'_> {
-        let quorum = world.setup.committee.final_quorum();
+        let committees = world.setup.committees().clone();
+        let quorum = move |it: &Certificate| committees.voters(it).unwrap().final_quorum();
         (self.certificates.iter())
-            .filter(move |it| it.phase == Phase::Confirm && it.vote_count() >= quorum)
+            .filter(move |it| it.phase == Phase::Confirm && it.vote_count() >= quorum(it))
             .filter(|it| self.anchors.contains(&it.block))
             .cloned()
     }

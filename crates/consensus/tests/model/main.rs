@@ -7,6 +7,7 @@
 //! The ignored tests are the larger searches. `plant.sh` shows that the search finds planted bugs.
 
 mod adversary;
+mod handover;
 mod memo;
 mod producer;
 mod search;
@@ -15,13 +16,19 @@ mod support;
 
 use marrowgate_types::Phase;
 use producer::Disk;
+use support::Seat;
 
 /// The bounds of one search.
 #[derive(Debug, Clone, Copy)]
 struct Bounds {
     producers: usize,
-    final_quorum: u16,
+    final_quorum: Option<u16>,
     liars: &'static [u16],
+    /// The change that starts each further epoch.
+    changes: &'static [Seat],
+    /// Whether the caller reports a change before the epoch before it has made a block final, which
+    /// it must not.
+    hasty: bool,
     /// The rounds that may have blocks. Those between can only be skipped.
     rounds: &'static [u64],
     /// Whether the adversary can open any round at will. That covers whatever time-outs could do,
@@ -41,8 +48,10 @@ struct Bounds {
 
 const THREE: Bounds = Bounds {
     producers: 3,
-    final_quorum: 2,
+    final_quorum: Some(2),
     liars: &[],
+    changes: &[],
+    hasty: false,
     rounds: &[1, 2],
     forged_asks: true,
     restarts: &[],
@@ -53,7 +62,7 @@ const THREE: Bounds = Bounds {
 };
 const PACED: Bounds = Bounds { forged_asks: false, ..THREE };
 /// The smallest committee in which final needs more votes than confirmed.
-const UNANIMOUS: Bounds = Bounds { final_quorum: 3, ..THREE };
+const UNANIMOUS: Bounds = Bounds { final_quorum: Some(3), ..THREE };
 
 #[test]
 fn confirmed_blocks_agree_under_any_delivery_and_time_outs() {
@@ -144,7 +153,7 @@ fn large_an_old_disk_that_has_become_sure_undoes_no_final_block() {
 #[test]
 #[ignore = "a larger search"]
 fn large_of_four_an_old_disk_with_no_sign_undoes_no_confirmed_block() {
-    let bounds = Bounds { producers: 4, final_quorum: 3, restarts: &[Disk::Old], ..THREE };
+    let bounds = Bounds { producers: 4, final_quorum: Some(3), restarts: &[Disk::Old], ..THREE };
     search::check(Bounds { rounds: &[1], ..bounds }, &["final"]);
 }
 
@@ -162,7 +171,7 @@ fn large_three_producers_over_three_rounds() {
 
 #[test]
 fn four_producers_survive_a_liar() {
-    let bounds = Bounds { producers: 4, final_quorum: 3, liars: &[1], ..THREE };
+    let bounds = Bounds { producers: 4, final_quorum: Some(3), liars: &[1], ..THREE };
     search::check(bounds, &["final", "prepared fork"]);
 }
 

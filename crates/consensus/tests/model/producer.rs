@@ -9,7 +9,9 @@ use marrowgate_consensus::{
     Action, Ask, Chain, Config, Consensus, Holding, Message, Proposal, Readiness, Record, Status,
     Summary, leader,
 };
-use marrowgate_types::{Block, BlockHash, BlockRef, ProducerId, Round, Timestamp, Vote, encode};
+use marrowgate_types::{
+    Block, BlockHash, BlockRef, Committees, ProducerId, Round, Timestamp, Vote, encode,
+};
 
 use crate::Bounds;
 use crate::support::{Setup, Tree};
@@ -41,6 +43,8 @@ pub(crate) enum Input {
         skip: u64,
     },
     Restart(Disk),
+    /// It is shown the handover to this epoch.
+    Learn(usize),
     /// It has waited for as long as the operator's word asks it to, and nobody else can lead.
     LastCall,
 }
@@ -104,6 +108,8 @@ pub(crate) struct Producer {
     backup: Record,
     now: Timestamp,
     pub(crate) starts: u64,
+    /// The last epoch that it knows of.
+    known: usize,
 }
 
 impl Producer {
@@ -111,8 +117,8 @@ impl Producer {
         let record = Some(Record::first());
         // Nothing can have been forgotten yet, so the search begins with every producer sure.
         let config = Config { trust_disk: true, ..world.setup.config(id, record.clone(), 0) };
-        let machine = Consensus::new(config, START);
-        Self { id, machine, record, backup: Record::first(), now: START, starts: 0 }
+        let (machine, known) = (Consensus::new(config, START), world.setup.joins(id));
+        Self { id, machine, record, backup: Record::first(), now: START, starts: 0, known }
     }
 
     pub(crate) fn challenge(&self, world: &World) -> Message {
@@ -121,6 +127,9 @@ impl Producer {
 
     /// What it would reply to a challenge now.
     pub(crate) fn answer(&self, world: &World, asker: &Self) -> Option<Input> {
+        if !self.knows(world, asker.id) {
+            return None;
+        }
         let mut machine = self.machine.clone();
         machine.receive(self.now, asker.id, asker.challenge(world));
         machine.poll(self.now, &world.tree).into_iter().find_map(|action| match action {
@@ -136,14 +145,20 @@ impl Producer {
         for input in inputs {
             match input {
                 Input::Receive(from, message) => {
+                    self.learn(world, world.setup.joins(*from));
+                    // It is shown the handovers that it needs to check the message, and no more.
+                    let checks = |it: &Committees| message.claims(it).is_ok();
+                    let needed = world.setup.known.iter().position(checks);
+                    self.learn(world, needed.expect("the message is well formed"));
                     self.machine.receive(self.now, *from, message.clone());
                 }
+                Input::Learn(epoch) => self.learn(world, *epoch),
                 Input::TimeOut { skip } => {
                     self.settle(world, &mut outputs);
                     // Only the time-outs that lead to a round with a block are searched.
                     if world.bounds.rounds.contains(&(self.machine.round().0 + skip + 1)) {
                         self.now = self.now.after_ms(LONG_MS);
-                        self.hear_everyone(world, *skip);
+                        self.hear_everyone(*skip);
                     }
                 }
                 Input::Restart(disk) => {
@@ -156,13 +171,15 @@ impl Producer {
                         Disk::Empty => self.record = None,
                     }
                     (self.starts, self.now) = (self.starts + 1, START);
+                    // Even a good disk may lack a handover that its record rests on.
+                    self.known = world.setup.joins(self.id);
                     let config = world.setup.config(self.id, self.record.clone(), self.starts);
                     let trust_disk = *disk == Disk::TrustedCopy;
                     self.machine = Consensus::new(Config { trust_disk, ..config }, self.now);
                     self.machine.set_awaiting_followers(trust_disk);
                 }
                 Input::LastCall => {
-                    world.setup.committee.ids().for_each(|peer| self.machine.lost(peer));
+                    self.machine.committee().ids().for_each(|peer| self.machine.lost(peer));
                     self.settle(world, &mut outputs);
                     self.now = self.now.after_ms(LONG_MS);
                     self.machine.set_awaiting_followers(false);
@@ -173,8 +190,18 @@ impl Producer {
         outputs
     }
 
-    fn hear_everyone(&mut self, world: &World, skip: u64) {
-        let (committee, round) = (&world.setup.committee, self.machine.round());
+    pub(crate) fn learn(&mut self, world: &World, epoch: usize) {
+        self.known = self.known.max(epoch);
+        self.machine.set_committees(world.setup.known[self.known].clone());
+    }
+
+    /// Whether its links take `peer` for a producer.
+    pub(crate) fn knows(&self, world: &World, peer: ProducerId) -> bool {
+        world.setup.joins(peer) <= self.known
+    }
+
+    fn hear_everyone(&mut self, skip: u64) {
+        let (committee, round) = (&self.machine.committee().clone(), self.machine.round());
         for peer in committee.ids() {
             let unfit = (1..=skip).any(|ahead| leader(committee, Round(round.0 + ahead)) == peer);
             let status = Status {
@@ -223,7 +250,12 @@ impl Producer {
                                 .iter()
                                 .any(|round| (ask.from.0 + 1..=ask.to.0).contains(round))
                         };
-                        outputs.extend(status.ask.filter(opens).map(Output::Ask));
+                        let hands_over = |ask: &Ask| ask.to.epoch() > ask.from.epoch();
+                        let matters = |ask: &Ask| match hands_over(ask) {
+                            true => !world.bounds.forged_asks,
+                            false => opens(ask),
+                        };
+                        outputs.extend(status.ask.filter(matters).map(Output::Ask));
                     }
                     _ => {}
                 }

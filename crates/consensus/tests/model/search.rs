@@ -46,10 +46,11 @@ struct Search {
 /// Panics with a counterexample if there is one within `bounds`, or if the search never got to
 /// see one of the `expected` things.
 pub(crate) fn check(bounds: Bounds, expected: &[&str]) {
-    let params = Params { final_quorum: Some(bounds.final_quorum), ..Params::default() };
-    let setup = Setup::new(bounds.producers, params);
+    let params = Params { final_quorum: bounds.final_quorum, ..Params::default() };
+    let mut setup = Setup::new(bounds.producers, params);
+    bounds.changes.iter().for_each(|&seat| setup.plan(seat));
     let mut search = Search {
-        honest: setup.committee.ids().filter(|id| !bounds.liars.contains(&id.0)).collect(),
+        honest: setup.everyone().filter(|id| !bounds.liars.contains(&id.0)).collect(),
         memo: Memo::new(World {
             bounds,
             tree: Tree::new(setup.genesis),
@@ -78,13 +79,22 @@ impl Search {
     /// Every honest producer has been answered by all the others, and round 1 has started.
     fn start(&mut self) {
         let world = &self.memo.world;
-        let fresh: Vec<_> =
-            world.setup.committee.ids().map(|id| Producer::new(world, id)).collect();
+        let fresh: Vec<_> = world.setup.everyone().map(|id| Producer::new(world, id)).collect();
         let (mut stage, mut states) = (Stage::default(), Vec::new());
         for id in &self.honest {
             let mut producer = fresh[id.index()].clone();
-            let answers = fresh.iter().filter_map(|it| it.answer(&self.memo.world, &producer));
-            let answers: Vec<_> = answers.collect();
+            let linked = fresh.iter().filter(|it| producer.knows(&self.memo.world, it.id));
+            let answers = linked.filter_map(|it| it.answer(&self.memo.world, &producer));
+            let mut answers: Vec<_> = answers.collect();
+            // The founders answer a newcomer once they know of it.
+            for founder in &fresh {
+                let (mut founder, world) = (founder.clone(), &self.memo.world);
+                if founder.knows(world, *id) {
+                    continue;
+                }
+                founder.learn(world, world.setup.joins(*id));
+                answers.extend(founder.answer(world, &producer));
+            }
             let outputs = producer.step(&mut self.memo.world, &answers);
             let (state, outputs) = self.memo.intern(producer, outputs);
             states.push(BTreeSet::from([state]));
@@ -155,7 +165,7 @@ impl Search {
     }
 
     /// Every answer that a producer in `state` could get to its challenge, if it needs any.
-    /// The operator's word counts as one.
+    /// The operator's word counts as one, and so does the first handover.
     fn answers(&mut self, state: ProducerState, reached: &Reached) -> BTreeSet<StepId> {
         if !self.memo.wants_answers(state) {
             return BTreeSet::new();
@@ -163,6 +173,9 @@ impl Search {
         let others = reached.states.iter().filter(|states| !states.contains(&state)).flatten();
         let mut steps: BTreeSet<_> =
             others.filter_map(|&other| self.memo.answer(other, state)).collect();
+        if !self.memo.world.bounds.changes.is_empty() {
+            steps.insert(self.memo.step(vec![Input::Learn(1)]));
+        }
         if self.memo.world.bounds.restarts.contains(&Disk::TrustedCopy)
             && self.memo.has_horizon(state)
         {
@@ -185,8 +198,9 @@ impl Search {
         {
             self.seen.extend(adversary.fork(world, phase).map(|_| thing));
         }
-        if adversary.certificates.iter().any(|proof| proof.phase == Phase::Finalize) {
-            self.seen.insert("final");
+        for proof in adversary.certificates.iter().filter(|it| it.phase == Phase::Finalize) {
+            let things = ["final", "final after a change", "final after two changes"];
+            self.seen.insert(things[proof.block.round.epoch() as usize]);
         }
         Ok(self.memo.steps_of(adversary))
     }
@@ -204,18 +218,28 @@ impl Search {
     }
 }
 
-/// A level forks only with `2 * quorum - n` liars. An old disk with no sign counts as one, but
+/// The fewest producers that two quorums have in common, of one committee or of two in a row.
+fn least_overlap(world: &World, phase: Phase) -> usize {
+    let all: Vec<_> = world.setup.known.iter().map(|it| it.latest()).collect();
+    let pairs = all.iter().zip(&all).chain(all.iter().zip(&all[1..]));
+    let overlaps = pairs.map(|(a, b)| a.quorum(phase) + b.quorum(phase) - a.size().max(b.size()));
+    overlaps.min().expect("there is a committee")
+}
+
+/// A level forks only if its quorums overlap in nothing but liars. An old disk with no sign counts as one, but
 /// alone it never forks a final block. A copy or an empty disk does not count. A trusted copy
 /// that has a horizon counts as an old disk, except that it never votes twice.
 fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), String> {
-    let (bounds, committee) = (world.bounds, &world.setup.committee);
+    let bounds = world.bounds;
     let count = |kind| bounds.restarts.iter().filter(|&&disk| disk == kind).count();
     let old_disks = count(Disk::Old) + count(Disk::TrustedCopy);
-    for (phase, quorum) in
-        [(Phase::Confirm, committee.majority()), (Phase::Finalize, committee.final_quorum())]
-    {
-        let tolerated = bounds.liars.len() + old_disks < 2 * quorum - bounds.producers
-            || phase == Phase::Finalize && bounds.liars.is_empty() && old_disks == 1;
+    for phase in [Phase::Confirm, Phase::Finalize] {
+        let faults = bounds.liars.len() + old_disks;
+        let is_lone_old_disk =
+            bounds.liars.is_empty() && old_disks == 1 && bounds.changes.is_empty();
+        let tolerated = faults == 0
+            || faults < least_overlap(world, phase)
+            || phase == Phase::Finalize && is_lone_old_disk;
         if let Some(fork) = adversary.fork(world, phase).filter(|_| tolerated) {
             return Err(format!("conflicting {phase:?} certificates for {fork:?}"));
         }

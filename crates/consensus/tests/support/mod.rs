@@ -5,24 +5,37 @@ use std::sync::Arc;
 
 use marrowgate_consensus::{Config, Record, Signer, leader};
 use marrowgate_types::{
-    Address, BatchHash, Block, BlockHash, BlockRef, Committee, Epochs, Genesis, Hash, Height,
-    Params, Producer, ProducerId, Round, Rules, SecretKey, Timestamp,
+    Address, BatchHash, Block, BlockHash, BlockRef, Change, Committee, Committees, Epochs, Genesis,
+    Hash, Height, Params, Producer, ProducerId, Round, Rules, SecretKey, Timestamp,
 };
 
 pub(crate) fn key(id: ProducerId) -> SecretKey {
     SecretKey::from_seed(Hash::of(&id.0.to_le_bytes()).0)
 }
 
+/// A change of one seat.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Seat {
+    Join,
+    Leave(u16),
+}
+
+fn producer(id: ProducerId) -> Producer {
+    Producer { name: id.to_string(), key: key(id).address() }
+}
+
 #[derive(Debug, Clone)]
 pub(crate) struct Setup {
     pub(crate) epochs: Epochs,
+    /// The founders.
     pub(crate) committee: Arc<Committee>,
+    /// For each epoch, what a producer knows once it has seen the handover to it.
+    pub(crate) known: Vec<Committees>,
     pub(crate) genesis: BlockRef,
 }
 
 impl Setup {
     pub(crate) fn new(producers: usize, params: Params) -> Self {
-        let producer = |id: ProducerId| Producer { name: id.to_string(), key: key(id).address() };
         let genesis = Genesis {
             name: "test".into(),
             time: Timestamp::ZERO,
@@ -31,17 +44,45 @@ impl Setup {
             producers: (0..).map(ProducerId).take(producers).map(producer).collect(),
             allocations: Vec::new(),
         };
-        let epochs = Epochs::new(&genesis);
-        let committee = Arc::new(epochs.committee().clone());
-        Self { epochs, committee, genesis: genesis.reference(Hash::ZERO) }
+        let (epochs, first) = (Epochs::new(&genesis), Committees::new(&genesis));
+        let committee = first.latest().clone();
+        Self { epochs, committee, known: vec![first], genesis: genesis.reference(Hash::ZERO) }
+    }
+
+    /// Adds an epoch.
+    pub(crate) fn plan(&mut self, seat: Seat) {
+        let change = match seat {
+            Seat::Join => Change::AddProducer(producer(ProducerId(self.everyone().count() as u16))),
+            Seat::Leave(id) => Change::RemoveProducer(key(ProducerId(id)).address()),
+        };
+        self.known.push(self.committees().then(&change));
+    }
+
+    /// Those of every epoch.
+    pub(crate) fn committees(&self) -> &Committees {
+        self.known.last().expect("there is a first epoch")
+    }
+
+    pub(crate) fn voters(&self, round: Round) -> &Committee {
+        self.committees().of(round).expect("the epoch was planned")
+    }
+
+    /// All who have a seat in any epoch.
+    pub(crate) fn everyone(&self) -> impl Iterator<Item = ProducerId> + Clone + use<> {
+        (0..).map(ProducerId).take(self.committees().latest().roster().len())
+    }
+
+    /// The first epoch in which `id` has a seat. It is no producer until it knows of that.
+    pub(crate) fn joins(&self, id: ProducerId) -> usize {
+        self.known.iter().position(|it| it.latest().has(id)).expect("it has a seat")
     }
 
     /// `start` must differ from one start of a producer to the next.
     pub(crate) fn config(&self, me: ProducerId, record: Option<Record>, start: u64) -> Config {
-        let (epochs, genesis) = (self.epochs.clone(), self.genesis);
-        let challenge = Hash::of(&start.to_le_bytes()).0;
+        let (committees, genesis) = (self.known[self.joins(me)].clone(), self.genesis);
+        let (challenge, slots) = (Hash::of(&start.to_le_bytes()).0, self.epochs.current().slots);
         let (signer, trust_disk) = (Signer::Blank, false);
-        Config { epochs, genesis, me, signer, record, challenge, trust_disk }
+        Config { committees, slots, genesis, me, signer, record, challenge, trust_disk }
     }
 
     /// Blocks that differ only in `content` are different blocks.
@@ -59,7 +100,8 @@ impl Setup {
             height: parent.height.next(),
             parent: parent.hash,
             time,
-            producer: leader(&self.committee, round),
+            producer: leader(self.committees().of(round).unwrap_or(&self.committee), round),
+            handover: None,
             continuations: Vec::new(),
             batches: vec![BatchHash(Hash::of(&content.to_le_bytes()).0)],
         }

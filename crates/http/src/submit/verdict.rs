@@ -181,6 +181,8 @@ fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {
         Expired { .. } => ErrorCode::Expired,
         CannotPay { .. } | AmountOverflow => ErrorCode::CannotPay,
         BadModule(_) => ErrorCode::BadModule,
+        CannotChange(_) | BadChange(_) => ErrorCode::CannotChange,
+        StepsPending => ErrorCode::Busy,
         Denied(_) => ErrorCode::Denied,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Address, Continuation, Rules, Timestamp, Transaction};
+use marrowgate_types::{Address, Continuation, Handover, Rules, Timestamp, Transaction};
 
 use crate::chain::versions::procedures;
 use crate::engine::block::Block;
@@ -116,9 +116,9 @@ impl Block {
 impl State {
     /// A child that names `rules`, in which nothing has run yet.
     fn child_under(&self, rules: Rules) -> Result<Block> {
-        let world = match rules {
-            Rules::CURRENT => self.current_world()?,
-            earlier => self.world_under(earlier)?,
+        let world = match rules == self.next_rules() {
+            true => self.current_world()?,
+            false => self.world_under(rules)?,
         };
         Block::after(self.ledger(), world, procedures(rules)?)
     }
@@ -163,6 +163,28 @@ impl Ledger {
         time: Timestamp,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Result<(State, Outcome)> {
+        self.finish_with(begun, time, None, transactions)
+    }
+
+    /// [`Self::finish_block`] with the time and the handover of `block`, which has no
+    /// [misfit](State::misfit).
+    pub fn finish_as<'a>(
+        &self,
+        begun: &Begun,
+        block: &marrowgate_types::Block,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+    ) -> Result<(State, Outcome)> {
+        self.finish_with(begun, block.time, block.handover.as_deref(), transactions)
+    }
+
+    /// [`Self::finish_block`] for a block that may carry a handover.
+    pub fn finish_with<'a>(
+        &self,
+        begun: &Begun,
+        time: Timestamp,
+        handover: Option<&Handover>,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+    ) -> Result<(State, Outcome)> {
         let mut block = begun.at(time)?;
         let (rulebook, procedures) = (block.world.rulebook, block.procedures);
         let known = transactions.into_iter().filter(|it| {
@@ -170,6 +192,7 @@ impl Ledger {
                 && (rulebook.has_members || it.body().key.is_none())
         });
         (procedures.finish)(&mut block, &(procedures.order)(known.collect()))?;
+        handover.map_or(Ok(()), |handover| block.world.hand_over(handover))?;
         block.seal()
     }
 
@@ -180,6 +203,6 @@ impl Ledger {
         block: &marrowgate_types::Block,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Result<(State, Outcome)> {
-        self.finish_block(&self.begin_as(block, parent)?, block.time, transactions)
+        self.finish_as(&self.begin_as(block, parent)?, block, transactions)
     }
 }

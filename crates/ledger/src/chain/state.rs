@@ -11,6 +11,7 @@ use marrowgate_vm::Module;
 use crate::chain::versions::bring_to;
 use crate::world::World;
 use crate::world::accounts::NonceUse;
+use crate::world::facts::Facts;
 use crate::world::storage::Space;
 use crate::world::upgrades::{Approval, Ran};
 use crate::{Board, Fault, Halt, Ledger, Limit, Result};
@@ -78,19 +79,20 @@ impl Ledger {
 
     /// A state that was checkpointed or synced.
     pub fn open_state(&self, root: Hash) -> Result<State> {
-        State::open(self, self.store().open(root).ok_or(Fault::UnknownRoot(root))?)
+        let tree = self.store().open(root).ok_or(Fault::UnknownRoot(root))?;
+        State::open(self, self.first_epoch(), tree)
     }
 }
 
 impl State {
     pub(crate) fn seal(ledger: &Ledger, mut world: World) -> Result<Self> {
-        Self::open(ledger, world.commit()?)
+        let tree = world.commit()?;
+        Self::open(ledger, &world.epochs, tree)
     }
 
     /// Every state is read back from its tree, so a node that restarts has nothing less.
-    pub(crate) fn open(ledger: &Ledger, tree: Tree) -> Result<Self> {
-        let (root, world) =
-            (tree.root(), World::open(ledger.genesis(), ledger.first_epoch(), &tree)?);
+    pub(crate) fn open(ledger: &Ledger, known: &Epochs, tree: Tree) -> Result<Self> {
+        let (root, world) = (tree.root(), World::open(ledger.genesis(), known, &tree)?);
         Ok(Self(Arc::new(Sealed {
             ledger: ledger.clone(),
             tree,
@@ -105,6 +107,15 @@ impl State {
         self.0.world.clone()
     }
 
+    pub(crate) fn facts(&self) -> &Facts {
+        &self.0.world.facts
+    }
+
+    /// The rules that any call which starts from now on runs under.
+    pub(crate) fn next_rules(&self) -> Rules {
+        self.epoch().rules.max(Rules::CURRENT)
+    }
+
     /// A copy as a block that names `rules` finds it.
     pub(crate) fn world_under(&self, rules: Rules) -> Result<World> {
         let mut world = self.world();
@@ -114,14 +125,14 @@ impl State {
 
     /// A copy under the current rules, which any call that starts from now on runs under.
     pub(crate) fn current_world(&self) -> Result<World> {
-        if self.rules() == Rules::CURRENT {
+        if self.rules() == self.next_rules() {
             return Ok(self.world());
         }
         // Readers who come together wait for one move, and do not each make it.
         let mut upgraded = self.0.upgraded.lock().unwrap_or_else(PoisonError::into_inner);
         match &*upgraded {
             Some(world) => Ok(world.clone()),
-            None => Ok(upgraded.insert(self.world_under(Rules::CURRENT)?).clone()),
+            None => Ok(upgraded.insert(self.world_under(self.next_rules())?).clone()),
         }
     }
 

@@ -16,6 +16,8 @@ pub(super) fn procedures(rules: Rules) -> Result<&'static Procedures> {
         Rules::SECOND => Ok(&rules2::PROCEDURES),
         Rules::THIRD => Ok(const { &Procedures::with(to_rules_3::SUCCESSION) }),
         Rules::FOURTH => Ok(const { &Procedures::with(to_rules_4::SUCCESSION) }),
+        #[cfg(debug_assertions)]
+        Rules::TRIAL => procedures(Rules::FOURTH),
         _ => Err(BAD_RULES),
     }
 }
@@ -28,7 +30,7 @@ pub(super) fn bring_to(world: &mut World, rules: Rules, modules: &Modules) -> Re
     }
     // A state passes through every version, except that rules 3 took one of rules 1 in a single step.
     let is_on_the_way = |&step: &Rules| step == rules || (Rules::THIRD..rules).contains(&step);
-    for step in Rules::ALL.into_iter().filter(|&step| step > from).filter(is_on_the_way) {
+    for step in Rules::ALL.iter().copied().filter(|&step| step > from).filter(is_on_the_way) {
         migrate(world, Rulebook::of(step)?, procedures(step)?, modules)?;
     }
     Ok(())

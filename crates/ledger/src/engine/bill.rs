@@ -53,6 +53,11 @@ impl Bill {
             Debits::new((body.sender, value), (payer, fees))
         };
         let prepaid = match &body.action {
+            // Producers need no coins to govern their chain.
+            Action::Change(step) => {
+                units = if world.is_free(body.sender, step)? { Units::ZERO } else { units };
+                Some(Amount::ZERO)
+            }
             // These make a row.
             Action::Keys(KeyChange::Claim { .. } | KeyChange::Add { .. })
             | Action::Guard { .. } => {

@@ -8,6 +8,7 @@ pub(crate) mod bill;
 pub(crate) mod block;
 mod calls;
 mod cancels;
+mod changes;
 mod guard;
 pub(crate) mod keys;
 pub(crate) mod ledger;

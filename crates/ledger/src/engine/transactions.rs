@@ -118,6 +118,9 @@ impl Block {
             (None, Action::Guard { motion, approval }) => {
                 self.guard(sender, motion, *approval)?.map(|it| kind = Some(Kind::Guard(it.into())))
             }
+            (None, Action::Change(step)) => {
+                self.world.take_step(sender, step)?.map_err(Cause::CannotChange)
+            }
             (None, Action::Reserve { contracts }) => self.reserve(sender, contracts)?,
             (None, &Action::Unreserve { contract }) => self.unreserve(sender, contract),
             (None, &Action::SetAuthority { contract, authority }) => {
@@ -236,6 +239,7 @@ impl Block {
         match &body.action {
             Action::Transfer { .. } | Action::TransferWithMemo { .. } => Kind::Transfer,
             Action::Keys(_) => Kind::Keys,
+            Action::Change(step) => Kind::Change { proposal: step.proposal(self.ledger.chain()) },
             Action::Guard { .. } => Kind::Guard(Box::default()),
             Action::ApproveUpgrade { .. } => Kind::ApproveUpgrade,
             Action::Deploy { .. } | Action::DeployUpgradable { .. } => {

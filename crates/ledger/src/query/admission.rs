@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use marrowgate_types::{
-    Action, Address, Amount, ChainId, MAX_CODE_BYTES, Nonce, Timestamp, Transaction,
+    Action, Address, Amount, BadChange, ChainId, MAX_CODE_BYTES, Nonce, Timestamp, Transaction,
 };
 
 use crate::engine::bill::Bill;
 use crate::world::World;
-use crate::{BadModule, Denial, Result, State};
+use crate::{BadModule, Denial, Obstacle, Result, State};
 
 /// Why a transaction would do nothing, or fail before its action ran. Amounts are in base units.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -30,6 +30,12 @@ pub enum Refusal {
     #[error("the module cannot be deployed: {0}")]
     BadModule(BadModule),
     #[error("{0}")]
+    CannotChange(Obstacle),
+    #[error("the change is refused: {0}")]
+    BadChange(BadChange),
+    #[error("this key has other transactions pending: try again when a block has held them")]
+    StepsPending,
+    #[error("{0}")]
     Denied(Denial),
 }
 
@@ -48,6 +54,10 @@ const MAX_REMEMBERED_ROWS: usize = 1 << 16;
 /// Nobody pays for validating a module that is then refused. So once an [`Admission`] has refused
 /// this much code, it takes deployments unseen, and a bad one pays for its size and fails in a block.
 const MAX_REFUSED_CODE_BYTES: usize = 2 * MAX_CODE_BYTES;
+
+/// A step towards a change is free, so no balance bounds how many a stolen key could send. Each
+/// therefore counts as reserving one base unit, and a sender may have this much reserved.
+const MAX_PENDING_STEPS: Amount = Amount(8);
 
 /// Judges transactions against one state. It remembers the rows that it reads, so a sender's later
 /// transactions cost no walk through the tree.
@@ -158,6 +168,14 @@ impl Admission {
         }
         if let Some(at) = body.expires.filter(|&at| now > at) {
             return Ok(Err(Refusal::Expired { at }));
+        }
+        if let Action::Change(step) = &body.action {
+            return Ok(match self.world.judge_step(body.sender, step, now)? {
+                Err((_, Some(why))) => Err(Refusal::BadChange(why)),
+                Err((obstacle, None)) => Err(Refusal::CannotChange(obstacle)),
+                Ok(_) if reserved >= MAX_PENDING_STEPS => Err(Refusal::StepsPending),
+                Ok(_) => Ok(Amount(1)),
+            });
         }
         let Some(mut debits) = bill.debits else { return Ok(Err(Refusal::AmountOverflow)) };
         if gets_no_refund {

@@ -1,6 +1,7 @@
 //! Answers questions about a state. Nothing here decides what a block does.
 
 pub(crate) mod admission;
+mod changes;
 mod forecast;
 mod hindsight;
 pub(crate) mod members;

@@ -110,10 +110,25 @@ const FOURTH: Rulebook = Rulebook {
     ..THIRD
 };
 
-const RULEBOOKS: &[Rulebook; Rules::ALL.len()] = &[FIRST, SECOND, THIRD, FOURTH];
+/// It raises one price, so that a node which ran a call under other rules would find another root.
+#[cfg(debug_assertions)]
+const TRIAL: Rulebook = {
+    let mut trial = Rulebook { rules: Rules::TRIAL, ..FOURTH };
+    trial.prices.transfer.base.0 += marrowgate_types::FUEL_PER_UNIT;
+    trial
+};
 
-/// That of the rules which every new block names.
-pub(crate) const CURRENT: &Rulebook = &RULEBOOKS[RULEBOOKS.len() - 1];
+const RULEBOOKS: &[Rulebook; Rules::ALL.len()] = &[
+    FIRST,
+    SECOND,
+    THIRD,
+    FOURTH,
+    #[cfg(debug_assertions)]
+    TRIAL,
+];
+
+/// That of [`Rules::CURRENT`].
+pub(crate) const CURRENT: &Rulebook = &FOURTH;
 
 impl Rulebook {
     pub(crate) fn of(rules: Rules) -> Result<&'static Self> {
@@ -146,6 +161,7 @@ impl Rulebook {
             | Action::DeployUpgradable { .. }
             | Action::Upgrade { .. }
             | Action::ApproveUpgrade { .. } => Rules::FOURTH,
+            Action::Change(_) => Rules::FOURTH,
         };
         since <= self.rules
     }

@@ -3,6 +3,7 @@
 //! The root tree has one entry. Its bytes are the header, and its links are the tables.
 
 pub(crate) mod accounts;
+pub(crate) mod changes;
 pub(crate) mod charter;
 pub(crate) mod contracts;
 pub(crate) mod facts;
@@ -134,14 +135,15 @@ impl World {
         Ok(world)
     }
 
-    pub(crate) fn open(genesis: &Genesis, first_epoch: &Epochs, root: &Tree) -> Result<Self> {
+    /// The `known` epochs are the first few of its branch.
+    pub(crate) fn open(genesis: &Genesis, known: &Epochs, root: &Tree) -> Result<Self> {
         let entry = root.get(ROOT_KEY)?.ok_or(Fault::Corrupt("root"))?;
         let (header, charter): (_, Option<Charter>) = decode_grown(&entry.bytes)?;
         if charter.as_ref().is_some_and(|charter| charter.rules == Rules::FIRST) {
             return Err(BAD_RULES);
         }
         let charter = charter.unwrap_or_else(|| Charter::of(genesis));
-        Self::assemble(header, charter, first_epoch.clone(), |link| match link {
+        Self::assemble(header, charter, known.clone(), |link| match link {
             _ if link as usize >= Link::Facts as usize && entry.link_count() <= link as usize => {
                 Ok(root.store().tree())
             }
@@ -156,15 +158,15 @@ impl World {
         tree: impl Fn(Link) -> Result<Tree>,
     ) -> Result<Self> {
         let Header { height, time, group_sizes, layers, lines } = header;
-        let rulebook = Rulebook::of(charter.rules)?;
+        let (rulebook, facts) = (Rulebook::of(charter.rules)?, Facts(tree(Link::Facts)?));
         let namesakes = rulebook.sets_namesakes_aside.then(|| tree(Link::Namesakes));
         let mut rows = Rows::new(tree(Link::Accounts)?, namesakes.transpose()?);
         rows.keeps_members_together = rulebook.has_members;
         Ok(Self {
             rulebook,
             charter: Arc::new(charter),
-            epochs,
-            facts: Facts(tree(Link::Facts)?),
+            epochs: facts.epochs(&epochs)?,
+            facts,
             paid: Paid(tree(Link::Paid)?),
             height,
             time,

@@ -74,6 +74,12 @@ impl Schedule {
             .any(|&size| u64::from(size) < params.block_units.0 / params.step_units.0)
     }
 
+    /// Whether a block under `params` could give a least step to every member of the fullest group.
+    pub(crate) fn fits(&self, params: &Params) -> bool {
+        let most = params.block_units.0 / params.step_units.0;
+        self.group_sizes.iter().all(|&size| u64::from(size) <= most)
+    }
+
     /// Joins the smallest group, which must have room.
     pub(crate) fn join(&mut self) -> Group {
         let groups = (0..).zip(&mut self.group_sizes);

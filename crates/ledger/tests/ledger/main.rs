@@ -1,6 +1,7 @@
 //! The ledger as its callers see it.
 
 mod authority;
+mod changes;
 mod costs;
 mod crowd;
 mod cuts;

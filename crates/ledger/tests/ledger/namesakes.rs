@@ -38,7 +38,7 @@ fn chunks_to(chain: &Sandbox, address: Address, balance: Amount) -> usize {
 
 #[test]
 fn dust_under_rules_3_makes_no_account_lie_deep_and_earlier_dust_changes_no_answer() {
-    for rules in Rules::ALL {
+    for &rules in Rules::ALL.iter().filter(|&&it| it <= Rules::CURRENT) {
         let mut chain = Sandbox::under_first_rules(Params::default());
         chain.go_on_under(rules);
         let (early, late, funds) = (Sandbox::user(70), Sandbox::user(71), Amount(1 << 40));

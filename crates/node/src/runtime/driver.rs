@@ -80,7 +80,13 @@ pub(super) struct Links {
 impl Links {
     async fn take(&self, from: Peer, frame: &[u8], room: FramePermit) -> Result<(), BadMessage> {
         let message = Message::decode(frame)?;
-        let claims = self.verifier.claims(from, &message)?;
+        let claims = match self.verifier.claims(from, &message) {
+            Err(error) if error.is_untimely() => {
+                tracing::debug!(%from, %error, "passing over a message");
+                return Ok(());
+            }
+            claims => claims?,
+        };
         let holds = match &message {
             _ if claims.is_empty() => true,
             _ if room.paced => self.follower_checker.all_hold(claims).await,
@@ -96,7 +102,7 @@ impl Links {
     }
 
     fn peer(&self, key: Address) -> Peer {
-        Peer::of(&self.epochs.current().committee, key)
+        self.epochs.committees().peer(key)
     }
 
     fn report(&self, event: Event) {
@@ -129,8 +135,11 @@ pub(super) struct Driver {
     pub(super) replica: Replica,
     pub(super) epochs: SharedEpochs,
     pub(super) inputs: mpsc::Receiver<Input>,
-    /// What concerns followers, in order. Only a producer has this.
-    pub(super) deferred: Option<VecDeque<Input>>,
+    /// What concerns followers, in order. Only a producer puts that off.
+    pub(super) deferred: VecDeque<Input>,
+    pub(super) is_producer: bool,
+    /// What is to be started when this node first has a seat.
+    pub(super) on_seat: Option<Box<dyn FnOnce() + Send>>,
     pub(super) transport: Arc<Transport>,
     pub(super) workers: Workers,
     pub(super) views: watch::Sender<Arc<View>>,
@@ -172,22 +181,21 @@ impl Driver {
 
     /// Waits for inputs, but not past the replica's deadline.
     fn next_burst(&mut self) -> Vec<Input> {
-        let idle = self.deferred.as_ref().is_none_or(VecDeque::is_empty);
+        let idle = self.deferred.is_empty();
         let wait = Duration::from_millis(self.replica.deadline().ms_since(moment()));
         let first = idle.then(|| self.inputs.recv_timeout(wait.min(REFRESH_GAP)).ok()).flatten();
         let mut burst = Vec::new();
         for input in first.into_iter().chain(self.inputs.try_iter()) {
-            match &mut self.deferred {
-                Some(deferred) if input.concerns_follower() => deferred.push_back(input),
-                _ => burst.push(input),
+            // Those that were put off before a seat was lost keep their place.
+            match (self.is_producer || !idle) && input.concerns_follower() {
+                true => self.deferred.push_back(input),
+                false => burst.push(input),
             }
             if burst.len() == MAX_BURST {
                 break;
             }
         }
-        if let Some(deferred) = &mut self.deferred {
-            burst.extend(deferred.drain(..deferred.len().min(MAX_DEFERRED_BURST)));
-        }
+        burst.extend(self.deferred.drain(..self.deferred.len().min(MAX_DEFERRED_BURST)));
         burst
     }
 
@@ -256,23 +264,22 @@ impl Driver {
     /// share a packet.
     fn send(&self, sends: &mut Vec<(Peer, Packet)>) {
         sends.sort_by_key(|(peer, packet)| (packet.lane as usize, *peer));
+        let committees = self.epochs.committees();
         for (peer, Packet { lane, bytes }) in sends.drain(..) {
-            self.transport.send(self.key_of(peer), lane as usize, &bytes);
+            let key = committees.key(peer).expect("a peer was once a key");
+            self.transport.send(key, lane as usize, &bytes);
         }
     }
 
     fn publish(&mut self, updates: &[Update]) {
         let view = Arc::new(self.replica.view());
+        self.is_producer = view.producer.is_some();
+        self.on_seat.take_if(|_| view.producer.is_some()).into_iter().for_each(|start| start());
         self.narrator.observe(&view, updates);
         self.views.send_replace(view);
     }
 
     fn key_of(&self, peer: Peer) -> Address {
-        match peer {
-            Peer::Producer(id) => {
-                self.epochs.current().committee.key(id).expect("a peer was once a key")
-            }
-            Peer::Follower(key) => key,
-        }
+        self.epochs.committees().key(peer).expect("a peer was once a key")
     }
 }

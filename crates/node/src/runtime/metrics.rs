@@ -45,7 +45,7 @@ impl Gauges {
             ("round", "The node's round", view.round.0),
             ("confirmed_height", "The last confirmed block", view.confirmed.block.height.0),
             ("final_height", "The last final block", view.finalized.block.height.0),
-            ("producers", "The producers in the genesis", committee.size() as u64),
+            ("producers", "The producers that have a seat", committee.size() as u64),
             ("final_quorum", "The votes that make a block final", committee.final_quorum() as u64),
             (
                 "step_gap_blocks",

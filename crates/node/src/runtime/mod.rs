@@ -41,7 +41,7 @@ use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use marrowgate_process::{Checker, Gather, Priority, clocks, ignore_hangups, pool};
 use marrowgate_replica::{
-    Config, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSION, Replica,
+    Config, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS, Replica,
 };
 use marrowgate_state::StateError;
 use marrowgate_types::Epochs;
@@ -205,9 +205,11 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
     let mut config = home.replica_config(&settings)?;
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
+    config.latest_rules = crate::latest_rules();
     config.ignore_followers = options.ignore_followers;
     (config.trust_disk, config.has_started) = (options.trust_disk, home.has_started()?);
-    if is_founder {
+    // Any node that can be dialled may be given a seat while it runs.
+    if is_founder || config.advertise.is_some() {
         let folder = options.marks.as_deref();
         config.marks = home.mark_places(folder, &config.genesis, config.key.address())?;
         keep_marks_synced(config.marks.clone())?;
@@ -252,10 +254,8 @@ async fn serve(
     if let Some(listener) = peer_listener {
         handshakes.spawn(driver.transport.clone().listen(listener));
     }
-    if view.producer.is_some() {
-        let seeds = settings.peers.seeds.clone();
-        tokio::spawn(driver.transport.clone().maintain_mesh(seeds, home.addresses_file()));
-    }
+    let seeds = settings.peers.seeds.clone();
+    tokio::spawn(driver.transport.clone().maintain_mesh(seeds, home.addresses_file()));
     drop(view);
     tokio::spawn(room::watch(home.data()));
     let (halt, mut halted) = oneshot::channel();
@@ -338,7 +338,7 @@ impl Parts<'_> {
         let limits =
             ConnectionLimits::new(marrowgate_http::files_left(self.settings.api.max_connections));
         let transport =
-            Transport::new(key, epochs.clone(), book, PROTOCOL_VERSION, pools, limits, links);
+            Transport::new(key, epochs.clone(), book, PROTOCOL_VERSIONS, pools, limits, links);
 
         let mut registry = Registry::default();
         let ours = registry.sub_registry_with_prefix("marrowgate");
@@ -350,16 +350,21 @@ impl Parts<'_> {
             .map(|point| Trap::set(point, views.clone(), self.options.finish_log));
         let sync_time = vitals::SyncTime::default();
         let workers = Workers::start(&input_sender, &batch_checker, trap, &sync_time, ours)?;
-        if is_producer {
-            vitals::start(sync_time, transport.clone(), input_sender.clone())?;
-        }
+        let (links, vitals) = (transport.clone(), input_sender.clone());
+        let measure = move || {
+            if let Err(error) = vitals::start(sync_time, links, vitals) {
+                tracing::warn!(%error, "this producer cannot measure its machine");
+            }
+        };
 
         let sender = input_sender.clone();
         // Without a replica the process is ending.
         let send = move |input: marrowgate_http::Input| drop(sender.send(input.into()));
         let handle = Handle::new(genesis.clone(), &replica, views, registry, send);
         let driver = Driver {
-            deferred: is_producer.then(Default::default),
+            deferred: Default::default(),
+            is_producer,
+            on_seat: Some(Box::new(measure)),
             replica,
             epochs,
             inputs,

@@ -35,7 +35,7 @@ pub(super) fn write(out: &mut DescriptorEncoder<'_>, view: &View) -> fmt::Result
             figures::write(out, name, help, ConstGauge::new(i64::from(view.margin(quorum))))?;
         }
     }
-    if let Some(error_ms) = view.producer.and_then(|me| view.producers[me.index()].clock_error_ms) {
+    if let Some(error_ms) = view.own_health().and_then(|it| it.clock_error_ms) {
         let help = "How far this node's clock is ahead of the time that the producers keep";
         figures::write(out, "clock_error_seconds", help, seconds(error_ms))?;
     }

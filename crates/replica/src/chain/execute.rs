@@ -44,8 +44,12 @@ fn execute(
     if block.time < parent.next_slot_start() {
         return Ok(Stage::Invalid("its time is not in a later slot than its parent's"));
     }
-    if block.rules < parent.rules() {
-        return Ok(Stage::Invalid("it names earlier rules than its parent"));
+    if let Some(reason) = parent.misfit(block)? {
+        return Ok(Stage::Invalid(reason));
+    }
+    let weight: Units = batches.iter().map(|batch| batch.weight(parent.params())).sum();
+    if weight > parent.params().ordinary_units {
+        return Ok(Stage::Invalid("its transactions weigh too much"));
     }
     if block.extensions > 0 && !parent.allows_extensions(block.rules, block.time) {
         return Ok(Stage::Invalid("it ends a halt, and names extensions"));
@@ -61,7 +65,7 @@ fn execute(
         return Ok(Stage::Invalid("its continuations are not those that are due"));
     }
     let transactions = batches.iter().flat_map(|batch| batch.transactions());
-    let (state, outcome) = ledger.finish_block(begun, block.time, transactions)?;
+    let (state, outcome) = ledger.finish_as(begun, block, transactions)?;
     Ok(Stage::Executed(Executed { batches, state, outcome: Arc::new(outcome) }))
 }
 
@@ -123,8 +127,9 @@ impl Chain {
                 });
             }
             (Stage::Wanted, Stored::No) => {
-                candidate
-                    .gather(around.io.params, around.io.uptime_ms, |hash| around.batches.get(hash));
+                candidate.gather(around.io.roomiest, around.io.uptime_ms, |hash| {
+                    around.batches.get(hash)
+                });
             }
             _ => {}
         }

@@ -24,7 +24,7 @@ impl Chain {
         for &hash in &self.gathering {
             let changed = self.tree.changed;
             let Some(candidate) = self.tree.get_mut(hash) else { continue };
-            let taken = candidate.offer(batch, io.params);
+            let taken = candidate.offer(batch, io.roomiest);
             if let Stage::Gathering(gathering) = &mut candidate.stage {
                 gathering.progress_ms = if taken { io.uptime_ms } else { gathering.progress_ms };
                 self.tree.changed = changed;

@@ -14,9 +14,9 @@ use marrowgate_disk::{Disk, DiskError};
 use marrowgate_ledger::{Fault, Ledger, State};
 use marrowgate_state::{Options, StateError, Store};
 use marrowgate_store::segments::Location;
-use marrowgate_store::{Checkpoint, CheckpointList};
+use marrowgate_store::{Checkpoint, CheckpointList, has_vote_record};
 use marrowgate_store::{Entry, intact};
-use marrowgate_types::{BYTES_PER_UNIT, Block, BlockRef, Height, Params};
+use marrowgate_types::{BYTES_PER_UNIT, Block, BlockRef, Height, Params, ProducerId};
 
 use crate::chain::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
 use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
@@ -47,6 +47,13 @@ impl Reads {
         Self { disk: disk.clone(), failed_before: disk.failed_reads(), is_only_copy }
     }
 
+    /// Takes note that the others may have left since the genesis.
+    fn follow(&mut self, chain: &Trunk, config: &Config) {
+        let committee = &chain.confirmed().state.epoch().committee;
+        self.is_only_copy |=
+            committee.size() == 1 && committee.id_of(config.key.address()).is_some();
+    }
+
     /// Stops the start if going on would do without the only copy of something.
     pub(crate) fn check(&self) -> Result<(), Halt> {
         let has_failed = self.disk.failed_reads() > self.failed_before;
@@ -62,7 +69,7 @@ fn unread() -> Halt {
 pub(crate) fn recover(
     disk: &Arc<dyn Disk>,
     config: &Config,
-    reads: &Reads,
+    reads: &mut Reads,
 ) -> Result<Recovered, Halt> {
     let Config { genesis, settings, pack_bytes, .. } = config;
     let saved = CheckpointList::load(&**disk, genesis)?;
@@ -75,7 +82,13 @@ pub(crate) fn recover(
     if saved.is_none() && log.is_partial() {
         return Err(unread());
     }
-    let blocks = BlockStore::open(disk, log.clone(), &config.archive_options())?;
+    let mut archive = config.archive_options();
+    // Only the state tells whether it has joined since the genesis. Until that is open, one that has
+    // voted deletes no more than a producer may.
+    if archive.me.is_none() && has_vote_record(&**disk)? {
+        archive.me = Some(ProducerId(u16::MAX));
+    }
+    let blocks = BlockStore::open(disk, log.clone(), &archive)?;
     // This comes before any write that must succeed, since the disk may be full.
     saved.iter().try_for_each(|manifest| blocks.make_room(manifest, None))?;
     let options = Options { cache_bytes: settings.cache_bytes, pack_bytes: *pack_bytes };
@@ -85,8 +98,10 @@ pub(crate) fn recover(
     let log_final = manifest.final_height().max(log.finalized());
     blocks.doubt_above(log_final)?;
     let mut chain = open_chain(&mut manifest, ledger, &log)?;
+    reads.follow(&chain, config);
     reads.check()?;
     let replayed_bytes = replay(&mut chain, ledger, &blocks, settings)?;
+    reads.follow(&chain, config);
     restore_finality(&mut chain, ledger, &log)?;
     let (finalized, head) = (chain.finalized().block, chain.confirmed().block.height);
     let last_logged = log.entry(*log.heights().end())?;

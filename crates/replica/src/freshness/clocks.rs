@@ -56,6 +56,7 @@ struct LastBlock {
 #[derive(Debug)]
 pub(super) struct Clocks {
     me: ProducerId,
+    producers: usize,
     majority: usize,
     readings: Vec<Option<Reading>>,
     /// How far the clock that is followed is ahead of this node's.
@@ -80,12 +81,25 @@ pub(super) struct Clocks {
 
 impl Clocks {
     pub(super) fn new(committee: &Committee, me: ProducerId) -> Self {
-        Self::among(committee.size(), committee.majority(), me)
+        let mut clocks = Self::among(committee.size(), committee.majority(), me);
+        clocks.seat(committee);
+        clocks
+    }
+
+    /// Counts the clocks of `committee` from now on.
+    pub(super) fn seat(&mut self, committee: &Committee) {
+        (self.producers, self.majority) = (committee.size(), committee.majority());
+        self.readings.resize(committee.roster().len(), None);
+        self.reports.resize(committee.roster().len(), None);
+        for (id, reading) in (0..).map(ProducerId).zip(&mut self.readings) {
+            reading.take_if(|_| !committee.has(id));
+        }
     }
 
     fn among(producers: usize, majority: usize, me: ProducerId) -> Self {
         Self {
             me,
+            producers,
             majority,
             readings: vec![None; producers],
             correction_ms: 0,
@@ -184,7 +198,7 @@ impl Clocks {
         let slots = |ms: u64| ms.saturating_add(slot_ms / 4) / slot_ms;
         let lead = slots(shows(self.correction_ms).ms_since(chain));
         let is_near = lead <= slots(self.correction_ms.abs_diff(clocks[spare])) / 3;
-        let are_many = clocks.len() - behind > (self.readings.len() - self.majority).max(1);
+        let are_many = clocks.len() - behind > (self.producers - self.majority).max(1);
         self.held_back_ms = if passes_over && !are_many && !is_near { lead * slot_ms } else { 0 };
         self.doubts_until_ms = None;
         let kept = self.kept(now, uptime_ms);

@@ -25,6 +25,14 @@ impl Timekeeper {
         Self { clocks, upstream_time: None, upstream_doubts_time: false }
     }
 
+    /// Takes the seats as they are now.
+    pub(crate) fn seat(&mut self, committee: &Committee, me: Peer) {
+        match (&mut self.clocks, me.producer()) {
+            (Some(clocks), Some(_)) => clocks.seat(committee),
+            _ => self.clocks = Self::new(committee, me).clocks,
+        }
+    }
+
     /// The time that is kept when this node's own clocks show `now`.
     pub(crate) fn time(&mut self, now: Now, uptime_ms: u64) -> Timestamp {
         let Now { wall, steady } = now;
@@ -73,6 +81,7 @@ impl Timekeeper {
             self.upstream_doubts_time = pulse.doubts_time;
         }
         let (clocks, me, peer) = (self.clocks.as_mut()?, io.me.producer()?, from.producer()?);
+        let name = io.committee.name(peer)?;
         clocks.measure(peer, reading, now.wall, io.uptime_ms);
         let describe = |error_ms: i64| {
             let way = if error_ms > 0 { "fast" } else { "slow" };
@@ -85,7 +94,6 @@ impl Timekeeper {
             );
         }
         if let Some(error) = clocks.report(peer, io.uptime_ms).map(describe) {
-            let name = &io.committee.names()[peer.index()];
             tracing::warn!("the clock of producer {name:?} is {error}: tell its operator");
         }
         Some((peer, reading.1))

@@ -99,7 +99,8 @@ impl Follower {
     pub(crate) fn may_run(&mut self, block: &Block, certified: BlockRef) -> bool {
         let count = if self.proposals.0 == certified.round { self.proposals.1 } else { 0 };
         let follows = (block.parent, block.height) == (certified.hash, certified.height.next());
-        let is_near = (1..=NEAR_ROUNDS).contains(&block.round.0.saturating_sub(certified.round.0));
+        let last = certified.round.0.max(Round::first_of(block.round.epoch()).0.saturating_sub(1));
+        let is_near = (1..=NEAR_ROUNDS).contains(&block.round.0.saturating_sub(last));
         let may_run = follows && is_near && count < MAX_PROPOSALS;
         self.proposals = (certified.round, count + u8::from(may_run));
         may_run

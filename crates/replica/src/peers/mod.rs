@@ -73,6 +73,9 @@ pub(crate) struct Link {
     /// How often it has asked for a place since the last heartbeat.
     pub(crate) joins: u32,
     pub(crate) flushes: Flushes,
+    /// Whether it has sent a status since it was last shown handovers, and when it may be again.
+    pub(crate) wants_handovers: bool,
+    pub(crate) handovers_ms: u64,
     /// What the driver was last told, if anything.
     pub(crate) pace: Option<Option<Pace>>,
 }

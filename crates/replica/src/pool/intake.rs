@@ -29,7 +29,7 @@ const REST_FACTOR: u64 = 2;
 const LONGEST_REST_MS: u64 = 10;
 
 pub(super) struct Intake {
-    inbox: Arc<Mutex<Inbox>>,
+    pub(super) inbox: Arc<Mutex<Inbox>>,
     pub(super) pool: Pool,
     queued: Vec<Submission>,
     queued_bytes: usize,

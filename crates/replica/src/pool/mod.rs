@@ -47,7 +47,7 @@ use crate::chain::tree::Trunk;
 use crate::io::Io;
 use crate::limits::{blocks_in, relayed_cancel_blocks_left};
 use crate::peers::{Link, Peers};
-use crate::pool::inbox::{BULKY_BYTES, Inbox, Load, Source};
+use crate::pool::inbox::{BULKY_BYTES, Inbox, Load, Pending, Source};
 use crate::{Action, BlockLog, Config, Exchange, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool};
 
 /// The most receipts that are kept from followers. An honest one has far fewer flights.
@@ -148,6 +148,7 @@ impl Mempool {
     pub(crate) fn open(
         config: &Config,
         epoch: &Arc<Epoch>,
+        me: Peer,
         disk: &Arc<dyn Disk>,
         log: &BlockLog,
         confirmed: Height,
@@ -156,7 +157,6 @@ impl Mempool {
             block.height <= confirmed
                 && matches!(log.entry(block.height), Ok(Some(it)) if it.block == *block)
         };
-        let me = Peer::of(&epoch.committee, config.key.address());
         let inbox =
             Inbox::open(disk.clone(), epoch.clone(), me, config.settings.pool_bytes, logged)?;
 
@@ -188,17 +188,28 @@ impl Mempool {
         let link = (peer, around.peers.links[&peer].since_ms);
         if self.upstream.replace(link).is_some_and(|last| last != link) {
             let pool = self.pool();
-            around.run(
-                JobKind::Settle,
-                move || Ok(pool.being_sent()),
-                |mempool, around, mut pending| {
-                    let unsent = mempool.custody.unsent();
-                    pending.retain(|it| !unsent.contains(&it.transaction.id()));
-                    mempool.outbox = Outbox::new(mempool.pool());
-                    mempool.outbox.extend(pending, around.io.uptime_ms);
-                },
-            );
+            Self::send_again(around, move || pool.being_sent());
         }
+    }
+
+    /// What it has sent on may have gone no further, whether it has got a seat or lost one.
+    pub(crate) fn change_role(&mut self, around: &mut Around<'_>) {
+        let (inbox, me) = (self.intake.inbox.clone(), around.io.me);
+        let height = around.chain.confirmed().block.height;
+        Self::send_again(around, move || inbox.lock().change_role(me, height));
+    }
+
+    fn send_again(around: &mut Around<'_>, find: impl FnOnce() -> Vec<Pending> + Send + 'static) {
+        around.run(
+            JobKind::Settle,
+            move || Ok(find()),
+            |mempool, around, mut pending| {
+                let unsent = mempool.custody.unsent();
+                pending.retain(|it| !unsent.contains(&it.transaction.id()));
+                mempool.outbox = Outbox::new(mempool.pool());
+                mempool.outbox.extend(pending, around.io.uptime_ms);
+            },
+        );
     }
 
     pub(crate) fn receive(&mut self, around: &mut Around<'_>, from: Peer, message: Exchange) {

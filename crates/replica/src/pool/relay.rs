@@ -122,7 +122,8 @@ impl Mempool {
         let Label { batch, author, length, .. } = piece.label;
         let is_mine = around.io.me == Peer::Producer(piece.relay);
         let from_author = from == Peer::Producer(author);
-        if is_mine != from_author || around.io.me == Peer::Producer(author) {
+        let is_current = u64::from(piece.label.epoch) == around.io.committee.epoch();
+        if !is_current || is_mine != from_author || around.io.me == Peer::Producer(author) {
             return;
         }
         if from_author {

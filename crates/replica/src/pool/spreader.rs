@@ -60,15 +60,17 @@ struct Recipient {
 struct Lately {
     own: usize,
     all: usize,
-    halvings: u64,
+    /// The uptime up to which they have been halved.
+    at_ms: u64,
     /// When this producer last sealed after having been light.
     began_ms: u64,
 }
 
 impl Lately {
     fn at(&mut self, io: &Io<'_>) -> &mut Self {
-        let halvings = io.uptime_ms / io.params.block_time_ms.max(HALF_LIFE_MS);
-        let shift = (halvings - std::mem::replace(&mut self.halvings, halvings)).min(63);
+        let half_life_ms = io.params.block_time_ms.max(HALF_LIFE_MS);
+        let before_ms = std::mem::replace(&mut self.at_ms, io.uptime_ms);
+        let shift = (io.uptime_ms / half_life_ms - before_ms / half_life_ms).min(63);
         (self.own, self.all) = (self.own >> shift, self.all >> shift);
         self
     }
@@ -122,7 +124,7 @@ impl Spreader {
         let (own, all) = (lately.own + bytes, lately.all + bytes);
         let needed = relays.div_ceil(2).max(least_needed(around.io.producers));
         let busy = own > BUSY_BYTES && own * relays > BUSY_COPIES * all;
-        (busy && 4 * needed <= 3 * relays).then_some(needed)
+        (busy && 4 * needed <= 3 * relays && needed < around.io.producers).then_some(needed)
     }
 
     /// Authors who begin together each see only their own batches, until the others' have come.
@@ -190,7 +192,7 @@ impl Spreader {
             around.io.send(lacking, &Message::Batches(vec![batch.clone()]));
             return bytes;
         };
-        for piece in Piece::cut(batch, needed, around.io.producers) {
+        for piece in Piece::cut(batch, needed, around.io.committee) {
             let relay = Peer::Producer(piece.relay);
             if self.recipients.contains_key(&relay) {
                 around.io.send(vec![relay], &Message::Mempool(Exchange::Piece(Arc::new(piece))));

@@ -4,14 +4,20 @@
 //! certified block's batches, because the certificate shows that a majority did. Followers show only
 //! certified blocks, so they check no batch that they are fed.
 
-use marrowgate_ledger::check_chain;
-use marrowgate_types::{Block, Certificate, Claim, Epoch, Phase, SharedEpochs, Transaction};
+use std::sync::Arc;
+
+use marrowgate_ledger::{check_chain, handover_claims};
+use marrowgate_types::{
+    Address, BadCertificate, Block, Certificate, Claim, Committees, Handover, Height, Phase,
+    ProducerId, SharedEpochs, Transaction,
+};
 
 use crate::chain::batches::{CANCEL_KINDS, Checked};
 use crate::limits::{
-    MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HOLDS, MAX_RECEIPTS,
-    MAX_REFERRALS, batch_weight,
+    MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HANDOVERS, MAX_HOLDS,
+    MAX_RECEIPTS, MAX_REFERRALS, batch_weight,
 };
+use crate::wire::piece::Piece;
 use crate::{
     BadMessage, Endpoint, Exchange, HeldBatch, Message, Peer, Pool, Refusal, Request, Response,
     Tending,
@@ -21,9 +27,11 @@ use crate::{
 #[derive(Debug, Clone)]
 pub struct Verifier {
     pub(crate) epochs: SharedEpochs,
-    pub(crate) is_producer: bool,
-    /// Whether it may take blocks from followers, as a producer does only on `--trust-disk`.
-    pub(crate) asks_followers: bool,
+    /// This node's, by which it has a seat or not.
+    pub(crate) key: Address,
+    /// Whether it may take blocks from followers although it is a producer.
+    pub(crate) trusts_disk: bool,
+    pub(crate) segment_blocks: u64,
     /// What has been checked before, and is not checked again.
     pub(crate) pool: Pool,
     pub(crate) checked: Checked,
@@ -34,6 +42,11 @@ type Claims = Result<Vec<Claim>, BadMessage>;
 
 fn require(condition: bool, otherwise: &'static str) -> Result<(), BadMessage> {
     condition.then_some(()).ok_or(BadMessage::Malformed(otherwise))
+}
+
+/// The same for what depends on who has a seat, about which two honest nodes may differ for a while.
+fn require_seats(condition: bool, otherwise: &'static str) -> Result<(), BadMessage> {
+    condition.then_some(()).ok_or(BadMessage::Misplaced(otherwise))
 }
 
 fn short<'a>(endpoints: impl IntoIterator<Item = &'a Endpoint>) -> Result<(), BadMessage> {
@@ -70,11 +83,14 @@ impl Verifier {
 
     /// Checks everything but the signatures, and returns those for the caller to check.
     pub fn claims(&self, from: Peer, message: &Message) -> Claims {
+        let committees = &self.epochs.committees();
+        let is_producer = committees.peer(self.key).producer().is_some();
+        let asks_followers = !is_producer || self.trusts_disk;
         match message {
             Message::Consensus(message) => {
-                let allowed = self.is_producer && from.producer().is_some();
-                require(allowed, "only producers take part in consensus")?;
-                let mut claims = message.claims(&self.epochs.get())?;
+                let allowed = is_producer && from.producer().is_some();
+                require_seats(allowed, "only producers take part in consensus")?;
+                let mut claims = message.claims(committees)?;
                 self.verified.sift(&mut claims);
                 return Ok(claims);
             }
@@ -91,39 +107,47 @@ impl Verifier {
                     let may_pass_on = CANCEL_KINDS.contains(&batch.kind());
                     from.producer().is_some_and(|sender| sender == batch.author() || may_pass_on)
                 };
-                require(
-                    !self.is_producer || batches.iter().all(allowed),
+                require_seats(
+                    !is_producer || batches.iter().all(allowed),
                     "producers take batches only from the author, but for cancels",
                 )?;
-                return self.batches(batches, self.is_producer);
+                return self.batches(committees, batches, is_producer);
             }
             Message::Transactions(transactions)
             | Message::Mempool(Exchange::Keep { transactions, .. }) => {
                 return self.transactions(transactions);
             }
             Message::Certified { certificate, block } => {
-                let is_offer = self.asks_followers && from.producer().is_none();
-                require(!self.is_producer || is_offer, "only followers are fed")?;
-                return self.certificate(certificate, block.as_deref());
+                let is_offer = asks_followers && from.producer().is_none();
+                require_seats(!is_producer || is_offer, "only followers are fed")?;
+                return Self::certificate(committees, certificate, block.as_deref());
             }
             Message::Flush { .. } | Message::Flushed(_) => {
-                require(self.is_producer && from.producer().is_some(), "only producers flush")?;
+                require_seats(is_producer && from.producer().is_some(), "only producers flush")?;
             }
             Message::Archive(message) => {
-                let claims =
-                    message.claims(&self.epochs.current().committee, from, self.is_producer);
+                // The committee that made a segment's last block final is the first that can seal it.
+                let first_sealers = |segment: u64| {
+                    let last =
+                        Height(segment.saturating_add(1).saturating_mul(self.segment_blocks));
+                    self.epochs.get().at(last).number as usize
+                };
+                let claims = message.claims(committees, first_sealers, from, is_producer);
                 return claims
-                    .ok_or(BadMessage::Malformed("a message about old blocks is not in order"));
+                    .ok_or(BadMessage::Misplaced("a message about old blocks is not in order"));
+            }
+            Message::Handovers { handovers, settled } => {
+                return Self::handovers(committees, handovers, settled.as_deref());
             }
             Message::Join(_) | Message::Tending(Tending::Move) => {
-                require(from.producer().is_none(), "only followers join")?
+                require_seats(from.producer().is_none(), "only followers join")?
             }
             Message::Tending(Tending::Proposed(block)) => {
-                require(!self.is_producer, "only followers are fed")?;
-                require(
-                    self.epochs.get().at(block.height).committee.key(block.producer).is_some(),
-                    "a block has no such leader",
-                )?;
+                require_seats(!is_producer, "only followers are fed")?;
+                let epoch = block.round.epoch();
+                let leaders =
+                    committees.of(block.round).ok_or(BadCertificate::UnknownEpoch(epoch))?;
+                require(leaders.has(block.producer), "a block has no such leader")?;
             }
             Message::Tending(Tending::Holds(names)) => {
                 require(names.len() <= MAX_HOLDS, "too many batches are named")?
@@ -139,11 +163,7 @@ impl Verifier {
                 require(hashes.len() <= MAX_CHUNKS_ASKED, "too many chunks are asked for")?;
             }
             Message::Mempool(Exchange::Piece(piece)) => {
-                let sender = from.producer().filter(|_| self.is_producer);
-                let sound = sender.is_some_and(|it| {
-                    piece.is_well_formed(it, self.epochs.current().committee.size())
-                });
-                require(sound, "a piece is malformed, or not from its author or its relay")?;
+                Self::piece(committees, piece, from.producer().filter(|_| is_producer))?;
             }
             Message::Mempool(Exchange::Receipts(names)) => {
                 require(names.len() <= MAX_RECEIPTS, "there are too many receipts")?;
@@ -154,42 +174,83 @@ impl Verifier {
             | Message::Tending(Tending::Beat)
             | Message::Pulse(_) => {}
             Message::Reply { response, .. } => {
-                let asked = self.asks_followers || from.producer().is_some();
-                require(asked, "producers ask nothing of followers")?;
-                return self.response(response);
+                let asked = asks_followers || from.producer().is_some();
+                require_seats(asked, "producers ask nothing of followers")?;
+                return self.response(committees, response);
             }
         }
         Ok(Vec::new())
     }
 
-    fn response(&self, response: &Response) -> Claims {
+    fn handovers(
+        committees: &Committees,
+        handovers: &[Arc<Handover>],
+        settled: Option<&Certificate>,
+    ) -> Claims {
+        require(handovers.len() <= MAX_HANDOVERS, "there are too many handovers")?;
+        let (later, mut claims) = handover_claims(committees, handovers.iter().map(|it| &**it))?;
+        if let Some(settled) = settled {
+            require(settled.phase == Phase::Finalize, "an epoch is settled by a final block")?;
+            claims.extend(Self::certificate(&later, settled, None)?);
+        }
+        Ok(claims)
+    }
+
+    /// There is a `sender` only if both ends of the link are producers.
+    fn piece(
+        committees: &Committees,
+        piece: &Piece,
+        sender: Option<ProducerId>,
+    ) -> Result<(), BadMessage> {
+        let committee = committees.all().get(piece.label.epoch as usize);
+        let (sender, committee) =
+            sender.zip(committee).ok_or(BadMessage::Misplaced("only producers spread pieces"))?;
+        let sound = piece.is_well_formed(sender, committee);
+        require(sound, "a piece is malformed, or not from its author or its relay")
+    }
+
+    fn response(&self, committees: &Committees, response: &Response) -> Claims {
         match response {
             Response::Nothing | Response::Chunks(_) => Ok(Vec::new()),
             Response::Blocks(headers) => join(headers.iter().filter_map(|header| {
-                Some(self.certificate(header.certificate.as_ref()?, Some(&header.block)))
+                Some(Self::certificate(
+                    committees,
+                    header.certificate.as_ref()?,
+                    Some(&header.block),
+                ))
             })),
-            Response::Batches { batches, certified } => self.batches(batches, !certified),
+            Response::Batches { batches, certified } => {
+                self.batches(committees, batches, !certified)
+            }
             Response::Checkpoint { certificate, .. } => {
                 require(certificate.phase == Phase::Finalize, "a checkpoint must be final")?;
-                self.certificate(certificate, None)
+                Self::certificate(committees, certificate, None)
             }
         }
     }
 
-    fn certificate(&self, certificate: &Certificate, block: Option<&Block>) -> Claims {
+    fn certificate(
+        committees: &Committees,
+        certificate: &Certificate,
+        block: Option<&Block>,
+    ) -> Claims {
         let subject = certificate.block;
         let matches = block.is_none_or(|block| block.reference(subject.state_root) == subject);
         require(matches, "a certificate is for another block")?;
         let phase = certificate.phase.max(Phase::Confirm);
-        let epochs = self.epochs.get();
-        let committee = epochs.voters(&subject);
+        let committee = committees.voters(certificate)?;
         Ok(certificate.claims(committee, phase, committee.quorum(phase))?)
     }
 
-    fn batches(&self, batches: &[HeldBatch], check_signatures: bool) -> Claims {
-        let Epoch { committee, params, .. } = &*self.epochs.current();
+    fn batches(
+        &self,
+        committees: &Committees,
+        batches: &[HeldBatch],
+        check_signatures: bool,
+    ) -> Claims {
+        let (authors, params) = (committees.latest().roster().len(), committees.roomiest());
         join(batches.iter().map(|batch| {
-            require(committee.key(batch.author()).is_some(), "a batch has no such author")?;
+            require_seats(batch.author().index() < authors, "a batch has no such author")?;
             let light = batch.weight(params) <= batch_weight(params);
             match batch.transactions() {
                 [] => Err(BadMessage::Malformed("a batch is empty")),

@@ -5,13 +5,15 @@ mod restore;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use marrowgate_consensus::{self as consensus, Chain as _, Consensus, Hindrance, Holding, Signer};
+use marrowgate_consensus::{
+    self as consensus, Chain as _, Consensus, Hindrance, Holding, Record, Signer,
+};
 use marrowgate_disk::Disk;
 use marrowgate_store::trust::{ProducerDisk, Sign, Trust, Votes, judge_producer};
-use marrowgate_store::{load_proofs, save_proof};
+use marrowgate_store::{load_proofs, save_handovers, save_proof};
 use marrowgate_types::{
-    BatchHash, Block, BlockHash, BlockRef, Committee, Continuation, Hash, Height, Params, Phase,
-    ProducerId, Round, Rules, Timestamp, Units, Vote, encode,
+    BatchHash, Block, BlockHash, BlockRef, Committee, Continuation, Handover, Hash, Height, Params,
+    Phase, ProducerId, Round, Rules, Timestamp, Units, Vote, encode,
 };
 use parking_lot::Mutex;
 
@@ -22,6 +24,7 @@ use crate::io::Io;
 use crate::limits::blocks_in;
 use crate::peers::Peers;
 use crate::stages::Stages;
+use crate::succession::Succession;
 use crate::{Config, Halt, Job, JobKind, Lane, Message, Packet, Peer, WaitStage};
 
 /// Each proposal that fails on one parent halves the next, down to this many halvings. If blocks
@@ -44,6 +47,8 @@ pub(crate) struct Producer {
     unexecuted: Option<(Round, BlockHash)>,
     id: ProducerId,
     votes: Arc<Mutex<Votes>>,
+    /// They go to the disk ahead of the next vote record, which may rest on them.
+    pub(crate) unsaved_handovers: Vec<Arc<Handover>>,
     /// The verdict on the disk at the start, until its doubt has been settled.
     trust: Trust,
     /// Whether it looks for later blocks among the followers before it goes on from an old disk.
@@ -71,7 +76,7 @@ pub(crate) struct VotesSaved;
 /// A block that this producer is to propose.
 #[derive(Clone, Copy)]
 pub(crate) struct Turn {
-    round: Round,
+    pub(crate) round: Round,
     pub(crate) parent: BlockRef,
     pub(crate) time: Timestamp,
     /// The uptime at which it came.
@@ -102,12 +107,17 @@ impl Producer {
         disk: &Arc<dyn Disk>,
         genesis: BlockRef,
         tree: &Tree,
+        succession: &Succession,
         now: Timestamp,
     ) -> Result<Self, Halt> {
-        let epochs = tree.trunk.confirmed().state.epochs();
         let finalized = tree.trunk.finalized().block;
         let lost = |block: &BlockRef| block.round > finalized.round && !tree.knows(block.hash);
-        let ProducerDisk { trust, record, votes } = judge_producer(disk, &config.start(now), lost)?;
+        let ProducerDisk { mut trust, mut record, votes } =
+            judge_producer(disk, &config.start(now), lost)?;
+        // A newcomer that has restarted since cannot tell its empty record from a lost one, and recovers.
+        if succession.is_newcomer() {
+            (trust, record) = (Trust::Sound, Some(Record::first()));
+        }
         if let Trust::Old(sign) = trust
             && sign != Sign::Empty
         {
@@ -117,7 +127,8 @@ impl Producer {
             if config.sign_votes { Signer::Key(config.key.clone()) } else { Signer::Blank };
         let mut consensus = Consensus::new(
             consensus::Config {
-                epochs: epochs.clone(),
+                committees: succession.committees().clone(),
+                slots: tree.trunk.confirmed().state.epoch().slots,
                 genesis,
                 me: id,
                 signer,
@@ -128,6 +139,9 @@ impl Producer {
             now,
         );
         load_proofs(&**disk)?.iter().for_each(|proof| consensus.recall(proof));
+        if let Some(handover) = succession.latest() {
+            consensus.learn(now, Arc::new(handover.certificate.clone()));
+        }
         for certificate in tree.best_final.iter().chain(&tree.best_confirmed) {
             consensus.learn(now, certificate.clone());
         }
@@ -137,6 +151,7 @@ impl Producer {
             unexecuted: None,
             id,
             votes: Arc::new(Mutex::new(votes)),
+            unsaved_handovers: succession.last_two(),
             trust,
             asks_followers: config.trust_disk && !config.ignore_followers,
             turn: None,
@@ -190,7 +205,7 @@ impl Producer {
             let (before, due_ms) = self.hindered.unzip();
             let due_ms = due_ms.unwrap_or(uptime_ms + patience_ms);
             if due_ms <= uptime_ms || is_stranded(hindrance) && !before.is_some_and(is_stranded) {
-                let name = |id: ProducerId| committee.names().get(id.index());
+                let name = |id: ProducerId| committee.name(id);
                 let awaited = self.consensus.awaited().filter_map(name);
                 let awaited = Some(awaited.collect::<Vec<_>>()).filter(|it| !it.is_empty());
                 let sign = if let Trust::Old(sign) = self.trust { Some(sign) } else { None };
@@ -291,8 +306,14 @@ impl Producer {
                 around.io.send(around.peers.producers(), &Message::Consensus(message));
             }
             Action::Save(record) => {
-                let votes = self.votes.clone();
-                let save = move || Ok(votes.lock().save(&record).map(|()| VotesSaved)?);
+                let (votes, disk) = (self.votes.clone(), around.disk.clone());
+                let handovers = std::mem::take(&mut self.unsaved_handovers);
+                let save = move || {
+                    if !handovers.is_empty() {
+                        save_handovers(&*disk, &handovers)?;
+                    }
+                    Ok(votes.lock().save(&record).map(|()| VotesSaved)?)
+                };
                 around.io.act(crate::Action::Run(Job::new(JobKind::SaveVotes, save)));
             }
             Action::Build { round, parent, time } => {
@@ -343,6 +364,7 @@ impl Producer {
         rules: Rules,
         (continuations, extensions): (Vec<Continuation>, u8),
         batches: Vec<BatchHash>,
+        handover: Option<Box<Handover>>,
     ) {
         let Some(Turn { round, parent, time, .. }) = self.turn.take() else { return };
         let (height, parent, producer) = (parent.height.next(), parent.hash, self.id);
@@ -356,6 +378,7 @@ impl Producer {
             continuations,
             extensions,
             batches,
+            handover,
         };
         self.consensus.built(Arc::new(block));
     }

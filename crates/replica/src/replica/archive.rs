@@ -12,7 +12,6 @@ pub(super) type Sequel = Box<dyn FnOnce(&mut Archive) + Send>;
 pub(super) fn open(config: &Config, store: BlockStore, finalized: Height) -> Result<Archive, Halt> {
     let settings = archive::Config {
         key: config.sign_votes.then(|| config.key.clone()),
-        final_quorum: config.archive_options().committee.final_quorum(),
         window_bytes: config.settings.window_bytes,
         entropy: config.entropy,
     };

@@ -19,16 +19,6 @@ impl Replica {
         result
     }
 
-    /// Lends the chain's epoch to the other parts and threads, if it has changed.
-    pub(super) fn follow_epoch(&mut self) {
-        let epochs = self.chain.epochs();
-        if *epochs.current() != self.port.epoch {
-            self.port.epoch = epochs.current().clone();
-            self.batches.set_epoch(self.port.epoch.clone());
-            self.verifier.epochs.replace(epochs.clone());
-        }
-    }
-
     /// Starts whatever work the tree is ready for.
     pub(super) fn work_on_tree(&mut self) -> Result<(), Halt> {
         let is_paused = self.syncer.is_fetching_state();

@@ -33,7 +33,7 @@ impl Replica {
             doubts_time: self.timekeeper.is_in_doubt(),
             now: self.port.clocks,
             peers: &self.peers,
-            majority: self.port.epoch.committee.majority(),
+            majority: self.port.committees.latest().majority(),
             ours,
             known,
             voted,

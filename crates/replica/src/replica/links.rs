@@ -5,7 +5,9 @@ use crate::{Endpoint, Message, Peer};
 
 impl Replica {
     pub(super) fn connected(&mut self, peer: Peer, dialled: Option<Endpoint>) {
-        if self.peers.open(&self.port.io(), peer) {
+        if !self.is_known_as(peer) {
+            self.peers.disconnect(&mut self.port.io(), peer, "a seat has changed hands");
+        } else if self.peers.open(&self.port.io(), peer) {
             self.send_status(vec![peer]);
             if peer.producer().is_some() {
                 self.show_final(vec![peer]);
@@ -38,7 +40,7 @@ impl Replica {
         }
     }
 
-    fn send_status(&mut self, to: Vec<Peer>) {
+    pub(super) fn send_status(&mut self, to: Vec<Peer>) {
         let status = Message::Status(self.status());
         self.port.io().send(to, &status);
     }

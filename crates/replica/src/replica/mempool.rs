@@ -65,7 +65,7 @@ impl Replica {
     /// Whether this node, or one on its way to the producers, is nearly full of cancels.
     pub(super) fn refuses_cancels(&self) -> bool {
         let above = self.position().way_up().and_then(|peer| self.peers.links.get(&peer));
-        let producers = self.port.epoch.committee.size();
+        let producers = self.port.committees.latest().size();
         above.is_some_and(|link| link.status.refuses_cancels)
             || self.mempool.is_nearly_full_of_cancels(
                 &self.batches,

@@ -15,6 +15,7 @@ mod produce;
 mod report;
 mod role;
 mod stop;
+mod succession;
 mod sync;
 
 use std::sync::Arc;
@@ -40,6 +41,7 @@ use crate::peers::{Heartbeat, Peers};
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::{Producer, VotesSaved};
+use crate::succession::Succession;
 use crate::sync::Syncer;
 use crate::{
     Action, BlockLog, Config, Counters, Done, Event, Halt, Message, Moment, Now, Peer, Pool,
@@ -56,6 +58,7 @@ pub struct Replica {
     counters: Counters,
 
     role: Role,
+    succession: Succession,
     chain: Chain,
     batches: Batches,
     peers: Peers,
@@ -77,19 +80,22 @@ impl Replica {
     /// blocks since the last checkpoint.
     pub fn open(config: Config, disk: Arc<dyn Disk>, clocks: Now) -> Result<Self, Halt> {
         let now = clocks.wall;
-        let reads = Reads::watch(&disk, &config);
+        let mut reads = Reads::watch(&disk, &config);
         let Recovered { ledger, blocks, manifest, tree, log_final, replayed_bytes } =
-            recover(&disk, &config, &reads)?;
-        let epochs = SharedEpochs::new(tree.trunk.confirmed().state.epochs().clone());
-        let epoch = epochs.current();
-        let me = Peer::of(&epoch.committee, config.key.address());
+            recover(&disk, &config, &mut reads)?;
+        let succession = Succession::open(&config, &*disk, &tree)?;
+        let committees = succession.committees().clone();
+        let epochs = tree.trunk.confirmed().state.epochs().clone();
+        let epochs = SharedEpochs::new(epochs, committees.clone());
+        let (epoch, me) = (epochs.current(), committees.peer(config.key.address()));
+        blocks.reseat(&committees, me.producer());
         let log = blocks.log().clone();
-        let producer = me
-            .producer()
-            .map(|id| Producer::open(&config, id, &disk, manifest.genesis, &tree, now));
+        let producer = me.producer().map(|id| {
+            Producer::open(&config, id, &disk, manifest.genesis, &tree, &succession, now)
+        });
         reads.check()?;
         let height = tree.trunk.confirmed().block.height;
-        let mempool = Mempool::open(&config, &epoch, &disk, &log, height.max(log_final))?;
+        let mempool = Mempool::open(&config, &epoch, me, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(epoch.clone(), me.producer(), height);
         let mut replica = Self {
             role: match producer.transpose()? {
@@ -97,13 +103,15 @@ impl Replica {
                 None => Role::Follower(Box::default()),
             },
             readiness: Readiness::open(&*disk, &config, me, now)?,
+            succession,
             conflict: None,
             syncer: Syncer::open(&*disk)?,
-            health: Health::new(&epoch.committee, tree.trunk.confirmed().block, now),
+            health: Health::new(committees.latest(), tree.trunk.confirmed().block, now),
             verifier: Verifier {
                 epochs,
-                is_producer: me.producer().is_some(),
-                asks_followers: me.producer().is_none() || config.trust_disk,
+                key: config.key.address(),
+                trusts_disk: config.trust_disk,
+                segment_blocks: config.segment_blocks,
                 pool: mempool.pool(),
                 checked: batches.checked(),
                 verified: crate::pool::Verified::default(),
@@ -114,8 +122,8 @@ impl Replica {
             chain: Chain::new(tree, ledger, log, manifest, log_final, replayed_bytes),
             random: ChaCha8Rng::from_seed(config.entropy),
             config,
-            timekeeper: Timekeeper::new(&epoch.committee, me),
-            port: Port::new(epoch, me, clocks),
+            timekeeper: Timekeeper::new(committees.latest(), me),
+            port: Port::new(epoch, committees, me, clocks),
             disk,
             counters: Counters::default(),
             peers: Peers::default(),
@@ -172,7 +180,8 @@ impl Replica {
                 self.check(result);
             }
         }
-        self.follow_epoch();
+        let result = self.follow_changes();
+        self.check(result);
     }
 
     /// The next thing to do. Call it after handling events, until it gives `None`.
@@ -239,6 +248,7 @@ impl Replica {
                 break;
             }
         }
+        self.follow_changes()?;
         self.run_ahead();
         self.feed_downstream();
         self.judge_readiness();
@@ -249,6 +259,7 @@ impl Replica {
         self.with_syncer(Syncer::fetch);
         self.with_syncer(Syncer::serve_followers);
         self.tend_archive();
+        self.tend_changes()?;
         self.with_mempool(Mempool::ask_for_flushes);
         self.beat();
         self.peers.pace_links(&mut self.port.io(), |peer| self.role.is_asking(peer));
@@ -266,7 +277,9 @@ impl Replica {
                 }
             }
             Message::Status(status) => {
-                link.status = status;
+                let met = status.endpoint.clone().filter(|_| from.producer().is_some());
+                self.succession.met.extend(met.map(|endpoint| (from, endpoint)));
+                (link.status, link.wants_handovers) = (status, true);
                 self.note_holdings(from);
                 self.offer_chain(from);
             }
@@ -303,6 +316,10 @@ impl Replica {
             }
             Message::Flush { asked_ms, unheard } => {
                 self.with_mempool(|mempool, around| mempool.flush(around, from, asked_ms, &unheard))
+            }
+            Message::Handovers { handovers, settled } => {
+                let result = self.take_handovers(handovers, settled);
+                self.check(result);
             }
             Message::Flushed(asked_ms) => link.flushes.answered(asked_ms),
             Message::Archive(talk) => self.hear_of_archive(from, talk),

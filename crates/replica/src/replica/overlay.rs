@@ -42,13 +42,13 @@ impl Replica {
 
     pub(super) fn position(&self) -> Position<'_> {
         let (peers, Port { epoch, me, uptime_ms, .. }) = (&self.peers, &self.port);
-        let (producers, ready) = (self.port.epoch.committee.size(), self.readiness.is_ready());
+        let (producers, ready) = (self.port.committees.latest().size(), self.readiness.is_ready());
         let (params, relays) = (&epoch.params, self.is_relaying());
         Position { peers, params, me: *me, producers, uptime_ms: *uptime_ms, ready, relays }
     }
 
     pub(super) fn fan_out(&self) -> usize {
-        places::fan_out(&self.config.settings, self.port.me, self.port.epoch.committee.size())
+        places::fan_out(&self.config.settings, self.port.me, self.port.committees.latest().size())
     }
 
     pub(super) fn vacancies(&self) -> i16 {

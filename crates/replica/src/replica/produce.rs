@@ -83,12 +83,17 @@ impl Replica {
             return None;
         }
         self.review_capacity();
-        let budget = turn.budget(&self.chain.tree, self.batches.capacity());
+        let epoch = self.chain.tree.epoch_after(&turn.parent)?.clone();
+        let capacity = self.batches.capacity().min(epoch.params.ordinary_units);
+        let budget = turn.budget(&self.chain.tree, capacity);
         let taken = turn.taken(&self.chain.tree);
         let batches = self.with_mempool(|mempool, around| {
             mempool.fill_block(around, budget, &taken, turn.parent.height, turn.time)
         });
-        self.role.producer_mut()?.propose(self.port.epoch.rules, begun, batches);
+        let handover = self.succession.handover(turn.round.epoch());
+        let handover =
+            handover.filter(|it| it.epoch() > epoch.number).map(|it| Box::new((**it).clone()));
+        self.role.producer_mut()?.propose(epoch.rules, begun, batches, handover);
         Some(())
     }
 }

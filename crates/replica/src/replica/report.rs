@@ -44,6 +44,8 @@ impl Replica {
 
     pub(super) fn status(&self) -> Status {
         Status {
+            epoch: self.port.committees.latest().epoch(),
+            is_handing_over: !self.port.committees.is_settled(),
             confirmed: self.chain.confirmed().block.height,
             oldest: self.chain.log_start(),
             checkpoint: self.chain.manifest().final_height(),

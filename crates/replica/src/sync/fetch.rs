@@ -274,7 +274,7 @@ impl Syncer {
             let candidate = around.chain.tree.get_mut(hash).filter(|it| it.certified || !unchecked);
             let Some(candidate) = candidate else { continue };
             for batch in batches {
-                if candidate.offer(batch, around.io.params) {
+                if candidate.offer(batch, around.io.roomiest) {
                     // Its author's own copy may still be on its way.
                     around.batches.checked().add(&[batch.hash()]);
                     around.counters.fetched_batches += 1;

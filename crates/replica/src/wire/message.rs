@@ -7,13 +7,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use marrowgate_store::Header;
 use marrowgate_types::{
-    Block, BlockHash, Certificate, Hash, Height, ProducerId, Transaction, encode,
+    Block, BlockHash, Certificate, Handover, Hash, Height, ProducerId, Transaction, encode,
 };
 
 use crate::{BadMessage, Endpoint, Exchange, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse, Tending};
 
-/// Nodes talk only if this is equal.
-pub const PROTOCOL_VERSION: u16 = 3;
+/// The versions of the protocol that this program speaks. A release that adds one must go on speaking
+/// the last release's, since the two run side by side until every operator has upgraded.
+pub const PROTOCOL_VERSIONS: std::ops::RangeInclusive<u16> = 4..=4;
 
 /// The priority of a message. Order is kept within a lane, and not between lanes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,11 +101,22 @@ pub enum Message {
     },
     /// The answer, behind those batches.
     Flushed(u64),
+    /// To a peer that knows less of who has a seat.
+    Handovers {
+        /// The next ones that it lacks, in order.
+        handovers: Vec<Arc<Handover>>,
+        /// Makes a block of the last of those epochs final, which ends the work of the committee before.
+        settled: Option<Arc<Certificate>>,
+    },
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
+    /// The last epoch whose handover it has.
+    pub epoch: u64,
+    /// Whether it knows of no final block of that epoch yet, and so takes a leaver for a producer.
+    pub is_handing_over: bool,
     /// The height of its last confirmed block.
     pub confirmed: Height,
     /// The first block from which it can serve all up to that one.
@@ -224,6 +236,7 @@ impl Message {
             | Self::Status(_)
             | Self::Pulse(_)
             | Self::Flush { .. }
+            | Self::Handovers { .. }
             | Self::Join(_)
             | Self::Tending(_)
             | Self::Placed { .. }
@@ -250,6 +263,7 @@ impl Message {
             Self::UpToDate => "up_to_date",
             Self::Flush { .. } => "flush",
             Self::Flushed(_) => "flushed",
+            Self::Handovers { .. } => "handovers",
             Self::Join(_) => "join",
             Self::Tending(_) => "tending",
             Self::Placed { .. } => "placed",

@@ -11,7 +11,7 @@ mod tending;
 mod vitals;
 
 pub use exchange::Exchange;
-pub use message::{Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status};
+pub use message::{Lane, Message, PROTOCOL_VERSIONS, Packet, Place, Request, Response, Status};
 pub use pace::{Pace, wide_connections};
 pub use pulse::Pulse;
 pub(crate) use pulse::{Reach, Word};

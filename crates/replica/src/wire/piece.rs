@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Batch, BatchHash, Hash, MAX_TRANSACTION_BYTES, ProducerId};
+use marrowgate_types::{Batch, BatchHash, Committee, Hash, MAX_TRANSACTION_BYTES, ProducerId};
 
 use crate::HeldBatch;
 
@@ -22,6 +22,8 @@ pub(crate) type Digest = [u8; 16];
 pub(crate) struct Label {
     pub(crate) batch: BatchHash,
     pub(crate) author: ProducerId,
+    /// The epoch among whose producers it was cut.
+    pub(crate) epoch: u32,
     pub(crate) length: u32,
     /// How many pieces restore it.
     pub(crate) needed: u16,
@@ -34,6 +36,8 @@ pub struct Piece {
     pub(crate) label: Label,
     /// Who gets it from the author, and passes it to the rest.
     pub(crate) relay: ProducerId,
+    /// That producer's position in the committee.
+    position: u16,
     pub(crate) bytes: Vec<u8>,
     path: Vec<Digest>,
     #[borsh(skip)]
@@ -62,9 +66,10 @@ impl Label {
 
 impl Piece {
     /// The pieces of `batch`, by producer. `needed` is less than `producers`.
-    pub(crate) fn cut(batch: &HeldBatch, needed: usize, producers: usize) -> Vec<Self> {
+    pub(crate) fn cut(batch: &HeldBatch, needed: usize, committee: &Committee) -> Vec<Self> {
+        let (producers, epoch) = (committee.size(), committee.epoch() as u32);
         let (length, author) = (batch.sent().len() as u32, batch.author());
-        let label = Label { batch: batch.hash(), author, length, needed: needed as u16 };
+        let label = Label { batch: batch.hash(), author, epoch, length, needed: needed as u16 };
         let mut padded = batch.sent().to_vec();
         padded.resize(needed * label.piece_bytes(), 0);
         let mut all: Vec<_> = padded.chunks(label.piece_bytes()).map(<[u8]>::to_vec).collect();
@@ -80,13 +85,20 @@ impl Piece {
         }
         let piece = |(at, bytes): (usize, _)| {
             let path = levels.iter().enumerate().map(|(up, level)| level[(at >> up) ^ 1]).collect();
-            Self { label, relay: ProducerId(at as u16), bytes, path, root: level[0] }
+            Self {
+                label,
+                relay: committee.seats()[at],
+                position: at as u16,
+                bytes,
+                path,
+                root: level[0],
+            }
         };
         all.into_iter().enumerate().map(piece).collect()
     }
 
     fn find_root(&mut self) {
-        let (mut node, mut at) = (digest(&self.bytes), self.relay.0);
+        let (mut node, mut at) = (digest(&self.bytes), self.position);
         for &sibling in &self.path {
             node = if at % 2 == 0 { parent(node, sibling) } else { parent(sibling, node) };
             at /= 2;
@@ -94,11 +106,13 @@ impl Piece {
         self.root = node;
     }
 
-    /// Whether `sender` may send it, and it has the shape of a piece among so many `producers`.
-    pub(crate) fn is_well_formed(&self, sender: ProducerId, producers: usize) -> bool {
+    /// Whether `sender` may send it, and it has the shape of a piece among that `committee`.
+    pub(crate) fn is_well_formed(&self, sender: ProducerId, committee: &Committee) -> bool {
+        let producers = committee.size();
         let Label { author, length, needed, .. } = self.label;
         [author, self.relay].contains(&sender)
-            && author.index().max(self.relay.index()) < producers
+            && author.index() < committee.roster().len()
+            && committee.at(self.position.into()) == Some(self.relay)
             && (least_needed(producers)..producers).contains(&needed.into())
             && (1..=MAX_BATCH_BYTES).contains(&(length as usize))
             && self.bytes.len() == self.label.piece_bytes()
@@ -109,7 +123,7 @@ impl Piece {
     pub(crate) fn join(pieces: &[Arc<Self>], producers: usize) -> Option<Batch> {
         let label = pieces.first()?.label;
         let needed = usize::from(label.needed);
-        let all = pieces.iter().map(|piece| (piece.relay.index(), &piece.bytes[..]));
+        let all = pieces.iter().map(|piece| (usize::from(piece.position), &piece.bytes[..]));
         let (plain, spare): (Vec<_>, Vec<_>) = all.partition(|&(at, _)| at < needed);
         let spare = spare.into_iter().map(|(at, bytes)| (at - needed, bytes));
         let restored = reed_solomon_simd::decode(needed, producers - needed, plain.clone(), spare);
@@ -136,6 +150,10 @@ mod tests {
 
     use super::*;
 
+    fn among(producers: usize) -> Committee {
+        crate::testing::epochs(producers, Default::default()).committee().clone()
+    }
+
     fn batch(code_bytes: usize) -> HeldBatch {
         let code = (0..code_bytes).map(|at| (at * 31 / 7) as u8).collect();
         let (chain, sender, action) =
@@ -158,10 +176,10 @@ mod tests {
             seed: u64,
         ) {
             let (batch, needed) = (batch(code_bytes), producers / 2);
-            let cut = Piece::cut(&batch, needed, producers);
+            let cut = Piece::cut(&batch, needed, &among(producers));
             let mut pieces: Vec<_> = cut.iter().map(received).collect();
             prop_assert!(pieces.iter().all(|it| it.root == cut[0].root));
-            prop_assert!(pieces.iter().all(|it| it.is_well_formed(it.relay, producers)));
+            prop_assert!(pieces.iter().all(|it| it.is_well_formed(it.relay, &among(producers))));
             pieces.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
             prop_assert_eq!(Piece::join(&pieces[..needed], producers), Some(Batch::clone(&batch)));
             prop_assert_eq!(Piece::join(&pieces[..needed - 1], producers), None);
@@ -170,17 +188,20 @@ mod tests {
 
     #[test]
     fn an_altered_or_misplaced_piece_leads_to_another_root() {
-        let piece = Piece::cut(&batch(5_000), 5, 10).remove(7);
+        let piece = Piece::cut(&batch(5_000), 5, &among(10)).remove(7);
         let (mut altered, mut misplaced) = (piece.clone(), piece.clone());
-        (altered.bytes[3], misplaced.relay) = (!piece.bytes[3], ProducerId(6));
+        (altered.bytes[3], misplaced.relay, misplaced.position) =
+            (!piece.bytes[3], ProducerId(6), 6);
         assert!([altered, misplaced].iter().all(|it| received(it).root != piece.root));
     }
 
     #[test]
     fn only_the_author_and_its_relay_may_send_a_piece_and_liars_alone_restore_nothing() {
-        let piece = Piece::cut(&batch(5_000), 4, 10).remove(7);
-        let may_send = |id| piece.is_well_formed(ProducerId(id), 10);
+        let piece = Piece::cut(&batch(5_000), 4, &among(10)).remove(7);
+        let may_send = |id| piece.is_well_formed(ProducerId(id), &among(10));
         assert_eq!((0..10).filter(|&id| may_send(id)).collect::<Vec<_>>(), [1, 7]);
-        assert!(!Piece::cut(&batch(5_000), 3, 10)[7].is_well_formed(ProducerId(7), 10));
+        assert!(
+            !Piece::cut(&batch(5_000), 3, &among(10))[7].is_well_formed(ProducerId(7), &among(10))
+        );
     }
 }

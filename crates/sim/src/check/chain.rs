@@ -10,7 +10,7 @@ use marrowgate_disk::MemDisk;
 use marrowgate_ledger::{Entry, Kind, Ledger, State, Status, Wait};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_state::{Options, Store};
-use marrowgate_types::{Block, BlockHash, BlockRef, Genesis, Height, Transaction, TxId};
+use marrowgate_types::{Block, BlockHash, BlockRef, Change, Genesis, Height, Transaction, TxId};
 
 use super::lines::Lines;
 use super::money::Money;
@@ -133,7 +133,7 @@ impl Chain {
             .ok_or_else(|| violation!(P1Agreement, "block {height} has no confirmed parent"))?;
         let begun =
             self.ledger.begin_as(&block.block, &parent.state).expect("memory does not fail");
-        let finished = self.ledger.finish_block(&begun, block.block.time, block.transactions());
+        let finished = self.ledger.finish_as(&begun, &block.block, block.transactions());
         let (state, outcome) = finished.expect("memory does not fail");
         let same = state.root() == block.reference.state_root && outcome == *block.outcome;
         demand!(
@@ -215,6 +215,18 @@ impl Chain {
         Ok(())
     }
 
+    /// How many confirmed blocks have decided on another change than the one that became final.
+    pub(super) fn rival_decisions(&self) -> u64 {
+        let last = &self.known[&self.finalized().hash].state;
+        let is_rival = |known: &&Known| {
+            let next = known.state.epoch().number + 1;
+            let [own, stands] =
+                [&known.state, last].map(|it| it.decision(next).expect("memory does not fail"));
+            own.zip(stands).is_some_and(|(own, stands)| own.change != stands.change)
+        };
+        self.known.values().filter(is_rival).count() as u64
+    }
+
     /// Whether a block names later rules than the block before it. Block 1 follows no block.
     pub(super) fn migrates(&self, block: &Block) -> bool {
         let parent = self.get(block.parent).filter(|it| it.block.is_some());
@@ -224,6 +236,15 @@ impl Chain {
     fn count(&mut self, block: &LoggedBlock, counts: &mut Counts) {
         self.held.extend(block.transactions().map(|transaction| transaction.id()));
         counts[Seen::FinalBlock] += 1;
+        if let Some(handover) = &block.block.handover {
+            counts[match handover.decision.change {
+                Change::AddProducer(_) => Seen::SeatAdded,
+                Change::RemoveProducer(_) => Seen::SeatRemoved,
+                _ => Seen::TermsChanged,
+            }] += 1;
+            counts[Seen::HandoverUnderComputation] +=
+                u64::from(!block.block.continuations.is_empty());
+        }
         if self.migrates(&block.block) {
             let parent = &self.known[&block.block.parent].state;
             let has_computation = !parent.computations().expect("memory does not fail").is_empty();

@@ -136,7 +136,9 @@ pub struct Audit {
     votes: Votes,
     /// By node.
     nodes: Vec<Served>,
+    /// The founders.
     producers: usize,
+    seats_change: bool,
     /// What each call that was ever sent has prepaid.
     offered: BTreeMap<TxId, Units>,
 }
@@ -149,6 +151,7 @@ impl Audit {
             votes: Votes::default(),
             nodes: vec![Served::default(); setup.producers + setup.followers],
             producers: setup.producers,
+            seats_change: setup.seats_change,
             offered: BTreeMap::new(),
         }
     }
@@ -162,9 +165,20 @@ impl Audit {
         self.chain.finalized()
     }
 
+    /// The state after that block.
+    pub(crate) fn final_state(&self) -> &marrowgate_ledger::State {
+        &self.chain.get(self.finalized().hash).expect("it is known").state
+    }
+
+    /// Whether that state has decided on a change which has yet to take effect.
+    pub(crate) fn is_handing_over(&self) -> bool {
+        let state = self.final_state();
+        state.decision(state.epoch().number + 1).expect("memory does not fail").is_some()
+    }
+
     /// What the treasury's officer reads as the fund's basis in the last final block.
     pub(crate) fn final_basis(&self) -> marrowgate_treasury::Basis {
-        let state = &self.chain.get(self.finalized().hash).expect("it is known").state;
+        let state = self.final_state();
         let read = state.view(Setup::officer(), Setup::treasury().fund, "basis", &[], Units(1_000));
         let output = read.expect("the state is sound").expect("the treasury is founded");
         borsh::from_slice(&output).expect("it is a basis")
@@ -225,7 +239,10 @@ impl Audit {
 
     /// Whether there are as many of those as two majorities have in common.
     fn may_fork(&self) -> bool {
-        self.unreliable() >= 2 * (self.producers / 2 + 1) - self.producers
+        // Majorities of two committees in a row may have just one in common.
+        let common =
+            if self.seats_change { 1 } else { 2 * (self.producers / 2 + 1) - self.producers };
+        self.unreliable() >= common
     }
 
     pub(crate) fn forged(&mut self, block: BlockHash) {
@@ -235,6 +252,10 @@ impl Audit {
     pub(crate) fn sent(&mut self, from: usize, message: &Message) -> Checked {
         let Message::Consensus(message) = message else { return Ok(()) };
         self.votes.note(message);
+        if let marrowgate_consensus::Message::Proposal(proposal) = message {
+            let is_beside_liar = proposal.block.handover.is_some() && self.liars() > 0;
+            self.counts[Seen::LiarInHandover] += u64::from(is_beside_liar);
+        }
         self.nodes[from].has_voted |= matches!(message, marrowgate_consensus::Message::Vote(_));
         if self.nodes[from].votes_twice || self.nodes[from].rolled_back {
             return Ok(());
@@ -259,6 +280,7 @@ impl Audit {
                 self.counts[position.forks()[usize::from(confirmed)]] += 1;
             }
         }
+        self.counts[Seen::RivalDecisions] = self.chain.rival_decisions();
         self.counts[Seen::DoubleVoteProof] = self.votes.convicted.len() as u64;
     }
 }

@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use marrowgate_replica::{
-    Action, Endpoint, Event, Job, JobKind, Message, Moment, Now, Peer, Refusal, Replica, View,
+    Action, Endpoint, Event, Job, JobKind, Message, Moment, Now, Refusal, Replica, View,
 };
-use marrowgate_types::{Committee, Epochs, Genesis, Timestamp, Transaction, TxId};
+use marrowgate_types::{Address, Committee, Epochs, Genesis, Timestamp, Transaction, TxId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -70,7 +70,7 @@ pub struct Cluster {
     /// The segments of history that were lost with disks.
     pub(crate) forfeits: BTreeSet<u64>,
     committee: Committee,
-    identities: BTreeMap<Peer, usize>,
+    identities: BTreeMap<Address, usize>,
     now_ms: u64,
     /// By time. Each step names its node and that node's number of starts.
     agenda: BTreeMap<u64, Vec<(usize, u64, Step)>>,
@@ -92,7 +92,10 @@ impl Cluster {
         let node = |(at, key)| Node::new(at, key, &setup, &genesis, &committee);
         let nodes: Vec<_> = keys.into_iter().enumerate().map(node).collect();
         let mut cluster = Self {
-            identities: nodes.iter().map(|node| (node.peer, node.identity)).collect(),
+            identities: nodes
+                .iter()
+                .map(|node| (node.config.key.address(), node.identity))
+                .collect(),
             nodes,
             audit: Audit::new(&setup, &genesis),
             weather: Weather::default(),

@@ -26,7 +26,7 @@ pub struct Node {
     pub halt: Option<Halt>,
     /// What it has published since its start, if a test has asked for that to be kept.
     pub updates: Option<Vec<Update>>,
-    /// Who the others take it for.
+    /// Who the others take it for, until seats change.
     pub peer: Peer,
     /// How far its clock is ahead.
     pub skew_ms: i64,
@@ -72,7 +72,8 @@ impl Node {
         genesis: &Arc<Genesis>,
         committee: &Committee,
     ) -> Self {
-        let (disk, peer) = (MemDisk::new(), Peer::of(committee, key.address()));
+        let (disk, address) = (MemDisk::new(), key.address());
+        let peer = committee.id_of(address).map_or(Peer::Follower(address), Peer::Producer);
         if peer.producer().is_some() {
             let disk: Arc<dyn Disk> = Arc::new(disk.clone());
             create_producer(&disk, genesis).expect("the disk is new");

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use marrowgate_consensus as consensus;
 use marrowgate_replica::{Endpoint, Event, Lane, Message, Pace, Packet, Peer, wide_connections};
-use marrowgate_types::Phase;
+use marrowgate_types::{Claim, Phase};
 use rand::RngExt;
 
 use super::line::{Path, Queues};
@@ -76,7 +76,46 @@ impl Cluster {
 
     /// The index of the first node with a peer's key.
     pub fn identity(&self, peer: Peer) -> usize {
-        self.identities[&peer]
+        match peer {
+            Peer::Producer(id) => id.index(),
+            Peer::Follower(key) => self.identities[&key],
+        }
+    }
+
+    /// Who node `at` takes node `other` for.
+    fn peer_at(&self, at: usize, other: usize) -> Peer {
+        let (replica, other) = (self.nodes[at].replica.as_ref(), &self.nodes[other]);
+        match replica.filter(|_| self.setup.seats_change) {
+            Some(replica) => replica.epochs().committees().peer(other.config.key.address()),
+            None => other.peer,
+        }
+    }
+
+    /// Whether node `at` takes both itself and node `other` for producers.
+    fn sees_colleague(&self, at: usize, other: usize) -> bool {
+        [at, other].iter().all(|&it| self.peer_at(at, it).producer().is_some())
+    }
+
+    /// Whether node `at` keeps a link to node `other`. A producer also dials its seeds, whoever it
+    /// takes them for, as long as it lacks another producer.
+    fn dials_by_itself(&self, at: usize, other: usize) -> bool {
+        let (node, identity) = (&self.nodes[at], self.nodes[other].identity);
+        let lacks =
+            |it: usize| it != at && self.sees_colleague(at, it) && self.linked(at, it).is_none();
+        self.sees_colleague(at, other)
+            || self.setup.seats_change
+                && node.config.seeds.contains(&identity.to_string())
+                && (0..self.setup.producers + self.setup.followers).any(lacks)
+    }
+
+    /// The signatures that a message asks its receiver to check, unless the receiver passes over it.
+    fn claims(&self, from: usize, to: usize, message: &Message) -> Checked<Option<Vec<Claim>>> {
+        match self.replica(to).verifier().claims(self.peer_at(to, from), message) {
+            Err(error) if self.setup.seats_change && error.is_untimely() => Ok(None),
+            claims => {
+                claims.map(Some).map_err(|error| violation!(Wire, "node {from} to {to}: {error}"))
+            }
+        }
     }
 
     fn reaches(&self, from: usize, to: usize) -> bool {
@@ -86,7 +125,7 @@ impl Cluster {
     }
 
     fn in_mesh(&self, a: usize, b: usize) -> bool {
-        self.nodes[a].identity.max(self.nodes[b].identity) < self.setup.producers
+        self.sees_colleague(a, b) && self.sees_colleague(b, a)
     }
 
     fn can_talk(&self, a: usize, b: usize) -> bool {
@@ -102,13 +141,20 @@ impl Cluster {
     }
 
     pub(super) fn keep_mesh(&mut self) {
-        let is_producer = |&at: &usize| self.nodes[at].peer.producer().is_some();
+        let is_producer =
+            |&at: &usize| self.setup.seats_change || self.nodes[at].peer.producer().is_some();
         let producers: Vec<_> = (0..self.nodes.len()).filter(is_producer).collect();
         for (before, &b) in producers.iter().enumerate() {
             for &a in &producers[..before] {
                 let [one, other] = [a, b].map(|at| self.nodes[at].identity);
                 let lacks = |at, key| self.linked(at, key).is_none_or(|to| !self.reaches(at, to));
-                if one != other && lacks(a, other) && lacks(b, one) && self.can_talk(a, b) {
+                let is_wanted = || self.dials_by_itself(a, b) || self.dials_by_itself(b, a);
+                if one != other
+                    && lacks(a, other)
+                    && lacks(b, one)
+                    && self.can_talk(a, b)
+                    && is_wanted()
+                {
                     self.link(a, b, None);
                 }
             }
@@ -122,7 +168,7 @@ impl Cluster {
             Some(to) if self.linked(at, self.nodes[to].identity) == Some(to) => {
                 self.hand(
                     at,
-                    Event::Connected { peer: self.nodes[to].peer, dialled: Some(endpoint) },
+                    Event::Connected { peer: self.peer_at(at, to), dialled: Some(endpoint) },
                 );
             }
             Some(to) => self.link(at, to, Some(endpoint)),
@@ -140,7 +186,7 @@ impl Cluster {
         self.unlink(from, self.nodes[to].identity);
         self.unlink(to, self.nodes[from].identity);
         for (at, to, dialled) in [(to, from, None), (from, to, dialled)] {
-            let (identity, peer) = (self.nodes[to].identity, self.nodes[to].peer);
+            let (identity, peer) = (self.nodes[to].identity, self.peer_at(at, to));
             let link = Link {
                 number: self.serial,
                 to,
@@ -169,7 +215,7 @@ impl Cluster {
         let far = far.map(|to| (to, self.nodes[at].identity));
         for (at, identity) in [(at, identity)].into_iter().chain(far) {
             if self.nodes[at].links.remove(&identity).is_some() {
-                self.hand(at, Event::Disconnected { peer: self.nodes[identity].peer });
+                self.hand(at, Event::Disconnected { peer: self.peer_at(at, identity) });
             }
         }
     }
@@ -185,12 +231,8 @@ impl Cluster {
             let identity = self.identity(peer);
             let Some(&Link { to, .. }) = self.nodes[from].links.get(&identity) else { continue };
             self.nodes[from].sent_bytes += packet.bytes.len() as u64;
-            if let Some(replica) = self.nodes[to].replica.as_ref().filter(|_| signatures.is_none())
-            {
-                let claims = replica.verifier().claims(self.nodes[from].peer, &message);
-                let claims =
-                    claims.map_err(|error| violation!(Wire, "node {from} to {to}: {error}"))?;
-                signatures = Some(claims.len());
+            if signatures.is_none() && self.nodes[to].replica.is_some() {
+                signatures = self.claims(from, to, &message)?.map(|claims| claims.len());
             }
             let cost = (packet.bytes.len() as u64, signatures.unwrap_or(0));
             match self.nodes[from].lie.and_then(|lie| lie.tell(&message, to, &mut self.audit)) {
@@ -272,7 +314,7 @@ impl Cluster {
 
     pub(super) fn deliver(&mut self, to: usize, delivery: Delivery) -> Checked<Option<Event>> {
         let Delivery { from, link: number, message, .. } = delivery;
-        let (identity, peer) = (self.nodes[from].identity, self.nodes[from].peer);
+        let (identity, peer) = (self.nodes[from].identity, self.peer_at(to, from));
         let reaches = self.reaches(from, to);
         let strict = !self.in_mesh(from, to);
         let Some(link) = self.nodes[to].links.get_mut(&identity).filter(|it| it.number == number)
@@ -300,9 +342,14 @@ impl Cluster {
             message = message.and_then(|message| tamper(from, to, message));
         }
         let Some(message) = message else { return Ok(None) };
-        if self.setup.signer.is_some() {
-            let verified = self.replica(to).verifier().verify(peer, &message);
-            verified.map_err(|error| violation!(Wire, "node {from} to {to}: {error}"))?;
+        if self.setup.signer.is_some() || self.setup.seats_change {
+            let Some(claims) = self.claims(from, to, &message)? else {
+                self.audit.counts[Seen::Untimely] += 1;
+                return Ok(None);
+            };
+            if self.setup.signer.is_some() && !Claim::all_hold(&claims) {
+                return Err(violation!(Wire, "node {from} to {to}: a signature is not valid"));
+            }
         }
         tracing::trace!(from, ?message);
         Ok(Some(Event::Received { from: peer, message }))

@@ -32,7 +32,8 @@ fn a_producer_takes_only_light_signed_batches_from_their_author() {
         verify(batch(1, vec![good[1].clone(), forged])),
         Err(BadMessage::BadSignature)
     ));
-    for bad in [batch(0, good[..1].to_vec()), batch(1, vec![]), batch(1, good)] {
+    assert!(matches!(verify(batch(0, good[..1].to_vec())), Err(BadMessage::Misplaced(_))));
+    for bad in [batch(1, vec![]), batch(1, good)] {
         assert!(matches!(verify(bad), Err(BadMessage::Malformed(_))));
     }
 }
@@ -129,6 +130,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "acfac45eb6c703d8997ac7eaddd1f91a3ac86938d991b910b4e49c220d5e3798"
+        "dd6a582b0186ef7aa615e3532daa9b17ee4e06f766a7e207d7acdbbb559f1bd1"
     );
 }

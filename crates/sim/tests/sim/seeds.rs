@@ -1,8 +1,8 @@
 //! Runs drawn from seeds.
 
 use marrowgate_sim::{
-    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_READ_ERRORS,
-    FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
+    FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS,
+    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -14,10 +14,11 @@ fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> 
 #[test]
 fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     let sweep = passes(0..1_000, None);
-    // Only later seeds have read errors, large rivals and upgrades. A load is too seldom repeated,
+    // Only later seeds have read errors, large rivals, upgrades and changes. A load is too seldom repeated,
     // and has a directed test.
     let elsewhere = [Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad];
-    let elsewhere = [&elsewhere[..], &Seen::OF_UPGRADES, &Seen::OF_MEMBERS].concat();
+    let elsewhere =
+        [&elsewhere[..], &Seen::OF_UPGRADES, &Seen::OF_MEMBERS, &Seen::OF_CHANGES].concat();
     for &seen in Seen::ALL.iter().filter(|it| !elsewhere.contains(it)) {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
@@ -51,6 +52,14 @@ fn chains_cross_to_the_current_rules_among_their_faults() {
     }
     // The others were upgraded before their first block was final.
     assert!(sweep.seeds[Seen::Migration] >= 300, "too few crossed:\n{sweep}");
+}
+
+#[test]
+fn seats_and_parameters_change_among_the_faults() {
+    let sweep = passes((FIRST_SEED_WITH_CHANGES..).take(150), None);
+    for seen in Seen::OF_CHANGES.into_iter().chain([Seen::StateSync, Seen::Recalled]) {
+        assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
+    }
 }
 
 #[test]

@@ -42,6 +42,7 @@ pub(super) fn block(transactions: &[Transaction], outcome: Outcome) -> LoggedBlo
     let block = Arc::new(Block {
         rules: Rules::FIRST,
         extensions: 0,
+        handover: None,
         round: Round(8),
         height: Height(7),
         parent: BlockHash([6; 32]),

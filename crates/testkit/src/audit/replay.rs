@@ -13,7 +13,8 @@ use marrowgate_ledger::{Ledger, Outcome, State};
 use marrowgate_node::describe_changes;
 use marrowgate_state::Store;
 use marrowgate_types::{
-    Amount, Batch, BlockRef, Certificate, ChainId, Claim, Genesis, Transaction, TxId, Units,
+    Amount, Batch, BlockRef, Certificate, ChainId, Claim, Committee, Genesis, Transaction, TxId,
+    Units,
 };
 use rayon::prelude::*;
 
@@ -128,11 +129,6 @@ impl Replay {
         let weight: Units = batches.iter().map(|batch| batch.weight(params)).sum();
         found.require(later, Check::Block, "its time is not in a later slot than its parent's");
         found.require(linked, Check::Block, "it is not the child of the block before it")
-            & found.require(
-                block.rules >= self.state.rules(),
-                Check::Block,
-                "it names earlier rules",
-            )
             & found.require(named, Check::Block, "its batches are not those that it names")
             & found.require(
                 weight <= params.ordinary_units,
@@ -149,6 +145,14 @@ impl Replay {
         found: &mut Findings,
     ) -> Result<bool, Error> {
         let (block, reference) = (&raw.block, raw.block.reference(raw.state_root));
+        if let Some(reason) = self.state.misfit(block)? {
+            found.add(Check::Block, reason);
+            return Ok(false);
+        }
+        let old = &self.state.epoch().committee;
+        if let Some(Err(bad)) = block.handover.as_ref().map(|it| it.certificate.verify_final(old)) {
+            found.add(Check::Certificate, format_args!("its handover is not final: {bad}"));
+        }
         let transactions: Vec<_> = raw.batches.iter().flat_map(Batch::transactions).collect();
         let (mut unsigned, mut earlier) = (Vec::new(), None);
         let chain = self.state.epoch().committee.chain();
@@ -157,7 +161,7 @@ impl Replay {
             scope.spawn(|_| unsigned = not_signed(&transactions, chain));
             let ledger = self.state.ledger();
             let begun = ledger.begin_as(block, &self.state)?;
-            let made = ledger.finish_block(&begun, block.time, transactions.iter().copied())?;
+            let made = ledger.finish_as(&begun, block, transactions.iter().copied())?;
             Ok((begun.continuations() == block.continuations, made))
         });
         let (due, (state, outcome)) = ran?;
@@ -166,7 +170,7 @@ impl Replay {
             found.add(Check::Signature, format_args!("{id} is not signed for this chain"));
         }
         for certificate in &raw.certificates {
-            self.check_certificate(certificate, reference, found);
+            check_certificate(state.epochs().voters(&reference), certificate, reference, found);
         }
         let replayed = BlockOutcomes {
             block: BlockSummary::new(reference, block.time),
@@ -195,14 +199,6 @@ impl Replay {
         self.unchecked = Some(Ran { before, batches: raw.batches, outcome, after: state });
         self.last = reference;
         Ok(true)
-    }
-
-    fn check_certificate(&self, certificate: &Certificate, block: BlockRef, found: &mut Findings) {
-        found.require(certificate.block == block, Check::Certificate, "it is for another block");
-        let (committee, phase) =
-            (self.state.epochs().voters(&certificate.block), certificate.phase);
-        let verdict = certificate.verify(committee, phase, committee.quorum(phase));
-        verdict.unwrap_or_else(|bad| found.add(Check::Certificate, bad));
     }
 
     fn spill(&self) -> Result<(), Error> {
@@ -245,4 +241,15 @@ fn check_served(served: &BlockOutcomes, replayed: &BlockOutcomes, found: &mut Fi
     for told in served {
         found.add(Check::P1, format_args!("the node invents an outcome of {}", told.id));
     }
+}
+
+fn check_certificate(
+    voters: &Committee,
+    certificate: &Certificate,
+    block: BlockRef,
+    found: &mut Findings,
+) {
+    found.require(certificate.block == block, Check::Certificate, "it is for another block");
+    let verdict = certificate.verify(voters, certificate.phase, voters.quorum(certificate.phase));
+    verdict.unwrap_or_else(|bad| found.add(Check::Certificate, bad));
 }

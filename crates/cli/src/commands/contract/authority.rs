@@ -86,7 +86,7 @@ pub(super) async fn unreserve(args: Unreserve, global: &Global) -> anyhow::Resul
 
 async fn as_steward(action: Action, wait: &WaitArgs, global: &Global) -> anyhow::Result<()> {
     let session = Session::open(global, wait).await?;
-    let steward = session.client.genesis().await?.steward();
+    let steward = session.client.chain().await?.steward;
     ensure!(
         session.signer.address() == steward,
         "nothing was sent, because only the chain's steward may do this: use the key of {steward}"

@@ -217,7 +217,7 @@ async fn call(Call { target, payment, name, wait }: Call, global: &Global) -> an
 
 async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyhow::Result<()> {
     let client = connect(global).await?.at(view.at);
-    let params = &client.genesis().await?.params;
+    let params = &client.params().await?;
     let request = CallRequest {
         value: parse_coins(&payment.value, params)?,
         tip: payment.units.tip(params)?.unwrap_or_default(),

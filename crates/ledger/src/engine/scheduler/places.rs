@@ -90,6 +90,7 @@ pub(crate) fn is_kept_free(world: &mut World, contract: Address) -> Result<bool>
     let most = params.max_live + world.charter.reservations.len() as u64;
     Ok((!world.rulebook.bounds_reserved_places || world.schedule.count() < most)
         && world.schedule.has_room(params)
+        && world.has_room_in_next_epoch()?
         && is_idle(world, position)?)
 }
 
@@ -100,6 +101,9 @@ pub(crate) fn has_own_place(world: &mut World, contract: Address, sender: Addres
 
 /// Whether a place is free that no reservation keeps.
 pub(crate) fn has_open_place(world: &mut World) -> Result<bool> {
+    if !world.has_room_in_next_epoch()? {
+        return Ok(false);
+    }
     let free = world.charter.params.max_live.saturating_sub(world.schedule.count());
     let reservations = world.charter.reservations.len();
     if free > reservations as u64 {

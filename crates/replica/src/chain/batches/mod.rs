@@ -108,6 +108,10 @@ impl Batches {
         self.epoch = epoch;
     }
 
+    pub(crate) fn set_author(&mut self, me: Option<ProducerId>) {
+        self.me = me;
+    }
+
     fn producers(&self) -> u64 {
         self.epoch.committee.size() as u64
     }

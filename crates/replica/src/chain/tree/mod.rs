@@ -13,7 +13,9 @@ use std::sync::Arc;
 use marrowgate_consensus::Holding;
 use marrowgate_ledger::State;
 use marrowgate_store::segments::Location;
-use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Height, Phase, Round};
+use marrowgate_types::{
+    Block, BlockHash, BlockRef, Certificate, Epoch, Height, Phase, Round, Slots,
+};
 
 pub(crate) use self::candidate::{Candidate, Executed, Stage, Stored};
 pub(crate) use self::trunk::{Trunk, TrunkBlock};
@@ -104,6 +106,15 @@ impl Tree {
 
     pub(crate) fn candidates(&self) -> impl Iterator<Item = (BlockHash, &Candidate)> {
         self.candidates.iter().map(|(&hash, candidate)| (hash, candidate))
+    }
+
+    /// The epoch in which a child of `block` is run, if `block` has been run.
+    pub(crate) fn epoch_after(&self, block: &BlockRef) -> Option<&Arc<Epoch>> {
+        if let Some(candidate) = self.get(block.hash) {
+            return Some(candidate.executed()?.state.epoch());
+        }
+        self.trunk.find(block.hash)?;
+        Some(self.trunk.confirmed().state.epochs().at(block.height.next()))
     }
 
     /// The candidates' hashes, every parent before its children.
@@ -387,6 +398,10 @@ impl marrowgate_consensus::Chain for Tree {
             }
             _ => Holding::Missing,
         }
+    }
+
+    fn slots_after(&self, block: &BlockRef) -> Option<Slots> {
+        Some(self.epoch_after(block)?.slots)
     }
 
     fn descends(&self, block: &BlockRef, ancestor: &BlockRef) -> Option<bool> {

@@ -24,7 +24,9 @@ use std::sync::Arc;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{self as ledger, Admission, State};
 use marrowgate_store::segments::Location;
-use marrowgate_types::{Action, Amount, BlockRef, Epoch, Height, Transaction, TxId, Units};
+use marrowgate_types::{
+    Action, Amount, BlockRef, Committee, Epoch, Height, Transaction, TxId, Units,
+};
 
 pub(crate) use self::admit::{Answer, Room, Source, Submission, Verdict};
 pub use self::journal::has_unreadable_inbox;
@@ -82,6 +84,10 @@ fn may_stand_by(transaction: &Transaction) -> bool {
     !matches!(transaction.body().action, Action::Cancel { .. })
 }
 
+fn turn(committee: &Committee, me: Peer) -> u64 {
+    me.producer().and_then(|id| committee.position(id)).unwrap_or(committee.size()) as u64
+}
+
 impl Inbox {
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
@@ -99,7 +105,7 @@ impl Inbox {
             overdue: me.producer().is_none().then(BTreeMap::new),
             standby: BTreeMap::new(),
             written_off: VecDeque::new(),
-            turn: me.producer().map_or(committee.size(), |id| id.index()) as u64,
+            turn: turn(committee, me),
             unpaid_left: Units::ZERO,
             is_complete: false,
             repeats_taken: 0,
@@ -109,6 +115,15 @@ impl Inbox {
 
     pub(crate) fn pool(&self) -> Pool {
         self.pool.clone()
+    }
+
+    /// Becomes the inbox of a producer or of a follower, and gives what must be sent again.
+    pub(crate) fn change_role(&mut self, me: Peer, height: Height) -> Vec<Pending> {
+        self.overdue = me.producer().is_none().then(BTreeMap::new);
+        self.turn = turn(&self.epoch.committee, me);
+        let pending = self.pool.being_sent();
+        pending.iter().for_each(|it| self.remind(it, height));
+        pending
     }
 
     /// Has the outbox send a transaction that is in the pool, or about to be.

@@ -1,0 +1,98 @@
+//! A chain's present terms, the changes that led to them, and those that are proposed.
+
+use marrowgate_types::{
+    Address, Certificate, Change, Hash, Height, Params, ProducerId, Rules, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Bytes, schema};
+
+/// The producers, parameters and rules of the next block, and the changes to them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChainInfo {
+    /// The node's confirmed height.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// How many changes have taken effect.
+    pub epoch: u64,
+    /// The version of the rules.
+    #[schema(value_type = u16)]
+    pub rules: Rules,
+    /// The budgets, prices and timing.
+    #[schema(value_type = Object)]
+    pub params: Params,
+    /// Who may make reservations.
+    #[schema(value_type = schema::Address)]
+    pub steward: Address,
+    /// The producers, in the order of their ids.
+    pub producers: Vec<Seat>,
+    /// How many of them make a block final, or approve a change.
+    pub final_quorum: usize,
+    /// Every change that has been decided, in order.
+    pub changes: Vec<DecidedChange>,
+    /// The proposals that are open.
+    pub proposals: Vec<ProposalInfo>,
+}
+
+/// A producer that has a seat.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Seat {
+    /// Its number, which no other producer ever gets.
+    #[schema(value_type = u16)]
+    pub id: ProducerId,
+    /// What people call it.
+    pub name: String,
+    /// The key that signs its votes and its approvals.
+    #[schema(value_type = schema::Address)]
+    pub key: Address,
+}
+
+/// A change that the producers have agreed on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DecidedChange {
+    /// The id that its proposal had.
+    #[schema(value_type = schema::Hex)]
+    pub proposal: Hash,
+    /// The epoch that it starts.
+    pub epoch: u64,
+    /// The change.
+    #[schema(value_type = schema::ChainChange)]
+    pub change: Change,
+    /// The first block that is run under it, or null while it has yet to take effect.
+    #[schema(value_type = Option<u64>)]
+    pub first_height: Option<Height>,
+}
+
+/// A change that has yet to be decided.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProposalInfo {
+    /// Its id, which is a hash of the chain, the epoch and the change.
+    #[schema(value_type = schema::Hex)]
+    pub proposal: Hash,
+    /// The change.
+    #[schema(value_type = schema::ChainChange)]
+    pub change: Change,
+    /// When it lapses, in milliseconds since 1970.
+    #[schema(value_type = u64)]
+    pub until: Timestamp,
+    /// The producers who approve it.
+    #[schema(value_type = Vec<u16>)]
+    pub approvals: Vec<ProducerId>,
+    /// The keys of the nodes that have lately said that they are ready for it.
+    #[schema(value_type = Vec<schema::Address>)]
+    pub ready: Vec<Address>,
+    /// How many nodes must be ready: a final quorum of the next committee.
+    pub ready_needed: usize,
+}
+
+/// Shows which committee follows the one that signed it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HandoverProof {
+    /// Makes final a block of the epoch that ends.
+    #[schema(value_type = schema::Certificate)]
+    pub certificate: Certificate,
+    /// The Merkle proof from that block's root to the decision, in borsh.
+    #[schema(value_type = schema::Hex)]
+    pub proof: Bytes,
+}

@@ -1,0 +1,219 @@
+//! `marrowgate chain`: changing the producers, the parameters, the steward or the rules.
+
+mod words;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use marrowgate_client::api::{ChainInfo, ErrorCode, Seat, TransactionInfo};
+use marrowgate_node::{Profile, assign, genesis_params};
+use marrowgate_types::{Action, Address, Change, ChangeStep, Hash, Params, Producer};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use self::words::{Progress, Report, Words};
+use super::init::Card;
+use crate::Global;
+use crate::send::{Session, WaitArgs, connect};
+use crate::show::{Fields, printable};
+
+/// How long a command waits for what nodes do by themselves: this long, and so many slots.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENT_SLOTS: u32 = 10;
+const POLL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the producers, the parameters and the proposals that are open
+    Show,
+    /// Propose one change with a producer's key, which also approves it
+    Propose(Propose),
+    /// Approve a proposal with a producer's key, in place of any that it approved before
+    Approve {
+        /// The id that `chain propose` printed
+        proposal: Hash,
+        #[command(flatten)]
+        wait: WaitArgs,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+#[command(group = clap::ArgGroup::new("other").conflicts_with_all(["set", "profile"]))]
+struct Propose {
+    /// Change a parameter, such as unit_price=2. It may be repeated
+    #[arg(long, value_name = "PARAM=VALUE", group = "change")]
+    set: Vec<String>,
+    /// Take the block time and the budgets of a profile: default, fast or large
+    #[arg(long, value_name = "NAME", group = "change")]
+    profile: Option<Profile>,
+    /// Give a seat to the node with this card, which must be running as a follower
+    #[arg(long, value_name = "CARD.json", groups = ["change", "other"])]
+    add: Option<PathBuf>,
+    /// Take the seat of the producer with this name or key
+    #[arg(long, value_name = "NAME", groups = ["change", "other"])]
+    remove: Option<String>,
+    /// Name the account that may make reservations
+    #[arg(long, value_name = "ADDRESS", groups = ["change", "other"])]
+    steward: Option<Address>,
+    /// Move to this version of the rules, which this program must have
+    #[arg(long, value_name = "VERSION", groups = ["change", "other"])]
+    rules: Option<u16>,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    match args.command {
+        Command::Show => {
+            let chain = connect(global).await?.chain().await?;
+            global.print(&chain, Report(&chain))
+        }
+        Command::Propose(args) => propose(args, global).await,
+        Command::Approve { proposal, wait } => approve(proposal, &wait, global).await,
+    }
+}
+
+fn seat_named(chain: &ChainInfo, name: &str) -> anyhow::Result<Address> {
+    let is_meant = |seat: &&Seat| seat.name == name || name.parse() == Ok(seat.key);
+    match chain.producers.iter().filter(is_meant).collect::<Vec<_>>()[..] {
+        [seat] => Ok(seat.key),
+        [] => bail!("no producer is called {name:?}: `marrowgate chain show` lists them"),
+        _ => bail!("several producers are called {name:?}: give the key of the one that you mean"),
+    }
+}
+
+impl Propose {
+    fn change(&self, chain: &ChainInfo) -> anyhow::Result<Change> {
+        if let Some(card) = &self.add {
+            let Card { name, key, .. } = Card::read(card)?;
+            return Ok(Change::AddProducer(Producer { name, key }));
+        }
+        if let Some(name) = &self.remove {
+            return Ok(Change::RemoveProducer(seat_named(chain, name)?));
+        }
+        if let Some(steward) = self.steward {
+            ensure!(steward != chain.steward, "{steward} is the steward already");
+            return Ok(Change::Steward(steward));
+        }
+        if let Some(wanted) = self.rules {
+            let (rules, latest) = (chain.rules.next(), marrowgate_node::latest_rules());
+            ensure!(
+                wanted == rules.number(),
+                "the chain has rules {}, and can move only to rules {rules}",
+                chain.rules
+            );
+            ensure!(
+                rules <= latest,
+                "this program lacks rules {rules}: propose with one that has them"
+            );
+            return Ok(Change::Rules { rules, release: env!("CARGO_PKG_VERSION").into() });
+        }
+        let mut params = chain.params.clone();
+        if let Some(profile) = self.profile {
+            let Params { block_time_ms, block_units, ordinary_units, .. } =
+                genesis_params(profile, None, &[])?;
+            params = Params { block_time_ms, block_units, ordinary_units, ..params };
+        }
+        Ok(Change::Params(Box::new(assign(&params, &self.set)?)))
+    }
+}
+
+/// The chain once `is_so` holds, or as it is when that has taken too long.
+async fn chain_when(
+    session: &Session<'_>,
+    is_so: impl Fn(&ChainInfo) -> bool,
+) -> anyhow::Result<ChainInfo> {
+    let slot = Duration::from_millis(session.params.block_time_ms);
+    let deadline = Instant::now() + PATIENCE + PATIENT_SLOTS * slot;
+    loop {
+        let chain = session.client.chain().await?;
+        if is_so(&chain) || Instant::now() >= deadline {
+            return Ok(chain);
+        }
+        sleep(POLL).await;
+    }
+}
+
+async fn propose(args: Propose, global: &Global) -> anyhow::Result<()> {
+    let session = Session::open(global, &args.wait).await?;
+    // A change that is decided takes effect within a block or two, and this one must build on it.
+    let chain = chain_when(&session, |it| it.changes.len() as u64 == it.epoch).await?;
+    let change = args.change(&chain)?;
+    eprintln!("proposing to {}", Words(&chain, &change));
+    take(&session, &chain, ChangeStep::Propose { epoch: chain.epoch, change }).await
+}
+
+async fn approve(proposal: Hash, wait: &WaitArgs, global: &Global) -> anyhow::Result<()> {
+    let session = Session::open(global, wait).await?;
+    let mut chain = session.client.chain().await?;
+    if Progress::of(&chain, proposal).is_decided() {
+        return report(&session, &chain, proposal, None).await;
+    }
+    let change =
+        chain.proposals.iter().find(|it| it.proposal == proposal).map(|it| it.change.clone());
+    let change = change.context(
+        "no such proposal is open. One lapses after a week, and when any change is decided. \
+         `marrowgate chain show` lists those that are",
+    )?;
+    // So the words are those of the change that is approved, whatever the node says.
+    let id = change.id(session.client.genesis().await?.chain(), chain.epoch);
+    ensure!(id == proposal, "the node shows another change under this id: ask another node");
+    eprintln!("approving to {}", Words(&chain, &change));
+    if change.newcomer().is_some() {
+        let has_spoken = |it: &ChainInfo| !Progress::of(it, proposal).lacks_newcomer();
+        chain = chain_when(&session, has_spoken).await?;
+    }
+    take(&session, &chain, ChangeStep::Approve { proposal }).await
+}
+
+async fn take(session: &Session<'_>, before: &ChainInfo, step: ChangeStep) -> anyhow::Result<()> {
+    let proposal = step.proposal(session.client.genesis().await?.chain());
+    let sent = session.send(Action::Change(step)).await;
+    let code =
+        sent.as_ref().err().and_then(|it| it.downcast_ref::<marrowgate_client::Error>()?.code());
+    let has_failed = sent.as_ref().is_ok_and(|info| info.failure.is_some());
+    // The approvals of others may have been enough meanwhile.
+    if (has_failed || code == Some(ErrorCode::CannotChange))
+        && Progress::of(&session.client.chain().await?, proposal).is_decided()
+    {
+        return report(session, before, proposal, None).await;
+    }
+    report(session, before, proposal, Some(sent?)).await
+}
+
+/// Says how far the proposal has come, after waiting for the nodes if it needs only them.
+async fn report(
+    session: &Session<'_>,
+    before: &ChainInfo,
+    proposal: Hash,
+    sent: Option<TransactionInfo>,
+) -> anyhow::Result<()> {
+    if let Some(failure) = sent.as_ref().and_then(|info| info.failure.as_ref()) {
+        bail!("it failed: {}", printable(&failure.to_string()));
+    }
+    let height = sent.as_ref().map_or(before.height, |info| info.height);
+    let is_at_rest =
+        |it: &ChainInfo| it.height >= height && !Progress::of(it, proposal).is_moving();
+    let chain = chain_when(session, |it| session.is_hasty() || is_at_rest(it)).await?;
+    let progress = Progress::of(&chain, proposal);
+    let mut text = Fields::default();
+    text.add("proposal", proposal).add("state", &progress);
+    let fields = json!({
+        "proposal": proposal,
+        "state": progress.name(),
+        "height": chain.height,
+        "epoch": chain.epoch,
+    });
+    match sent {
+        Some(info) => session.report_as(&info, fields, text),
+        None => session.print(&fields, text),
+    }
+}

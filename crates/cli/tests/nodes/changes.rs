@@ -1,0 +1,259 @@
+//! Operators change a running chain with `marrowgate chain`, and everything that trusts the genesis
+//! follows.
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+
+use marrowgate_testkit::devnet::Ports;
+use marrowgate_types::Height;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::program::{Ran, command};
+use crate::support::{Running, block_on, client, json, refusal, until};
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+/// Nodes that are set up by the commands of the manual. Node `n` is called `n` and has the home `n`.
+struct Operators {
+    nodes: Vec<Option<Running>>,
+    ports: Vec<u16>,
+    hash: String,
+    bank: String,
+    dir: TempDir,
+    _claims: Ports,
+}
+
+impl Operators {
+    /// Starts a chain of so many `founders`, with homes for `others`.
+    fn start(founders: usize, others: usize, block_time: &str) -> Self {
+        let (dir, mut claims) = (tempfile::tempdir().unwrap(), Ports::default());
+        let ports = claims.claim_many(None, 2 * (founders + others)).unwrap();
+        for (node, port) in ports.iter().step_by(2).enumerate() {
+            json(dir.path(), &format!("init --home {node} --advertise 127.0.0.1:{port}"));
+        }
+        let bank = text(&json(dir.path(), "key new bank.json")["address"]).to_owned();
+        let cards: String = (0..founders).map(|node| format!(" {node}/card.json")).collect();
+        let terms = format!("--block-time {block_time} --fee-account {bank} --fund {bank}=1000");
+        let genesis = json(dir.path(), &format!("genesis assemble --name coop {terms}{cards}"));
+        let (hash, nodes) = (text(&genesis["hash"]).into(), (0..founders + others).map(|_| None));
+        let mut this = Self { nodes: nodes.collect(), ports, hash, bank, dir, _claims: claims };
+        (0..founders).for_each(|node| this.join(node, 0));
+        this.pay(0);
+        this
+    }
+
+    fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    fn api(&self, node: usize) -> String {
+        format!("http://127.0.0.1:{}", self.ports[2 * node + 1])
+    }
+
+    /// Starts a node from the genesis and one seed. It keeps few blocks, and no archive.
+    fn join(&mut self, node: usize, seed: usize) {
+        let (hash, seed, api) = (&self.hash, self.ports[2 * seed], self.ports[2 * node + 1]);
+        let settings = format!(
+            "--setting api.listen=127.0.0.1:{api} --setting chain.keep_blocks=8 \
+             --setting chain.checkpoint_blocks=8"
+        );
+        let options = format!("--home {node} --hash {hash} --seeds 127.0.0.1:{seed} {settings}");
+        json(self.dir(), &format!("genesis join genesis.json {options}"));
+        self.run(node, false);
+    }
+
+    fn run(&mut self, node: usize, has_trial_rules: bool) {
+        let mut start = command(self.dir(), &format!("node --home {node}"));
+        start.envs(has_trial_rules.then_some(("MARROWGATE_TRIAL_RULES", "1")));
+        let log = fs::File::create(self.dir().join(format!("{node}.log"))).unwrap();
+        let started = start.env("MARROWGATE_LOG", "info").stdout(Stdio::null()).stderr(log).spawn();
+        self.nodes[node] = Some(Running(started.unwrap()));
+    }
+
+    fn stop(&mut self, node: usize) {
+        self.nodes[node].take().unwrap().stop();
+    }
+
+    fn log(&self, node: usize) -> String {
+        fs::read_to_string(self.dir().join(format!("{node}.log"))).unwrap_or_default()
+    }
+
+    /// The words that run `chain` with the key of producer `node`, through that node.
+    fn chain(&self, node: usize, words: &str) -> String {
+        format!("chain {words} --key {node}/key.json --api {}", self.api(node))
+    }
+
+    fn show(&self, node: usize) -> Value {
+        json(self.dir(), &format!("chain show --api {}", self.api(node)))
+    }
+
+    /// Has the first of `producers` propose a change and all the others approve it.
+    fn change(&self, producers: std::ops::Range<usize>, change: &str) {
+        let mut last = json(self.dir(), &self.chain(producers.start, &format!("propose {change}")));
+        for node in producers.skip(1) {
+            last = json(
+                self.dir(),
+                &self.chain(node, &format!("approve {}", text(&last["proposal"]))),
+            );
+        }
+        assert_eq!(last["state"], "in_effect", "{change}");
+    }
+
+    /// Makes a transfer final through `node`, and returns its fee.
+    fn pay(&self, node: usize) -> u128 {
+        let (api, to) = (self.api(node), marrowgate_types::Address([7; 32]));
+        block_on(client(&api).status()).unwrap();
+        text(&json(self.dir(), &format!("transfer {to} 1 --key bank.json --api {api}"))["fee"])
+            .parse()
+            .unwrap()
+    }
+
+    fn until_healthy(&self, node: usize) {
+        until("healthy producers", || {
+            let all = block_on(client(&self.api(node)).producers()).unwrap().producers;
+            all.iter().all(|it| it.healthy).then_some(())
+        });
+    }
+}
+
+impl Drop for Operators {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in 0..self.nodes.len() {
+                let log = self.log(node);
+                let tail = log.lines().skip(log.lines().count().saturating_sub(25));
+                eprintln!("--- node {node}\n{}", tail.collect::<Vec<_>>().join("\n"));
+            }
+        }
+    }
+}
+
+#[test]
+fn every_founder_is_replaced_and_the_genesis_alone_still_proves_everything() {
+    let mut net = Operators::start(4, 5, "100ms");
+    let height =
+        |net: &Operators, node| block_on(client(&net.api(node)).status()).unwrap().final_height;
+    until("a sealed segment", || (height(&net, 0) > Height(90)).then_some(()));
+    for founder in 0..4 {
+        let newcomer = founder + 4;
+        net.join(newcomer, newcomer - 1);
+        net.change(founder..newcomer, &format!("--add {newcomer}/card.json"));
+        net.pay(newcomer);
+        net.change(founder + 1..newcomer + 1, &format!("--remove {founder}"));
+        net.pay(founder);
+        assert_eq!(block_on(client(&net.api(founder)).status()).unwrap().producer, None);
+        net.until_healthy(newcomer);
+        net.stop(founder);
+    }
+    let shown = net.show(4);
+    let names = shown["producers"].as_array().unwrap().iter().map(|it| text(&it["name"]));
+    assert_eq!(names.collect::<Vec<_>>(), ["4", "5", "6", "7"]);
+    assert!(
+        refusal(
+            net.dir(),
+            &format!("chain propose --set unit_price=2 --key 0/key.json --api {}", net.api(4))
+        )
+        .contains("no seat")
+    );
+
+    // A newcomer comes back from its own disk, and another from an empty one.
+    net.stop(4);
+    net.run(4, false);
+    net.stop(5);
+    fs::remove_dir_all(net.dir().join("5/data")).unwrap();
+    net.run(5, false);
+    net.pay(5);
+    net.until_healthy(6);
+
+    net.join(8, 7);
+    net.pay(8);
+    let (api, bank) = (net.api(8), &net.bank);
+    let balance = json(net.dir(), &format!("balance {bank} --genesis genesis.json --api {api}"));
+    assert_eq!(balance["verified"], true, "{balance}");
+    assert_eq!(block_on(client(&api).block(Height(1))).unwrap().height, Height(1));
+    json(net.dir(), &format!("audit --genesis genesis.json --api {api}"));
+
+    json(net.dir(), "backup --home 6 saved");
+    json(net.dir(), "backup verify saved");
+    net.stop(7);
+    fs::remove_dir_all(net.dir().join("7/data")).unwrap();
+    json(net.dir(), "restore --home 7 saved");
+    net.run(7, false);
+    net.pay(7);
+    net.until_healthy(7);
+}
+
+#[test]
+fn prices_the_pace_and_the_steward_change_and_a_bad_change_is_refused() {
+    let net = Operators::start(4, 1, "200ms");
+    let refused = |node, words: &str| refusal(net.dir(), &net.chain(node, words));
+    assert!(refused(0, "propose --set block_units=250").contains("steps can be due"));
+    assert!(refused(0, "propose --set decimals=2").contains("fixed for the life"));
+    assert!(refused(0, "propose --remove nobody").contains("no producer is called"));
+    assert!(refused(0, "propose --add 1/card.json").contains("needs a new key"));
+    assert!(refused(0, "propose --rules 5").contains("lacks rules 5"));
+
+    let fee = net.pay(0);
+    let ran =
+        Ran::success(command(net.dir(), &net.chain(0, "propose --set unit_price=3")).arg("--json"));
+    let approve = format!("approve {}", text(&ran.json()["proposal"]));
+    let second = Ran::success(&mut command(net.dir(), &net.chain(1, &approve)));
+    assert!(second.err.contains("change unit_price from 1 to 3"), "{}", second.err);
+    assert!(second.out.contains("approved by 2 of the 3"), "{}", second.out);
+    assert_eq!(net.pay(0), fee, "two of four change nothing");
+    assert_eq!(json(net.dir(), &net.chain(2, &approve))["state"], "in_effect");
+    assert_eq!(net.pay(2), 3 * fee);
+
+    let steward = marrowgate_types::Address([9; 32]);
+    net.change(0..3, &format!("--steward {steward}"));
+    net.change(1..4, "--profile fast");
+    let shown = net.show(3);
+    assert_eq!((text(&shown["steward"]), &shown["epoch"]), (&*steward.to_string(), &3.into()));
+    assert_eq!(
+        (&shown["params"]["block_time_ms"], text(&shown["params"]["unit_price"])),
+        (&300.into(), "3")
+    );
+
+    // Its node has never been started.
+    let absent = json(net.dir(), &net.chain(0, "propose --add 4/card.json"));
+    assert!(
+        refused(1, &format!("approve {}", text(&absent["proposal"])))
+            .contains("has not said that it is ready")
+    );
+    json(net.dir(), &format!("audit --genesis genesis.json --api {}", net.api(1)));
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn new_rules_start_once_enough_producers_have_them_and_a_node_that_lacks_them_stops() {
+    let mut net = Operators::start(4, 0, "100ms");
+    let upgrade = |net: &mut Operators, node| {
+        net.stop(node);
+        net.run(node, true);
+        net.pay(node);
+    };
+    upgrade(&mut net, 0);
+    upgrade(&mut net, 1);
+    let mut propose = command(net.dir(), &net.chain(0, "propose --rules 5 --json"));
+    let proposed = Ran::success(propose.env("MARROWGATE_TRIAL_RULES", "1")).json();
+    let approve = format!("approve {}", text(&proposed["proposal"]));
+    json(net.dir(), &net.chain(1, &approve));
+    assert_eq!(json(net.dir(), &net.chain(2, &approve))["state"], "waiting_for_nodes");
+    assert_eq!(net.show(0)["rules"], 4);
+
+    upgrade(&mut net, 2);
+    until("the new rules", || (net.show(0)["rules"] == 5).then_some(()));
+    let exit = until("the stop", || net.nodes[3].as_mut().unwrap().0.try_wait().unwrap());
+    assert_eq!(exit.code(), Some(78));
+    let release = format!("install release \"{}\"", env!("CARGO_PKG_VERSION"));
+    assert!(net.log(3).contains("rules 5") && net.log(3).contains(&release));
+
+    net.run(3, true);
+    net.pay(3);
+    net.until_healthy(3);
+    json(net.dir(), &format!("audit --genesis genesis.json --api {}", net.api(3)));
+}

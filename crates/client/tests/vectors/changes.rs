@@ -1,0 +1,88 @@
+//! Proofs from a chain whose producers have changed.
+
+use marrowgate_client::api::{BalanceProof, Bytes, HandoverProof};
+use marrowgate_ledger::sandbox::Sandbox;
+use marrowgate_types::{
+    Action, Amount, BlockHash, BlockRef, Certificate, ChainId, Change, ChangeStep, Hash, Params,
+    Phase, Producer, ProducerId, Round, Vote, encode,
+};
+
+use crate::make::key;
+
+fn producer(index: u8) -> Producer {
+    Producer { name: format!("nœud {index}"), key: key(index).address() }
+}
+
+/// The votes of `voters` for the chain's last block.
+fn certify(id: ChainId, chain: &Sandbox, voters: &[u8]) -> Certificate {
+    let (state, hash) = (chain.state(), BlockHash([5; 32]));
+    let round = Round::first_of(state.epoch().number).next();
+    let block = BlockRef { round, height: state.height(), hash, state_root: state.root() };
+    let vote = |&it: &u8| Vote::sign(id, Phase::Finalize, block, ProducerId(it.into()), &key(it));
+    Certificate::new(
+        Phase::Finalize,
+        block,
+        voters.iter().map(vote).map(|it| (it.voter, it.signature)),
+    )
+}
+
+/// Has `change` decided and carried out. Returns its handover, as `voters` sign it.
+fn make(id: ChainId, chain: &mut Sandbox, change: Change, voters: &[u8]) -> HandoverProof {
+    let epoch = chain.state().epoch().clone();
+    let proposal = change.id(epoch.committee.chain(), epoch.number);
+    let approval = ChangeStep::Propose { epoch: epoch.number, change };
+    for step in [approval.clone(), ChangeStep::Ready { proposal, run: Hash([1; 32]) }, approval] {
+        for index in 0..5 {
+            chain.send(key(index).address(), Action::Change(step.clone()));
+        }
+        chain.block();
+    }
+    let (state, certificate) = (chain.state().clone(), certify(id, chain, voters));
+    let handover = state.prove_decision(&certificate).unwrap().unwrap();
+    let (ledger, time) = (state.ledger(), state.next_slot_start());
+    let begun = ledger.begin_block(&state).unwrap();
+    chain.adopt(ledger.finish_with(&begun, time, Some(&handover), []).unwrap());
+    HandoverProof { certificate, proof: Bytes(handover.proof) }
+}
+
+pub(crate) fn proofs(id: ChainId) -> Vec<(String, BalanceProof, bool)> {
+    let mut chain = Sandbox::with_producers(Params::default(), (0..4).map(producer).collect());
+    let address = key(7).address();
+    chain.fund(address, Amount(100));
+    let claim = |chain: &Sandbox, voters: &[u8], handovers: &[&HandoverProof]| BalanceProof {
+        height: chain.state().height(),
+        address,
+        balance: Amount(100),
+        certificate: certify(id, chain, voters),
+        proof: Bytes(encode(&chain.state().prove_balance(address).unwrap())),
+        handovers: handovers.iter().copied().cloned().collect(),
+    };
+    let undecided = certify(id, &chain, &[0, 1, 2]);
+    let add = Change::AddProducer(producer(4));
+    let thin = make(id, &mut chain.clone(), add.clone(), &[0, 1]);
+    let own = make(id, &mut chain.clone(), add.clone(), &[0, 1, 4]);
+    let added = &make(id, &mut chain, add, &[0, 1, 2]);
+    let undecided = HandoverProof { certificate: undecided, ..added.clone() };
+    let five = chain.clone();
+    let params = Params { final_quorum: Some(3), ..Params::default() };
+    let lowered = &make(id, &mut chain, Change::Params(params.into()), &[0, 1, 2, 4]);
+    let lenient = chain.clone();
+    let removed = &make(id, &mut chain, Change::RemoveProducer(key(0).address()), &[0, 2, 4]);
+    let four = chain.clone();
+    let steward = &make(id, &mut chain, Change::Steward(address), &[1, 2, 3]);
+    let all = [added, lowered, removed, steward];
+    let cases = [
+        ("a newcomer's vote", claim(&five, &[1, 2, 3, 4], &[added]), true),
+        ("the quorum from before a newcomer", claim(&five, &[0, 1, 2], &[added]), false),
+        ("a later epoch with no handover", claim(&five, &[0, 1, 2, 3], &[]), false),
+        ("a handover with too few votes", claim(&five, &[1, 2, 3, 4], &[&thin]), false),
+        ("a newcomer's vote for its own seat", claim(&five, &[1, 2, 3, 4], &[&own]), false),
+        ("a handover that decides nothing", claim(&five, &[0, 1, 2, 3], &[&undecided]), false),
+        ("a committee with a gap", claim(&four, &[1, 2, 4], &all), true),
+        ("the vote of one that has left", claim(&four, &[0, 2, 4], &all), false),
+        ("a quorum that was lowered", claim(&lenient, &[1, 2, 4], &all), true),
+        ("handovers out of order", claim(&lenient, &[1, 2, 4], &[lowered, added]), false),
+        ("four changes", claim(&chain, &[1, 2, 3], &all), true),
+    ];
+    cases.map(|(name, claim, valid)| (name.into(), claim, valid)).into()
+}

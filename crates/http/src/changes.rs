@@ -1,0 +1,65 @@
+//! The chain's present terms, and the changes to them.
+
+use marrowgate_api::{Bytes, ChainInfo, DecidedChange, HandoverProof, ProposalInfo, Seat};
+use marrowgate_ledger::{Proposal, State};
+use marrowgate_types::{Epoch, Handover, Hash};
+
+use super::App;
+use super::reply::{Reply, json};
+
+fn describe(state: &State, (id, proposal): (Hash, Proposal)) -> ProposalInfo {
+    let next = state.epoch().committee.after(&proposal.decision.change);
+    let ready = next.ids().filter(|&node| proposal.is_ready(node, state.time()));
+    ProposalInfo {
+        proposal: id,
+        until: proposal.until,
+        ready: ready.filter_map(|node| next.key(node)).collect(),
+        ready_needed: next.final_quorum(),
+        approvals: proposal.approvals.into_iter().collect(),
+        change: proposal.decision.change,
+    }
+}
+
+fn chain_info(state: &State) -> Reply<ChainInfo> {
+    let Epoch { number, committee, params, rules, .. } = &**state.epoch();
+    let mut changes = Vec::new();
+    for epoch in 1..=number + 1 {
+        changes.extend(state.decision(epoch)?.map(|decision| DecidedChange {
+            proposal: decision.change.id(committee.chain(), epoch - 1),
+            epoch,
+            change: decision.change,
+            first_height: state.epochs().all().get(epoch as usize).map(|it| it.first_height),
+        }));
+    }
+    let seats = committee.ids().zip(committee.names()).zip(committee.keys());
+    Ok(ChainInfo {
+        height: state.height(),
+        epoch: *number,
+        rules: *rules,
+        params: params.clone(),
+        steward: state.steward(),
+        producers: seats.map(|((id, name), key)| Seat { id, name: name.clone(), key }).collect(),
+        final_quorum: committee.final_quorum(),
+        changes,
+        proposals: state.proposals()?.into_iter().map(|it| describe(state, it)).collect(),
+    })
+}
+
+/// The handovers that lead from the genesis to the committee that made this state final.
+pub(super) fn handovers(state: &State) -> Reply<Vec<HandoverProof>> {
+    let mut all = Vec::new();
+    for epoch in 1..=state.epoch().number {
+        let shown =
+            |it: Handover| HandoverProof { certificate: it.certificate, proof: Bytes(it.proof) };
+        all.extend(state.handover(epoch)?.map(shown));
+    }
+    Ok(all)
+}
+
+/// The producers, parameters and rules as of the last confirmed block, with the changes that have been
+/// decided or proposed. It is served also while the node is not ready.
+#[utoipa::path(get, path = "/v1/chain", responses((status = OK, body = ChainInfo)))]
+pub(super) async fn chain(api: App) -> Reply {
+    let state = api.node.view().confirmed.state.clone();
+    api.lanes.reads.run(move || Ok(json(&chain_info(&state)?))).await
+}

@@ -1,0 +1,140 @@
+//! Where changes of the chain meet the rest of the node, which may get or lose its seat by one.
+
+use std::sync::Arc;
+
+use marrowgate_types::{Certificate, Committees, Handover};
+
+use super::{Replica, Role};
+use crate::pool::Mempool;
+use crate::pool::inbox::Source;
+use crate::producer::Producer;
+use crate::succession::Condition;
+use crate::{Action, Activity, Halt, Peer};
+
+impl Replica {
+    pub(super) fn take_handovers(
+        &mut self,
+        handovers: Vec<Arc<Handover>>,
+        settled: Option<Arc<Certificate>>,
+    ) -> Result<(), Halt> {
+        self.succession.take(&self.config, handovers)?;
+        if let Some(certificate) = settled {
+            // It goes first, so that a change which is long over gives this node no role in passing.
+            self.certify(&certificate);
+            self.follow_changes()?;
+            self.with_producer(|it, around| it.consensus.learn(around.io.now, certificate));
+        }
+        Ok(())
+    }
+
+    /// Lends the chain's epoch and the known committees to the other parts and threads, if they have
+    /// changed. Nothing else hands a change on.
+    pub(super) fn follow_changes(&mut self) -> Result<(), Halt> {
+        self.succession.follow(&self.config, &self.chain.tree)?;
+        let (epochs, committees) = (self.chain.epochs(), self.succession.committees());
+        let mark = |it: &Committees| (it.latest().epoch(), it.is_settled());
+        let are_new = mark(committees) != mark(&self.port.committees);
+        if are_new || !Arc::ptr_eq(epochs.current(), &self.port.epoch) {
+            self.port.epoch = epochs.current().clone();
+            self.batches.set_epoch(self.port.epoch.clone());
+            self.verifier.epochs.replace(epochs.clone(), committees.clone());
+        }
+        if are_new { self.take_committees() } else { Ok(()) }
+    }
+
+    fn take_committees(&mut self) -> Result<(), Halt> {
+        let committees = self.succession.committees().clone();
+        let before = std::mem::replace(&mut self.port.committees, committees.clone());
+        self.port.pass_due = true;
+        if committees.latest().epoch() > before.latest().epoch() {
+            let (epoch, producers) = (committees.latest().epoch(), committees.latest().size());
+            tracing::info!(epoch, producers, "a change of the chain is final");
+        }
+        // These go out before any link is ended below.
+        self.peers
+            .links
+            .values_mut()
+            .for_each(|it| (it.wants_handovers, it.handovers_ms) = (it.has_spoken, 0));
+        self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree);
+        self.send_status(self.peers.matching(|_, _| true));
+        let me = committees.peer(self.config.key.address());
+        let is_new_role = me != std::mem::replace(&mut self.port.me, me);
+        // A link is made for what its two ends are, so it is made again when either has changed.
+        for peer in self.peers.matching(|peer, _| is_new_role || !self.is_known_as(peer)) {
+            self.peers.disconnect(&mut self.port.io(), peer, "a seat has changed hands");
+        }
+        self.succession.met.retain(|&peer, _| {
+            committees.key(peer).is_some_and(|key| committees.peer(key) == peer)
+        });
+        self.health.make_room(committees.latest());
+        self.forget_closed();
+        self.timekeeper.seat(committees.latest(), me);
+        self.archive.seat(&committees, me.producer());
+        if is_new_role {
+            self.change_role()?;
+        }
+        if let Some(handover) = self.succession.latest() {
+            let certificate = Arc::new(handover.certificate.clone());
+            let handovers = self.succession.last_two();
+            self.certify(&certificate);
+            self.with_producer(|producer, around| {
+                producer.unsaved_handovers = handovers;
+                producer.consensus.set_committees(committees);
+                producer.consensus.learn(around.io.now, certificate);
+            });
+        }
+        Ok(())
+    }
+
+    /// Whether `peer` is still what its key stands for.
+    pub(super) fn is_known_as(&self, peer: Peer) -> bool {
+        let committees = &self.port.committees;
+        committees.key(peer).is_some_and(|key| committees.peer(key) == peer)
+    }
+
+    fn change_role(&mut self) -> Result<(), Halt> {
+        let met: Vec<_> = self.succession.met.values().cloned().collect();
+        self.batches.set_author(self.port.me.producer());
+        if let Some(id) = self.port.me.producer() {
+            tracing::info!(producer = id.0, "this node now has a seat");
+            // This reads one small file, once in the life of a key.
+            let (genesis, tree) = (self.chain.manifest().genesis, &self.chain.tree);
+            let producer = Producer::open(
+                &self.config,
+                id,
+                &self.disk,
+                genesis,
+                tree,
+                &self.succession,
+                self.port.now,
+            )?;
+            self.role = Role::Producer(Box::new(producer));
+            met.into_iter().for_each(|endpoint| self.port.io().act(Action::Dial(endpoint)));
+        } else {
+            tracing::warn!(
+                "this node's seat has been removed, and it goes on as a follower. Once the others \
+                 have rebuilt its share of history, stop it and destroy its key"
+            );
+            self.role = Role::Follower(Box::default());
+            self.take_leads(&met);
+        }
+        self.with_mempool(Mempool::change_role);
+        Ok(())
+    }
+
+    /// Shows handovers to those who lack them, and says so if this node is ready for a change.
+    pub(super) fn tend_changes(&mut self) -> Result<(), Halt> {
+        self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree);
+        let is_current = self.activity() == Activity::Current
+            && self.role.producer().is_none_or(|it| it.consensus.is_sure());
+        let condition = || Condition { is_current, is_rebuilding: self.archive.is_rebuilding() };
+        let state = &self.chain.confirmed().state;
+        let own = self.succession.declarations(&self.port.io(), &self.config, state, condition)?;
+        if !own.is_empty() {
+            // Like a follower's, they need no answer, and are sent again if no block holds them.
+            self.with_mempool(|mempool, around| mempool.submit(around, Source::Follower, own));
+            self.port.pass_due = true;
+        }
+        Ok(())
+    }
+}

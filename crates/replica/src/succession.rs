@@ -1,0 +1,231 @@
+//! What this node knows of the changes of its chain, and its own part in them.
+//!
+//! It keeps the handover to every epoch. It makes the next one from its own final state, or takes it
+//! from a peer, and shows its handovers to each peer that knows fewer. So a node that has slept through
+//! any number of changes can check certificates again after one exchange.
+//!
+//! Once its epoch has a block, a handover is in the state. A producer acts on it before that, and so
+//! saves it ahead of its next vote record.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use marrowgate_disk::Disk;
+use marrowgate_ledger::{Proposal, READY_MS, State};
+use marrowgate_store::load_handovers;
+use marrowgate_types::{
+    Action, Body, COUNTED_NONCES, Change, ChangeStep, Committees, Decision, Handover, Hash, Height,
+    Nonce, Round, Transaction, encode,
+};
+
+use crate::chain::tree::Tree;
+use crate::io::Io;
+use crate::limits::{MAX_HANDOVERS, blocks_in, fill_message};
+use crate::peers::Peers;
+use crate::{Config, Endpoint, Halt, Message, Peer, Status, Tip};
+
+/// A peer is shown handovers no more often than this.
+const SHOW_GAP_MS: u64 = 100;
+
+pub(crate) struct Succession {
+    committees: Committees,
+    /// To the second epoch, the third, and so on.
+    handovers: Vec<Arc<Handover>>,
+    /// Tells this start of the node from every other.
+    run: Hash,
+    /// The last final and confirmed blocks that were searched for a decision and for proposals.
+    searched: (Round, Height),
+    /// For each open proposal, the height at which this node last said that it is ready.
+    declared: BTreeMap<Hash, Height>,
+    declarations: u64,
+    /// Where producers were last reached, for the day on which this node changes its role.
+    pub(crate) met: BTreeMap<Peer, Endpoint>,
+}
+
+/// What a node must be able to say of itself before it declares that it is ready.
+#[derive(Clone, Copy)]
+pub(crate) struct Condition {
+    pub(crate) is_current: bool,
+    pub(crate) is_rebuilding: bool,
+}
+
+impl Succession {
+    pub(crate) fn open(config: &Config, disk: &dyn Disk, tree: &Tree) -> Result<Self, Halt> {
+        let mut this = Self {
+            committees: Committees::new(&config.genesis),
+            handovers: Vec::new(),
+            run: Hash::of(&encode(&("run", config.entropy))),
+            searched: Default::default(),
+            declared: BTreeMap::new(),
+            declarations: 0,
+            met: BTreeMap::new(),
+        };
+        let state = &tree.trunk.confirmed().state;
+        for epoch in 1..=state.epoch().number {
+            this.take(config, state.handover(epoch)?.map(Arc::new))?;
+        }
+        // It may have voted on a block that it had yet to see confirmed.
+        let logged =
+            tree.upward().into_iter().filter_map(|it| tree.get(it)?.block.handover.clone());
+        this.take(config, logged.map(Arc::from))?;
+        this.take(config, load_handovers(disk)?)?;
+        this.follow(config, tree)?;
+        Ok(this)
+    }
+
+    pub(crate) fn committees(&self) -> &Committees {
+        &self.committees
+    }
+
+    /// The handover to that epoch, if it is known.
+    pub(crate) fn handover(&self, epoch: u64) -> Option<&Arc<Handover>> {
+        self.handovers.get(usize::try_from(epoch.checked_sub(1)?).ok()?)
+    }
+
+    pub(crate) fn latest(&self) -> Option<&Arc<Handover>> {
+        self.handovers.last()
+    }
+
+    /// Those to the epochs whose committees may still have work.
+    pub(crate) fn last_two(&self) -> Vec<Arc<Handover>> {
+        self.handovers[self.handovers.len().saturating_sub(2)..].to_vec()
+    }
+
+    /// Whether this node got its seat during this run, and so has never voted.
+    pub(crate) fn is_newcomer(&self) -> bool {
+        self.handovers.iter().any(|it| it.decision.run == Some(self.run))
+    }
+
+    /// Takes handovers that have been checked, in order. It stops the node at one whose rules it lacks.
+    pub(crate) fn take(
+        &mut self,
+        config: &Config,
+        handovers: impl IntoIterator<Item = Arc<Handover>>,
+    ) -> Result<(), Halt> {
+        for handover in handovers {
+            let (epoch, Decision { change, .. }) = (handover.epoch(), &handover.decision);
+            if epoch != self.committees.latest().epoch() + 1 {
+                continue;
+            }
+            if let Change::Rules { rules, release } = change
+                && *rules > config.latest_rules
+            {
+                return Err(Halt::LacksRules { rules: *rules, release: release.clone() });
+            }
+            self.committees = self.committees.then(change);
+            self.handovers.push(handover);
+        }
+        Ok(())
+    }
+
+    /// Takes in what the chain's final blocks have decided.
+    pub(crate) fn follow(&mut self, config: &Config, tree: &Tree) -> Result<(), Halt> {
+        let Tip { block, state, certificate } = tree.trunk.finalized();
+        if std::mem::replace(&mut self.searched.0, block.round) != block.round
+            && state.epoch().number == self.committees.latest().epoch()
+            && let Some(certificate) = certificate
+        {
+            self.take(config, state.prove_decision(certificate)?.map(Arc::new))?;
+        }
+        if let Some(best) = tree.best_final.as_ref().filter(|_| !self.committees.is_settled()) {
+            self.committees = self.committees.with_final(best.block.round);
+        }
+        Ok(())
+    }
+
+    /// Shows each peer the handovers that it says it lacks, and that the last is over. One that was
+    /// cut off while it left would otherwise go on taking itself for a producer, whom nobody feeds.
+    pub(crate) fn show(&self, io: &mut Io<'_>, peers: &mut Peers, tree: &Tree) {
+        if self.handovers.is_empty() {
+            return;
+        }
+        let latest = self.committees.latest().epoch();
+        let settled = tree.best_final.as_ref().filter(|it| it.block.round.epoch() == latest);
+        for (&peer, link) in &mut peers.links {
+            let Status { epoch, is_handing_over, .. } = link.status;
+            let knows_less =
+                epoch < latest || epoch == latest && is_handing_over && settled.is_some();
+            if link.wants_handovers && knows_less && io.reached(link.handovers_ms) {
+                (link.wants_handovers, link.handovers_ms) = (false, io.uptime_ms + SHOW_GAP_MS);
+                let lacking = &self.handovers[epoch as usize..];
+                let some = lacking.iter().take(MAX_HANDOVERS).cloned();
+                let handovers = fill_message(some, |it| borsh::object_length(it).unwrap_or(0));
+                let settled = settled.filter(|_| handovers.len() == lacking.len()).cloned();
+                io.send(vec![peer], &Message::Handovers { handovers, settled });
+            }
+        }
+    }
+
+    /// The transactions by which this node says that it is ready for the changes that wait for it.
+    pub(crate) fn declarations(
+        &mut self,
+        io: &Io<'_>,
+        config: &Config,
+        state: &State,
+        condition: impl FnOnce() -> Condition,
+    ) -> Result<Vec<Transaction>, Halt> {
+        let height = state.height();
+        if std::mem::replace(&mut self.searched.1, height) == height {
+            return Ok(Vec::new());
+        }
+        let proposals = state.proposals()?;
+        self.declared.retain(|id, _| proposals.iter().any(|(open, _)| open == id));
+        if proposals.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (condition, mut transactions) = (condition(), Vec::new());
+        let patience = blocks_in(io.params, 4_000, 4);
+        for (id, proposal) in proposals {
+            let is_on_its_way = self.declared.get(&id).is_some_and(|at| height.0 < at.0 + patience);
+            if !is_on_its_way && self.should_declare(config, state, &proposal, condition) {
+                self.declared.insert(id, height);
+                transactions.push(self.declaration(config, state, id));
+            }
+        }
+        Ok(transactions)
+    }
+
+    fn should_declare(
+        &self,
+        config: &Config,
+        state: &State,
+        proposal: &Proposal,
+        condition: Condition,
+    ) -> bool {
+        let (committee, key) = (&state.epoch().committee, config.key.address());
+        let Decision { change, run } = &proposal.decision;
+        let Some(me) = committee.after(change).id_of(key) else { return false };
+        let is_said = proposal.is_ready(me, state.time().after_ms(READY_MS / 2));
+        let is_due = match change.newcomer() == Some(key) {
+            // The others must be able to dial it, and it must be able to find them.
+            true => {
+                (!is_said || *run != Some(self.run))
+                    && config.advertise.is_some()
+                    && !self.met.is_empty()
+            }
+            false => !is_said && proposal.approvals.len() >= committee.final_quorum(),
+        };
+        let is_able = match change {
+            Change::Rules { rules, .. } => *rules <= config.latest_rules,
+            // The pieces of those who left before must be held again first.
+            Change::RemoveProducer(_) => !condition.is_rebuilding,
+            Change::AddProducer(_) | Change::Params(_) | Change::Steward(_) => true,
+        };
+        is_due && is_able && condition.is_current
+    }
+
+    /// Its operator signs with the same key, so each run counts through nonces of its own.
+    fn declaration(&mut self, config: &Config, state: &State, proposal: Hash) -> Transaction {
+        let drawn = u64::from_le_bytes(*self.run.0.first_chunk().expect("a hash is longer"));
+        self.declarations += 1;
+        let body = Body {
+            chain: self.committees.chain(),
+            sender: config.key.address(),
+            nonce: Nonce(COUNTED_NONCES + (drawn >> 12) + self.declarations),
+            expires: Some(state.time().after_ms(READY_MS)),
+            key: None,
+            action: Action::Change(ChangeStep::Ready { proposal, run: self.run }),
+        };
+        body.sign(&config.key).expect("it is small")
+    }
+}

@@ -1,0 +1,221 @@
+//! Runs in which the operators change the chain among its faults.
+//!
+//! A run has either one suspect, who may lie and have a twin while at least four have seats, or one
+//! disk that is wiped. Followers get seats in their order. Those who leave go on as followers.
+
+use marrowgate_ledger::State;
+use marrowgate_types::{
+    Action, Body, Change, ChangeStep, Committee, Nonce, Params, Producer, ProducerId,
+};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::faults::{Fault, Repair};
+use crate::setup::{address, pick};
+use crate::{Checked, Cluster, Report, Run, Seen, Setup};
+
+/// The faults that lose nothing which has been synced.
+const FAULTS: [Fault; 13] = [
+    Fault::Weather,
+    Fault::LostVotes,
+    Fault::Partition,
+    Fault::OneWay,
+    Fault::Pause,
+    Fault::SlowJobs,
+    Fault::ClockSkew,
+    Fault::Kill,
+    Fault::PowerCut,
+    Fault::Blackout,
+    Fault::FailedStart,
+    Fault::FailedWrite,
+    Fault::Stranger,
+];
+/// Operators think again if their change has not been decided after so many slots.
+const PATIENT_SLOTS: u64 = 12;
+
+impl Cluster {
+    /// The state after the last block that is final anywhere.
+    pub fn final_state(&self) -> State {
+        self.audit.final_state().clone()
+    }
+
+    /// The change that gives the next follower a seat, if there is one.
+    pub fn next_seat(&self) -> Option<Change> {
+        let at = self.final_state().epoch().committee.roster().len();
+        let node =
+            self.nodes.get(at).filter(|_| at < self.setup.producers + self.setup.followers)?;
+        Some(Change::AddProducer(Producer {
+            name: format!("p{at}"),
+            key: node.config.key.address(),
+        }))
+    }
+
+    /// The change that takes the seat of node `at`.
+    pub fn unseat(&self, at: usize) -> Change {
+        Change::RemoveProducer(self.nodes[at].config.key.address())
+    }
+
+    /// Has every producer's operator send an approval of `change` to node `via`.
+    pub fn approve(&mut self, change: &Change, via: usize) {
+        let epoch = self.final_state().epoch().clone();
+        let sign = |id: ProducerId| {
+            let key = &self.nodes[id.index()].config.key;
+            let step = ChangeStep::Propose { epoch: epoch.number, change: change.clone() };
+            let body = Body {
+                chain: epoch.committee.chain(),
+                sender: key.address(),
+                nonce: Nonce(self.random.random_range(0..1 << 32)),
+                expires: None,
+                key: None,
+                action: Action::Change(step),
+            };
+            body.sign(key).expect("it is small")
+        };
+        let approvals = epoch.committee.ids().map(sign).collect();
+        self.submit(via, approvals);
+    }
+
+    fn seated(&self) -> Committee {
+        self.final_state().epoch().committee.clone()
+    }
+}
+
+/// What the operators are after.
+struct Goal {
+    epoch: u64,
+    change: Change,
+    until_ms: u64,
+}
+
+impl Run {
+    pub(crate) fn of_changing_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut setup = Setup::draw(&mut random, producers);
+        (setup.followers, setup.seats_change) = (random.random_range(2..=4), true);
+        (setup.seeds, setup.members) = (setup.producers + setup.followers, 0);
+        (setup.segment_blocks, setup.settings.max_followers) = (pick(&mut random, &[2, 4, 8]), 8);
+        tracing::info!(?setup);
+        let mut run = Self::new(setup, random.random())?;
+        let (founders, slot_ms) = (run.cluster.setup.producers, run.cluster.slot_ms());
+        let kinds = random.random_range(1..=5);
+        let mut faults: Vec<_> = FAULTS.sample(&mut random, kinds).copied().collect();
+        if founders >= 4 && random.random() {
+            run.limits.suspects = vec![random.random_range(0..founders)];
+            faults.push(Fault::Lie);
+        }
+        let mut may_wipe = run.limits.suspects.is_empty() && random.random();
+        let mut sleeper = random.random_ratio(1, 3).then(|| random.random_range(0..run.size()));
+        sleeper.into_iter().for_each(|at| run.cluster.kill(at));
+        let (end_ms, mut goal) =
+            (run.cluster.now_ms() + random.random_range(40..=80) * slot_ms, None);
+        while run.cluster.now_ms() < end_ms {
+            run.govern(&mut goal);
+            // The moments that matter are the few between a decision and its epoch's first final block.
+            let is_decided = |it: &Cluster| it.audit.is_handing_over();
+            let was_decided = is_decided(&run.cluster);
+            run.pass_until(random.random_range(slot_ms..3 * slot_ms), |it| {
+                !was_decided && is_decided(it)
+            })?;
+            let is_handing_over = is_decided(&run.cluster);
+            let most_ms = pick(&mut random, &[30, slot_ms]);
+            run.pass_ms(random.random_range(0..most_ms))?;
+            if let Some(at) = sleeper.take_if(|_| run.cluster.seated().epoch() >= 2) {
+                run.cluster.audit.counts[Seen::SleptThroughTwo] +=
+                    u64::from(run.cluster.nodes[at].replica.is_none());
+                run.repair(Repair::Restart(at))?;
+            }
+            match random.random_range(0..if is_handing_over { 4 } else { 10 }) {
+                0 if may_wipe && is_handing_over => may_wipe = !run.wipe_in_handover(),
+                1 if is_handing_over => run.leave_a_bare_majority()?,
+                2 if !is_handing_over && run.decide_on_both_sides()? => goal = None,
+                3 | 4 => run.inflict(pick(&mut random, &faults))?,
+                _ => {}
+            }
+        }
+        run.stop_lying();
+        run.heal()
+    }
+
+    /// Sends the approvals of the present goal again, or of a new one.
+    fn govern(&mut self, goal: &mut Option<Goal>) {
+        let (epoch, now_ms) = (self.cluster.seated().epoch(), self.cluster.now_ms());
+        goal.take_if(|it| it.epoch != epoch || it.until_ms <= now_ms);
+        let until_ms = now_ms + PATIENT_SLOTS * self.cluster.slot_ms();
+        let goal = goal.get_or_insert_with(|| Goal { epoch, change: self.draw_change(), until_ms });
+        let via = self.cluster.random.random_range(0..self.cluster.setup.seeds);
+        self.cluster.approve(&goal.change, via);
+    }
+
+    fn draw_change(&mut self) -> Change {
+        let (cluster, least) =
+            (&mut self.cluster, if self.limits.suspects.is_empty() { 1 } else { 4 });
+        let (state, kind) = (cluster.final_state(), cluster.random.random_range(0..8));
+        let (committee, params) = (&state.epoch().committee, state.params());
+        let leaver = committee.ids().choose(&mut cluster.random).expect("there is a producer");
+        let block_time_ms =
+            cluster.slot_ms() / if params.block_time_ms < cluster.slot_ms() { 1 } else { 2 };
+        let faster = Change::Params(Box::new(Params { block_time_ms, ..params.clone() }));
+        match kind {
+            0 => Change::Steward(address("user", cluster.random.random_range(0..3))),
+            1..=3 if committee.size() > least => cluster.unseat(leaver.index()),
+            1..=6 => cluster.next_seat().unwrap_or(faster),
+            _ => faster,
+        }
+    }
+
+    /// Empties the disk of a producer of either committee, if both have enough others to be witnesses.
+    fn wipe_in_handover(&mut self) -> bool {
+        let committee = self.cluster.seated();
+        let Some(id) =
+            committee.ids().choose(&mut self.cluster.random).filter(|_| committee.size() > 2)
+        else {
+            return false;
+        };
+        self.cluster.replace_disk(id.index(), marrowgate_disk::MemDisk::new());
+        self.cluster.audit.counts[Seen::WipedInHandover] += 1;
+        let down_ms = self.cluster.random.random_range(0..self.cluster.slot_ms());
+        self.repair_after(down_ms, Repair::Restart(id.index()));
+        true
+    }
+
+    /// Cuts off all the producers that a majority can spare, for a few slots.
+    fn leave_a_bare_majority(&mut self) -> Checked {
+        let committee = self.cluster.seated();
+        let spare = committee.size() - committee.majority();
+        let cut = committee.ids().map(ProducerId::index).sample(&mut self.cluster.random, spare);
+        self.cluster.partition(cut);
+        let (confirmed, finalized) =
+            (self.cluster.audit.confirmed_height(), self.cluster.audit.finalized());
+        self.pass_slots(6)?;
+        let has_gone_on = self.cluster.audit.confirmed_height().0 >= confirmed.0 + 3;
+        let is_bare = self.cluster.audit.finalized().height.0 <= finalized.height.0 + 2;
+        self.cluster.audit.counts[Seen::BareMajorityInHandover] +=
+            u64::from(has_gone_on && is_bare);
+        self.repair(Repair::Network)
+    }
+
+    /// With a twin, five producers make two majorities. Each is asked to remove one of the other.
+    fn decide_on_both_sides(&mut self) -> Checked<bool> {
+        let (committee, suspect) = (self.cluster.seated(), self.limits.suspects.first().copied());
+        let is_seated = |&at: &usize| committee.has(ProducerId(at as u16)) && committee.size() == 5;
+        let Some(suspect) = suspect.filter(is_seated) else { return Ok(false) };
+        let mut honest: Vec<_> =
+            committee.ids().map(ProducerId::index).filter(|&it| it != suspect).collect();
+        honest.shuffle(&mut self.cluster.random);
+        self.stop_lying();
+        let twin = self.cluster.start_twin(suspect)?;
+        [suspect, twin].into_iter().for_each(|at| self.cluster.nodes[at].has_twin = true);
+        self.cluster.partition([honest[0], honest[1], suspect]);
+        self.cluster.nodes.iter_mut().for_each(|node| node.camp = node.side);
+        for _ in 0..4 {
+            self.pass_ms(self.cluster.slot_ms().max(500) * 2)?;
+            for (via, leaver) in [(honest[0], honest[2]), (honest[2], honest[0])] {
+                self.cluster.approve(&self.cluster.unseat(leaver), via);
+            }
+        }
+        self.pass_slots(4)?;
+        self.stop_lying();
+        self.repair(Repair::Network).map(|()| true)
+    }
+}

@@ -1,0 +1,113 @@
+//! The committee of every epoch that is known to have been decided.
+//!
+//! Forks may disagree on the height at which an epoch begins, but never on its committee, because a
+//! change is final before any round of its epoch can be entered. And a round names its epoch. So a
+//! vote or a certificate can be checked without its block, against a list that only grows.
+
+use std::sync::Arc;
+
+use crate::{
+    Address, BadCertificate, Certificate, ChainId, Change, Committee, Genesis, Params, Peer,
+    ProducerId, Round,
+};
+
+/// The committees of one chain, by epoch. Clones are cheap, and never change.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Committees {
+    all: Arc<[Arc<Committee>]>,
+    /// The parameters under which blocks have been heaviest.
+    roomiest: Arc<Params>,
+    /// Whether a block of the latest epoch is known to be final.
+    is_settled: bool,
+}
+
+impl Committees {
+    /// The founders alone.
+    pub fn new(genesis: &Genesis) -> Self {
+        let roomiest = Arc::new(genesis.params.clone());
+        Self { all: Arc::new([Arc::new(Committee::new(genesis))]), roomiest, is_settled: true }
+    }
+
+    /// These and one more. The caller has seen that `change` is final.
+    #[must_use]
+    pub fn then(&self, change: &Change) -> Self {
+        let next = Arc::new(self.latest().after(change));
+        let roomiest = match change {
+            Change::Params(new) if new.ordinary_units > self.roomiest.ordinary_units => {
+                Arc::from(new.clone())
+            }
+            _ => self.roomiest.clone(),
+        };
+        Self { all: self.all.iter().cloned().chain([next]).collect(), roomiest, is_settled: false }
+    }
+
+    /// The same, once the block of `round` is known to be final.
+    #[must_use]
+    pub fn with_final(&self, round: Round) -> Self {
+        let is_settled = self.is_settled || round.epoch() == self.latest().epoch();
+        Self { is_settled, ..self.clone() }
+    }
+
+    /// The parameters that allow the heaviest blocks, of any epoch. They bound what a node takes in
+    /// before it knows in which epoch that will be run.
+    pub fn roomiest(&self) -> &Params {
+        &self.roomiest
+    }
+
+    /// The chain that they produce.
+    pub fn chain(&self) -> ChainId {
+        self.all[0].chain()
+    }
+
+    /// The producers who lead `round` and whose votes count in it, if its epoch is known.
+    pub fn of(&self, round: Round) -> Option<&Arc<Committee>> {
+        self.all.get(usize::try_from(round.epoch()).ok()?)
+    }
+
+    /// The producers whose votes count in `certificate`.
+    pub fn voters(&self, certificate: &Certificate) -> Result<&Committee, BadCertificate> {
+        let round = certificate.block.round;
+        Ok(self.of(round).ok_or(BadCertificate::UnknownEpoch(round.epoch()))?)
+    }
+
+    /// All of them, by epoch.
+    pub fn all(&self) -> &[Arc<Committee>] {
+        &self.all
+    }
+
+    /// The committee of the last epoch that is known.
+    pub fn latest(&self) -> &Arc<Committee> {
+        self.all.last().expect("the genesis has a committee")
+    }
+
+    /// Whether a block of the latest epoch is known to be final.
+    pub fn is_settled(&self) -> bool {
+        self.is_settled
+    }
+
+    /// The committees that still have work: the latest, and until it has made a block final, the
+    /// one before it.
+    pub fn active(&self) -> &[Arc<Committee>] {
+        &self.all[self.all.len() - if self.is_settled { 1 } else { 2 }..]
+    }
+
+    /// The members of those committees, in order.
+    pub fn active_ids(&self) -> impl Iterator<Item = ProducerId> {
+        let ids = (0..).map(ProducerId).take(self.latest().roster().len());
+        ids.filter(|&id| self.active().iter().any(|it| it.has(id)))
+    }
+
+    /// The node that holds `key`. It is a producer while its committee is [active](Self::active).
+    pub fn peer(&self, key: Address) -> Peer {
+        let id = self.active().iter().find_map(|it| it.id_of(key));
+        id.map_or(Peer::Follower(key), Peer::Producer)
+    }
+
+    /// The key of `peer`, unless it is a producer that no known epoch has had.
+    pub fn key(&self, peer: Peer) -> Option<Address> {
+        match peer {
+            Peer::Producer(id) => self.latest().roster().get(id.index()).copied(),
+            Peer::Follower(key) => Some(key),
+        }
+    }
+}

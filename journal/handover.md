@@ -1,0 +1,40 @@
+# Handing a running chain over to other producers
+
+[docs/changes.md](../docs/changes.md) says what operators do, and [docs/consensus.md](../docs/consensus.md#handing-over) has the rules. This is why they are as they are.
+
+## Which committee counts
+
+The first design chose a certificate's committee by its block's ancestry: a block records the change, a later one carries a final certificate for it, and
+the new committee counts from that block's child on. A certificate would then mean nothing without its block's ancestors, and rival branches could give one round two leaders.
+
+Instead **a round's number names its epoch**. Only a final decision starts an epoch, so there is one sequence of committees for all branches. A vote's bytes
+are unchanged, and a certificate can still be checked alone, on any thread, by whoever has the handovers. The old committee goes on until the decision is
+final, so a bare majority keeps confirming blocks across a change that it cannot finish.
+
+The price is that a majority of the old committee must ask for the new epoch's first round. That is one more exchange, which fits in a slot.
+
+## Smaller choices
+
+| Choice | Instead of | Because |
+| --- | --- | --- |
+| An id is a producer's for good, and a key has one seat in its life | positions in the committee | Ids are in blocks, batches, pieces and every table of peers. With positions, each removal would have renumbered all of those in flight. |
+| Nodes say by transaction that they are ready | asking operators to check | A final quorum of the next committee must be running, or the change would end finality. The same step tells whether enough have new rules. |
+| A newcomer's declaration names its run | a recovery before it is approved | That run cannot have voted, so it starts with a fresh record. Any other run recovers as an empty disk does. |
+| History keeps the code of the genesis, and only duties move | a code for each epoch | Old pieces and seals stay valid, and a newcomer rebuilds its share as after a lost disk. A chain that grows keeps copies of pieces and not smaller ones. |
+| A producer approves one proposal at a time | a limit on proposals | Steps are free, so this is what bounds the state. |
+
+## The next version of the rules
+
+Add it to `Rules::ALL` and to the rulebooks, and leave `Rules::CURRENT` alone: that is what a chain has without any approval. `Rules::TRIAL` is such a
+version. Only builds with debug assertions contain it, and they use it only if `MARROWGATE_TRIAL_RULES` is set.
+
+## What went wrong on the way
+
+| Found by | Bug |
+| --- | --- |
+| reading | When a handover came, consensus took in its record again. By then that held a vote that was not yet saved, which it could then pass on. |
+| random faults | A handover was on disk only where its certificate had been made. That disk was wiped and the others restarted. Their records named an epoch that nobody could prove, so none counted as a witness and the chain stood still. Producers now save a handover before they act on it. |
+| the model check | With three producers becoming two, a wiped one had too few witnesses unless the leaver counted. That gave rule 5. |
+| the simulator | A leaver that was cut off during its handover took itself for a producer for ever, and nobody fed it. Peers now show it a final block of the new epoch. |
+| the simulator | A producer that was left alone held every piece of its history, and asked peers for them. |
+| a property test | A newcomer took one piece from a producer that kept four. |

@@ -1,0 +1,121 @@
+// Whose votes count: the producers of the genesis, and those that each handover leads to.
+//
+// Each committee makes final a state that has decided on the next. A round's number names its epoch.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { addressOf } from "./address.ts";
+import type { Address, Certificate, Genesis, HandoverProof } from "./api.ts";
+import { digest, fromHex, integer, Reader, variant } from "./borsh.ts";
+import { BadProof } from "./errors.ts";
+import { chainId } from "./genesis.ts";
+import { holds, statement } from "./key.ts";
+import { Chunks } from "./merkle.ts";
+import { FACTS, linksOf } from "./root.ts";
+
+const FINALIZE = 2;
+const ROUNDS_PER_EPOCH = 1_000_000_000_000n;
+/** The first byte of a decision's key among the facts. */
+const DECISION = "10";
+const CHANGE = { add: 0, remove: 1, params: 2, steward: 3, rules: 4 };
+/** The parameters that come before `final_quorum`. */
+const OTHER_PARAMS_BYTES = 7 * 8 + 16 + 1;
+
+interface Committee {
+  /** By id. One that has left leaves a gap. */
+  keys: (Address | null)[];
+  chosenQuorum: number | null | undefined;
+}
+
+const first = ({ producers, params }: Genesis): Committee => ({
+  keys: producers.map(({ key }) => key),
+  chosenQuorum: params.final_quorum,
+});
+
+function quorumOf({ keys, chosenQuorum }: Committee): number {
+  const { length } = keys.filter((key) => key !== null);
+  return chosenQuorum ?? Math.floor(length < 4 ? length / 2 : (2 * length) / 3) + 1;
+}
+
+/** The votes that make a block final until the first change. `Client.chain` has today's number. */
+export function finalQuorum(genesis: Genesis): number {
+  return quorumOf(first(genesis));
+}
+
+const epochOf = ({ block }: Certificate) => Number(BigInt(block.round) / ROUNDS_PER_EPOCH);
+
+/** The committee after the decision that the handover proves. */
+function after(committee: Committee, { certificate, proof }: HandoverProof): Committee {
+  const chunks = new Chunks(fromHex(proof));
+  const facts = linksOf(chunks, certificate.block.state_root)[FACTS];
+  const epoch = bytesToHex(integer("u64", epochOf(certificate) + 1).reverse());
+  const decision = facts && chunks.get(facts, DECISION + epoch);
+  if (!decision) throw new BadProof("a handover shows no decision");
+  const reader = new Reader(decision.bytes);
+  switch (reader.count(1)) {
+    case CHANGE.add:
+      reader.take(reader.count(4));
+      return { ...committee, keys: [...committee.keys, addressOf(reader.take(32))] };
+    case CHANGE.remove: {
+      const leaver = addressOf(reader.take(32));
+      const keys = committee.keys.map((key) => (key?.toLowerCase() === leaver ? null : key));
+      return { ...committee, keys };
+    }
+    case CHANGE.params:
+      reader.take(OTHER_PARAMS_BYTES);
+      return { ...committee, chosenQuorum: reader.count(1) ? reader.count(2) : null };
+    case CHANGE.steward:
+    case CHANGE.rules:
+      return committee;
+    default:
+      throw new BadProof("a handover makes a change that this version does not know");
+  }
+}
+
+/** The committee of the certificate's epoch, if a final quorum of it has signed. */
+function signers(certificate: Certificate, committees: Committee[], genesis: Genesis): Committee {
+  const { phase, block, signatures } = certificate;
+  if (phase !== "finalize") throw new BadProof("the certificate does not hold finalize votes");
+  const committee = committees[epochOf(certificate)];
+  if (!committee) throw new BadProof("no handover leads to the certificate's epoch");
+  const quorum = quorumOf(committee);
+  if (signatures.length < quorum) {
+    throw new BadProof(`the certificate has ${signatures.length} votes and needs ${quorum}`);
+  }
+  const vote = variant(
+    FINALIZE,
+    integer("u64", block.round),
+    integer("u64", block.height),
+    fromHex(block.hash, 32),
+    fromHex(block.state_root, 32),
+  );
+  const message = statement("marrowgate.vote", digest("sign", fromHex(chainId(genesis)), vote));
+  let previous = -1;
+  for (const [voter, signature] of signatures) {
+    const key = Number.isInteger(voter) && voter > previous && committee.keys[voter];
+    if (!key) {
+      throw new BadProof("the certificate's voters are not distinct producers in ascending order");
+    }
+    if (!holds(key, message, signature)) {
+      throw new BadProof("a signature in the certificate is not valid on this chain");
+    }
+    previous = voter;
+  }
+  return committee;
+}
+
+/**
+ * Throws unless the certificate makes its block final on the chain that starts with `genesis`.
+ * One from after a change of the chain needs the `handovers` that lead to its epoch.
+ */
+export function verifyCertificate(
+  certificate: Certificate,
+  genesis: Genesis,
+  handovers: HandoverProof[] = [],
+): void {
+  const committees = [first(genesis)];
+  for (const handover of handovers) {
+    if (epochOf(handover.certificate) + 1 < committees.length) continue;
+    committees.push(after(signers(handover.certificate, committees, genesis), handover));
+  }
+  signers(certificate, committees, genesis);
+}
