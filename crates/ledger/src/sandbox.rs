@@ -308,7 +308,7 @@ impl Sandbox {
         }
         // The cuts decide which credits went through a layer, until those are folded. The first
         // sweep may begin in the middle.
-        (0..2).for_each(|_| sound(block.world.accounts.fold(u64::MAX)));
+        (0..2).for_each(|_| _ = sound(block.world.accounts.fold(u64::MAX)));
         self.adopt(sound(block.seal()));
         Receipt { entry: Entry::Included, ..self.wait(transaction.id()) }
     }

@@ -4,7 +4,7 @@ use marrowgate_types::Rules;
 
 use crate::Result;
 use crate::engine::procedures::Procedures;
-use crate::legacy::{rules1, rules2};
+use crate::legacy::{rules1, rules2, rules3};
 use crate::migrate::{migrate, to_rules_3, to_rules_4};
 use crate::rules::{BAD_RULES, Rulebook};
 use crate::runtime::modules::Modules;
@@ -14,7 +14,7 @@ pub(super) fn procedures(rules: Rules) -> Result<&'static Procedures> {
     match rules {
         Rules::FIRST => Ok(&rules1::PROCEDURES),
         Rules::SECOND => Ok(&rules2::PROCEDURES),
-        Rules::THIRD => Ok(const { &Procedures::with(to_rules_3::SUCCESSION) }),
+        Rules::THIRD => Ok(const { &rules3::procedures(to_rules_3::SUCCESSION) }),
         Rules::FOURTH => Ok(const { &Procedures::with(to_rules_4::SUCCESSION) }),
         #[cfg(debug_assertions)]
         Rules::TRIAL => procedures(Rules::FOURTH),

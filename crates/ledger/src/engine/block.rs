@@ -19,9 +19,9 @@ use crate::{Outcome, Result};
 /// have only what the steps leave of the block's pages.
 const NEW_FROZEN_PAGES: usize = 16_384;
 
-/// If fewer calls than this were released ahead of the slot, the rest follow the new transactions,
-/// as far as effort lasts. More would delay those transactions.
-pub(crate) const OWED_RELEASES: u64 = 4_096;
+/// Up to rules 3, if fewer calls than this were released ahead of the slot, the rest followed the new
+/// transactions, as far as effort lasted.
+const OWED_RELEASES: u64 = 4_096;
 
 /// A step that effort has cut short, and that extensions go on with.
 #[derive(Clone, Copy)]
@@ -60,7 +60,7 @@ pub(crate) struct Block {
     pub(crate) lines_had: u64,
     /// What the bytes that were made ahead of the slot count as.
     pub(crate) ahead_on_bytes: u64,
-    /// How many calls may be released after the new transactions.
+    /// How many calls may be released after the new transactions, up to rules 3.
     pub(crate) owed_releases: u64,
     /// The most effort for each unit that a new call has had beyond all estimate.
     pub(crate) dearest_unit: u64,
@@ -68,7 +68,7 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    /// The block that follows `world`, with its credits folded.
+    /// The block that follows `world`, in which nothing has run yet.
     pub(crate) fn after(
         ledger: &Ledger,
         mut world: World,
@@ -76,18 +76,15 @@ impl Block {
     ) -> Result<Self> {
         let (charter, parent_time) =
             (world.charter.clone(), (world.height.0 > 0).then_some(world.time));
-        let (params, rates) = (&charter.params, &world.rulebook.rates);
+        let params = &charter.params;
         (world.height, world.time) =
             (world.height.next(), world.epochs.current().slots.next_start(world.time));
-        // Twice what continuations can stage. Folding comes first, so a landing does not add to it.
-        let twice_staged =
-            2 * params.block_units.to_fuel().0 / world.rulebook.prices.transfer.base.0;
-        world.accounts.fold(twice_staged.min((procedures.most_folded)(params)))?;
         let block_pages = world.rulebook.large_memory.as_ref().map(|it| it.block_pages(params));
         Ok(Self {
             ledger: ledger.clone(),
             procedures,
             parent_time,
+            effort: Effort::new(&world, 0),
             world,
             outcome: Outcome::default(),
             continuations: Vec::new(),
@@ -98,7 +95,6 @@ impl Block {
             pages_to_freeze: block_pages
                 .map_or(NEW_FROZEN_PAGES, |it| NEW_FROZEN_PAGES.min(it as _)),
             free_pool_bytes: 0,
-            effort: Effort::new(rates, 0),
             lines_had: 0,
             ahead_on_bytes: 0,
             owed_releases: OWED_RELEASES,

@@ -7,6 +7,7 @@ use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
 use crate::engine::upgrades::Change;
+use crate::rules::Rulebook;
 use crate::runtime::execution::{Ending, Execution, frozen_effects};
 use crate::runtime::host::{Effects, Host};
 use crate::world::Location;
@@ -15,6 +16,7 @@ use crate::world::lines::{Lane, NO_LINE, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Prepaid, Progress, least_fuel};
 use crate::world::schedule::{Group, Live};
+use crate::world::storage::far;
 use crate::world::table::{decode, numbered};
 use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
 
@@ -158,9 +160,11 @@ impl Block {
         if effects.credits.merged().len() > MAX_DIRECT_CREDITS {
             let (layers, mut credits) =
                 (&mut self.world.accounts.layers, std::mem::take(&mut effects.credits));
-            let far_loads = layers.far_loads(effects.layer, &mut credits)?;
-            self.effort.spend(self.world.rulebook.rates.far_load * far_loads);
-            effects.layer = Some(layers.stage(effects.layer, credits)?);
+            let Rulebook { counts_chunks, rates, .. } = self.world.rulebook;
+            let counted = if *counts_chunks { std::convert::identity } else { far };
+            self.effort.spend(rates.chunk * layers.loads(effects.layer, &mut credits, counted)?);
+            let is_fresh = !counts_chunks || layers.has_backlog();
+            effects.layer = Some(layers.stage(effects.layer, credits, is_fresh)?);
         }
         Ok(())
     }

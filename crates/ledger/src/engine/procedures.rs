@@ -39,13 +39,11 @@ pub(crate) struct Succession {
 /// The functions that one version of the rules applies a block with.
 pub(crate) struct Procedures {
     pub(crate) succession: Succession,
-    /// The most that a block folds, beside what the last one staged.
-    pub(crate) most_folded: fn(&Params) -> u64,
     /// What a call's first run is offered.
     pub(crate) first_run: fn(&Params) -> Units,
     /// The computations of a committed world, in the order in which they get spare units.
     pub(crate) queue: fn(&mut World) -> Result<Vec<Live>>,
-    /// Runs the continuations and takes calls out of their lines, ahead of the slot.
+    /// Folds credits, runs the continuations and takes calls out of their lines, ahead of the slot.
     pub(crate) ahead: fn(&mut Block) -> Result<()>,
     /// Puts a block's transactions in the order in which they run.
     pub(crate) order: fn(Vec<&Transaction>) -> Vec<&Transaction>,
@@ -65,7 +63,6 @@ impl Procedures {
     pub(crate) const fn with(succession: Succession) -> Self {
         Self {
             succession,
-            most_folded: shares::most_folded,
             first_run: Params::first_run_units,
             queue: places::queue,
             ahead: shares::ahead,
@@ -78,10 +75,14 @@ impl Procedures {
     }
 }
 
+/// Records the halt that the block ends, if it ends one.
+pub(crate) fn note_halt(block: &mut Block) -> Result<()> {
+    let halt = block.halt_before(block.world.time);
+    halt.map_or(Ok(()), |halt| Ok(block.world.facts.add_halt(halt)?))
+}
+
 fn finish(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
-    if let Some(halt) = block.halt_before(block.world.time) {
-        block.world.facts.add_halt(halt)?;
-    }
+    note_halt(block)?;
     shares::apply_new(block, transactions)
 }
 

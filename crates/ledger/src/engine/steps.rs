@@ -11,6 +11,7 @@
 use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
 use crate::engine::block::{Block, Unfinished};
+use crate::engine::scheduler::shares::CREDITS_AT_ONCE;
 use crate::runtime::execution::{Ending, Execution};
 use crate::world::prepaid::Progress;
 use crate::world::schedule::Live;
@@ -130,7 +131,6 @@ impl Block {
     }
 
     /// Runs a step until its offer or the effort is spent, and says whether the effort cut it short.
-    /// This reads and writes nothing but the execution and the effort.
     fn run_timed(
         &mut self,
         execution: &mut Execution,
@@ -146,10 +146,17 @@ impl Block {
             let taken = execution.fuel_used() - start;
             let (left, left_of_slice) = (offer - taken, slice_end - taken);
             let fuel = piece.min(left).min(left_of_slice);
+            let paid_before = execution.host.effects.transfers;
             let ending = execution.run_in_block(fuel, max_units, &mut self.effort)?;
-            let is_dear = execution.spend_on_slice(&mut self.effort);
+            let is_dear = execution
+                .spend_on_slice(&mut self.effort, execution.host.effects.transfers - paid_before);
             if ending.is_some() || fuel == left || execution.is_out_of_pages() {
                 return Ok((ending, false));
+            }
+            // What staging takes is known only once it is done, so it must not all be left to the end.
+            let effects = &mut execution.host.effects;
+            if self.world.rulebook.counts_chunks && effects.credits.len() >= CREDITS_AT_ONCE {
+                self.stage_credits(effects)?;
             }
             if (fuel == left_of_slice || is_dear) && !self.effort.is_on_offer() {
                 return Ok((None, true));

@@ -5,3 +5,4 @@
 
 pub(crate) mod rules1;
 pub(crate) mod rules2;
+pub(crate) mod rules3;

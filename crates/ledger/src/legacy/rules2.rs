@@ -1,14 +1,15 @@
-//! Rules 2, which differ from the engine in the order of a block's transactions.
+//! Rules 2, which differ from rules 3 in the order of a block's transactions.
 
 use std::collections::BTreeMap;
 
 use marrowgate_types::{Action, Transaction};
 
 use crate::engine::procedures::Procedures;
+use crate::legacy::rules3;
 use crate::migrate::to_rules_2::SUCCESSION;
 
 pub(crate) const PROCEDURES: Procedures =
-    Procedures { order: with_cancels_first, ..Procedures::with(SUCCESSION) };
+    Procedures { order: with_cancels_first, ..rules3::procedures(SUCCESSION) };
 
 /// Moves each cancel to just before the first transaction that has the nonce which it names, if
 /// that is earlier. It then still follows whatever funded that transaction.

@@ -4,7 +4,6 @@
 
 use marrowgate_types::{Address, Amount, Params, Units};
 
-use crate::engine::block::OWED_RELEASES;
 use crate::engine::scheduler::estimates;
 use crate::engine::scheduler::places::{Priority, has_open_place, has_own_place, ranked};
 use crate::engine::scheduler::shares::Shares;
@@ -16,6 +15,8 @@ use crate::{Result, State};
 
 /// An estimate reads this many calls of a lane, and takes the rest to be like them.
 const SAMPLE: usize = 512;
+/// What a waiting call is taken to count as, for each fuel that it has prepaid.
+const USUAL_EFFORT_PER_FUEL: u64 = 3;
 
 /// The blocks that each of these computations, given in order, needs to use up its units.
 ///
@@ -135,12 +136,10 @@ impl Forecast {
         };
         let each = |call: &Prepaid| {
             estimates::of_call(&[])
-                + self.world.rulebook.rates.host * call.max_units.min(first_run).to_fuel().0
+                + USUAL_EFFORT_PER_FUEL * call.max_units.min(first_run).to_fuel().0
         };
         let effort = whole(sample.iter().map(|it| u128::from(each(it))).sum());
-        let Shares { ahead, lines, .. } = Shares::of(&self.world);
-        // Light calls get only the share that runs ahead of the slot.
-        let releasing = (effort / lines).max((effort / ahead).min(count / OWED_RELEASES));
+        let releasing = effort / Shares::of(&self.world).helping;
         let long = sample.iter().filter(|call| call.max_units > first_run);
         let Some(slowest) = long.clone().min_by_key(|call| call.tip) else { return Ok(releasing) };
         let units =

@@ -15,7 +15,7 @@ use marrowgate_vm::Features;
 use self::costs::Prices;
 pub(crate) use self::limits::Limits;
 use self::memory::LargeMemory;
-pub(crate) use self::rates::Rates;
+pub(crate) use self::rates::{Rates, Scale};
 use crate::{Fault, Result};
 
 pub(crate) const BAD_RULES: Fault = Fault::Corrupt("version of the rules");
@@ -33,6 +33,9 @@ pub(crate) struct Rulebook {
     pub(crate) large_memory: Option<LargeMemory>,
     /// What work counts as in a block's effort.
     pub(crate) rates: Rates,
+    /// Whether effort counts every chunk that work takes for the first time. Otherwise it counts each
+    /// key, and only the chunks that lie far down.
+    pub(crate) counts_chunks: bool,
     /// How many of the host's functions a new module may import. Their list only grows at its end.
     pub(crate) imports: usize,
     /// Whether an account whose address begins like an earlier one's lies in a tree of its own.
@@ -65,6 +68,7 @@ const FIRST: Rulebook = Rulebook {
     features: Features::INTEGER,
     large_memory: None,
     rates: rates::FIRST,
+    counts_chunks: false,
     // Up to `hash`.
     imports: 16,
     sets_namesakes_aside: false,
@@ -100,6 +104,8 @@ const THIRD: Rulebook = Rulebook {
 const FOURTH: Rulebook = Rulebook {
     rules: Rules::FOURTH,
     imports: 21,
+    rates: rates::FOURTH,
+    counts_chunks: true,
     features: Features::WITH_FLOATS,
     large_memory: Some(memory::FOURTH),
     charges_large_losers: true,

@@ -7,8 +7,9 @@
 //! go past its offer by one.
 //!
 //! From rules 3 on it bounds a block's memory too: a run counts as no less than the bytes that it makes.
-//! And it counts the *far* chunks, which lookups take only where keys were chosen to lie deep. Fees do
-//! not cover all of those, so a run or a slice that has taken more than its fuel could pay for ends early.
+//! And it counts chunks: under rules 3 the *far* ones, which lookups take only where keys were chosen to
+//! lie deep, and later all that a part of the block [visits](super::visits). Fees do
+//! not cover all the far ones, so a run or a slice that has taken more than its fuel could pay for ends early.
 
 use hashbrown::HashSet;
 use marrowgate_types::{Fuel, Transaction, Units};
@@ -17,6 +18,8 @@ use marrowgate_vm::Spent;
 use crate::rules::Rates;
 use crate::runtime::footprint::Footprint;
 use crate::runtime::lookups::{Lookups, Mark};
+use crate::runtime::visits::Visits;
+use crate::world::World;
 
 /// A call that pays for all its depth uses more fuel than this for each far chunk.
 pub(crate) const FUEL_PER_FAR_LOAD: u64 = 40;
@@ -25,6 +28,8 @@ pub(crate) const FUEL_PER_FAR_LOAD: u64 = 40;
 #[derive(Clone)]
 pub(crate) struct Effort {
     rates: &'static Rates,
+    /// What a byte counts as on this chain.
+    byte: u64,
     spent: u64,
     /// The count at which the offer is used up.
     until: u64,
@@ -35,9 +40,11 @@ pub(crate) struct Effort {
     seen: HashSet<Mark>,
     /// Unless bytes count as nothing. A call has it while it runs.
     pub(crate) footprint: Option<Footprint>,
+    /// If the rules count chunks. A call has it while it runs.
+    pub(crate) visits: Option<Visits>,
     /// What the bytes so far count as.
     on_bytes: u64,
-    /// The same for bytes or far chunks, which no estimate of a run foretells.
+    /// The same for bytes or chunks, which no estimate of a run foretells.
     unforeseen: u64,
     /// The far chunks of the run or slice that is to be counted next.
     pub(crate) far_loads: u64,
@@ -45,11 +52,15 @@ pub(crate) struct Effort {
 
 impl Effort {
     /// A count that begins at `spent`, with nothing on offer.
-    pub(crate) fn new(rates: &'static Rates, spent: u64) -> Self {
-        let (seen, footprint) = (HashSet::new(), (rates.byte > 0).then(Footprint::default));
+    pub(crate) fn new(world: &World, spent: u64) -> Self {
+        let rates = &world.rulebook.rates;
+        let byte = rates.byte_under(&world.charter.params);
+        let (seen, footprint) = (HashSet::new(), (byte > 0).then(Footprint::default));
         let (until, offered, loading, on_bytes, unforeseen, far_loads) = Default::default();
         Self {
             rates,
+            byte,
+            visits: world.rulebook.counts_chunks.then(Visits::default),
             spent,
             until,
             offered,
@@ -104,7 +115,7 @@ impl Effort {
 
     /// The far chunks after which a run or a slice of this much fuel ends.
     pub(crate) fn most_far_loads(&self, offer: Fuel) -> u64 {
-        if self.rates.far_load == 0 { u64::MAX } else { offer.0 / FUEL_PER_FAR_LOAD }
+        if self.rates.chunk == 0 { u64::MAX } else { offer.0 / FUEL_PER_FAR_LOAD }
     }
 
     pub(crate) fn is_on_offer(&self) -> bool {
@@ -116,10 +127,12 @@ impl Effort {
     }
 
     /// Counts the time of a run or a slice, or else the bytes that it has made, and says whether
-    /// the bytes or the far chunks were the most of it.
+    /// the bytes or the chunks were the most of it.
     fn spend_time_or_bytes(&mut self, nanoseconds: u64) -> bool {
-        let on_bytes = self.rates.byte * self.footprint.as_mut().map_or(0, Footprint::take_bytes);
-        let on_depth = self.rates.far_load * std::mem::take(&mut self.far_loads);
+        let on_bytes = self.byte * self.footprint.as_mut().map_or(0, Footprint::take_bytes);
+        let far_loads = std::mem::take(&mut self.far_loads);
+        let on_depth =
+            self.rates.chunk * self.visits.as_mut().map_or(far_loads, Visits::take_chunks);
         self.on_bytes += on_bytes;
         self.unforeseen += on_bytes.max(on_depth);
         self.spend((nanoseconds + on_depth).max(on_bytes));
@@ -130,23 +143,26 @@ impl Effort {
         let (rates, for_size) = (self.rates, for_size.min(spent.start));
         let start = rates.size * for_size.0 + rates.start * (spent.start - for_size).0;
         let repeated = lookups.marks.iter().filter(|&&mark| !self.seen.insert(mark)).count() as u64;
-        let lookups = rates.lookup * (lookups.count - repeated) + rates.repeated_lookup * repeated;
+        let count = if self.visits.is_some() { lookups.accounts } else { lookups.count };
+        let lookups = rates.lookup * (count - repeated) + rates.repeated_lookup * repeated;
         self.spend_time_or_bytes(
             start + lookups + rates.host * spent.host.0 + rates.instruction * spent.instructions.0,
         );
     }
 
     /// A step's payments and scans go through their trees in order, so only single keys count as
-    /// lookups, and the host's fuel counts as a start's.
+    /// lookups. `host` leaves out the fuel of the payments.
     pub(crate) fn spend_on_slice(
         &mut self,
         Spent { host, instructions, .. }: Spent,
+        payments: u64,
         marks: &[Mark],
     ) -> bool {
         let (rates, new) =
             (self.rates, marks.iter().filter(|&&mark| self.seen.insert(mark)).count());
+        let host = rates.host_in_step * host.0 + rates.payment_in_step * payments;
         self.spend_time_or_bytes(
-            rates.instruction * instructions.0 + rates.start * host.0 + rates.lookup * new as u64,
+            rates.instruction * instructions.0 + host + rates.lookup * new as u64,
         )
     }
 

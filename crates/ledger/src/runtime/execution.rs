@@ -223,11 +223,13 @@ impl Execution {
         effort.spend_on_run(self.machine.last_step(), for_size, &self.host.lookups);
     }
 
-    /// Counts the effort of the slice of a step that it has just run, and says whether its bytes or
-    /// its far chunks decided that.
-    pub(crate) fn spend_on_slice(&mut self, effort: &mut Effort) -> bool {
-        effort
-            .spend_on_slice(self.machine.last_step(), &std::mem::take(&mut self.host.lookups.marks))
+    /// Counts the effort of the slice of a step that it has just run, in which it made so many `payments`.
+    /// Says whether its bytes or its chunks decided that.
+    pub(crate) fn spend_on_slice(&mut self, effort: &mut Effort, payments: u64) -> bool {
+        let (mut spent, marks) =
+            (self.machine.last_step(), std::mem::take(&mut self.host.lookups.marks));
+        spent.host -= self.host.prices().transfer.base.times(payments);
+        effort.spend_on_slice(spent, payments, &marks)
     }
 
     pub(crate) fn fuel_used(&self) -> Fuel {
@@ -242,6 +244,7 @@ impl Execution {
         effort: &mut Effort,
     ) -> Result<Option<Ending>> {
         self.host.footprint = effort.footprint.take();
+        self.host.stores.visits = effort.visits.take().map(|it| (it, self.host.context.contract));
         // A cap promises that its method takes no lock. At these prices such a run has paid for all depth
         // but what it has just made, which is in memory and under 100,000 chunks.
         let is_capped = self.cap().is_some_and(|cap| cap.to_fuel() <= offer);
@@ -253,6 +256,7 @@ impl Execution {
             self.host.count_record(self.host.effects.output.len());
         }
         effort.footprint = self.host.footprint.take();
+        effort.visits = self.host.stores.visits.take().map(|(visits, _)| visits);
         effort.far_loads = std::mem::take(&mut self.host.stores.far_loads);
         ending
     }

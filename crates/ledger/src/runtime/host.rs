@@ -188,6 +188,9 @@ impl Host {
     }
 
     fn mark(&mut self, store: u32, space: Space, key: &[u8]) -> Mark {
+        if self.stores.visits.is_some() {
+            return Mark::default();
+        }
         self.lookups.mark(self.context.contract, store, space as u8, key)
     }
 
@@ -267,7 +270,7 @@ impl Host {
 
     fn is_contract(&mut self, [address]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(self.prices().read.base)?;
-        self.lookups.count += 1;
+        self.lookups.count_account();
         Ok(self.outlook().facts.is_contract(Address(guest.read_array(address)?))?.into())
     }
 
@@ -391,7 +394,7 @@ impl Host {
 
     fn transfer(&mut self, [to, amount]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(self.prices().transfer.base)?;
-        self.lookups.count += 1;
+        self.lookups.count_account();
         let (to, amount) = (Address(guest.read_array(to)?), Amount(read_amount(guest, amount)?));
         let available = self.context.balance - self.effects.paid;
         if amount > available {

@@ -1,4 +1,6 @@
 //! The keys and accounts that a run names, for the block's effort. No fee depends on them.
+//!
+//! Keys have marks only up to rules 3. Later rules count the chunks that they [visit](super::visits).
 
 use marrowgate_types::{Address, Hash};
 
@@ -10,6 +12,8 @@ pub(crate) type Mark = u64;
 pub(crate) struct Lookups {
     /// All of them.
     pub(crate) count: u64,
+    /// Those of accounts.
+    pub(crate) accounts: u64,
     /// Those that name a single key, which the block may have read before.
     pub(crate) marks: Vec<Mark>,
     /// For each snapshot that the run has opened, its handle and the mark of its key.
@@ -17,6 +21,10 @@ pub(crate) struct Lookups {
 }
 
 impl Lookups {
+    pub(crate) fn count_account(&mut self) {
+        (self.count, self.accounts) = (self.count + 1, self.accounts + 1);
+    }
+
     /// Marks a lookup that has been counted, of a key that is `kind` of thing in `store`.
     pub(crate) fn mark(&mut self, contract: Address, store: u32, kind: u8, key: &[u8]) -> Mark {
         let opened = self.snapshots.iter().find(|&&(handle, _)| handle == store);

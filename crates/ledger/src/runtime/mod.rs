@@ -10,3 +10,4 @@ pub(crate) mod host;
 mod lookups;
 pub(crate) mod modules;
 mod stores;
+mod visits;

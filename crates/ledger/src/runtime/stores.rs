@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Iter, Reader, Tree, Value};
-use marrowgate_types::encode;
+use marrowgate_types::{Address, encode};
 
 use crate::rules::Limits;
 use crate::rules::costs::{FREE_BRANCHES, Prices};
 use crate::runtime::answer::Answer;
+use crate::runtime::visits::{TreeName, Visits};
 use crate::world::storage::{Space, far};
 use crate::world::table::decode;
 use crate::{Cause, Limit, Result};
@@ -53,6 +54,8 @@ pub(crate) struct Stores {
     pub(crate) is_thawed: bool,
     /// The far chunks that lookups have taken, whether or not a cache had them.
     pub(crate) far_loads: u64,
+    /// The block's count of chunks and this call's contract, while it runs in a block that counts them.
+    pub(crate) visits: Option<(Visits, Address)>,
     /// Scratch space for a key with its space.
     key: Vec<u8>,
 }
@@ -73,6 +76,7 @@ impl Stores {
             has_flushed,
             is_thawed,
             far_loads: 0,
+            visits: None,
             key,
         }
     }
@@ -155,6 +159,17 @@ impl Stores {
         };
         let loads = reader.seek(&self.key)?;
         self.far_loads += far(loads);
+        if let Some((visits, contract)) = self.visits.as_mut().filter(|_| loads > 0 || is_new) {
+            let name = match at {
+                // In a first run, all that differs from the origin has just been written.
+                1 if !self.is_thawed => TreeName::Of(*contract, 0),
+                _ if at + self.opened_snapshots as usize > self.trees.len() => {
+                    TreeName::Snapshot(tree.root())
+                }
+                _ => TreeName::Of(*contract, at),
+            };
+            visits.count(name, reader, loads);
+        }
         Ok((reader, loads > 0 || is_new))
     }
 
@@ -210,7 +225,12 @@ impl Stores {
 
     pub(crate) fn open_snapshot(&mut self, key: &[u8], limits: &Limits) -> Answer<Option<u32>> {
         let (key, own) = (Space::Snapshots.key(key), &self.trees[OWN_STORE as usize]);
-        self.far_loads += far(own.reader()?.seek(&key)?);
+        let mut path = own.reader()?;
+        let loads = path.seek(&key)?;
+        self.far_loads += far(loads);
+        if let Some((visits, contract)) = &mut self.visits {
+            visits.count(TreeName::Of(*contract, self.is_thawed.into()), &path, loads);
+        }
         let link = self.writes.get(&key).map_or_else(|| own.get(&key), |it| Ok(it.clone()))?;
         let Some(link) = link else { return Ok(None) };
         self.open(link.tree(0)?, limits).map(Some)
@@ -270,7 +290,9 @@ impl Stores {
     pub(crate) fn filled_cursor(&mut self, handle: u32) -> Answer<&mut Cursor> {
         let cursor = self.cursors.get_mut(handle as usize).and_then(Option::as_mut);
         let cursor = cursor.ok_or(Cause::BadHandle)?;
-        self.far_loads += far(cursor.fill(&self.trees[cursor.store as usize])?);
+        let loads = cursor.fill(&self.trees[cursor.store as usize])?;
+        self.far_loads += far(loads);
+        self.visits.iter_mut().for_each(|(visits, _)| visits.count_listed(loads));
         Ok(cursor)
     }
 

@@ -76,6 +76,16 @@ pub(crate) enum NonceUse {
     OpensWord,
 }
 
+/// What folding some credits took. It follows from the state alone.
+pub(crate) struct Folded {
+    /// The rows that lay between the first credit's and the last's, any of which it may have copied.
+    pub(crate) span: u64,
+    /// The credits that went to rows in the other tree, which lie scattered.
+    pub(crate) namesakes: u64,
+    /// Whether the sweep has passed the last credit.
+    pub(crate) has_come_round: bool,
+}
+
 #[derive(Clone)]
 pub(crate) struct Accounts {
     pub(crate) rows: Rows,
@@ -135,13 +145,16 @@ impl Accounts {
     }
 
     /// Moves about `count` published credits into the bases.
-    pub(crate) fn fold(&mut self, count: u64) -> Result<()> {
-        let credits = self.layers.sweep(count)?;
+    pub(crate) fn fold(&mut self, count: u64) -> Result<Folded> {
+        let (credits, namesakes) = (self.layers.sweep(count)?, self.rows.namesakes_written);
+        let ends = credits.first().zip(credits.last());
+        let span = ends.map_or(Ok(0), |(first, last)| self.rows.count_between(first.0, last.0))?;
         for slice in credits.chunks(SLICE_CREDITS) {
             self.credit_all(slice)?;
             self.rows.commit()?;
         }
-        Ok(())
+        let namesakes = self.rows.namesakes_written - namesakes;
+        Ok(Folded { span, namesakes, has_come_round: self.layers.is_at_start() })
     }
 
     fn word(&mut self, sender: Address, number: u64) -> Result<Option<Word>> {

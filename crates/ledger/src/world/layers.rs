@@ -16,7 +16,6 @@ use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount};
 
 pub(crate) use self::credits::Credits;
-use crate::world::storage::far;
 use crate::world::table::{Table, decode, numbered, plain_row};
 use crate::{Fault, Result};
 
@@ -79,8 +78,14 @@ impl Layers {
         Self { header, rows: Table::new(rows), credits, taken: BTreeSet::new(), spent: Vec::new() }
     }
 
-    /// Adds credits to a layer, or to a new one, and gives its number.
-    pub(crate) fn stage(&mut self, layer: Option<u64>, mut credits: Credits) -> Result<u64> {
+    /// Adds credits to a layer, or to a new one, and gives its number. The next sweep makes up for
+    /// those that are `fresh`.
+    pub(crate) fn stage(
+        &mut self,
+        layer: Option<u64>,
+        mut credits: Credits,
+        is_fresh: bool,
+    ) -> Result<u64> {
         let number = layer.unwrap_or(self.header.next_number);
         self.header.next_number = self.header.next_number.max(number + 1);
         let before = self.credits.len()?;
@@ -95,15 +100,24 @@ impl Layers {
         let empty = Layer { stage: Stage::Staged, credits: 0 };
         self.rows.slot(number.to_be_bytes())?.get_or_insert(empty).credits += added;
         self.header.staged += added;
-        self.header.fresh += added;
+        self.header.fresh += if is_fresh { added } else { 0 };
         Ok(number)
     }
 
-    /// The far chunks on the way to these credits in a layer, or in a new one.
-    pub(crate) fn far_loads(&self, layer: Option<u64>, credits: &mut Credits) -> Result<u64> {
+    /// The sum of what is `counted` of the chunks on the way to each of these credits in a layer, or in a new one.
+    pub(crate) fn loads(
+        &self,
+        layer: Option<u64>,
+        credits: &mut Credits,
+        counted: fn(u64) -> u64,
+    ) -> Result<u64> {
         let (number, mut reader) =
             (layer.unwrap_or(self.header.next_number), self.credits.reader()?);
-        credits.merged().iter().map(|&(to, _)| Ok(far(reader.seek(&numbered(to, number))?))).sum()
+        credits
+            .merged()
+            .iter()
+            .map(|&(to, _)| Ok(counted(reader.seek(&numbered(to, number))?)))
+            .sum()
     }
 
     /// Adds the credits of a staged layer to `credits`.
@@ -161,11 +175,26 @@ impl Layers {
         Ok(())
     }
 
-    /// Passes over `count` credits and as many as were just staged, and gives the published ones.
+    /// Whether any credit waits for the sweep.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.header.published + self.header.dropped > 0
+    }
+
+    /// Whether the next sweep begins at the first credit.
+    pub(crate) fn is_at_start(&self) -> bool {
+        self.header.cursor.is_empty()
+    }
+
+    /// How many credits were just staged that the sweep must make up for. The caller then does so.
+    pub(crate) fn take_fresh(&mut self) -> u64 {
+        std::mem::take(&mut self.header.fresh)
+    }
+
+    /// Passes over `count` credits and as many as are fresh, and gives the published ones.
     pub(crate) fn sweep(&mut self, count: u64) -> Result<Vec<(Address, Amount)>> {
-        let count = count.saturating_add(std::mem::take(&mut self.header.fresh));
+        let count = count.saturating_add(self.take_fresh());
         let mut published = Vec::new();
-        if self.header.published + self.header.dropped == 0 {
+        if !self.has_backlog() {
             return Ok(published);
         }
         self.commit()?;

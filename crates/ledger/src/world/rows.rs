@@ -57,6 +57,8 @@ pub(crate) struct Rows {
     namesakes: Option<Tree>,
     /// Whether members' accounts lie in the first tree, though one guardian's all have the same name.
     pub(crate) keeps_members_together: bool,
+    /// How many rows commits have written there. Only its growth means anything.
+    pub(crate) namesakes_written: u64,
     /// In the order in which they were first named, so no hash order shows.
     slots: Vec<Slot>,
     index: RowIndex,
@@ -68,7 +70,16 @@ pub(crate) struct Rows {
 impl Rows {
     pub(crate) fn new(tree: Tree, namesakes: Option<Tree>) -> Self {
         let (slots, index, hasher) = Default::default();
-        Self { tree, namesakes, keeps_members_together: false, slots, index, hasher, last: 0 }
+        Self {
+            tree,
+            namesakes,
+            keeps_members_together: false,
+            namesakes_written: 0,
+            slots,
+            index,
+            hasher,
+            last: 0,
+        }
     }
 
     /// The tree of namesakes as of the last commit, if there are any.
@@ -237,11 +248,17 @@ impl Rows {
             let mut found =
                 Vec::from_iter(found.iter().map(|&(it, slot)| (namesakes::key(it), slot)));
             found.sort_unstable_by_key(|&(key, _)| key);
+            self.namesakes_written += found.len() as u64;
             tree.rewrite(found.iter().map(|(key, _)| &key[..]), &|number, stored, out| {
                 found[number].1.write(stored, out)
             })?;
         }
         Ok(&self.tree)
+    }
+
+    /// How many rows of the first tree are not before `first` and are before `last`, as of the last commit.
+    pub(crate) fn count_between(&self, first: Address, last: Address) -> Result<u64> {
+        Ok(self.tree.rank(&last.0)? - self.tree.rank(&first.0)?)
     }
 
     pub(crate) fn cached_rows(&self) -> usize {

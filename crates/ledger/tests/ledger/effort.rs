@@ -68,7 +68,7 @@ fn released_and_new_calls_share_one_bound_and_neither_shuts_the_other_out() {
     let (run, units) = calls_run(&mut chain);
     assert!(units <= MOST_IN_ALL);
     for sent in [old, new] {
-        assert!(run.iter().filter(|id| sent.contains(id)).count() > run.len() / 3);
+        assert!(run.iter().filter(|id| sent.contains(id)).count() > run.len() / 4);
     }
 }
 
@@ -152,18 +152,24 @@ fn first_runs_that_are_discarded_take_effort_too() {
 }
 
 #[test]
-fn each_lookup_counts_as_if_it_missed_the_cache_unless_the_block_has_read_that_key() {
-    let (mut chain, contract) = one_puppet(0);
-    let reading = |first: u32| {
-        capped(script().get(0, &first.to_le_bytes()).times(100).counting(1).on(contract), 250)
+fn each_chunk_counts_as_if_it_missed_the_cache_unless_the_block_has_taken_it() {
+    // Each of these rows fills a bucket, or nearly.
+    const KEYS: u32 = 200_000;
+    let (mut start, contract) = one_puppet(0);
+    let fill = script().set(&[0; 4], &[7; 2_100]).times(KEYS).counting(0);
+    Report::of(&start.call_with_cuts(alice(), fill.on(contract), []));
+    let reads_in_a_block = |first: fn(u32) -> u32| {
+        let mut chain = start.clone();
+        for index in 0..4_000 {
+            let reading = script().get(0, &first(index).to_le_bytes()).times(80).counting(1);
+            send(&mut chain, bob(), capped(reading.on(contract), 250));
+        }
+        80 * calls_run(&mut chain).0.len() as u64
     };
-    let mut again = chain.clone();
-    (0..2_000).for_each(|index| _ = send(&mut chain, bob(), reading(100 * index)));
-    let reads = 100 * calls_run(&mut chain).0.len();
-    assert!((65_000..=111_000).contains(&reads), "{reads}");
-    send_many(&mut again, 4_000, &reading(0));
-    let repeated = 100 * calls_run(&mut again).0.len();
-    assert!(2 * repeated > 5 * reads, "{repeated} against {reads}");
+    let [scattered, repeated] = [|index| 80 * index, |_| 0].map(reads_in_a_block);
+    // A new bucket counts 4 µs, beside about 5 for the read's fuel and the puppet's own work.
+    assert!((1_000_000 / 11..1_000_000 / 6).contains(&scattered), "{scattered}");
+    assert!(repeated > 2 * scattered, "{repeated} against {scattered}");
 }
 
 #[test]
@@ -203,6 +209,29 @@ fn steps_on_large_modules_take_effort_from_calls_but_leave_them_some() {
     let (_, units) = calls_run(&mut chain);
     assert_eq!(chain.continuations().len(), 60);
     assert!((MOST_UNITS / 16..MOST_UNITS / 5).contains(&units), "{units}");
+}
+
+#[test]
+fn at_scale_new_calls_have_what_the_rest_of_the_block_leaves() {
+    let (block_units, ordinary_units) = (Units(5_000_000), Units(24_000_000));
+    let mut chain =
+        Sandbox::with_params(Params { block_units, ordinary_units, ..Params::default() });
+    let contracts = puppets(&mut chain, 3, 0);
+    let new_units = |chain: &Sandbox| {
+        let mut chain = chain.clone();
+        let new = send_many(&mut chain, 3_000, &burning(contracts[0]));
+        let (run, units) = calls_run(&mut chain);
+        assert!(units <= MOST_IN_ALL + 250, "{units}");
+        250 * run.iter().filter(|id| new.contains(id)).count() as u64
+    };
+    let alone = new_units(&chain);
+    send(&mut chain, alice(), tipped(script().forever().on(contracts[1]), 1));
+    chain.block();
+    let beside_a_step = new_units(&chain);
+    send_many(&mut chain, 6_000, &burning(contracts[2]));
+    chain.block();
+    let ninths = [alone, beside_a_step, new_units(&chain)].map(|it| (9 * it).div_ceil(MOST_IN_ALL));
+    assert_eq!(ninths, [9, 7, 3]);
 }
 
 #[test]

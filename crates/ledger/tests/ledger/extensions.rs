@@ -18,8 +18,7 @@ fn each_extension_runs_more_calls_and_none_changes_a_result() {
         let mut chain = start.clone();
         chain.extensions = extensions;
         let (ran, expected) =
-            (chain.block().included().count(), floor * (2 + usize::from(extensions)).max(3) / 3);
-        // The first takes the place of what would have followed the new transactions.
+            (chain.block().included().count(), floor * (3 + usize::from(extensions)) / 3);
         assert!(
             (expected - floor / 10..expected + floor / 10).contains(&ran),
             "{ran} for {expected}"

@@ -11,6 +11,7 @@ mod effort;
 mod estimates;
 mod extensions;
 mod fairness;
+mod folding;
 mod golden;
 mod host;
 mod landing;

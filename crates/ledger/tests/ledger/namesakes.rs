@@ -109,6 +109,6 @@ fn calls_that_stage_credits_under_combs_of_others_wait_for_their_effort() {
         let is_running = |it: &&Receipt| it.status == Status::Running;
         ids.iter().filter_map(|&id| chain.receipt(id).filter(is_running)).count()
     });
-    // Each takes 45 far chunks or more for each target, which count as 58 ms of the second that new calls have.
-    assert!((1..=1_000 / 58 + 1).contains(&now) && before == 40, "{now} and {before}");
+    // Each takes 50 chunks or more for each target, which count as 52 ms of the second that new calls have.
+    assert!((1..=1_000 / 52 + 1).contains(&now) && before == 40, "{now} and {before}");
 }

@@ -132,7 +132,7 @@ fn a_line_keeps_moving_when_every_block_is_full_of_new_calls_for_it() {
 }
 
 #[test]
-fn a_long_line_of_light_calls_runs_ahead_of_the_slot_but_for_one_for_each_that_joins() {
+fn a_long_line_of_light_calls_runs_only_ahead_of_the_slot() {
     let (mut chain, contract) = one_puppet(0);
     let holder = lock(&mut chain, contract);
     let join = |chain: &mut Sandbox| send(chain, bob(), capped(script().on(contract), 50));
@@ -146,7 +146,7 @@ fn a_long_line_of_light_calls_runs_ahead_of_the_slot_but_for_one_for_each_that_j
         let included: Vec<_> = chain.block().included().collect();
         let ahead = included.iter().position(|&id| id == marker).unwrap();
         assert!(ahead > 4_096, "{ahead}");
-        assert_eq!(included.len() - ahead - 1, joining);
+        assert_eq!(included.len(), ahead + 1);
     }
 }
 

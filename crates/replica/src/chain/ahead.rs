@@ -1,6 +1,6 @@
 //! Running ahead of the slot: the part of the next block that its parent's state alone decides.
 //!
-//! The ledger counts every call as the slowest possible, so honest calls leave the machine idle.
+//! The ledger counts every instruction as the slowest possible, so honest calls leave the machine idle.
 //! While calls wait or a step is unfinished, and there is time, a node therefore runs *extensions*,
 //! one job each. A leader names those that it had finished in good time. The others have run a
 //! little further, so they mostly have them too. A node that lacks some runs them between the jobs
@@ -16,23 +16,14 @@ use super::{Around, Chain, job};
 use crate::chain::tree::{Candidate, Stage};
 use crate::{Action, Halt, JobKind};
 
-/// How long extensions go on, in percent of a slot.
-struct Allowance {
-    /// From the start of running ahead. It holds however wrong the clock is.
-    most: u64,
-    /// What must be left before the slot.
-    margin: u64,
-}
-
-/// A leader names what had ended within this, so a node that is half as fast still votes in time.
-const NAMED: Allowance = Allowance { most: 55, margin: 15 };
+/// A leader names the extensions that had ended within this percentage of the *window*, which lasts from
+/// the start of running ahead until the slot. So a node that is half as fast still votes in time. After a
+/// heavy block the window is short, which leaves the processor to the next block's signatures.
+const NAMED: u64 = 50;
 /// Every node starts a further extension within this.
-const RUN: Allowance = Allowance { most: 70, margin: 5 };
+const RUN: u64 = 90;
 /// A leader who is this late names none, since the voters were probably still at work on the parent.
 const LATE: u64 = 20;
-/// After a block heavier than this for each millisecond of a slot, which is 58,000 transfers a second,
-/// the machine is not idle: it has the next block's signatures to check.
-const BUSY_UNITS_PER_MS: u64 = 2_500;
 /// A proposal's missing extensions get a quarter of a slot, and at least this.
 const LEAST_PATIENCE_MS: u64 = 250;
 /// The weight of transactions that takes as long as an extension may, for each millisecond of a slot.
@@ -86,6 +77,8 @@ pub(super) struct Ahead {
     beginnings: Arc<Beginnings>,
     slot_start: Timestamp,
     started_ms: u64,
+    /// It is at most a slot, however wrong the clock is.
+    window_ms: u64,
     /// The extensions of the last job that has ended, unless the first still runs.
     ended: Option<u8>,
     is_running: bool,
@@ -96,10 +89,8 @@ pub(super) struct Ahead {
 }
 
 impl Ahead {
-    fn is_within(&self, allowance: &Allowance, now: Timestamp, uptime_ms: u64) -> bool {
-        let slot_ms = self.state.params().block_time_ms;
-        100 * (uptime_ms - self.started_ms) <= allowance.most * slot_ms
-            && self.slot_start.ms_since(now).saturating_mul(100) > allowance.margin * slot_ms
+    fn is_within(&self, percent: u64, uptime_ms: u64) -> bool {
+        100 * (uptime_ms - self.started_ms) < percent * self.window_ms
     }
 }
 
@@ -115,11 +106,10 @@ impl Chain {
             |(_, it): (_, &Candidate)| it.block.parent == parent.hash && !it.is_dormant();
         if !self.tree.candidates().any(awake_child)
             && self.begun_after(around, parent, false).is_some()
-            && self.execution.last_weight.0 <= BUSY_UNITS_PER_MS * around.io.params.block_time_ms
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
             && let Some(ended) = ahead.ended.filter(|&ended| ended < MAX_EXTENSIONS)
             && ahead.beginnings.get(ended).is_some_and(Begun::can_extend)
-            && ahead.is_within(&RUN, around.io.now, around.io.uptime_ms)
+            && ahead.is_within(RUN, around.io.uptime_ms)
             // One that ran into the slot would hold up the block's own transactions.
             && (ended == 0 || ahead.last_job_ms < ahead.slot_start.ms_since(around.io.now))
         {
@@ -143,9 +133,11 @@ impl Chain {
             return Some((begun.continuations().to_vec(), extensions));
         }
         let state = self.state_after(around, parent.hash)?;
+        let slot_start = state.next_slot_start();
         self.execution.ahead = Some(Ahead {
             parent: parent.hash,
-            slot_start: state.next_slot_start(),
+            slot_start,
+            window_ms: slot_start.ms_since(around.io.now).min(state.params().block_time_ms),
             state,
             beginnings: Arc::default(),
             started_ms: around.io.uptime_ms,
@@ -212,7 +204,7 @@ impl Chain {
                 let Some(ahead) = chain.execution.ahead.as_mut().filter(is_same) else { return };
                 (ahead.ended, ahead.is_running) = (Some(extensions), false);
                 ahead.last_job_ms = around.io.uptime_ms - began_ms;
-                if ahead.is_within(&NAMED, around.io.now, around.io.uptime_ms) {
+                if ahead.is_within(NAMED, around.io.uptime_ms) {
                     ahead.named = extensions;
                 }
             },

@@ -1,14 +1,16 @@
 //! How a block's effort is shared out.
 //!
-//! What needs only the parent's state runs ahead of the slot, in *helpings*: one that every block
-//! has, and then the extensions that its leader had time for. Each goes to the steps and then to the
-//! lines. New transactions have a share of their own, which no extension lessens.
+//! A block has nine tenths of its slot. What needs only the parent's state runs ahead of the slot: folding,
+//! and then the steps and the lines, in *helpings*. Every block has one helping, and then the
+//! extensions that its leader had time for. New transactions have what folding and the first helping
+//! leave. Nothing else runs between a proposal and its votes.
 
 use marrowgate_types::{Params, Transaction, Units};
 
 use super::release::{grant_places, release, serve_reserved};
 use crate::Result;
 use crate::engine::block::Block;
+use crate::rules::Scale;
 use crate::runtime::effort::Effort;
 use crate::world::World;
 
@@ -16,48 +18,88 @@ use crate::world::World;
 const PER_ORDINARY_UNIT: u64 = 400;
 /// However short the slot, steps have time for this many units of the slowest code: 45 ms.
 const SURE_UNITS: Units = Units(10_000);
-/// What folding a credit counts as, against the slot.
-const FOLD: u64 = 25_000;
-/// Twice what the sure units can stage, and a little more.
-const LEAST_FOLDED: u64 = 4_096;
+/// Credits are staged and folded this many at a time, between two looks at the effort.
+pub(crate) const CREDITS_AT_ONCE: usize = 2_048;
 
-/// The effort of each part of a block.
+/// The effort of each part of a block. Three of them follow a chain's [`Scale`].
 pub(crate) struct Shares {
-    /// The helping that every block has: four tenths of the slot.
-    pub(crate) ahead: u64,
-    /// Each further one: two tenths, since a node cannot leave one half done.
+    /// The whole block's: nine tenths of the slot.
+    block: u64,
+    /// Folding: a sixteenth of the slot, and up to three tenths at scale.
+    folding: u64,
+    /// The steps: four tenths, and down to two at scale, where extensions give them more. Half of that
+    /// if calls are ready.
+    steps: u64,
+    /// The steps and the lines together: six tenths, so that a line moves faster than calls run without one.
+    pub(crate) helping: u64,
+    /// Each further helping: two tenths, since a node cannot leave one half done.
     extension: u64,
-    /// The new transactions: five tenths.
+    /// The most for new transactions: five tenths, and more at scale.
     new: u64,
-    /// What lines are owed in all: six tenths, so that one moves faster than calls run without it.
-    pub(crate) lines: u64,
+    /// The least for their calls: an eighth of the slot.
+    new_calls: u64,
 }
 
-fn slot(params: &Params) -> u64 {
+pub(crate) fn slot(params: &Params) -> u64 {
     (1_000_000 * params.block_time_ms).min(PER_ORDINARY_UNIT * params.ordinary_units.0)
+}
+
+pub(crate) fn tenth(world: &World) -> u64 {
+    let (rates, params) = (&world.rulebook.rates, &world.charter.params);
+    let sure = rates.instruction * params.block_units.min(SURE_UNITS).to_fuel().0;
+    (slot(params) / 10).max(sure / 4)
 }
 
 impl Shares {
     pub(crate) fn of(world: &World) -> Self {
-        let (rates, params) = (&world.rulebook.rates, &world.charter.params);
-        let sure = rates.instruction * params.block_units.min(SURE_UNITS).to_fuel().0;
-        let tenth = (slot(params) / 10).max(sure / 4);
-        Self { ahead: 4 * tenth, extension: 2 * tenth, new: 5 * tenth, lines: 6 * tenth }
+        let (tenth, scale) = (tenth(world), Scale::of(&world.charter.params));
+        Self {
+            block: 9 * tenth,
+            folding: scale.up(10 * tenth / 16).min(3 * tenth),
+            steps: scale.down(4 * tenth).max(2 * tenth),
+            helping: 6 * tenth,
+            extension: 2 * tenth,
+            new: scale.up(5 * tenth),
+            new_calls: 10 * tenth / 8,
+        }
     }
 }
 
-pub(crate) fn most_folded(params: &Params) -> u64 {
-    LEAST_FOLDED.max(slot(params) / FOLD)
+/// Twice the credits that the steps of one block can stage.
+pub(crate) fn twice_staged(world: &World) -> u64 {
+    2 * world.charter.params.block_units.to_fuel().0 / world.rulebook.prices.transfer.base.0
 }
 
-/// Gives out `size` of effort, and says how much more was taken: guaranteed steps run whatever they
-/// take, and must not shut the lines out.
-fn helping(block: &mut Block, size: u64, steps: fn(&mut Block) -> Result<()>) -> Result<u64> {
-    block.effort = Effort::new(&block.world.rulebook.rates, 0);
-    block.effort.offer(if block.world.lines.has_ready()? { size / 2 } else { size });
+/// Folds published credits as far as `share` lasts.
+///
+/// Credits that were staged while others waited to be folded bring their own effort. So whoever keeps
+/// paying cannot make the backlog grow for ever, and a lone payout's landing is not felt.
+fn fold(block: &mut Block, share: u64) -> Result<()> {
+    let (rates, fresh) = (&block.world.rulebook.rates, block.world.accounts.layers.take_fresh());
+    let mut left = twice_staged(&block.world) + fresh;
+    block.effort.offer(share + fresh * (rates.credit + rates.row));
+    while left > 0 && block.effort.is_on_offer() && block.world.accounts.layers.has_backlog() {
+        let count = left.min(CREDITS_AT_ONCE as u64);
+        let folded = block.world.accounts.fold(count)?;
+        let reaching = (rates.row * folded.span).min(rates.lookup * count);
+        block.effort.spend(rates.credit * count + reaching + rates.lookup * folded.namesakes);
+        left = if folded.has_come_round { 0 } else { left - count };
+    }
+    Ok(())
+}
+
+/// Gives `for_steps` to the steps, or half of it if calls are ready, and the rest of `size` to the lines.
+/// Guaranteed steps run whatever they take, so the lines have the other half in any case.
+pub(crate) fn helping(
+    block: &mut Block,
+    size: u64,
+    for_steps: u64,
+    steps: fn(&mut Block) -> Result<()>,
+) -> Result<()> {
+    block.effort.offer(if block.world.lines.has_ready()? { for_steps / 2 } else { for_steps });
     steps(block)?;
     let began = block.effort.spent();
-    let lines = size.saturating_sub(began).max(size / 2);
+    let lines = size.saturating_sub(began).max(for_steps / 2);
     serve_reserved(block, lines / 4)?;
     block.effort.offer(lines / 4);
     grant_places(block)?;
@@ -65,41 +107,37 @@ fn helping(block: &mut Block, size: u64, steps: fn(&mut Block) -> Result<()>) ->
     release(block, u64::MAX)?;
     block.lines_had += block.effort.spent() - began;
     block.ahead_on_bytes += block.effort.on_bytes();
-    Ok(block.effort.spent().saturating_sub(size))
+    Ok(())
 }
 
 pub(crate) fn ahead(block: &mut Block) -> Result<()> {
-    let size = Shares::of(&block.world).ahead;
-    let overrun = helping(block, size, |block| block.run_continuations(true))?;
-    block.effort = Effort::new(&block.world.rulebook.rates, overrun);
+    let shares = Shares::of(&block.world);
+    fold(block, shares.folding)?;
+    helping(block, shares.helping, shares.steps, |it| it.run_continuations(true))?;
+    block.effort = Effort::new(&block.world, block.effort.spent());
     Ok(())
 }
 
 /// Extensions use time that effort has overstated, but no memory is overstated. So they end once the
 /// helpings' bytes count as a whole slot.
 pub(crate) fn has_room_to_extend(block: &Block) -> bool {
-    block.ahead_on_bytes < 10 * Shares::of(&block.world).ahead / 4
+    block.ahead_on_bytes < 10 * tenth(&block.world)
 }
 
 /// Goes on with a step that was cut short, and releases more calls.
 pub(crate) fn extend(block: &mut Block) -> Result<()> {
-    let (size, kept) = (Shares::of(&block.world).extension, block.effort.clone());
-    helping(block, size, Block::resume_step)?;
+    let size = Shares::of(&block.world).extension;
+    let kept = std::mem::replace(&mut block.effort, Effort::new(&block.world, 0));
+    helping(block, size, size, Block::resume_step)?;
     block.effort = kept;
     Ok(())
 }
 
-/// Applies the new transactions. Their handling, and what the first helping overran, have the first
-/// claim on their share, but a quarter of it is always left for their calls.
+/// Applies the new transactions. Their handling has the first claim on their share, and their calls the rest.
 pub(crate) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
-    let Shares { new, lines, .. } = Shares::of(&block.world);
+    let (shares, ahead) = (Shares::of(&block.world), block.effort.spent());
+    let share = shares.new.min(shares.block.saturating_sub(ahead));
     block.effort.spend_on_handling(transactions);
-    let calls = new.saturating_sub(block.effort.spent()).max(new / 4);
-    block.effort.offer(calls);
-    block.apply_all(transactions)?;
-    // The new transactions wait for these, so lines get no more than they are still owed, and
-    // only of the half that dear calls may have.
-    let owed = lines.saturating_sub(block.lines_had);
-    block.effort.offer(owed.min(block.effort.left().saturating_sub(calls / 2)));
-    release(block, block.owed_releases)
+    block.effort.offer(share.saturating_sub(block.effort.spent() - ahead).max(shares.new_calls));
+    block.apply_all(transactions)
 }

@@ -9,13 +9,13 @@ use marrowgate_types::Transaction;
 use crate::Result;
 use crate::engine::block::Block;
 use crate::engine::procedures::{Procedures, Succession};
+use crate::engine::scheduler::shares::twice_staged;
 use crate::runtime::effort::Effort;
 use crate::world::World;
 use crate::world::schedule::Live;
 
 pub(crate) const PROCEDURES: Procedures = Procedures {
     succession: Succession { successor: |_| None, convert_storage: |_, _, _, _| Ok(()) },
-    most_folded: |_| u64::MAX,
     first_run: |params| params.step_units,
     queue,
     ahead,
@@ -42,11 +42,11 @@ fn offer(block: &mut Block, parts: u64) {
 }
 
 fn ahead(block: &mut Block) -> Result<()> {
+    block.world.accounts.fold(twice_staged(&block.world))?;
     block.run_continuations(false)?;
     // Whatever their code and pages took, an eighth is left for calls.
     let whole = whole(&block.world);
-    block.effort =
-        Effort::new(&block.world.rulebook.rates, block.effort.spent().min(whole - whole / 8));
+    block.effort = Effort::new(&block.world, block.effort.spent().min(whole - whole / 8));
     offer(block, 4);
     release::grant_places(block)?;
     offer(block, 2);

@@ -27,6 +27,11 @@ impl Credits {
         }
     }
 
+    /// How many it holds, which may be several for one account until it is merged.
+    pub(crate) fn len(&self) -> usize {
+        self.list.len()
+    }
+
     /// Each account's sum, in the order of their addresses.
     pub(crate) fn merged(&mut self) -> &[(Address, Amount)] {
         if std::mem::take(&mut self.unmerged) > 0 {
