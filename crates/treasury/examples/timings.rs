@@ -111,9 +111,9 @@ async fn dividend(sender: Sender<'_>, treasury: Treasury, people: &[Person]) -> 
     timed("dividend", call(sender, treasury.dividend("paid", DIVIDEND, people.len() as u64)))
         .await?;
     for _ in 0..3 {
-        let rows = timed("export", reader.rows("paid")).await?.rows;
-        let expected = members.iter().map(|member| (member, part(member)));
-        assert!(rows.iter().map(|row| (&row.member, row.amount)).eq(expected));
+        let rows = timed("export", reader.rows("paid")).await?;
+        let expected = members.iter().map(|it| (&*it.id, it.address, it.shares, part(it)));
+        assert!(rows.rows().map(|it| (it.id, it.address, it.shares, it.portion.paid)).eq(expected));
     }
     lookups("view", people, async |member| {
         let found = reader.member(&Who::Id(member.id.clone())).await.unwrap();

@@ -47,7 +47,7 @@ pub fn give_accounts<'a>(
             |it: &&Address| row.address == UNSTATED || account_number(guardian, **it).is_some();
         match present.get(&row.id).filter(keeps) {
             Some(&address) => row.address = address,
-            None => joiners.push((Hash::of(row.id.as_bytes()), at)),
+            None => joiners.push(at as u32),
         }
     }
     refuse_namesakes(register, &sheet)?;
@@ -55,13 +55,28 @@ pub fn give_accounts<'a>(
     let addresses = members.map(|it| it.address).chain(former.map(|it| it.address));
     let used: HashSet<_> = addresses.filter_map(|it| account_number(guardian, it)).collect();
     let free = (lowest.max(1)..).filter(|number| !used.contains(number));
-    // The register also keeps members by the hash of their id, so loading then appends to both lists.
-    joiners.sort_unstable();
+    let joiners = in_order_of_joining(&sheet, joiners.into_iter());
     let sponsor = Address::of_member(guardian, 0);
-    for ((_, at), number) in joiners.into_iter().zip(free) {
-        sheet[at].address = sponsor.with_number(number);
+    for (at, number) in joiners.zip(free) {
+        sheet[at as usize].address = sponsor.with_number(number);
     }
     Ok(sheet.into())
+}
+
+/// These `rows` of `sheet`, in the order in which they get accounts. That is by the hashes of their ids,
+/// by which the register also keeps its members, so loading appends to both of its lists.
+pub(crate) fn in_order_of_joining<Rows: Iterator<Item = u32>>(
+    sheet: &[Member],
+    rows: Rows,
+) -> impl Iterator<Item = u32> + use<Rows> {
+    let hash = |row: u32| Hash::of(sheet[row as usize].id.as_bytes());
+    // Four bytes of the hash nearly always decide, and take an eighth of the memory.
+    let mut rows =
+        Vec::from_iter(rows.map(|row| (u32::from_be_bytes(hash(row).0.as_chunks().0[0]), row)));
+    rows.sort_unstable_by(|one, other| {
+        one.0.cmp(&other.0).then_with(|| hash(one.1).cmp(&hash(other.1)))
+    });
+    rows.into_iter().map(|(_, row)| row)
 }
 
 /// Refuses a joiner with no address whose id is like that of someone who has left, or is leaving.

@@ -75,7 +75,11 @@ impl Treasury {
 
     /// Approves an import. Its chunks can be loaded once enough officers have.
     pub fn begin_import(&self, plan: &ImportPlan) -> Call {
-        call(self.register, "propose", &plan.action(), units::PROPOSAL)
+        self.begin(&plan.action())
+    }
+
+    pub(crate) fn begin(&self, import: &RegisterAction) -> Call {
+        call(self.register, "propose", import, units::PROPOSAL)
     }
 
     /// The short calls that load the rest of an import. Those that remove members come first, and

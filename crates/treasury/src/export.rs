@@ -1,8 +1,12 @@
 //! A dividend's rows, checked and written as CSV.
+//!
+//! Nothing is written until all of them add up, and they come in another order than they are written
+//! in. So all are held, in 48 bytes and an id each, and their amounts are worked out again when asked for.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Write};
 
-use marrowgate_types::Amount;
+use marrowgate_types::{Address, Amount};
 
 use crate::table::escape;
 use crate::{Error, Order, PaymentKind, Portion, Row, Terms, share_of};
@@ -24,8 +28,84 @@ pub struct Dividend {
     pub remainder: Amount,
     /// The sum of the rows' shares.
     pub total_shares: u128,
-    /// One for each member, in the order of their ids.
-    pub rows: Vec<Row>,
+    holdings: Vec<Holding>,
+    ids: String,
+}
+
+/// What a dividend pays one member.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct DividendRow<'a> {
+    pub id: &'a str,
+    pub address: Address,
+    pub shares: u64,
+    pub portion: Portion,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Holding {
+    address: Address,
+    shares: u64,
+    /// Where its id starts among all of them, times 256, plus its length.
+    id: u64,
+}
+
+impl Holding {
+    fn id<'a>(&self, ids: &'a str) -> &'a str {
+        &ids[(self.id >> 8) as usize..][..usize::from(self.id as u8)]
+    }
+}
+
+/// A dividend's rows as they are read.
+#[derive(Default)]
+pub(crate) struct Gathered {
+    holdings: Vec<Holding>,
+    ids: String,
+    /// Of the amounts that the node gave, in their order.
+    portions: DefaultHasher,
+}
+
+impl Gathered {
+    /// With room for the rows that are expected, since growing would hold them twice.
+    pub(crate) fn for_rows(count: u64) -> Self {
+        let mut gathered = Self::default();
+        // The count is the node's word, so it must not be able to end the program.
+        _ = gathered.holdings.try_reserve_exact(count.try_into().unwrap_or(0));
+        gathered
+    }
+
+    pub(crate) fn add(&mut self, Row { member, amount, withheld, .. }: Row) -> Result<(), Error> {
+        let length = u8::try_from(member.id.len()).map_err(|_| Error::RowsDoNotAddUp)?;
+        let id = (self.ids.len() as u64) << 8 | u64::from(length);
+        self.ids.push_str(&member.id);
+        self.holdings.push(Holding { address: member.address, shares: member.shares, id });
+        (amount.0, withheld.0).hash(&mut self.portions);
+        Ok(())
+    }
+
+    /// Sums the rows, and refuses them if any had the wrong amount for a dividend of `order`.
+    pub(crate) fn into_dividend(
+        self,
+        &Order { kind, amount, .. }: &Order,
+    ) -> Result<Dividend, Error> {
+        let Self { mut holdings, ids, portions } = self;
+        let total_shares: u128 = holdings.iter().map(|it| u128::from(it.shares)).sum();
+        let terms = kind.terms().filter(|terms| terms.are_sound() && total_shares > 0);
+        let terms = terms.ok_or(Error::RowsDoNotAddUp)?;
+        let (mut right, mut paid, mut withheld) =
+            (DefaultHasher::new(), Amount::ZERO, Amount::ZERO);
+        for holding in &holdings {
+            let portion = terms.portion(share_of(amount, holding.shares, total_shares));
+            (portion.paid.0, portion.withheld.0).hash(&mut right);
+            (paid, withheld) = (paid + portion.paid, withheld + portion.withheld);
+        }
+        if right.finish() != portions.finish() {
+            return Err(Error::RowsDoNotAddUp);
+        }
+        holdings.sort_unstable_by(|one, other| one.id(&ids).cmp(other.id(&ids)));
+        let remainder = amount - paid - withheld;
+        Ok(Dividend { amount, paid, withheld, terms, remainder, total_shares, holdings, ids })
+    }
 }
 
 impl Dividend {
@@ -35,24 +115,18 @@ impl Dividend {
     }
 
     /// The same for a dividend on any terms.
-    pub fn of_order(
-        &Order { kind, amount, .. }: &Order,
-        mut rows: Vec<Row>,
-    ) -> Result<Self, Error> {
-        let terms = kind.terms().filter(|terms| terms.are_sound()).ok_or(Error::RowsDoNotAddUp)?;
-        let total_shares = rows.iter().map(|row| u128::from(row.member.shares)).sum();
-        let is_right = |row: &Row| {
-            let right = terms.portion(share_of(amount, row.member.shares, total_shares));
-            right == Portion { paid: row.amount, withheld: row.withheld }
-        };
-        if total_shares == 0 || !rows.iter().all(is_right) {
-            return Err(Error::RowsDoNotAddUp);
-        }
-        rows.sort_unstable_by(|a, b| a.member.id.cmp(&b.member.id));
-        let paid = rows.iter().map(|row| row.amount).sum();
-        let withheld = rows.iter().map(|row| row.withheld).sum();
-        let remainder = amount - paid - withheld;
-        Ok(Self { amount, paid, withheld, terms, remainder, total_shares, rows })
+    pub fn of_order(order: &Order, rows: Vec<Row>) -> Result<Self, Error> {
+        let mut gathered = Gathered::default();
+        rows.into_iter().try_for_each(|row| gathered.add(row))?;
+        gathered.into_dividend(order)
+    }
+
+    /// One for each member, in the order of their ids.
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = DividendRow<'_>> {
+        self.holdings.iter().map(|holding @ &Holding { address, shares, .. }| {
+            let portion = self.terms.portion(share_of(self.amount, shares, self.total_shares));
+            DividendRow { id: holding.id(&self.ids), address, shares, portion }
+        })
     }
 
     /// Writes the columns `member`, `address`, `shares` and `amount`, the last in coins. A dividend that
@@ -60,16 +134,16 @@ impl Dividend {
     pub fn write_csv(&self, decimals: u8, out: impl Write) -> io::Result<()> {
         let (mut out, withholds) = (io::BufWriter::new(out), self.terms.withheld_ppm > 0);
         writeln!(out, "{}{}", HEADINGS.join(","), if withholds { ",withheld,paid" } else { "" })?;
-        for row @ Row { member, .. } in &self.rows {
-            let (id, amount) = (escape(&member.id), row.gross().to_coins(decimals));
-            write!(out, "{id},{},{},{amount}", member.address, member.shares)?;
+        for DividendRow { id, address, shares, portion: Portion { paid, withheld } } in self.rows()
+        {
+            write!(
+                out,
+                "{},{address},{shares},{}",
+                escape(id),
+                (paid + withheld).to_coins(decimals)
+            )?;
             if withholds {
-                write!(
-                    out,
-                    ",{},{}",
-                    row.withheld.to_coins(decimals),
-                    row.amount.to_coins(decimals)
-                )?;
+                write!(out, ",{},{}", withheld.to_coins(decimals), paid.to_coins(decimals))?;
             }
             writeln!(out)?;
         }
@@ -106,8 +180,6 @@ impl Recogniser {
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_types::Address;
-
     use super::*;
     use crate::Member;
 

@@ -11,9 +11,9 @@ use crate::accounts::{give_accounts, lacks_address};
 use crate::plan::check;
 use crate::reader::ATTEMPTS;
 use crate::{
-    BadMembers, Basis, Decision, Difference, Error, Import, ImportPlan, LoadedChunk,
-    MAX_PIECE_BYTES, Member, Officers, Reader, Register, RegisterAction, Replaced, Review, Summary,
-    Treasury, approval_nonce, check_payable, on,
+    BadMembers, Basis, Decision, Difference, Error, FirstImport, Import, ImportPlan, LoadedChunk,
+    MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction, Replaced, Review,
+    Summary, Treasury, approval_nonce, check_payable, on,
 };
 
 /// How many chunks are signed and in flight at once. The largest fill four blocks, and 80 MB.
@@ -93,8 +93,8 @@ pub async fn deploy(sender: Sender<'_>) -> Result<Treasury, Error> {
     found(sender, None).await
 }
 
-/// The same, and approves a `first` import, which [`load_import`] can then load.
-pub async fn found(sender: Sender<'_>, first: Option<&ImportPlan>) -> Result<Treasury, Error> {
+/// The same, and approves a `first` import.
+async fn found(sender: Sender<'_>, first: Option<&RegisterAction>) -> Result<Treasury, Error> {
     // Each transaction needs earlier ones. Those that are sent together nearly always keep their
     // order, and then take one block in place of four, but nothing promises that.
     match found_in_stages(sender, first, &[6]).await {
@@ -103,29 +103,42 @@ pub async fn found(sender: Sender<'_>, first: Option<&ImportPlan>) -> Result<Tre
     }
 }
 
-/// Deploys a treasury, and approves the import of `members`, which [`load_import`] can then load.
-pub async fn found_for(
+/// Deploys a treasury, and approves the import of `members`, which [`load_first`] can then load.
+pub async fn found_for<'a>(
     sender: Sender<'_>,
-    members: &[Member],
-) -> Result<(Treasury, ImportPlan), Error> {
+    members: &'a [Member],
+) -> Result<(Treasury, FirstImport<'a>), Error> {
     check(members)?;
     check_payable(sender.client, members).await?;
     let first_run = first_run(sender.client).await?;
     if !members.iter().any(lacks_address) {
-        let plan = ImportPlan::first(members)?.fitted(first_run);
-        return Ok((found(sender, Some(&plan)).await?, plan));
+        let first = FirstImport::new(members, NOBODY, first_run);
+        return Ok((found(sender, Some(&first.action())).await?, first));
     }
     // Accounts follow from the register's address, which is certain only once it is deployed.
     let treasury = found(sender.in_passing(), None).await?;
-    let members = give_accounts(treasury.register, &Register::default(), members, 1)?;
-    let plan = ImportPlan::first(&members)?.fitted(first_run);
-    sender.send_all(&sender.sign([on(treasury.begin_import(&plan), Basis::FIRST)])?, drop).await?;
-    Ok((treasury, plan))
+    let first = FirstImport::new(members, treasury.register, first_run);
+    sender
+        .send_all(&sender.sign([on(treasury.begin(&first.action()), Basis::FIRST)])?, drop)
+        .await?;
+    Ok((treasury, first))
+}
+
+/// Loads the import that [`found_for`] has approved. `progress` hears how many chunks of how many are in.
+pub async fn load_first(
+    sender: Sender<'_>,
+    treasury: Treasury,
+    first: &FirstImport<'_>,
+    progress: impl FnMut(u64, u64),
+) -> Result<Summary, Error> {
+    let calls = first.chunks().map(|chunk| treasury.load(&chunk));
+    sender.send_stages(&[first.chunk_count()], calls, progress).await?;
+    Reader::new(&sender.client.at(sender.wait.level), treasury).summary().await
 }
 
 async fn found_in_stages(
     sender: Sender<'_>,
-    first: Option<&ImportPlan>,
+    first: Option<&RegisterAction>,
     stages: &[usize],
 ) -> Result<Treasury, Error> {
     let mut transactions = Vec::new();
@@ -137,7 +150,7 @@ async fn found_in_stages(
         Ok::<_, Error>(contract)
     })?;
     let init = treasury.init(&Officers::sole(sender.signer.address()));
-    let begin = first.map(|plan| on(treasury.begin_import(plan), Basis::FIRST));
+    let begin = first.map(|import| on(treasury.begin(import), Basis::FIRST));
     transactions.extend(sender.sign(init.into_iter().chain(begin))?);
     let mut transactions = transactions.into_iter();
     for &stage in stages {
@@ -161,10 +174,10 @@ pub async fn create(
 ) -> Result<Treasury, Error> {
     // With no chunk to follow, the founding itself must be waited for.
     let founder = if members.is_empty() { sender } else { sender.in_passing() };
-    let (treasury, plan) = found_for(founder, members).await?;
+    let (treasury, first) = found_for(founder, members).await?;
     // The treasury exists whatever comes of the reservation, so its caller must hear of it.
     let (loaded, _) =
-        tokio::join!(load_import(sender, treasury, &plan, progress), sender.reserve(treasury));
+        tokio::join!(load_first(sender, treasury, &first, progress), sender.reserve(treasury));
     loaded.map(|_| treasury)
 }
 

@@ -12,6 +12,7 @@ mod basis;
 mod calls;
 mod error;
 mod export;
+mod founding;
 mod import;
 mod list;
 pub mod load;
@@ -33,9 +34,11 @@ pub use attempt::{Attempt, approval_nonce, deciding_call, is_taken, next_attempt
 pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
 pub use error::Error;
-pub use export::Dividend;
+pub use export::{Dividend, DividendRow};
+pub use founding::FirstImport;
 pub use import::{
-    Sender, create, deploy, found, found_for, import, load_import, plan_import, proposed_import,
+    Sender, create, deploy, found_for, import, load_first, load_import, plan_import,
+    proposed_import,
 };
 pub use list::{ListPlan, Listed};
 pub use marrowgate_treasury_types::{

@@ -10,6 +10,8 @@ use marrowgate_types::Units;
 
 use crate::Change;
 
+/// An import of no more changes is cut as the first release cut it. It loads in a block either way.
+const FEW_CHANGES: usize = 2_000;
 /// What a chunk takes beside its changes, in the deepest tree.
 const OVERHEAD: Units = Units(200);
 /// The most that one change takes.
@@ -32,25 +34,34 @@ pub(crate) enum Packing {
 }
 
 impl Packing {
+    /// How a new import of so many `changes` is cut, on a chain whose first runs have this many units.
+    pub(crate) fn of_new(changes: usize, first_run: Units, is_fresh: bool) -> Self {
+        if changes > FEW_CHANGES { Self::Fitted { first_run, is_fresh } } else { Self::Small }
+    }
+
     /// `changes` must not mix those that write the record of a former address with the others.
-    pub(crate) fn chunks(self, changes: impl IntoIterator<Item = Change>) -> Vec<Vec<Change>> {
-        let (mut chunks, mut chunk, mut units, mut bytes) = (Vec::new(), Vec::new(), OVERHEAD, 0);
-        for change in changes {
-            let is_cheap = matches!(change, Change::Add(_) | Change::SetShares { .. });
-            let mut is_full = chunk.len() + 1 >= if is_cheap { 5 } else { 3 };
-            if let Self::Fitted { first_run, is_fresh } = self {
-                units += most_units(&change, is_fresh);
-                bytes += borsh::object_length(&change).expect("a change has a length");
-                is_full &= units + DEAREST > first_run || bytes > MOST_BYTES;
+    pub(crate) fn cut(
+        self,
+        changes: impl IntoIterator<Item = Change>,
+    ) -> impl Iterator<Item = Vec<Change>> {
+        let mut changes = changes.into_iter().fuse();
+        std::iter::from_fn(move || {
+            let (mut chunk, mut units, mut bytes) = (Vec::new(), OVERHEAD, 0);
+            for change in changes.by_ref() {
+                let is_cheap = matches!(change, Change::Add(_) | Change::SetShares { .. });
+                let mut is_full = chunk.len() + 1 >= if is_cheap { 5 } else { 3 };
+                if let Self::Fitted { first_run, is_fresh } = self {
+                    units += most_units(&change, is_fresh);
+                    bytes += borsh::object_length(&change).expect("a change has a length");
+                    is_full &= units + DEAREST > first_run || bytes > MOST_BYTES;
+                }
+                chunk.push(change);
+                if is_full {
+                    break;
+                }
             }
-            chunk.push(change);
-            if is_full {
-                chunks.push(std::mem::take(&mut chunk));
-                (units, bytes) = (OVERHEAD, 0);
-            }
-        }
-        chunks.extend(Some(chunk).filter(|last| !last.is_empty()));
-        chunks
+            Some(chunk).filter(|chunk| !chunk.is_empty())
+        })
     }
 }
 

@@ -20,9 +20,6 @@ use crate::{
     RowChange, check_name,
 };
 
-/// An import of no more changes is cut as the first release cut it. It loads in a block either way.
-const FEW_CHANGES: usize = 2_000;
-
 /// Why a list of members cannot be a register.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -170,8 +167,10 @@ impl ImportPlan {
     #[must_use]
     pub fn fitted(self, first_run: Units) -> Self {
         let changes: usize = self.removals.iter().chain(&self.additions).map(Vec::len).sum();
-        let packing = Packing::Fitted { first_run, is_fresh: self.is_fresh };
-        if changes > FEW_CHANGES { self.packed(packing) } else { self }
+        match Packing::of_new(changes, first_run, self.is_fresh) {
+            Packing::Small => self,
+            packing => self.packed(packing),
+        }
     }
 
     /// The rest of `import`, however that was cut, or else [`Self::fitted`].
@@ -194,9 +193,9 @@ impl ImportPlan {
         let is_retirement = |change: &Change| matches!(change, Change::Retire { .. });
         let (retirements, others): (Vec<_>, Vec<_>) =
             self.additions.into_iter().flatten().partition(is_retirement);
-        let removals = packing.chunks(self.removals.into_iter().flatten());
-        let mut additions = packing.chunks(others);
-        additions.extend(packing.chunks(retirements));
+        let removals = Vec::from_iter(packing.cut(self.removals.into_iter().flatten()));
+        let mut additions = Vec::from_iter(packing.cut(others));
+        additions.extend(packing.cut(retirements));
         let tree = Tree::new(removals.iter().chain(&additions).map(|it| leaf_of(it)).collect());
         Self { removals, additions, indexes: (0..tree.chunks).collect(), tree, ..self }
     }
@@ -270,7 +269,7 @@ impl ImportPlan {
 
 /// The register refuses these too, but only after it has been left half loaded.
 pub(crate) fn check(members: &[Member]) -> Result<(), BadMembers> {
-    let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
+    let (mut ids, mut addresses) = (HashSet::with_capacity(members.len()), HashSet::new());
     for member @ Member { id, address, .. } in members {
         if let Err(why) = check_name(id) {
             return Err(BadMembers::Id(id.clone(), why));

@@ -7,6 +7,7 @@ use marrowgate_treasury_types::{MAX_PAGE, Recovery, proposal_id};
 use marrowgate_types::{Address, Call, Height, encode};
 
 use crate::accounts::account_number;
+use crate::export::Gathered;
 use crate::{
     Ballot, BallotAction, Basis, Digest, Dividend, Error, Former, FundAction, Identity, Import,
     LastVote, LoadedChunk, Member, Officers, Order, Page, Particulars, Payee, Payment, Proposal,
@@ -295,17 +296,27 @@ impl Reader {
     pub async fn rows(&self, id: &str) -> Result<Dividend> {
         let payment = self.payment(id).await?.filter(|it| it.order.kind.terms().is_some());
         let payment = payment.ok_or_else(|| Error::NoSuchDividend(id.into()))?;
-        let rows = self.whole(self.treasury.fund, "rows", &id).await?;
-        let dividend = Dividend::of_order(&payment.order, rows)?;
-        let found = (dividend.paid, dividend.total_shares, dividend.rows.len() as u64);
+        let dividend = self.dividend(&payment.order, true, payment.members).await?;
+        let found = (dividend.paid, dividend.total_shares, dividend.rows().len() as u64);
         let agrees = found == (payment.paid, payment.total_shares, payment.members);
         agrees.then_some(dividend).ok_or(Error::RowsDoNotAddUp)
     }
 
     /// What the dividend of `order` would pay each member, by its record date.
     pub async fn dry_run(&self, order: &Order) -> Result<Dividend> {
-        let rows: Vec<Row> = self.whole(self.treasury.fund, "rows_to_pay", order).await?;
-        Dividend::of_order(order, rows)
+        self.dividend(order, false, self.summary().await?.members).await
+    }
+
+    /// The rows of a dividend to about so many `members`, all of one revision.
+    async fn dividend(&self, order: &Order, is_paid: bool, members: u64) -> Result<Dividend> {
+        for _ in 0..ATTEMPTS {
+            let mut gathered = Gathered::for_rows(members);
+            match self.each_row(order, is_paid, |row| gathered.add(row)).await {
+                Err(Error::KeepsChanging) => {}
+                read => return read.and_then(|()| gathered.into_dividend(order)),
+            }
+        }
+        Err(Error::KeepsChanging)
     }
 
     /// A member's part in every dividend, oldest first.

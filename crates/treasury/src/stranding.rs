@@ -1,6 +1,6 @@
 //! Addresses that money must not be sent to, and ones that cannot act.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
 use marrowgate_client::Client;
 use marrowgate_client::api::{ContractInfo, ErrorCode, Level};
@@ -42,20 +42,19 @@ pub async fn strands(
 ///
 /// A sheet has far more members than a chain has contracts, so it is the contracts that are listed.
 pub async fn check_payable(client: &Client, members: &[Member]) -> Result<(), Error> {
-    let ids: HashMap<_, _> = members.iter().map(|it| (it.address, &it.id)).collect();
-    let (client, mut after) = (client.at(Level::Confirmed), None);
+    let (client, mut after, mut contracts) = (client.at(Level::Confirmed), None, HashSet::new());
     loop {
         let page = client.contracts(after).await?;
-        for address in page.addresses {
-            if let Some(&id) = ids.get(&address)
-                && let Some(what) = strands(&client, address).await?
-            {
-                return Err(BadMembers::Strands { id: id.clone(), what }.into());
-            }
-        }
+        contracts.extend(page.addresses);
         after = page.next;
         if after.is_none() {
-            return Ok(());
+            break;
         }
     }
+    for Member { id, address, .. } in members.iter().filter(|it| contracts.contains(&it.address)) {
+        if let Some(what) = strands(&client, *address).await? {
+            return Err(BadMembers::Strands { id: id.clone(), what }.into());
+        }
+    }
+    Ok(())
 }

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_ledger::{Kind, Outcome, Receipt, Result, State, Status};
 use marrowgate_treasury::{Page, Part, Payment, PaymentKind, Row, share_of};
 use marrowgate_types::{Address, Amount, Height, Transaction, TxId, Units, encode};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use super::Check;
@@ -75,28 +76,33 @@ impl Dividends {
             return Ok(());
         }
         add_fees_and_transfers(&mut moves, transactions, outcome);
-        let (first, mut paid_to, mut untraced) = (self.list.len(), BTreeSet::new(), 0u128);
+        let (first, mut untraced) = (self.list.len(), 0u128);
+        // Each account that a treasury's payment concerns, with its part of the dividends and lists.
+        let mut owed = Vec::new();
         for (fund, payment) in &payments {
             moves.take(*fund, payment.paid);
-            paid_to.insert(*fund);
             match payment.order.kind {
                 PaymentKind::Withdrawal { to } => moves.give(to, payment.paid),
                 PaymentKind::Grant => untraced = untraced.saturating_add(payment.paid.0),
                 PaymentKind::Dividend | PaymentKind::DividendWith(_) | PaymentKind::List(_) => {
-                    let parts = parts(after, *fund, payment);
-                    self.enter(*fund, payment, parts.is_some(), after, found);
-                    for (member, part) in parts.unwrap_or_default() {
-                        moves.give(member, part);
-                        paid_to.insert(member);
-                    }
+                    owed.reserve_exact(payment.members as usize + payments.len());
+                    let known = owed.len();
+                    let adds_up = add_parts(after, *fund, payment, &mut owed).is_some();
+                    owed.truncate(if adds_up { owed.len() } else { known });
+                    self.enter(*fund, payment, adds_up, after, found);
                 }
             }
+            owed.push((*fund, Amount::ZERO));
         }
+        owed.par_sort_unstable_by_key(|&(account, _)| account);
+        owed.dedup_by(|(account, part), (earlier, sum)| {
+            (account == earlier).then(|| *sum += *part).is_some()
+        });
         let senders: BTreeSet<_> = outcome.receipts.iter().map(|it| it.sender).collect();
-        let surplus = |account: Address| -> Result<i128> {
+        let surplus = |(account, part): (Address, Amount)| -> Result<i128> {
             let [old, new] =
                 [before, after].map(|it| wealth(it, account, senders.contains(&account)));
-            let moved = moves.0.get(&account).copied().unwrap_or(0);
+            let moved = moves.0.get(&account).copied().unwrap_or(0).wrapping_add(part.0);
             Ok(new?.0.wrapping_sub(old?.0).wrapping_sub(moved).cast_signed())
         };
         let succeeded = outcome.receipts.iter().filter(|it| it.status == Status::Succeeded);
@@ -104,13 +110,17 @@ impl Dividends {
             succeeded.filter_map(|it| Some(it.call()?.contract)).collect();
         others.retain(|contract| payments.iter().all(|(fund, _)| fund != contract));
         for &contract in &others {
-            untraced = untraced.saturating_add(surplus(contract)?.min(0).unsigned_abs());
+            let at = owed.binary_search_by_key(&contract, |&(account, _)| account);
+            let surplus = surplus(at.map_or((contract, Amount::ZERO), |at| owed[at]))?;
+            untraced = untraced.saturating_add(surplus.min(0).unsigned_abs());
         }
         // A running call's fees reach the fee account with no receipt.
-        paid_to.remove(&after.ledger().genesis().fee_account);
+        others.insert(after.ledger().genesis().fee_account);
         let known = found.list.len();
-        for &account in paid_to.difference(&others) {
-            let surplus = surplus(account)?;
+        let checked = owed.par_iter().filter(|(account, _)| !others.contains(account));
+        let surpluses =
+            checked.map(|&it| Ok((it.0, surplus(it)?))).filter(|it| !matches!(it, Ok((_, 0))));
+        for (account, surplus) in surpluses.collect::<Result<Vec<_>>>()? {
             match u128::try_from(surplus).ok().and_then(|it| untraced.checked_sub(it)) {
                 Some(left) => untraced = left,
                 None => found.add(
@@ -218,11 +228,16 @@ fn payments(outcome: &Outcome, after: &State) -> Result<Vec<(Address, Payment)>>
     Ok(payments)
 }
 
-/// Each member's part, unless the members and their parts do not add up to the fund's record.
-fn parts(state: &State, fund: Address, payment: &Payment) -> Option<Vec<(Address, Amount)>> {
+/// Adds each member's part to `parts`. It fails unless the members and their parts add up to the fund's record.
+fn add_parts(
+    state: &State,
+    fund: Address,
+    payment: &Payment,
+    parts: &mut Vec<(Address, Amount)>,
+) -> Option<()> {
     let Payment { order, total_shares, .. } = payment;
     // The sum of a dividend's shares, or of a list's amounts.
-    let (mut parts, mut weight, mut from) = (Vec::new(), 0, None);
+    let (known, mut weight, mut from) = (parts.len(), 0, None);
     loop {
         let page: Page<Row> = view(state, fund, "rows", &(&order.id, from, None::<u32>))?;
         for row in page.items {
@@ -241,12 +256,13 @@ fn parts(state: &State, fund: Address, payment: &Payment) -> Option<Vec<(Address
         }
         from = page.next;
         if from.is_none() {
+            let parts = &parts[known..];
             let paid: Amount = parts.iter().map(|&(_, part)| part).sum();
             let recorded = match order.kind {
                 PaymentKind::List(list) => (list.rows, order.amount.0, payment.paid),
                 _ => (payment.members, *total_shares, payment.paid),
             };
-            return ((parts.len() as u64, weight, paid) == recorded).then_some(parts);
+            return ((parts.len() as u64, weight, paid) == recorded).then_some(());
         }
     }
 }

@@ -107,7 +107,7 @@ fn changing_the_register_midway_changes_no_amount_and_no_later_export() {
     assert_eq!(balances(&chain, &members), exact_shares(AMOUNT, &members));
     assert_eq!(chain.sandbox.balance(newcomer.address), Amount::ZERO);
     let export = Dividend::of_rows(AMOUNT, chain.pages(treasury.fund, "rows", "d")).unwrap();
-    assert!(export.rows.iter().map(|row| &row.member).eq(&members));
+    assert!(export.rows().map(|it| member(it.id, it.address, it.shares)).eq(members.clone()));
     assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH - AMOUNT + export.remainder);
 }
 
@@ -125,8 +125,8 @@ fn the_rows_outlive_the_members_pruning_and_state_sync() {
     store.prune().unwrap();
     chain.sync_to_empty_store();
     let export = Dividend::of_rows(AMOUNT, chain.pages(chain.treasury.fund, "rows", "d")).unwrap();
-    assert!(export.rows.iter().map(|row| &row.member).eq(&members));
-    assert!(export.rows.iter().map(|row| row.amount).eq(balances(&chain, &members)));
+    assert!(export.rows().map(|it| member(it.id, it.address, it.shares)).eq(members.clone()));
+    assert!(export.rows().map(|row| row.portion.paid).eq(balances(&chain, &members)));
 }
 
 #[test]

@@ -28,10 +28,11 @@ fn four_hundred_thousand_members_are_paid_at_once_and_their_votes_tallied() {
     assert!((2_700_000..=3_300_000).contains(&units), "{units} units");
     assert!((270..=330).contains(&blocks), "{blocks} blocks");
     let export = Dividend::of_rows(amount, chain.pages(treasury.fund, "rows", "d")).unwrap();
-    assert_eq!(export.rows.len(), members.len());
-    for (member, row) in members.iter().zip(&export.rows) {
+    assert_eq!(export.rows().len(), members.len());
+    for (member, row) in members.iter().zip(export.rows()) {
         let expected = exact_share(amount, member.shares, total);
-        assert_eq!((&row.member, row.amount), (member, expected));
+        assert_eq!((row.id, row.address, row.shares), (&*member.id, member.address, member.shares));
+        assert_eq!(row.portion.paid, expected);
         assert_eq!(chain.sandbox.balance(member.address), expected);
     }
     assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH - export.paid);

@@ -5,13 +5,11 @@
 use std::io::{self, ErrorKind};
 
 use anyhow::Context;
-use marrowgate_treasury::{Dividend, Order, Payment, PaymentKind, Row};
-use marrowgate_types::{Address, Amount};
-use serde::Serialize;
-use serde_json::{Map, Value};
+use marrowgate_treasury::{Dividend, DividendRow, Order, Payment, PaymentKind};
 
 use super::books::{Books, ReadArgs};
 use super::notes::Notes;
+use super::stream::{Cell, Stream};
 use super::{list_rows, pay};
 use crate::Global;
 
@@ -24,24 +22,8 @@ pub(super) struct Export {
     id: String,
 }
 
-#[derive(Serialize)]
-struct Json<'a> {
-    #[serde(flatten)]
-    totals: Map<String, Value>,
-    rows: Vec<JsonRow<'a>>,
-}
-
-#[derive(Serialize)]
-struct JsonRow<'a> {
-    member: &'a str,
-    address: Address,
-    shares: String,
-    amount: Amount,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    withheld: Option<Amount>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    paid: Option<Amount>,
-}
+/// A dividend that withholds nothing has only the first four.
+const FIELDS: [&str; 6] = ["member", "address", "shares", "amount", "withheld", "paid"];
 
 pub(super) async fn export(Export { read, id }: Export, global: &Global) -> anyhow::Result<()> {
     let books = read.open(global).await?;
@@ -79,7 +61,7 @@ pub(super) fn print(
     let (&Dividend { amount, paid, withheld, remainder, terms, .. }, decimals) =
         (dividend, books.params.decimals);
     notes
-        .add("members", dividend.rows.len())
+        .add("members", dividend.rows().len())
         .add("total_shares", dividend.total_shares.to_string());
     let withholds = terms.withheld_ppm > 0;
     if global.json {
@@ -89,15 +71,18 @@ pub(super) fn print(
         for (name, money) in [("amount", amount), ("paid", paid), ("remainder", remainder)] {
             notes.add_money(name, money, decimals);
         }
-        let rows = dividend.rows.iter().map(|row @ Row { member, .. }| JsonRow {
-            member: &member.id,
-            address: member.address,
-            shares: member.shares.to_string(),
-            amount: row.gross(),
-            withheld: withholds.then_some(row.withheld),
-            paid: withholds.then_some(row.amount),
-        });
-        return global.print(&Json { totals: notes.json, rows: rows.collect() }, "");
+        let fields = if withholds { 6 } else { 4 };
+        let mut table = Stream::new(&FIELDS[..fields], decimals, global);
+        let printed =
+            dividend.rows().try_for_each(|DividendRow { id, address, shares, portion }| {
+                let (address, shares) = (address.to_string(), shares.to_string());
+                let [id, address, shares] = [id, &address, &shares].map(Cell::Text);
+                let [amount, withheld, paid] =
+                    [portion.paid + portion.withheld, portion.withheld, portion.paid]
+                        .map(Cell::Money);
+                table.add(&[id, address, shares, amount, withheld, paid][..fields])
+            });
+        return table.finish(printed.map(|()| notes), global);
     }
     match dividend.write_csv(decimals, io::stdout().lock()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => {}

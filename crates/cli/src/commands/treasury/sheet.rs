@@ -69,7 +69,7 @@ pub(super) async fn create(
         .add("register", treasury.register.to_string())
         .add("ballots", treasury.ballots.to_string());
     let loading = with_progress(&session, CHUNKS, async |progress: &mut dyn FnMut(u64, u64)| {
-        treasury::load_import(sender(&session), treasury, &plan, progress).await
+        treasury::load_first(sender(&session), treasury, &plan, progress).await
     });
     let (loaded, reservation) = tokio::join!(loading, Reservation::attempt(&session, treasury));
     let summary = loaded.with_context(|| stopped(treasury, &sheet))?;
