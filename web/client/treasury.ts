@@ -197,6 +197,24 @@ export class Treasury {
     return all(this.fund, "dividends");
   }
 
+  /** Every payment of any kind, in the order of their ids. */
+  async payments(): Promise<Payment[]> {
+    const found: Payment[] = [];
+    for (;;) {
+      const after = found.at(-1)?.order.id ?? null;
+      const page = await this.fund.view<[Payment][]>("payments", { after });
+      if (page.length === 0) return found;
+      found.push(...page.map(([payment]) => payment));
+    }
+  }
+
+  /** Whether a member has given this address up for another. */
+  async isRetired(address: Address): Promise<boolean> {
+    const who = { Address: address };
+    const last = await this.register.view<{ left: string | null } | null>("identity", { who });
+    return last?.left === "Moved" || last?.left === "Replaced";
+  }
+
   /** Up to `limit` rows of a dividend, in the order of addresses. `from` is an earlier `next`. */
   rows(
     id: string,

@@ -62,6 +62,17 @@ export function day(ms: number): string {
 export const CURRENCY =
   globalThis.document?.querySelector<HTMLMetaElement>("meta[name=currency]")?.content ?? "coins";
 
+/** A node's message, with its base units as money and its milliseconds as a date. */
+export function readable(message: string, decimals: number): string {
+  const money = (amount: string) => `${coins(amount, decimals)} ${CURRENCY}`;
+  if (!message.includes(" base units")) {
+    return message.replace(/(?<=expired at )(\d+) ms/, (_, ms) => moment(ms));
+  }
+  return message
+    .replace(/(?<=sender ha[ds] |base units with )\d+/, money)
+    .replace(/(\d+) base units/, (_, amount) => money(amount));
+}
+
 export function shorten(id: string): string {
   return `${id.slice(0, 9)}…${id.slice(-5)}`;
 }

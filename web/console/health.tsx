@@ -144,9 +144,9 @@ function Lag({ terms, status }: Chain) {
 
 export function Banner(health: Health) {
   return (
-    <>
+    <div class="banners">
       <Trouble {...health} />
       {health.chain && health.trouble !== "silent" && <Lag {...health.chain} />}
-    </>
+    </div>
   );
 }

@@ -12,7 +12,7 @@ import { HomePage } from "./member/home.tsx";
 import { useMembership } from "./member/membership.ts";
 import { ForMember } from "./member/parts.tsx";
 import { PayPage, RequestPage, type Terms } from "./member/pay.tsx";
-import { ChainContext } from "./node.ts";
+import { ChainContext, node } from "./node.ts";
 import { AccountPage } from "./pages/account.tsx";
 import { BallotPage } from "./pages/ballot.tsx";
 import { BlockPage } from "./pages/block.tsx";
@@ -145,4 +145,6 @@ function Console() {
   );
 }
 
+// No page is drawn without it, so it is asked for beside the status and not after.
+node.genesis().catch(() => {});
 render(<Console />, document.body);

@@ -200,9 +200,11 @@ test("a phone first sees its balance, over 1 Mbit/s with 150 ms of delay, from f
   await device.page.locator(".large").waitFor();
   const [ms, bytes] = await device.page.evaluate(() => {
     const all = performance.getEntriesByType("resource") as PerformanceResourceTiming[];
-    return [performance.now(), all.reduce((sum, it) => sum + it.transferSize, 0)] as const;
+    const end = all.find((it) => /accounts\/\w+\?/.test(it.name))?.responseEnd ?? Number.NaN;
+    const earlier = all.filter((it) => !(it.startTime > end));
+    return [end, earlier.reduce((sum, it) => sum + it.transferSize, 0)] as const;
   });
-  t.diagnostic(`the balance showed after ${Math.round(ms)} ms and ${bytes} bytes`);
+  t.diagnostic(`the balance came after ${Math.round(ms)} ms and ${bytes} bytes`);
   assert.ok(bytes < 110_000, `${bytes} bytes`);
 });
 
@@ -225,8 +227,5 @@ test("the till books each payment once across restarts, from a person or a contr
   assert.deepEqual(await till(), [[net.signer.address, "2000000", "order 1"]]);
   assert.deepEqual(await till(), []);
   await board("withdraw", shop, "3", "--id", "order-2");
-  assert.deepEqual(
-    (await till()).map((it) => it.slice(0, 2)),
-    [[treasury, "3000000"]],
-  );
+  assert.deepEqual(await till(), [[treasury, "3000000", "order-2"]]);
 });

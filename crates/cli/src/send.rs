@@ -206,6 +206,9 @@ impl<'a> Session<'a> {
                 let address = self.signer.address();
                 let balance = self.client.at(Level::Confirmed).account(address).await?.balance;
                 let coins = balance.to_coins(self.params.decimals);
+                if balance == Amount::ZERO && self.global.account.is_none() {
+                    eprintln!("if this key is one of a member's account, name that with --account");
+                }
                 Err(error).context(format!("{address} has too few coins ({coins}) to pay for this"))
             }
             Err(error @ Error::OutcomeUnknown { .. }) => {

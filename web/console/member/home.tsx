@@ -83,7 +83,13 @@ function OpenBallot(props: { treasury: Treasury; ballot: Ballot; member: Members
 export function HomePage({ member }: { member: Membership }) {
   const { account } = member;
   const found = useLoad(() => node.account(account), [account], SLOW);
-  const treasury = useLoad(() => Treasury.open(confirmed, member.treasury), [], SETTLED).value;
+  // Its contracts' interfaces are large, and on a slow link would hold the balance up.
+  const hasBalance = !!found.value;
+  const treasury = useLoad(
+    async () => (hasBalance ? Treasury.open(confirmed, member.treasury) : undefined),
+    [`${hasBalance}`],
+    SETTLED,
+  ).value;
   const ballots = useLoad(async () => (await treasury?.ballots()) ?? [], [treasury?.address], SLOW);
   return (
     <>

@@ -5,7 +5,7 @@ import { useState } from "preact/hooks";
 import { encode } from "uqr";
 import { type Address, memberAddress, messageOf, Treasury } from "../../client/index.ts";
 import { confirmed, node } from "../node.ts";
-import { Card, Notice, Text } from "../parts/basics.tsx";
+import { Card, Notice, Reason } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { madeFor, signIn, useMembership } from "./membership.ts";
 import { type Membership, recognise } from "./passkey.ts";
@@ -29,7 +29,7 @@ export function Act(props: {
       </Deliberate>
       {error && (
         <Notice tone="bad">
-          <Text>{sentence(error)}</Text>
+          <Reason>{sentence(error)}</Reason>
         </Notice>
       )}
     </>

@@ -17,7 +17,7 @@ import {
   type TransactionInfo,
 } from "../../client/index.ts";
 import { confirmed, LIVE, node, SLOW, useChain, useLoad } from "../node.ts";
-import { Card, Coins, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
+import { Card, Coins, Fact, Heading, Loaded, Notice, Reason, Text } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { parseRoute, routes } from "../routes.ts";
 import { sendAs } from "./membership.ts";
@@ -153,7 +153,7 @@ function Payment({ member, terms }: { member: Membership; terms: Terms }) {
     return info.failure ? (
       <>
         <Notice tone="bad">
-          It was not paid: <Text>{info.failure.message}</Text>.
+          It was not paid: <Reason>{info.failure.message}</Reason>.
         </Notice>
         {again("Try again")}
       </>

@@ -16,6 +16,7 @@ import {
   Text,
   TransactionLink,
 } from "../parts/basics.tsx";
+import { OpenCalls } from "../parts/open.tsx";
 import { PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
 import { MemberStatement } from "./treasury.tsx";
@@ -81,7 +82,7 @@ function ContractDetails({ contract: { info, methods } }: { contract: Contract }
       <Card title="Methods">
         <PagedTable
           items={methods}
-          size={20}
+          size={50}
           empty="The module describes none."
           columns={[
             { name: "Name", cell: (method) => <Text>{method.name}</Text> },
@@ -128,6 +129,7 @@ export function AccountPage({ address }: { address: string }) {
         )}
       </Heading>
       <Balance address={address} />
+      {contract === null && <OpenCalls address={address} />}
       {contract && <ContractDetails contract={contract} />}
       {contract === null &&
         visitedTreasuries(chain).map((fund) => (

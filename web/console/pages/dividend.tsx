@@ -186,7 +186,7 @@ function Rows({ treasury, dividend }: Props) {
 
 function Paid(props: Props) {
   const { order, paid, members, total_shares, height, time_ms } = props.dividend;
-  const [who, choose] = useMember();
+  const [who, choose] = useMember(props.treasury);
   const list = listOf(order);
   const kept = list || termsOf(order)?.withheld_ppm ? "Held back" : "Remainder";
   return (

@@ -3,6 +3,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { Key } from "../../client/index.ts";
 import { forget, type Remembered, remember, useKeys } from "../device.ts";
+import { Copy } from "../member/parts.tsx";
 import { AccountLink, Card, Heading, Notice } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { KeyFileForm, Unlock } from "../parts/keyform.tsx";
@@ -14,6 +15,7 @@ const DOWNLOAD_MS = 5_000;
 /** A new key is only saved. Opening the file is what shows that its owner really has it. */
 function NewKey() {
   const [href, setHref] = useState<string | null>(null);
+  const [address, setAddress] = useState<string | null>(null);
   // Any tab can read the key at that address until it is revoked.
   useEffect(() => {
     if (!href) return undefined;
@@ -26,8 +28,19 @@ function NewKey() {
     const href = URL.createObjectURL(new Blob([key.toFile()], { type: "application/json" }));
     Object.assign(document.createElement("a"), { href, download: `${key.address}.json` }).click();
     setHref(href);
+    setAddress(key.address);
   };
-  return <Deliberate press={save}>Make and save a key file</Deliberate>;
+  return (
+    <>
+      <Deliberate press={save}>Make and save a key file</Deliberate>
+      {address && (
+        <Notice tone="plain">
+          The browser is saving the key <span class="mono">{address}</span>. Open its file here to
+          check that you have it.
+        </Notice>
+      )}
+    </>
+  );
 }
 
 interface HeldProps {
@@ -69,6 +82,7 @@ function Held(props: HeldProps) {
       <p>
         <AccountLink address={props.held.address} whole />
       </p>
+      <Copy text={props.held.address}>Copy the address</Copy>
       <Remembering {...props} />
       <Deliberate press={() => forget(props.held)}>Forget this key</Deliberate>
     </Card>

@@ -14,6 +14,7 @@ import {
   Heading,
   Loaded,
   Notice,
+  Reason,
   Text,
   type Tone,
   TransactionLink,
@@ -73,7 +74,7 @@ function Standing({ info: { status, waiting, progress, failure, fee }, cancelled
     failure && (
       <Notice tone={cancelled ? "plain" : "bad"}>
         <strong>It had no effect{fee !== "0" && " but its fee"}:</strong>{" "}
-        <Text>{failure.message}</Text>
+        <Reason>{failure.message}</Reason>
       </Notice>
     )
   );
@@ -157,6 +158,11 @@ function Details({ info, cancelled }: Props) {
           <Fact name={ended === null ? "Fee so far" : "Fee"}>
             <Coins amount={info.fee} /> for {count(info.units)} units
           </Fact>
+          {info.payer && (
+            <Fact name="Fee paid by">
+              <AccountLink address={info.payer} whole />
+            </Fact>
+          )}
           <Returned info={info} action={action} />
           {failure?.winner && (
             <Fact name="Nonce used by">

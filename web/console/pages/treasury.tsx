@@ -16,6 +16,7 @@ import {
   Text,
 } from "../parts/basics.tsx";
 import { NoMatch, type Statement, useMember, useStatement } from "../parts/member.tsx";
+import { Outgoings } from "../parts/outgoings.tsx";
 import { Progress } from "../parts/progress.tsx";
 import { MemberSearch } from "../parts/search.tsx";
 import { asShown, Stage } from "../parts/stage.tsx";
@@ -119,7 +120,7 @@ async function listBallots(treasury: Treasury) {
 
 export function TreasuryPage({ treasury }: { treasury: Treasury }) {
   const { address } = treasury;
-  const [who, choose] = useMember();
+  const [who, choose] = useMember(treasury);
   const books = useLoad(
     () =>
       Promise.all([
@@ -169,6 +170,7 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
                           </a>
                         ),
                       },
+                      { name: "Name", cell: ({ id }) => <Text>{id}</Text> },
                       {
                         name: "Stage",
                         kind: "number",
@@ -203,6 +205,7 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
                     ]}
                   />
                 </Card>
+                <Outgoings treasury={treasury} />
               </div>
               <Card title="A member's statement">
                 <MemberSearch found={choose} />

@@ -2,7 +2,7 @@
 
 import type { ComponentChildren as Children } from "preact";
 import { useEffect } from "preact/hooks";
-import { CURRENCY, coins, count, shorten, visible } from "../format.ts";
+import { CURRENCY, coins, count, readable, shorten, visible } from "../format.ts";
 import { type Loading, useChain } from "../node.ts";
 import { routes } from "../routes.ts";
 
@@ -10,6 +10,11 @@ export type Tone = "good" | "warn" | "bad" | "plain";
 
 export function Text({ children }: { children: string }) {
   return <bdi>{visible(children)}</bdi>;
+}
+
+/** Why something failed. */
+export function Reason({ children }: { children: string }) {
+  return <Text>{readable(children, useChain().genesis.params.decimals)}</Text>;
 }
 
 export function Coins({ amount, bare }: { amount: string | bigint; bare?: boolean }) {

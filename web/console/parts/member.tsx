@@ -1,18 +1,24 @@
 // Looking a member up, and what to say when nobody matches.
 
-import { useState } from "preact/hooks";
 import type { Member, StatementLine, Treasury, Who } from "../../client/index.ts";
 import { count } from "../format.ts";
 import { useActor } from "../member/membership.ts";
 import { type Loading, SLOW, useLoad } from "../node.ts";
+import { useWatched, Watched } from "../storage.ts";
 import { AccountLink, Notice, Text } from "./basics.tsx";
 
 const ADDRESS_LENGTH = 61;
 
-/** The member who was looked up, or else the owner of the key. */
-export function useMember(): [Who | null, (who: Who) => void] {
-  const [key, [who, choose]] = [useActor(), useState<Who | null>(null)];
-  return [who ?? (key && { Address: key.address }), choose];
+/** It outlives the page, so that it goes along to the member's dividends. */
+const lookedUp = new Watched<{ fund: string; who: Who } | null>(null);
+
+/** The member who was last looked up in this treasury, or else the owner of the key. */
+export function useMember({ address: fund }: Treasury): [Who | null, (who: Who) => void] {
+  const [key, last] = [useActor(), useWatched(lookedUp)];
+  const choose = (who: Who) => {
+    lookedUp.value = { fund, who };
+  };
+  return [last?.fund === fund ? last.who : key && { Address: key.address }, choose];
 }
 
 export interface Statement {

@@ -2,15 +2,24 @@
 
 import type { Computation, Payment, Waiting } from "../../client/index.ts";
 import { count, counted, duration, percent } from "../format.ts";
-import { node, SETTLED, useChain, useLoad } from "../node.ts";
+import { confirmed, node, SETTLED, useChain, useLoad } from "../node.ts";
 import { routes } from "../routes.ts";
 import { AccountLink, Badge, Bar, Text } from "./basics.tsx";
 
-/** A treasury starts a payment with `propose`, which tells a member less than the order does. */
-async function orderName({ id, method }: Computation): Promise<string> {
-  if (!method.startsWith("propose")) return method;
-  const { args } = await node.signedTransaction(id);
-  const order = (args as { order?: Partial<Payment["order"]> } | null)?.order;
+/** A treasury starts a payment with `propose` or `approve`, which tell a member less than the order does. */
+async function orderName({ id, method, contract }: Computation): Promise<string> {
+  if (!/^(propose|approve)/.test(method)) return method;
+  type Named = { order?: Partial<Payment["order"]>; proposal?: unknown };
+  const args = (await node.signedTransaction(id)).args as Named | null;
+  const approved = async () => {
+    // The proposal stays pending until its payment has landed.
+    type Pending = { id: unknown; action: Named }[];
+    const pending = await (await confirmed.contract(contract))?.view<Pending>("proposals", {
+      after: null,
+    });
+    return pending?.find((it) => `${it.id}` === `${args?.proposal}`)?.action.order;
+  };
+  const order = args?.order ?? (await approved().catch(() => undefined));
   const named =
     (order?.kind === "Dividend" || order?.kind === "Grant") && typeof order.id === "string";
   return named ? `${order.kind} ${order.id?.slice(0, 64)}` : method;

@@ -170,13 +170,13 @@ function describe(
   }
 }
 
-/** `now` is what a call that waits or runs has prepaid, with its top-ups. */
+/** `now` is what a call that waits or runs has prepaid, with its top-ups. Its expiry has no effect then. */
 export function Request(props: SignedTransaction & { method?: Method; now: Prepaid | null }) {
   const { transaction, args, method, now } = props;
   return (
     <>
       {describe(transaction.action, args, method, now)}
-      {transaction.expires !== null && Number(transaction.expires) < FIRST_SALT && (
+      {!now && transaction.expires !== null && Number(transaction.expires) < FIRST_SALT && (
         <Fact name="Expires">{moment(transaction.expires)}</Fact>
       )}
     </>

@@ -10,10 +10,15 @@ function checked(address: string): string {
   return address.toLowerCase();
 }
 
-function routeFor(text: string): string {
+function routeFor(typed: string): string {
+  // An id is often copied with the end of its sentence, or from a program that marks hexadecimal.
+  const text = typed.replace(/^0x|[.,;:]$/gi, "");
   if (/^[0-9a-f]{64}$/i.test(text)) return routes.transaction(text.toLowerCase());
   if (/^(\d{1,15}|\d{1,3}(,\d{3}){1,4})$/.test(text)) return routes.block(text.replaceAll(",", ""));
   if (/^mg1/i.test(text)) return routes.account(checked(text));
+  if (/^[0-9a-f]{32,}$/i.test(text)) {
+    throw new Error(`A transaction's id has 64 digits, and this has ${text.length}.`);
+  }
   throw new Error(
     "Type a block's height, a transaction's id (64 hexadecimal digits) or an address.",
   );

@@ -54,6 +54,11 @@ export function Pager(props: {
       <span class="soft">
         {count(page * size + 1)}–{count(last)} of {count(total)}
       </span>
+      {page > 0 && (
+        <button type="button" disabled={!turn} onClick={() => turn?.(0)}>
+          First
+        </button>
+      )}
       <button type="button" disabled={!turn || page === 0} onClick={() => turn?.(page - 1)}>
         Previous
       </button>

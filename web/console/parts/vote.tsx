@@ -246,7 +246,8 @@ export function Vote(props: Props) {
     // Read last, so that it is no older than the final one.
     const standing = await treasury.standing(ballot.id, who, "confirmed");
     const isUnknown = !standing && (await treasury.standingIsUnknown(ballot.id, who, "confirmed"));
-    return { ended, waiting, final, standing, isUnknown };
+    const isRetired = !standing && (await treasury.isRetired(voter));
+    return { ended, waiting, final, standing, isUnknown, isRetired };
   };
   const { reload, ...loaded } = useLoad(load, [voter], SLOW);
   useEffect(reload, [ended]);
@@ -295,7 +296,10 @@ export function Vote(props: Props) {
   ) : (
     <Notice tone="warn">
       The key <AccountLink address={voter} /> has no vote here. Only those who were members when the
-      ballot was opened vote, and a key that has been replaced does not.
+      ballot was opened vote, and a key that has been replaced does not.{" "}
+      {loaded.value?.isRetired && (
+        <strong>This one has been replaced by a new one, so use that.</strong>
+      )}
     </Notice>
   );
   return (

@@ -58,7 +58,11 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
     // Officers who list the same people in another order approve the same proposal.
     addresses.sort_unstable();
     for address in &addresses {
-        ensure!(address.can_sign(), "no key can sign for {address}, so it cannot be an officer");
+        let is_member = address.as_member().is_some_and(|(_, number)| number > 0);
+        ensure!(
+            is_member || address.can_sign(),
+            "no key can sign for {address}, so it cannot be an officer"
+        );
     }
     let desk = send.open(global).await?;
     let officers = Officers { addresses, threshold };

@@ -88,6 +88,7 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             let choices = ballot?.question.choices;
             let index = choices.iter().position(|known| *known == choice);
             let index = index.with_context(|| format!("the choices are {choices:?}"))?;
+            eprintln!("note: anyone can see how you vote, under your member id");
             let voted = |(), notes: &mut Notes| _ = notes.add("choice", choice);
             let (seen, elapsed) = (seen?, Duration::from_millis(elapsed_ms(asked, asked_ms)?));
             ensure!(

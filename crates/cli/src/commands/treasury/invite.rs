@@ -80,15 +80,20 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
     match named {
         Some(named) => links.write(&named)?,
         None => {
-            let (mut progress, mut from) = (Progress::new(), has_anyone.then_some(1));
-            while let Some(first) = from {
-                let (mut page, next) = reader.account_holders(first).await?;
+            let read = |from| {
+                let reader = reader.clone();
+                tokio::spawn(async move { reader.account_holders(from).await })
+            };
+            let (mut progress, mut reading) = (Progress::new(), has_anyone.then(|| read(1)));
+            while let Some(page) = reading {
+                let (mut page, next) = page.await??;
+                // The node reads the next page while this one is signed.
+                reading = next.map(read);
                 page.retain(|(number, _)| {
                     *number <= last && claimed.binary_search(number).is_err()
                 });
                 links.write(&Vec::from_iter(page.into_iter().map(|(_, member)| member)))?;
                 progress.count("accounts", next.unwrap_or(last).into(), last.into());
-                from = next;
             }
         }
     }
