@@ -351,6 +351,8 @@ export interface Failure {
 }
 
 export interface ContractEvent {
+  /** The contract that made it, unless that is the one that the transaction called. */
+  contract?: Address;
   name: string;
   data: Hex;
   value: Json;
@@ -432,7 +434,18 @@ export interface TransactionInfo {
   events: ContractEvent[];
 }
 
+/** A page of a contract's final events. It can be short or empty, and still have `more` after it. */
+export interface ContractEvents {
+  height: number;
+  events: (ContractEvent & { height: number; transaction: Hex; number: number })[];
+  /** Where to go on, now or at any later time. */
+  cursor: string;
+  more: boolean;
+}
+
 export interface Simulation {
+  more_events: number;
+  prints: string[];
   height: number;
   output: Hex;
   result: Json;
@@ -453,6 +466,8 @@ export interface ContractInfo {
   address: Address;
   deployer: Address;
   code_hash: Hex;
+  /** Whether other contracts may call it. */
+  callable: boolean;
   /** Who may replace its code. It is null if nobody ever can. */
   upgraders: {
     members: Address[];

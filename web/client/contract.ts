@@ -6,6 +6,7 @@ import type {
   Address,
   Amount,
   Call,
+  ContractEvents,
   ContractInfo,
   Json,
   Level,
@@ -52,6 +53,13 @@ export class Contract {
   /** Runs a view on the latest block at `level`. `T` is the caller's word for the type of its result. */
   async view<T = Json>(method: string, args: object = {}, level = this.#level): Promise<T> {
     return (await this.#run<{ result: T }>("view", level, { method, args })).result;
+  }
+
+  /** A page of its final events, oldest first, from an archive. `from` and `to` are heights. */
+  events(
+    query: { name?: string; from?: number; to?: number; cursor?: string; limit?: number } = {},
+  ): Promise<ContractEvents> {
+    return this.#http.request(`/v1/contracts/${this.info.address}/events`, { query });
   }
 
   /** What a call would do if it began on the latest confirmed block. */

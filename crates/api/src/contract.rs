@@ -54,6 +54,9 @@ pub struct ContractInfo {
     pub authority: Option<Address>,
     /// Whether the chain's steward has reserved a place for it.
     pub reserved: bool,
+    /// Whether other contracts may call it.
+    #[serde(default)]
+    pub callable: bool,
     /// Who may replace its code. It is null if nobody ever can.
     pub upgraders: Option<Upgraders>,
     /// Its methods, events and types, if the module describes them.
@@ -120,6 +123,54 @@ pub struct ContractEvent {
     pub data: Bytes,
     /// The content as JSON, if the contract's interface describes it.
     pub value: Option<Value>,
+    /// The contract that made it, unless that is the one that the transaction called.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Address>)]
+    pub contract: Option<Address>,
+}
+
+/// A page of a contract's final events.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ContractEvents {
+    /// The final height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The events, oldest first.
+    pub events: Vec<LandedEvent>,
+    /// Where to go on, now or at any later time.
+    pub cursor: String,
+    /// Whether there may be more now. A page can be short or empty, and still have more after it.
+    pub more: bool,
+}
+
+/// An event, and where it landed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LandedEvent {
+    /// The block in which its call ended.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// That call.
+    #[schema(value_type = schema::Hex)]
+    pub transaction: TxId,
+    /// Its position among all the events of that call, from 0.
+    pub number: u64,
+    /// Its name.
+    pub name: String,
+    /// Its content.
+    #[schema(value_type = schema::Hex)]
+    pub data: Bytes,
+    /// The content as JSON, if the contract's interface describes it.
+    pub value: Option<Value>,
+}
+
+/// What one function's own instructions and calls to the host cost in a simulation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FunctionCost {
+    /// Its name, or else its number.
+    pub function: String,
+    /// The units, rounded up.
+    #[schema(value_type = u64)]
+    pub units: Units,
 }
 
 /// A live computation.
@@ -237,6 +288,9 @@ pub struct CallRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Hex>)]
     pub code: Option<Bytes>,
+    /// Whether a simulation counts its units by function. It is then slower, and has a quarter of the node's limit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub profile: bool,
 }
 
 impl CallRequest {
@@ -274,6 +328,15 @@ pub struct Simulation {
     pub failure: Option<Failure>,
     /// The events that would land.
     pub events: Vec<ContractEvent>,
+    /// How many more would land than a receipt has room for.
+    #[serde(default)]
+    pub more_events: u64,
+    /// The first 200 lines that it prints with `debug`.
+    #[serde(default)]
+    pub prints: Vec<String>,
+    /// The 50 dearest functions, if the request asked for a `profile`.
+    #[serde(default)]
+    pub profile: Vec<FunctionCost>,
     /// The least `max_units` with which it gets this far.
     #[schema(value_type = u64)]
     pub units: Units,

@@ -28,8 +28,9 @@ pub use chain::{
 };
 pub use changes::{ChainInfo, DecidedChange, HandoverProof, ProposalInfo, Seat};
 pub use contract::{
-    Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractInfo, Contracts,
-    LineSummary, Lines, Simulation, UpgradeApproval, Upgraders, View,
+    Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractEvents,
+    ContractInfo, Contracts, FunctionCost, LandedEvent, LineSummary, Lines, Simulation,
+    UpgradeApproval, Upgraders, View,
 };
 pub use freshness::{Beat, Demand, Health, header};
 pub use members::{

@@ -189,6 +189,9 @@ pub struct TransactionInfo {
     pub result: Option<Value>,
     /// The events that landed with the call.
     pub events: Vec<ContractEvent>,
+    /// How many more landed than a receipt has room for. An archive lists them under their contract.
+    #[serde(default)]
+    pub more_events: u64,
     /// What came of it, if it is a stop that succeeded.
     pub stop: Option<StopCount>,
     /// Where a board's motion stands, if this was an officer's word on it.
@@ -236,6 +239,7 @@ impl TransactionInfo {
             output: None,
             result: None,
             events: Vec::new(),
+            more_events: 0,
             stop: None,
             motion: None,
             payer: None,

@@ -35,15 +35,21 @@ impl Fields {
     pub(crate) fn add_effects(
         &mut self,
         result: Option<String>,
-        events: &[ContractEvent],
+        (events, more_events): (&[ContractEvent], u64),
         failure: Option<&Failure>,
     ) -> &mut Self {
         let event = |event: &ContractEvent| {
             let content = value(event.value.as_ref(), &event.data).unwrap_or_default();
-            format!("{} {content}", event.name)
+            let maker =
+                event.contract.map(|contract| format!(" in {contract}")).unwrap_or_default();
+            format!("{} {content}{maker}", event.name)
         };
         self.add_each("result", result)
             .add_each("event", events.iter().map(event))
+            .add_each(
+                "more events",
+                (more_events > 0).then(|| format!("{more_events}, which `contract events` lists")),
+            )
             .add_each("reason", failure)
             .add_each("in", failure.iter().flat_map(|failure| &failure.stack))
     }
@@ -123,7 +129,7 @@ pub(crate) fn transaction(info: &TransactionInfo, decimals: u8) -> Fields {
         .add_each("refund", refund)
         .add_each("warning", info.unverified.then_some(UNVERIFIED))
         .add_each("stop", info.stop.as_ref().map(stop))
-        .add_effects(result, &info.events, info.failure.as_ref());
+        .add_effects(result, (&info.events, info.more_events), info.failure.as_ref());
     fields
 }
 

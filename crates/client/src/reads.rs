@@ -287,6 +287,26 @@ impl Client {
         self.get(&format!("/v1/contracts/{contract}")).await
     }
 
+    /// A page of a contract's final events within these heights, from an archive. Give the last page's
+    /// `cursor` to go on.
+    pub async fn contract_events(
+        &self,
+        contract: Address,
+        name: Option<&str>,
+        heights: std::ops::RangeInclusive<Height>,
+        cursor: Option<&str>,
+    ) -> Result<marrowgate_api::ContractEvents> {
+        let (from, to) = heights.into_inner();
+        let mut route = format!("/v1/contracts/{contract}/events?limit=1000&from={from}&to={to}");
+        for (key, text) in [("name", name), ("cursor", cursor)] {
+            // A name is any text, and every byte may be escaped.
+            let escaped =
+                text.map(|text| String::from_iter(text.bytes().map(|byte| format!("%{byte:02x}"))));
+            route.extend(escaped.map(|escaped| format!("&{key}={escaped}")));
+        }
+        self.get(&route).await
+    }
+
     /// A contract's module.
     pub async fn code(&self, contract: Address) -> Result<Vec<u8>> {
         Ok(self.get::<Code>(&format!("/v1/contracts/{contract}/code")).await?.code.0)

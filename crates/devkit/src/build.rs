@@ -104,7 +104,7 @@ fn compile(dir: &Path) -> Result<PathBuf, BuildError> {
     let run = |program, words: &[&str]| {
         let mut command = Command::new(program);
         command.args(words).args(["--target", TARGET]).current_dir(dir).stderr(Stdio::inherit());
-        let output = command.env("CARGO_ENCODED_RUSTFLAGS", flags()).output();
+        let output = command.env("CARGO_ENCODED_RUSTFLAGS", flags(dir)).output();
         let output = output.map_err(|cause| BuildError::NoRust { program, cause })?;
         let text = String::from_utf8_lossy(&output.stdout).into_owned();
         output.status.success().then_some(text).ok_or(BuildError::Compiler)
@@ -112,6 +112,8 @@ fn compile(dir: &Path) -> Result<PathBuf, BuildError> {
     if is_absent(Path::new(run("rustc", &["--print", "target-libdir"])?.trim())) {
         return Err(BuildError::NoTarget);
     }
+    // The flags name the folders that this makes.
+    run("cargo", &["fetch", "--quiet"])?;
     let messages =
         run("cargo", &["build", "--release", "--message-format=json-render-diagnostics"])?;
     let files = messages.lines().filter_map(|line| {
@@ -125,12 +127,36 @@ fn compile(dir: &Path) -> Result<PathBuf, BuildError> {
     }
 }
 
+/// Nothing, if the compiler fails. The build then says why.
+fn rustc_says(dir: &Path, question: &str) -> String {
+    let output = Command::new("rustc").arg(question).current_dir(dir).output();
+    output.map(|it| String::from_utf8_lossy(&it.stdout).into_owned()).unwrap_or_default()
+}
+
 /// These come after the profile's, and so overrule them.
-fn flags() -> String {
+fn flags(dir: &Path) -> String {
     // Panic messages name source files. The chain should not learn where the author keeps them, and
     // the same source should give the same module anywhere. The last rule that fits applies.
     let cargo_home = env::var_os("CARGO_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
-    let folders = [(env::home_dir(), "~"), (cargo_home, "~/.cargo")].into_iter();
+    // A registry's folder is named after its host, which may be a mirror.
+    let home = cargo_home.clone().or_else(|| Some(env::home_dir()?.join(".cargo")));
+    let registries = home.and_then(|home| home.join("registry/src").read_dir().ok());
+    let registries = registries
+        .into_iter()
+        .flatten()
+        .map(|it| (it.ok().map(|it| it.path()), "~/.cargo/registry"));
+    // Where the standard library's sources are installed, the compiler names those.
+    let library = format!(
+        "/rustc/{}",
+        rustc_says(dir, "-vV")
+            .lines()
+            .find_map(|it| it.strip_prefix("commit-hash: "))
+            .unwrap_or_default()
+    );
+    let sources = Path::new(rustc_says(dir, "--print=sysroot").trim()).join("lib/rustlib/src/rust");
+    let folders = [(env::home_dir(), "~"), (cargo_home, "~/.cargo"), (Some(sources), &*library)]
+        .into_iter()
+        .chain(registries);
     let renamed = folders.filter_map(|(folder, name)| {
         Some(format!("--remap-path-prefix={}={name}", folder?.display()))
     });

@@ -23,8 +23,10 @@ pub struct Chain {
 pub struct Ended {
     /// What it returned, or why it failed.
     pub result: Result<Value, Failure>,
-    /// The name and content of each event.
+    /// The name and content of each event that its receipt has room for.
     pub events: Vec<(String, Value)>,
+    /// How many more there are.
+    pub more_events: u64,
     /// The units of execution, which `max_units` must cover.
     pub units: Units,
     /// What the sender paid in all.
@@ -173,7 +175,18 @@ impl Chain {
 
     fn with_memory(&self, sender: Address, action: Action) -> Action {
         let simulated = self.sandbox.state().simulate_within::<Fault>(sender, &action, |_| Ok(()));
-        action.with_memory(sure(simulated).max_memory_mib)
+        let simulated = sure(simulated);
+        // A test shows this if it fails, or is run with `--nocapture`.
+        simulated.prints.iter().for_each(|line| eprintln!("{line}"));
+        action.with_memory(simulated.max_memory_mib)
+    }
+
+    /// What each function's own instructions and calls to the host would cost in a call, the dearest
+    /// first. A function that the compiler has inlined counts as its caller.
+    pub fn profile(&self, sender: Address, call: Call) -> Vec<(String, Units)> {
+        let profiled =
+            self.sandbox.state().profile_within::<Fault>(sender, &call.into(), |_| Ok(()));
+        sure(profiled).profile.into_iter().map(|(name, fuel)| (name, fuel.to_units())).collect()
     }
 
     /// Runs a call in one block, freezing and thawing it after each of `cuts`, and then to its end.
@@ -207,13 +220,20 @@ impl Chain {
             None if call.method.is_empty() => Ok(Value::Null),
             None => Ok(sure(self.method(call.contract, &call.method).decode_output(&call.output))),
         };
-        let interface = self.interface(call.contract);
         let events = call.events.iter().map(|event| {
+            let interface = self.interface(event.callee.unwrap_or(call.contract));
             let ty = interface.event(&event.name).expect("the interface lacks an event");
             (event.name.clone(), sure(ty.decode(&event.data)))
         });
         let (units, steps) = (call.used, call.steps);
-        Ended { result, events: events.collect(), units, fee: receipt.fee, steps }
+        Ended {
+            result,
+            events: events.collect(),
+            more_events: call.more_events,
+            units,
+            fee: receipt.fee,
+            steps,
+        }
     }
 
     #[track_caller]

@@ -2,7 +2,7 @@
 //!
 //! `MARROWGATE_EXAMPLE_ROWS=400000` runs them at the size that their comments speak of.
 
-use marrowgate_devkit::{Action, Chain, Fuel, build, json};
+use marrowgate_devkit::{Action, Amount, Call, Chain, Fuel, build, json};
 
 fn example(name: &str) -> Vec<u8> {
     let dir = format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR"));
@@ -73,6 +73,55 @@ fn a_loan_book_on_ordinary_crates_is_mended_by_an_upgrade() {
     assert_eq!(owed(&chain), "1234.56");
     let again = chain.prepare(book, "to_millionths", json!({}));
     assert!(chain.run(owner, Action::Call(again)).unwrap_err().contains("only an upgrade"));
-    chain.call(owner, book, "accrue", json!({})).unwrap();
+    let accrued = chain.call(owner, book, "accrue", json!({}));
+    assert_eq!(accrued.events[0], ("Charged".into(), json!({ "id": 0, "millionths": "4475280" })));
+    assert_eq!(accrued.events.len() as u64 + accrued.more_events, u64::from(rows()));
     assert_eq!(owed(&chain), "1239.03528");
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn an_escrow_swaps_two_tokens_or_neither() {
+    let mut chain = Chain::new();
+    let (seller, buyer, token) = (chain.user(0), chain.user(1), example("token"));
+    let (gold, silver) = (chain.deploy(seller, &token, &[]), chain.deploy(buyer, &token, &[]));
+    let escrow = chain.deploy(seller, &example("escrow"), &[]);
+    for (holder, token) in [(seller, gold), (buyer, silver)] {
+        chain.call(holder, token, "init", json!({ "supply": 100 })).unwrap();
+    }
+    let balances = |chain: &Chain| {
+        [(gold, seller), (gold, buyer), (silver, seller), (silver, buyer)]
+            .map(|(token, of)| chain.view(token, "balance", json!({ "of": of })))
+    };
+    chain.call(seller, gold, "allow", json!({ "spender": escrow, "amount": 20 })).unwrap();
+    let prices = [json!({ "Tokens": { "token": silver, "amount": 30 } }), json!({ "Coins": "7" })];
+    for (number, wants) in prices.into_iter().enumerate() {
+        let offer =
+            json!({ "number": number, "gives": { "token": gold, "amount": 10 }, "wants": wants });
+        chain.call(seller, escrow, "offer", offer).unwrap();
+    }
+    assert_eq!(chain.view(escrow, "held", json!({ "token": gold })), "20");
+
+    let accept = |chain: &Chain, number: u32| {
+        chain.prepare(escrow, "accept", json!({ "seller": seller, "number": number }))
+    };
+    assert_eq!(
+        chain.run(buyer, accept(&chain, 0)).unwrap_err(),
+        "the holder has not allowed that much"
+    );
+    assert_eq!(balances(&chain), ["80", "0", "0", "100"]);
+    chain.call(buyer, silver, "allow", json!({ "spender": escrow, "amount": 30 })).unwrap();
+    let profile = chain.profile(buyer, accept(&chain, 0));
+    let swap = chain.run(buyer, accept(&chain, 0));
+    println!("a swap takes {} units: {profile:?}", swap.units);
+    assert_eq!(balances(&chain), ["80", "10", "30", "70"]);
+    assert_eq!(
+        swap.events[1],
+        ("Sent".into(), json!({ "from": buyer, "to": seller, "amount": "30" }))
+    );
+    assert!(swap.units.0 <= 120 && profile[0].1 < swap.units && profile[0].0.contains("Callee"));
+
+    let before = chain.balance(seller);
+    chain.run(buyer, Call { value: Amount(7), ..accept(&chain, 1) }).unwrap();
+    assert_eq!((chain.balance(seller) - before, &balances(&chain)[1]), (Amount(7), &json!("20")));
 }

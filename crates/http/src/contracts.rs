@@ -110,6 +110,7 @@ pub(super) async fn contract(
             waiting: account.waiting,
             authority: contract.authority,
             reserved: contract.reserved,
+            callable: contract.callable,
             upgraders: contract.upgraders.map(describe::upgraders),
             interface: interface.transpose().map_err(Refused::internal)?,
         }))

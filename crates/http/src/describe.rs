@@ -3,9 +3,9 @@
 use marrowgate_abi::{Interface, MAX_JSON_BYTES, Method, SECTION, Type};
 use marrowgate_api as api;
 use marrowgate_ledger::{
-    Approval, Board, Computation, Entry, Event, Failure, Module, Receipt, Status, Wait,
+    Approval, Board, Computation, Entry, Event, Failure, Module, Receipt, State, Status, Wait,
 };
-use marrowgate_types::TxId;
+use marrowgate_types::{Address, Height, TxId};
 use serde_json::Value;
 
 use super::memory::Memory;
@@ -135,11 +135,58 @@ impl<'a> Values<'a> {
         self.decode(self.method(method).map(|it| &it.output), output)
     }
 
-    pub(super) fn events(&mut self, events: &[Event]) -> Reply<Vec<api::ContractEvent>> {
-        let describe = |Event { name, data }: &Event| {
-            let value = self.decode(self.interface.and_then(|it| it.event(name)), data)?;
-            Ok(api::ContractEvent { name: name.clone(), data: api::Bytes(data.clone()), value })
+    /// The content of an event, by the interface of the contract that made it.
+    pub(super) fn event(
+        &mut self,
+        interface: Option<&Interface>,
+        event: &Event,
+    ) -> Reply<Option<Value>> {
+        self.decode(interface.and_then(|it| it.event(&event.name)), &event.data)
+    }
+
+    /// The events of the call `id`, which ended at `height` or would.
+    pub(super) fn events(
+        &mut self,
+        events: &[Event],
+        state: &State,
+        (id, height): (TxId, Height),
+    ) -> Reply<Vec<api::ContractEvent>> {
+        let mut interfaces = Interfaces::default();
+        let describe = |event @ Event { name, data, callee }: &Event| {
+            let interface = match *callee {
+                Some(callee) => interfaces.of(state, callee, id, height)?,
+                None => self.interface,
+            };
+            let (value, data) = (self.event(interface, event)?, api::Bytes(data.clone()));
+            Ok(api::ContractEvent { name: name.clone(), data, value, contract: *callee })
         };
         events.iter().map(describe).collect()
+    }
+}
+
+/// The interfaces that one reply has parsed, by their text. Any further ones count as none.
+#[derive(Default)]
+pub(super) struct Interfaces(Vec<(Module, Option<Interface>)>);
+
+impl Interfaces {
+    const MOST: usize = 16;
+
+    /// That of the code which the call `id` ran in a contract.
+    pub(super) fn of(
+        &mut self,
+        state: &State,
+        contract: Address,
+        id: TxId,
+        height: Height,
+    ) -> Reply<Option<&Interface>> {
+        let Some(module) = state.module_of(contract, id, height)? else { return Ok(None) };
+        let is_same = |(known, _): &(Module, _)| {
+            known.custom_section(SECTION) == module.custom_section(SECTION)
+        };
+        let at = self.0.iter().position(is_same).unwrap_or(self.0.len());
+        if at == self.0.len() && at < Self::MOST {
+            self.0.push((module.clone(), interface(&module)));
+        }
+        Ok(self.0.get(at).and_then(|(_, interface)| interface.as_ref()))
     }
 }

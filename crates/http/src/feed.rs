@@ -174,6 +174,7 @@ impl Indexed {
                 .into_iter()
                 .chain(other)
                 .chain(payees)
+                .chain(call.into_iter().flat_map(|it| it.callees.iter().copied()))
                 .chain(taken);
             records.extend(named.map(|address| (Some(address), position)));
             if receipt.status == Status::Succeeded && call.is_some_and(|it| it.payees.is_none()) {

@@ -8,10 +8,13 @@ use std::sync::Arc;
 
 use axum::response::Response;
 use marrowgate_abi::{BadValue, Interface};
-use marrowgate_api::{Bytes, CallRequest, ErrorCode, Level, Simulation, View, schema};
+use marrowgate_api::{
+    Bytes, CallRequest, ErrorCode, FunctionCost, Level, Simulation, View, schema,
+};
 use marrowgate_ledger::{Burden, Cause, Failure, Fault, State};
 use marrowgate_types::{
-    Action, Address, Call, Hash, MAX_INPUT_BYTES, MAX_MEMORY_MIB, MAX_METHOD_BYTES, Units,
+    Action, Address, Call, Fuel, Hash, MAX_INPUT_BYTES, MAX_MEMORY_MIB, MAX_METHOD_BYTES, TxId,
+    Units,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +26,9 @@ use super::{Api, App, contracts, describe};
 
 /// About a twentieth of a second.
 const SHORT_UNITS: Units = Units(100_000);
+const PROFILED_FUNCTIONS: usize = 50;
+/// A profile takes about this many times as long as a plain run.
+const PROFILE_SLOWDOWN: u64 = 4;
 /// The largest JSON whose arguments can fit a call's input, with room for generous spacing.
 const REQUEST_BYTES: usize = 16 * MAX_INPUT_BYTES;
 
@@ -34,6 +40,7 @@ struct Run {
     max_memory_mib: Option<u16>,
     /// The new module, if it is an upgrade's migration.
     code: Option<Vec<u8>>,
+    is_profiled: bool,
     /// Whether `call.max_units` is the node's limit rather than the client's.
     capped: bool,
     interface: Option<Interface>,
@@ -114,7 +121,11 @@ pub(super) async fn simulate(
             Some(code) => Action::Upgrade { call, replaces: Hash::ZERO, code, max_memory_mib },
             None => call.with_memory(max_memory_mib),
         };
-        let simulated = run.state.simulate_within(run.caller, &action, run.hold(granted))?;
+        let simulated = match run.is_profiled {
+            true => run.state.profile_within(run.caller, &action, run.hold(granted))?,
+            false => run.state.simulate_within(run.caller, &action, run.hold(granted))?,
+        };
+        let cost = |(function, fuel): (_, Fuel)| FunctionCost { function, units: fuel.to_units() };
         let step = Some(simulated.blocks.saturating_sub(1));
         let (output, failure) = match simulated.result {
             Err(failure) if run.needs_more(&failure, max_units)? => return Err(Stop::Outgrown),
@@ -127,7 +138,14 @@ pub(super) async fn simulate(
             result: output.as_deref().map_or(Ok(None), |it| run.result(&mut values, it))?,
             output: Bytes(output.unwrap_or_default()),
             failure,
-            events: values.events(&simulated.events)?,
+            events: values.events(
+                &simulated.events,
+                &run.state,
+                (TxId::ZERO, run.state.height().next()),
+            )?,
+            more_events: simulated.more_events,
+            prints: simulated.prints,
+            profile: simulated.profile.into_iter().take(PROFILED_FUNCTIONS).map(cost).collect(),
             units: simulated.units,
             memory_bytes: simulated.memory_bytes,
             max_memory_mib: simulated.max_memory_mib,
@@ -210,6 +228,7 @@ impl Run {
             max_units,
             max_memory_mib,
             code,
+            profile: is_profiled,
         } = payload.json()?;
         let memory_mib = max_memory_mib.unwrap_or(0).into();
         Refused::unless_within(memory_mib, MAX_MEMORY_MIB.into(), "MiB of memory")?;
@@ -241,6 +260,7 @@ impl Run {
             }
         };
         Refused::unless_within(input.len(), MAX_INPUT_BYTES, "bytes of input")?;
+        let limit = if is_profiled { Units(limit.0 / PROFILE_SLOWDOWN) } else { limit };
         let asked = max_units.filter(|&units| units <= limit);
         let call = Call { contract, method, input, value, tip, max_units: asked.unwrap_or(limit) };
         let caller = caller.unwrap_or(Address([0; 32]));
@@ -251,6 +271,7 @@ impl Run {
             call,
             max_memory_mib,
             code,
+            is_profiled,
             capped,
             interface,
             wants_json,

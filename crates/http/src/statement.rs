@@ -1,16 +1,21 @@
-//! An account's history, from an archive's index by account.
+//! An account's history and a contract's events, from an archive's index by account.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use marrowgate_api::limits::PAGE_ENTRIES;
-use marrowgate_api::{AccountHistory, ErrorCode, Level, schema};
-use marrowgate_types::{Address, Timestamp};
+use marrowgate_api::{
+    AccountHistory, Bytes, ContractEvents, ErrorCode, LandedEvent, Level, schema,
+};
+use marrowgate_index::{EventCursor, EventQuery, IndexError, ListedEvent, Statements};
+use marrowgate_types::{Address, Height, Timestamp};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::describe::{Interfaces, Values};
 use super::reply::{Refused, Reply, json};
 use super::request::{Path, Query};
-use super::{App, freshness};
+use super::{Api, App, contracts, freshness};
 
 const USUAL_LIMIT: usize = 100;
 /// How long a request waits for the index to reach the final block.
@@ -39,23 +44,13 @@ pub(super) async fn history(
     Path(address): Path<Address>,
     Query(Page { cursor, from_time, before, limit }): Query<Page>,
 ) -> Reply {
-    let limit = limit.unwrap_or(USUAL_LIMIT);
-    if !(1..=PAGE_ENTRIES).contains(&limit) {
-        return Err(Refused::bad_request(format!("`limit` must be from 1 to {PAGE_ENTRIES}")));
-    }
+    let limit = checked(limit)?;
     let before = before.map(|it| if it == "now" { Ok(u64::MAX) } else { it.parse() }).transpose();
     let before = before.map_err(|_| Refused::bad_request("`before` must be a cursor, or `now`"))?;
     if [cursor, from_time, before].iter().flatten().count() > 1 {
         return Err(Refused::bad_request("give only one of `cursor`, `from_time` and `before`"));
     }
-    if !api.node.blocks().store.is_archive() {
-        let message = "this node has no index by account: ask one that has `chain.archive = true`";
-        return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
-    }
-    let (branch, target) = api.snapshot().map(|it| (it.branch, it.height(Level::Final)))?;
-    let statements = api.accounts.reaching(branch, target, PATIENCE).await.map_err(|height| {
-        freshness::not_ready(&format!("the index by account is at block {height} of {target}"))
-    })?;
+    let statements = final_index(&api).await?;
     api.read_in(&api.lanes.old_blocks, api.snapshot()?, move |api, _| {
         let blocks = api.node.blocks();
         let read = || {
@@ -65,19 +60,98 @@ pub(super) async fn history(
                 (None, None) => (cursor.unwrap_or(0), false),
             };
             let page = statements.page(blocks, address, from..before.unwrap_or(u64::MAX), limit)?;
-            Ok::<_, marrowgate_index::IndexError>((page, earlier.then(|| from.to_string())))
+            Ok::<_, IndexError>((page, earlier.then(|| from.to_string())))
         };
         match read() {
             Ok(((entries, cursor, more), earlier)) => {
                 let (height, cursor) = (statements.height, cursor.to_string());
                 Ok(json(&AccountHistory { height, address, entries, cursor, more, earlier }))
             }
-            Err(error) if error.invalidates_accounts() => {
-                api.accounts.rebuild();
-                Err(freshness::not_ready("the index by account is being made again").into())
-            }
-            Err(error) => Err(error.into()),
+            Err(error) => Err(refusal(api, error)),
         }
     })
     .await
+}
+
+/// The index, once it has reached the final block.
+async fn final_index(api: &Api) -> Reply<Arc<Statements>> {
+    if !api.node.blocks().store.is_archive() {
+        let message = "this node has no index by account: ask one that has `chain.archive = true`";
+        return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
+    }
+    let (branch, target) = api.snapshot().map(|it| (it.branch, it.height(Level::Final)))?;
+    let statements = api.accounts.reaching(branch, target, PATIENCE).await.map_err(|height| {
+        freshness::not_ready(&format!("the index by account is at block {height} of {target}"))
+    })?;
+    Ok(statements)
+}
+
+fn refusal(api: &Api, error: IndexError) -> Refused {
+    if !error.invalidates_accounts() {
+        return error.into();
+    }
+    api.accounts.rebuild();
+    freshness::not_ready("the index by account is being made again").into()
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct EventPage {
+    /// Only the events of this name.
+    name: Option<String>,
+    /// Only those from this height on.
+    from: Option<u64>,
+    /// Only those up to this height.
+    to: Option<u64>,
+    /// The `cursor` of the last page, whose other parameters must be given again.
+    cursor: Option<String>,
+    /// The most events on the page: 100 unless given, and 1,000 at most.
+    limit: Option<usize>,
+}
+
+/// A contract's final events, oldest first, in pages. Only an archive node has them.
+#[utoipa::path(get, path = "/v1/contracts/{address}/events", operation_id = "contract_events",
+    params(("address" = schema::Address, Path), EventPage), responses((status = OK, body = ContractEvents)))]
+pub(super) async fn events(
+    api: App,
+    Path(contract): Path<Address>,
+    Query(EventPage { name, from, to, cursor, limit }): Query<EventPage>,
+) -> Reply {
+    let limit = checked(limit)?;
+    let cursor = cursor.map_or(Ok(EventCursor::default()), |it| it.parse());
+    let cursor = cursor.map_err(|_| Refused::bad_request("`cursor` must be that of a page"))?;
+    let heights = (Height(from.unwrap_or(0)), Height(to.unwrap_or(u64::MAX)));
+    let (query, statements) =
+        (EventQuery { contract, name, heights, cursor, limit }, final_index(&api).await?);
+    api.read_in(&api.lanes.old_blocks, api.snapshot()?, move |api, snapshot| {
+        let state = &snapshot.confirmed.state;
+        contracts::existing(state, contract)?;
+        let (listed, cursor, more) = statements.events(&query).map_err(|it| refusal(api, it))?;
+        let (mut values, mut interfaces) =
+            (Values::of_large(None, api.lanes.json_memory.share()), Interfaces::default());
+        let mut events = Vec::new();
+        for call in listed.chunk_by(|a, b| a.transaction == b.transaction) {
+            let interface = interfaces.of(state, contract, call[0].transaction, call[0].height)?;
+            for &ListedEvent { height, transaction, number, ref event } in call {
+                let (value, name, data) = (
+                    values.event(interface, event)?,
+                    event.name.clone(),
+                    Bytes(event.data.clone()),
+                );
+                events.push(LandedEvent { height, transaction, number, name, data, value });
+            }
+        }
+        Ok(json(&ContractEvents {
+            height: statements.height,
+            events,
+            cursor: cursor.to_string(),
+            more,
+        }))
+    })
+    .await
+}
+
+fn checked(limit: Option<usize>) -> Reply<usize> {
+    let limit = Some(limit.unwrap_or(USUAL_LIMIT)).filter(|it| (1..=PAGE_ENTRIES).contains(it));
+    limit.ok_or_else(|| Refused::bad_request(format!("`limit` must be from 1 to {PAGE_ENTRIES}")))
 }

@@ -236,7 +236,9 @@ fn ended(
                 let mut values =
                     Values::of_receipt(interface.as_ref(), api.lanes.json_memory.share());
                 info.result = values.result(&call.method, &call.output)?;
-                info.events = values.events(&call.events)?;
+                info.events =
+                    values.events(&call.events, &snapshot.confirmed.state, (receipt.id, height))?;
+                info.more_events = call.more_events;
                 // The values stay charged until they are text.
                 return Ok(json(&info));
             }

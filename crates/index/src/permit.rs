@@ -89,7 +89,11 @@ pub(super) fn heap_bytes(outcome: &Outcome) -> usize {
     let call = |call: &CallReceipt| {
         let events = call.events.iter().map(|it| size_of_val(it) + it.name.len() + it.data.len());
         let payees = call.payees.as_deref().map_or(0, size_of_val);
-        size_of_val(call) + call.output.len() + events.sum::<usize>() + payees
+        size_of_val(call)
+            + call.output.len()
+            + events.sum::<usize>()
+            + payees
+            + size_of_val(&call.callees[..])
     };
     outcome.receipts.len() * size_of::<Receipt>()
         + outcome.receipts.iter().filter_map(Receipt::call).map(call).sum::<usize>()

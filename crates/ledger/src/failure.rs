@@ -84,6 +84,32 @@ pub enum Cause {
     CannotUpgrade(BadUpgrade),
     #[error("{0}")]
     CannotChange(Obstacle),
+    #[error("{0}")]
+    CannotCall(BadCall),
+    #[error(
+        "it ran out of stack at its module's limit of {}: keep large values in a `Vec` or a `Box`, and \
+         recurse less deeply", size(*max_bytes)
+    )]
+    OutOfStack { max_bytes: u64 },
+}
+
+/// Why one contract's call of another fails the whole transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadCall {
+    #[error("{contract} has not declared that other contracts may call it, so it can only be read")]
+    NotCallable { contract: Address },
+    #[error("{contract} was called while it was waiting for a call of its own")]
+    Reentry { contract: Address },
+    #[error(
+        "a call that calls other contracts must end within its first {first_run} units, theirs \
+         included: do less at once"
+    )]
+    TooLong { first_run: Units },
+    #[error(
+        "it found a contract that it calls in the middle of an upgrade {times} times: send it again"
+    )]
+    KeptWaiting { times: u8 },
 }
 
 /// Why a contract's code cannot be replaced.
@@ -250,6 +276,8 @@ impl Cause {
             Self::OutOfMemory { .. } => "out_of_memory",
             Self::CannotUpgrade(_) => "cannot_upgrade",
             Self::CannotChange(_) => "cannot_change",
+            Self::CannotCall(_) => "cannot_call",
+            Self::OutOfStack { .. } => "out_of_stack",
         }
     }
 
@@ -273,4 +301,6 @@ pub enum Limit {
     HashBytes,
     Iterators,
     Snapshots,
+    CallInputBytes,
+    CallDepth,
 }

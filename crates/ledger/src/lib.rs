@@ -39,7 +39,7 @@ pub use chain::apply::Begun;
 pub use chain::state::{Account, Contract, State};
 pub use engine::ledger::{Landing, Ledger};
 pub use failure::{
-    BadKeyChange, BadReservation, BadUpgrade, Cause, Denial, Failure, Limit, Obstacle,
+    BadCall, BadKeyChange, BadReservation, BadUpgrade, Cause, Denial, Failure, Limit, Obstacle,
 };
 pub use fault::{Fault, Result};
 pub use marrowgate_proof::{BadHandover, BadProof, BalanceProof, handover_claims};
@@ -54,7 +54,9 @@ pub use receipt::{
 };
 pub use rules::costs;
 pub use rules::costs::NONCE_WORD_UNITS;
+pub use runtime::events::EventLog;
 pub use runtime::modules::BadModule;
+pub use runtime::nest::Payments;
 pub use world::changes::{PROPOSAL_MS, Proposal, READY_MS};
 pub use world::charter::MAX_RESERVATIONS;
 pub use world::facts::{Halt, MAX_HALTS};

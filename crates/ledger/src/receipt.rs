@@ -303,13 +303,21 @@ pub struct CallReceipt {
     /// The accounts that the contract paid, in order, if it succeeded. They are not listed if they
     /// are more than 256, nor under rules 1 to 3.
     pub payees: Option<Vec<Address>>,
+    /// The other contracts that ran in it and could change something, in order, if it succeeded.
+    pub callees: Vec<Address>,
+    /// How many events follow those in `events`. Only an archive keeps them.
+    pub more_events: u64,
 }
 
 impl CallReceipt {
     /// The reference of its payments: the text with which its first event named `Memo` begins.
     pub fn memo(&self) -> Option<&str> {
-        let (length, text) =
-            self.events.iter().find(|it| it.name == "Memo")?.data.split_first_chunk()?;
+        let (length, text) = self
+            .events
+            .iter()
+            .find(|it| it.name == "Memo" && it.callee.is_none())?
+            .data
+            .split_first_chunk()?;
         let text = text.get(..u32::from_le_bytes(*length) as usize)?;
         str::from_utf8(text).ok().filter(|it| it.len() <= MAX_MEMO_BYTES)
     }
@@ -318,29 +326,46 @@ impl CallReceipt {
 /// Set in the byte that says whether a call has started, if a list of payees follows the events.
 /// So the receipts of earlier rules read as they were written.
 const LISTS_PAYEES: u8 = 2;
+/// Likewise if the callees follow, then which of them made each event, and the count of further events.
+const HAS_MORE: u8 = 4;
 
 impl BorshSerialize for CallReceipt {
     fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
         let Self { contract, method, held, started, payees, .. } = self;
         let form = u8::from(started.is_some()) | payees.as_ref().map_or(0, |_| LISTS_PAYEES);
-        (contract, method, held, form).serialize(out)?;
+        let has_more = !self.callees.is_empty() || self.more_events > 0;
+        (contract, method, held, form | if has_more { HAS_MORE } else { 0 }).serialize(out)?;
         started.iter().try_for_each(|height| height.serialize(out))?;
         let Self { steps, used, prepaid, refund, output, events, .. } = self;
         (steps, used, prepaid, refund, output, events).serialize(out)?;
-        payees.iter().try_for_each(|payees| payees.serialize(out))
+        payees.iter().try_for_each(|payees| payees.serialize(out))?;
+        if has_more {
+            let number =
+                |it: &Event| self.callees.iter().position(|&callee| Some(callee) == it.callee);
+            let numbers = events.iter().map(|it| number(it).map_or(0, |at| 1 + at as u32));
+            (&self.callees, Vec::from_iter(numbers), self.more_events).serialize(out)?;
+        }
+        Ok(())
     }
 }
 
 impl BorshDeserialize for CallReceipt {
     fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
         let (contract, method, held, form): (_, _, _, u8) = <_>::deserialize_reader(input)?;
-        if form & !(1 | LISTS_PAYEES) != 0 {
+        if form & !(1 | LISTS_PAYEES | HAS_MORE) != 0 {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let started = (form & 1 != 0).then(|| <_>::deserialize_reader(input)).transpose()?;
-        let (steps, used, prepaid, refund, output, events) = <_>::deserialize_reader(input)?;
+        let (steps, used, prepaid, refund, output) = <_>::deserialize_reader(input)?;
+        let mut events = Vec::<Event>::deserialize_reader(input)?;
         let payees =
             (form & LISTS_PAYEES != 0).then(|| <_>::deserialize_reader(input)).transpose()?;
+        let more = (form & HAS_MORE != 0).then(|| <_>::deserialize_reader(input)).transpose()?;
+        let (callees, numbers, more_events): (Vec<Address>, Vec<u32>, u64) =
+            more.unwrap_or_default();
+        for (event, number) in events.iter_mut().zip(numbers) {
+            event.callee = number.checked_sub(1).and_then(|at| callees.get(at as usize)).copied();
+        }
         Ok(Self {
             contract,
             method,
@@ -353,6 +378,8 @@ impl BorshDeserialize for CallReceipt {
             output,
             events,
             payees,
+            callees,
+            more_events,
         })
     }
 }
@@ -364,4 +391,7 @@ pub struct Event {
     pub name: String,
     /// Its content.
     pub data: Vec<u8>,
+    /// The contract that made it, unless that is the one that the transaction called.
+    #[borsh(skip)]
+    pub callee: Option<Address>,
 }

@@ -15,7 +15,10 @@ use crate::{collection, data};
 /// The cap that stands for a first run, however many units the chain gives one.
 const FIRST_RUN: u64 = 0;
 
-pub(crate) fn expand(mut module: ItemMod) -> Result<TokenStream> {
+pub(crate) fn expand(option: Option<Ident>, mut module: ItemMod) -> Result<TokenStream> {
+    if let Some(other) = option.as_ref().filter(|&option| option != "callable") {
+        return Err(Error::new_spanned(other, "expected `callable`, or nothing"));
+    }
     let Some((_, items)) = &mut module.content else {
         return Err(Error::new_spanned(module, "write the module's items here, in braces"));
     };
@@ -39,6 +42,13 @@ pub(crate) fn expand(mut module: ItemMod) -> Result<TokenStream> {
     }
     items.extend(methods.iter().map(|method| Item::Verbatim(method.export())));
     items.extend(caps_section(&methods));
+    if option.is_some() {
+        if let Some(long) = methods.iter().find(|method| method.is_marked_long) {
+            let why = "a callable contract never locks, so none of its methods can be `long`";
+            return Err(Error::new_spanned(&long.name, why));
+        }
+        items.push(section("marrowgate.callable", &[1]));
+    }
     collection::mark_all(items);
     let methods = methods.iter().map(Method::description);
     items.push(parse_quote! {
@@ -63,16 +73,18 @@ fn caps_section(methods: &[Method]) -> Option<Item> {
         let Ok(length) = u8::try_from(name.len()) else { continue };
         bytes.extend(units.to_le_bytes().into_iter().chain([length]).chain(name.into_bytes()));
     }
+    (!bytes.is_empty()).then(|| section("marrowgate.caps", &bytes))
+}
+
+fn section(name: &str, bytes: &[u8]) -> Item {
     let length = bytes.len();
-    (length > 0).then(|| {
-        parse_quote! {
-            const _: () = {
-                #[cfg_attr(target_arch = "wasm32", unsafe(link_section = "marrowgate.caps"))]
-                #[allow(dead_code)]
-                static SECTION: [u8; #length] = [#(#bytes),*];
-            };
-        }
-    })
+    parse_quote! {
+        const _: () = {
+            #[cfg_attr(target_arch = "wasm32", unsafe(link_section = #name))]
+            #[allow(dead_code)]
+            static SECTION: [u8; #length] = [#(#bytes),*];
+        };
+    }
 }
 
 fn take_mark(attributes: &mut Vec<Attribute>, marks: &[&str]) -> Option<Attribute> {
@@ -100,6 +112,7 @@ struct Method {
     max_input: Expr,
     /// The most units that anyone but the deployer may use in it.
     cap: Option<u64>,
+    is_marked_long: bool,
     inputs: Vec<(Ident, Type)>,
     output: Type,
 }
@@ -122,6 +135,7 @@ impl Method {
             checks: TokenStream::new(),
             max_input: parse_quote!(usize::MAX),
             cap: None,
+            is_marked_long: false,
             inputs: signature.inputs.iter().map(argument).collect::<Result<_>>()?,
             output: match &signature.output {
                 ReturnType::Default => parse_quote!(()),
@@ -156,7 +170,7 @@ impl Method {
                 } else if option.path.is_ident("payable") {
                     payable = true;
                 } else if option.path.is_ident("long") {
-                    may_be_long = true;
+                    (may_be_long, self.is_marked_long) = (true, true);
                 } else if option.path.is_ident("max_units") {
                     let units: NonZeroU64 = option.value()?.parse::<LitInt>()?.base10_parse()?;
                     self.cap = Some(units.get());

@@ -30,10 +30,15 @@ use syn::{Error, parse_macro_input};
 ///
 /// A method with no `guard`, `long` or `max_units` is capped at a first run for everyone but the
 /// deployer, so a stranger cannot lock the contract with it.
+///
+/// `#[contract(callable)]` lets other contracts call this one. Nobody can then lock it but by an
+/// upgrade: every call is capped at a first run, the deployer's too.
 #[proc_macro_attribute]
 pub fn contract(arguments: TokenStream, module: TokenStream) -> TokenStream {
-    parse_macro_input!(arguments as Nothing);
-    contract::expand(parse_macro_input!(module)).unwrap_or_else(Error::into_compile_error).into()
+    let option = parse_macro_input!(arguments as Option<syn::Ident>);
+    contract::expand(option, parse_macro_input!(module))
+        .unwrap_or_else(Error::into_compile_error)
+        .into()
 }
 
 /// Has the prefix of a `const` that is a `Map` or a `Value` checked against those of all others.

@@ -13,7 +13,7 @@ const MAX_MESSAGE_BYTES: usize = 1024;
 /// What a call knows of the world. It is pinned at the start, however many blocks the call spans.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Context {
-    /// Who signed the call. In a view, anyone can claim to be anyone.
+    /// Who signed the call, or the contract that made it. In a view, anyone can claim to be anyone.
     pub caller: Address,
     /// This contract.
     pub contract: Address,
@@ -66,7 +66,7 @@ pub trait Event: BorshSerialize {
     const NAME: &'static str;
 }
 
-/// Adds an event to the receipt, if the call succeeds. A call's events may take 16 KiB in all.
+/// Announces an event, if the call succeeds. A receipt holds the first 16 KiB, and an archive lists them all.
 pub fn emit<E: Event>(event: &E) {
     with_encoding(event, |data| host::event(E::NAME, data));
 }
@@ -106,6 +106,21 @@ pub fn fail_with(message: fmt::Arguments<'_>) -> ! {
 macro_rules! fail {
     ($($message:tt)+) => {
         $crate::fail_with(::core::format_args!($($message)+))
+    };
+}
+
+/// What [`debug!`](crate::debug!) calls.
+#[doc(hidden)]
+pub fn debug_with(text: fmt::Arguments<'_>) {
+    host::pure::debug(&alloc::fmt::format(text));
+}
+
+/// Prints a line in tests and simulations, written as for `format!`. A real call prints nothing, and
+/// pays for it all the same.
+#[macro_export]
+macro_rules! debug {
+    ($($text:tt)+) => {
+        $crate::debug_with(::core::format_args!($($text)+))
     };
 }
 

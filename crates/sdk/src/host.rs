@@ -14,6 +14,7 @@ macro_rules! imports {
         }
         $(
             #[cfg(not(target_arch = "wasm32"))]
+            #[allow(clippy::too_many_arguments, reason = "they are the host's")]
             pub(super) unsafe fn $name($(_: $ty),*) $(-> $result)? {
                 panic!("`{}` needs a chain: build the contract for wasm32", stringify!($name))
             }
@@ -40,6 +41,8 @@ mod raw {
         fn snapshot_keep(store: u32, key: *const u8, key_len: usize);
         fn snapshot_open(key: *const u8, key_len: usize) -> i32;
         fn snapshot_start() -> u32;
+        fn call(to: *const u8, method: *const u8, method_len: usize, input: *const u8, input_len: usize, value: *const u128, out: *mut u8, cap: usize) -> usize;
+        fn view(to: *const u8, method: *const u8, method_len: usize, input: *const u8, input_len: usize, out: *mut u8, cap: usize) -> usize;
         fn transfer(to: *const u8, amount: *const u128);
     }
     #[cfg(target_arch = "wasm32")]
@@ -47,6 +50,9 @@ mod raw {
         fn fail(message: *const u8, len: usize) -> !;
         fn mul_div(a: *const u128, b: *const u128, c: *const u128, out: *mut u128);
         fn hash(bytes: *const u8, len: usize, out: *mut u8);
+        fn sha256(bytes: *const u8, len: usize, out: *mut u8);
+        fn ed25519_verify(key: *const u8, signature: *const u8, message: *const u8, len: usize) -> u32;
+        fn debug(text: *const u8, len: usize);
     }
 }
 
@@ -127,6 +133,25 @@ pub(crate) fn snapshot_start() -> u32 {
     unsafe { raw::snapshot_start() }
 }
 
+/// Without a `value` it is a view. Gives the length of the output, which `out` has if it fits.
+pub(crate) fn invoke(
+    to: &[u8; 32],
+    method: &str,
+    input: &[u8],
+    value: Option<u128>,
+    out: &mut [u8],
+) -> usize {
+    let (to, name, bytes, cap) = (to.as_ptr(), method.as_ptr(), input.as_ptr(), out.len());
+    match value {
+        Some(value) => unsafe {
+            raw::call(to, name, method.len(), bytes, input.len(), &value, out.as_mut_ptr(), cap)
+        },
+        None => unsafe {
+            raw::view(to, name, method.len(), bytes, input.len(), out.as_mut_ptr(), cap)
+        },
+    }
+}
+
 /// WebAssembly is little-endian, so an amount in memory is already in the host's form.
 pub(crate) fn transfer(to: &[u8; 32], amount: u128) {
     unsafe { raw::transfer(to.as_ptr(), &amount) }
@@ -150,6 +175,21 @@ pub(crate) mod pure {
         unsafe { super::raw::hash(bytes.as_ptr(), bytes.len(), out.as_mut_ptr()) };
         out
     }
+
+    pub(crate) fn sha256(bytes: &[u8]) -> [u8; 32] {
+        let mut out = [0; 32];
+        unsafe { super::raw::sha256(bytes.as_ptr(), bytes.len(), out.as_mut_ptr()) };
+        out
+    }
+
+    pub(crate) fn ed25519_verify(key: &[u8; 32], signature: &[u8; 64], message: &[u8]) -> bool {
+        let (key, signature) = (key.as_ptr(), signature.as_ptr());
+        unsafe { super::raw::ed25519_verify(key, signature, message.as_ptr(), message.len()) != 0 }
+    }
+
+    pub(crate) fn debug(text: &str) {
+        unsafe { super::raw::debug(text.as_ptr(), text.len()) }
+    }
 }
 
 /// The functions that need no chain.
@@ -166,5 +206,16 @@ pub(crate) mod pure {
 
     pub(crate) fn hash(bytes: &[u8]) -> [u8; 32] {
         marrowgate_types::Hash::of(bytes).0
+    }
+
+    pub(crate) use marrowgate_types::sha256;
+
+    pub(crate) fn ed25519_verify(key: &[u8; 32], signature: &[u8; 64], message: &[u8]) -> bool {
+        marrowgate_types::Address(*key)
+            .has_signed(message, &marrowgate_types::Signature(*signature))
+    }
+
+    pub(crate) fn debug(text: &str) {
+        eprintln!("{text}");
     }
 }

@@ -40,6 +40,7 @@
 extern crate alloc;
 
 mod call;
+mod callee;
 mod chain;
 #[doc(hidden)]
 pub mod entry;
@@ -53,12 +54,13 @@ mod runtime;
 pub mod storage;
 
 pub use borsh;
-pub use call::{Context, Event, OrFail, context, emit, fail, fail_with, transfer};
+pub use call::{Context, Event, OrFail, context, debug_with, emit, fail, fail_with, transfer};
+pub use callee::Callee;
 pub use chain::{Halt, Origin, board_section, halt_at, is_contract, moved_deadline, origin};
 pub use marrowgate_sdk_macros::{collection, contract, data};
 #[cfg(not(target_arch = "wasm32"))]
 pub use marrowgate_types::{Address, Amount};
-pub use math::{hash, hash_of, mul_div};
+pub use math::{ed25519_verify, hash, hash_of, mul_div, sha256};
 #[cfg(target_arch = "wasm32")]
 pub use money::{Address, Amount};
 
@@ -72,7 +74,7 @@ pub mod prelude {
 
     pub use crate::storage::{ForeignMap, ForeignValue, Map, Snapshot, Value};
     pub use crate::{
-        Address, Amount, OrFail, collection, context, contract, data, emit, fail, hash, hash_of,
-        mul_div, require, transfer,
+        Address, Amount, Callee, OrFail, collection, context, contract, data, debug, emit, fail,
+        hash, hash_of, mul_div, require, transfer,
     };
 }

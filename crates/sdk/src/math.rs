@@ -21,3 +21,13 @@ pub fn hash(bytes: &[u8]) -> [u8; 32] {
 pub fn hash_of(value: &impl BorshSerialize) -> [u8; 32] {
     with_encoding(value, hash)
 }
+
+/// The SHA-256 digest of at most 32 KiB, for a small part of what the `sha2` crate would cost.
+pub fn sha256(bytes: &[u8]) -> [u8; 32] {
+    pure::sha256(bytes)
+}
+
+/// Whether the Ed25519 key has signed the message, which has at most 32 KiB. An account's address is its key.
+pub fn ed25519_verify(key: &[u8; 32], signature: &[u8; 64], message: &[u8]) -> bool {
+    pure::ed25519_verify(key, signature, message)
+}

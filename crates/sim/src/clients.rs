@@ -12,6 +12,7 @@ use marrowgate_types::{
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::relay;
 use crate::setup::{CROWDED_UNITS, USERS, address, key, pick};
 use crate::worker::{CODE, Work, version};
 use crate::{Cluster, Setup, members};
@@ -93,6 +94,11 @@ impl Clients {
         };
         let mut bodies: Vec<_> =
             (0..setup.workers).map(|_| self.body(Setup::deployer(), deploy.clone())).collect();
+        if setup.rules >= Rules::FOURTH {
+            bodies.extend(
+                relay::relays(setup).map(|_| self.body(Setup::deployer(), relay::deployment())),
+            );
+        }
         if setup.members > 0 {
             let officer = Setup::officer();
             let Ok(treasury) = Treasury::deploy(|action| {
@@ -172,6 +178,10 @@ impl Clients {
                     .dividend(setup, random.random_range(0..3), Amount::ZERO)
                     .body()
                     .clone();
+            }
+            (9, _) if self.calls && work.salt.is_multiple_of(2) => {
+                return self
+                    .body(sender, relay::call(setup, amount, work.salt.is_multiple_of(3)).into());
             }
             (5..=9, _) if self.calls => work.payees = random.random_range(0..3),
             (10..=12, _) if self.calls => {

@@ -21,6 +21,7 @@ mod faults;
 mod history;
 mod lies;
 mod members;
+mod relay;
 mod run;
 mod setup;
 mod strangers;

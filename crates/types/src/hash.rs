@@ -109,6 +109,11 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     bytes
 }
 
+/// The SHA-256 digest of `bytes`, which contracts need for what comes from elsewhere.
+pub fn sha256(bytes: &[u8]) -> [u8; 32] {
+    <sha2::Sha256 as sha2::Digest>::digest(bytes).into()
+}
+
 /// The digest of the encoding of `value` behind a four-letter `prefix`.
 pub(crate) fn digest<T: BorshSerialize>(prefix: &[u8; 4], value: &T) -> [u8; 32] {
     Hash::of(&encode(&(prefix, value))).0

@@ -35,7 +35,7 @@ pub use committee::Committee;
 pub use committees::Committees;
 pub use epoch::{Epoch, Epochs, SharedEpochs, Slots};
 pub use genesis::{Allocation, BadGenesis, Genesis, MAX_PRODUCERS, Params, Producer};
-pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode};
+pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode, sha256};
 pub use lanes::hash_each;
 pub use member::{GuardianTag, KeyChange, MAX_ORDER_MEMBERS, Motion, Order, invitation};
 pub use numbers::{

@@ -32,6 +32,8 @@ pub(crate) struct Step<'a> {
     pub(crate) meter: Meter,
     /// What the host has charged for the calls that returned.
     pub(crate) host_fuel: u64,
+    /// The fuel that each site has used, if that is being counted. Nothing is then fused.
+    pub(crate) profile: Option<&'a mut [u64]>,
 }
 
 impl Step<'_> {
@@ -39,19 +41,22 @@ impl Step<'_> {
     /// instruction at `self.top` is interrupted.
     pub(crate) fn run<H: Host>(&mut self, host: &mut H) -> Result<(), Interrupt<H::Stop>> {
         loop {
-            if self.parts.fused.can_enter(self.top.site, self.meter.left) && self.run_fused()? {
+            if self.profile.is_none()
+                && self.parts.fused.can_enter(self.top.site, self.meter.left)
+                && self.run_fused()?
+            {
                 return Ok(());
             }
-            let before = self.meter.left;
-            match self.instruction(host) {
-                Ok(false) => {}
-                Ok(true) => return Ok(()),
-                Err(interrupt) => {
-                    if matches!(interrupt, Interrupt::OutOfFuel) {
-                        self.meter.left = before;
-                    }
-                    return Err(interrupt);
-                }
+            let (site, before) = (self.top.site, self.meter.left);
+            let has_returned = self.instruction(host);
+            if matches!(has_returned, Err(Interrupt::OutOfFuel)) {
+                self.meter.left = before;
+            }
+            if let Some(profile) = &mut self.profile {
+                profile[site as usize] += before - self.meter.left;
+            }
+            if has_returned? {
+                return Ok(());
             }
         }
     }

@@ -87,7 +87,17 @@ impl Machine {
             (Memory::new(wasm_pages), parts.ordinary_wasm_pages.max(wasm_pages));
         let instance = Instance { memory, globals, tables, dropped, max_wasm_pages, lacks_memory };
         let (module, last_step) = (module.clone(), Spent::default());
-        Ok(Self { module, instance, callers, top, values, fuel_used, last_step, ended: false })
+        Ok(Self {
+            module,
+            instance,
+            callers,
+            top,
+            values,
+            fuel_used,
+            last_step,
+            ended: false,
+            profile: None,
+        })
     }
 }
 

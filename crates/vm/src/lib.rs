@@ -6,6 +6,7 @@
 //! The invariant of the crate: a call's result, memory and fuel do not depend on where it was cut,
 //! and the frozen bytes depend only on the Wasm and on the instruction reached.
 
+mod blame;
 mod bulk;
 mod code;
 mod error;

@@ -4,6 +4,8 @@
 //! that freezing writes down.
 
 use std::cell::Cell;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -36,6 +38,8 @@ pub struct Machine {
     pub(crate) fuel_used: u64,
     pub(crate) last_step: Spent,
     pub(crate) ended: bool,
+    /// The fuel that each site has used, once that has been asked for. It is not frozen.
+    pub(crate) profile: Option<Vec<u64>>,
 }
 
 /// What a step's fuel went on.
@@ -99,6 +103,8 @@ pub struct StackFrame {
 impl fmt::Display for StackFrame {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.name {
+            // No instruction lies there, so this line only names a contract.
+            Some(name) if self.offset == 0 => write!(f, "{}", name.escape_debug()),
             Some(name) => write!(f, "{} at {:#x}", name.escape_debug(), self.offset),
             None => write!(f, "function {} at {:#x}", self.function, self.offset),
         }
@@ -132,6 +138,7 @@ impl Machine {
             fuel_used: 0,
             last_step: Spent::default(),
             ended: true,
+            profile: None,
         };
         machine.call_next(export, args);
         if let Some(start) = parts.start {
@@ -188,6 +195,7 @@ impl Machine {
             top: self.top,
             meter,
             host_fuel: 0,
+            profile: self.profile.as_deref_mut(),
         };
         let result = step.run(host);
         self.top = step.top;
@@ -222,6 +230,11 @@ impl Machine {
         self.instance.max_wasm_pages = self.instance.max_wasm_pages.max(allowed);
     }
 
+    /// The module that it runs.
+    pub fn module(&self) -> &Module {
+        &self.module
+    }
+
     /// The size of the memory.
     pub fn memory_bytes(&self) -> u64 {
         u64::from(self.instance.memory.wasm_pages()) * WASM_PAGE_BYTES as u64
@@ -252,6 +265,38 @@ impl Machine {
     /// Lets go of every page, as freezing and thawing would, and gives those that were written.
     pub fn unload_pages(&mut self) -> impl Iterator<Item = (u32, Box<Page>)> {
         self.instance.memory.unload()
+    }
+
+    /// The size of the stack that compiled code keeps in memory, if it has outgrown that.
+    ///
+    /// LLVM's linker puts that stack first, so that it grows down towards address 0, and keeps its
+    /// pointer in the first global. A function that calls no other may go 128 bytes below the pointer.
+    pub fn lacks_stack(&self) -> Option<u64> {
+        let (&top, &pointer) = self.module.0.globals.first().zip(self.instance.globals.first())?;
+        let is_a_stack = (1024..=self.memory_bytes()).contains(&top);
+        (is_a_stack && (pointer as i32) < 128).then_some(top)
+    }
+
+    /// Counts fuel by function from now on, which makes the call several times slower.
+    pub fn start_profile(&mut self) {
+        self.profile = Some(vec![0; self.module.0.code.sites.len()]);
+    }
+
+    /// The fuel of each function's own instructions and calls to the host, the dearest first.
+    pub fn profile(&self) -> Vec<(String, Fuel)> {
+        let (parts, mut functions) = (&*self.module.0, BTreeMap::<u32, u64>::new());
+        for (site, &fuel) in (0..).zip(self.profile.iter().flatten()).filter(|(_, fuel)| **fuel > 0)
+        {
+            *functions.entry(parts.code.function_at(site) as u32).or_default() += fuel;
+        }
+        let name = |function| match parts.function_names.get(&function) {
+            Some(name) => name.to_string(),
+            None => format!("function {function}"),
+        };
+        let mut all =
+            Vec::from_iter(functions.into_iter().map(|(it, fuel)| (name(it), Fuel(fuel))));
+        all.sort_by_key(|&(_, fuel)| Reverse(fuel));
+        all
     }
 
     /// The price of every operation begun since the start, across thaws. One that trapped counts.

@@ -1,6 +1,6 @@
 //! A loaded module: validated, translated, immutable and shared by all its calls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -38,6 +38,8 @@ impl Export {
 pub(crate) struct Parts {
     pub(crate) code: Code,
     pub(crate) fused: Fused,
+    /// Positions in the host's list.
+    pub(crate) imported: BTreeSet<usize>,
     pub(crate) start: Option<u32>,
     pub(crate) start_price: u64,
     pub(crate) image: Image,
@@ -115,6 +117,11 @@ impl Module {
     /// Every exported function, in order of name.
     pub fn exports(&self) -> impl Iterator<Item = (&str, Export)> {
         self.0.exports.keys().filter_map(|name| Some((&**name, self.export(name)?)))
+    }
+
+    /// Whether it imports the function at this position in the host's list.
+    pub fn imports(&self, import: usize) -> bool {
+        self.0.imported.contains(&import)
     }
 
     /// The contents of the first custom section called `name`.

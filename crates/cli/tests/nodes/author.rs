@@ -131,3 +131,42 @@ fn completions_know_the_commands_and_their_options() {
         assert!(script.contains("dividend") && script.contains("max-units"), "{shell}");
     }
 }
+
+#[test]
+fn thousands_of_events_of_one_call_are_listed_by_height_and_name_in_pages() {
+    let network = with_key(Network::launch(1, 0, |_| ()));
+    let (dir, api) = (network.dir.path(), network.devnet.node(0).api());
+    // It counts to 3,000, and calls every thousandth event `big` and the others `b`.
+    let code = r#"(module
+        (import "marrowgate" "event" (func $event (param i32 i32 i32 i32)))
+        (memory (export "memory") 1) (data (i32.const 8) "big")
+        (func (export "count") (local $n i32)
+          (loop $events
+            (i32.store (i32.const 0) (local.get $n))
+            (call $event (i32.const 8)
+              (select (i32.const 1) (i32.const 3) (i32.rem_u (local.get $n) (i32.const 1000)))
+              (i32.const 0) (i32.const 4))
+            (br_if $events (i32.lt_u (local.tee $n (i32.add (local.get $n) (i32.const 1))) (i32.const 3000))))))"#;
+    std::fs::write(dir.join("m"), wat::parse_str(code).unwrap()).unwrap();
+    let run = |words: &str| support::json(dir, &format!("contract {words} --key key --api {api}"));
+    let counter = run("deploy m")["contract"].as_str().unwrap().to_owned();
+    let [first, second] = [(); 2].map(|()| run(&format!("call {counter} count")));
+    let in_receipt = first["events"].as_array().unwrap().len() as u64;
+    assert_eq!(first["more_events"], 3_000 - in_receipt);
+
+    let listed = |options: &str| {
+        let events = run(&format!("events {counter} {options}"))["events"].take();
+        let short = |it: &serde_json::Value| json!([it["transaction"], it["number"], it["data"]]);
+        Vec::from_iter(events.as_array().unwrap().iter().map(short))
+    };
+    let made = |call: &serde_json::Value, step| {
+        let event = |number: u32| json!([call["id"], number, hex::encode(number.to_le_bytes())]);
+        Vec::from_iter((0..3_000).step_by(step).map(event))
+    };
+    assert!(listed("") == [made(&first, 1), made(&second, 1)].concat());
+    assert_eq!(
+        listed(&format!("--name big --from {}", second["ended_height"])),
+        made(&second, 1_000)
+    );
+    assert_eq!(listed(&format!("--name big --to {}", first["ended_height"])), made(&first, 1_000));
+}

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use marrowgate_api::{AccountEntry, Change, Reason};
-use marrowgate_ledger::{CallReceipt, Kind, Landing, Receipt, State, Status};
+use marrowgate_ledger::{CallReceipt, Kind, Landing, Payments, Receipt, State, Status};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount, Height, Timestamp, Transaction};
@@ -96,8 +96,14 @@ pub(super) fn landed(landing: &Landing, receipt: &Receipt) -> BTreeMap<Address, 
     ];
     let credits =
         credits.iter().map(|&(to, amount)| (to, (Reason::Payment, Change::In(amount), None)));
+    let between_contracts = landing.payments.iter().flat_map(|Payments { payer, credits }| {
+        credits.iter().flat_map(|&(to, amount)| {
+            let paid = (to, (Reason::Payment, Change::In(amount), Some(*payer)));
+            [(*payer, (Reason::Payment, Change::Out(amount), Some(to))), paid]
+        })
+    });
     let mut rows = BTreeMap::<_, Vec<_>>::new();
-    for (address, moved) in own.into_iter().chain(credits) {
+    for (address, moved) in own.into_iter().chain(credits).chain(between_contracts) {
         if moved.1.size() > Amount::ZERO {
             rows.entry(address).or_default().push(moved);
         }

@@ -1,10 +1,11 @@
-//! An archive's index by account: everything that has changed each balance.
+//! An archive's index by account: everything that has changed each balance, and each contract's events.
 //!
 //! No block says whom a contract paid, so the archive runs the final chain a second time, from the
 //! genesis, on a state of its own. That gives the same index whether it saw a block being made or
 //! fetched it later, and no block waits for it. All of it can be made again from the blocks.
 
 mod entries;
+mod events;
 mod replay;
 
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ use marrowgate_types::{Genesis, Height};
 use tokio::sync::{Notify, watch};
 
 pub use self::entries::Statements;
+pub use self::events::{EventCursor, EventQuery, ListedEvent};
 use self::replay::Replayer;
 use super::{BlockReader, IndexError, blocking};
 

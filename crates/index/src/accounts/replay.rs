@@ -17,12 +17,13 @@ use marrowgate_types::{BlockRef, Genesis, Height, Ranges, encode};
 use parking_lot::Mutex;
 
 use super::entries::{Statements, changes, landed, payment_key};
+use super::events;
 use crate::IndexError;
 use crate::index::{Index, Key, Location};
 
 /// The key in the tree of payments under which the last block is. No account's key is so short. It
 /// changes with what the books hold, so that an earlier release's are made again.
-const TIP: &[u8] = b"tip 2";
+const TIP: &[u8] = b"tip 3";
 const CACHE_BYTES: u64 = 64 << 20;
 /// The books are saved when this much has changed, or after this many blocks.
 const DIRTY_BYTES: u64 = 96 << 20;
@@ -171,9 +172,11 @@ impl Replayer {
         let rows = ended.flat_map(|(ordinal, receipt)| {
             let place = Location { height, ordinal };
             let rows = landings.get(&receipt.id).into_iter().flat_map(|it| landed(it, receipt));
+            let log = landings.get(&receipt.id).and_then(|it| it.more_events.as_ref());
             rows.map(move |(address, moved)| {
                 (payment_key(address, place), Some(Value::new(encode(&moved))))
             })
+            .chain(events::rows(receipt, place, log))
         });
         Ok(self.payments.update(rows)?)
     }

@@ -135,7 +135,14 @@ impl Ledger {
     /// Says why a deployment of this module would fail.
     pub fn check_module(&self, code: &[u8]) -> std::result::Result<(), BadModule> {
         let accept = procedures(Rules::CURRENT).expect("the current rules are known").accept;
-        accept(self.modules(), rules::CURRENT, code, Address([0; 32]), Address([0; 32])).map(drop)
+        let accepted =
+            accept(self.modules(), rules::CURRENT, code, Address([0; 32]), Address([0; 32]));
+        accepted.map(drop).map_err(|bad| match bad {
+            BadModule::Load(error) if let Some(name) = error.function(code) => {
+                BadModule::Function(name, error)
+            }
+            bad => bad,
+        })
     }
 
     /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.

@@ -7,24 +7,51 @@ use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
 use crate::engine::upgrades::Change;
+use crate::failure::BadCall;
 use crate::rules::Rulebook;
 use crate::runtime::execution::{Ending, Execution, frozen_effects};
 use crate::runtime::host::{Effects, Host};
+use crate::runtime::nest::{Nest, Nested, Staged};
 use crate::world::Location;
 use crate::world::layers::{MAX_DIRECT_CREDITS, Stage};
 use crate::world::lines::{Lane, NO_LINE, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Prepaid, Progress, least_fuel};
+use crate::world::request::Request;
 use crate::world::schedule::{Group, Live};
 use crate::world::storage::far;
 use crate::world::table::{decode, numbered};
 use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
 
+/// A run that must wait for a callee is not paid for. So that no upgrades by turns can have it run
+/// for ever, it fails the next time.
+const MAX_TIMES_BLOCKED: u8 = 8;
+
+/// What came of a call's first run.
+pub(crate) enum FirstRun {
+    Ended,
+    /// It has left no trace until [`Block::make_live`].
+    Long(Box<Execution>),
+    /// It has left no trace, because it calls this contract, which an upgrade has locked.
+    Blocked(Address),
+}
+
 impl Block {
     /// Puts a call at the back of a lane. If its line is new, that has `turn`.
     pub(crate) fn park(&mut self, parked: Parked, lane: Lane, turn: Turn) -> Result<()> {
-        let (key, contract) = (parked.call.key(), parked.call.contract);
-        let ticket = self.world.lines.push(parked, lane, turn)?;
+        self.park_in(parked.call.contract, parked, lane, turn)
+    }
+
+    /// The same in the line of any contract.
+    pub(crate) fn park_in(
+        &mut self,
+        contract: Address,
+        parked: Parked,
+        lane: Lane,
+        turn: Turn,
+    ) -> Result<()> {
+        let key = parked.call.key();
+        let ticket = self.world.lines.push(contract, parked, lane, turn)?;
         self.world.open_calls.set(key, Some(Location::Waiting { contract, ticket }));
         Ok(())
     }
@@ -34,60 +61,80 @@ impl Block {
         self.world.lines.calls(contract, lane)?.head()?.cloned().ok_or(NO_LINE)
     }
 
-    /// Prepares and runs a call whose contract is unlocked, and commits it if it ends. Otherwise it
-    /// is long, and gives its execution, which has left no trace until [`Self::make_live`].
-    pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<Option<Execution>> {
-        let mut progress = Progress { started: Some(self.world.height), ..Progress::default() };
-        let mut for_size = Fuel::ZERO;
-        let (mut request, migration) =
-            (call.request(input), call.needs.is_upgrade.then_some(input));
-        let migration = migration.map(decode::<Change>).transpose()?;
-        let upgrade = match &migration {
-            Some(change) => {
-                request.input = &change.input;
-                match self.judge_upgrade(call, change)? {
-                    Ok(code) if call.method.is_empty() => {
-                        self.land_upgrade(call, Entry::Included, code)?;
-                        self.world.accounts.credit(call.sender, call.value)?;
-                        return self
-                            .settle(call, Entry::Included, Status::Succeeded, progress)
-                            .map(|_| None);
-                    }
-                    Ok(code) => Some(code),
-                    Err(cause) => {
-                        return self
-                            .fail(call, Entry::Included, progress, None, cause.into())
-                            .map(|()| None);
-                    }
-                }
+    /// Prepares and runs a call whose contract is unlocked, and commits it if it ends.
+    pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<FirstRun> {
+        if !call.needs.is_upgrade {
+            return self.run_request(call, &call.request(input));
+        }
+        let (change, progress) = (decode::<Change>(input)?, self.starting());
+        match self.judge_upgrade(call, &change)? {
+            Ok(code) if call.method.is_empty() => {
+                self.land_upgrade(call, Entry::Included, code)?;
+                self.world.accounts.credit(call.sender, call.value)?;
+                self.settle(call, Entry::Included, Status::Succeeded, progress)?;
+                Ok(FirstRun::Ended)
             }
-            None => None,
-        };
-        request.upgrade = upgrade.as_ref();
-        let prepared = Execution::start(&mut self.world, &request, |code, rulebook| {
+            Ok(code) => self.run_request(
+                call,
+                &Request { upgrade: Some(&code), ..call.request(&change.input) },
+            ),
+            Err(cause) => self.fail_at_once(call, progress, cause),
+        }
+    }
+
+    fn starting(&self) -> Progress {
+        Progress { started: Some(self.world.height), ..Progress::default() }
+    }
+
+    fn fail_at_once(
+        &mut self,
+        call: &Prepaid,
+        progress: Progress,
+        cause: Cause,
+    ) -> Result<FirstRun> {
+        self.fail(call, Entry::Included, progress, None, cause.into()).map(|()| FirstRun::Ended)
+    }
+
+    fn run_request(&mut self, call: &Prepaid, request: &Request<'_>) -> Result<FirstRun> {
+        let (mut progress, mut for_size) = (self.starting(), Fuel::ZERO);
+        let prepared = Execution::start(&mut self.world, request, |code, rulebook| {
             for_size = code.least_fuel();
             if call.pins.is_some() {
                 progress.fuel = least_fuel(code, call.tip, call.max_units);
             }
             self.code.module(self.ledger.modules(), code, rulebook, &mut self.effort)
         })?;
-        let is_prepaid = |execution| match call.least_units() <= call.max_units {
-            true => Ok(execution),
-            false => Err(Cause::OutOfUnits { max_units: call.max_units }),
+        let max_units = call.max_units;
+        let mut execution = match prepared {
+            Ok(execution) if call.least_units() <= max_units => execution,
+            Ok(_) => return self.fail_at_once(call, progress, Cause::OutOfUnits { max_units }),
+            Err(cause) => return self.fail_at_once(call, progress, cause),
         };
-        let mut execution = match prepared.and_then(is_prepaid) {
-            Ok(execution) => execution,
-            Err(cause) => {
-                return self
-                    .fail(call, Entry::Included, progress, None, cause.into())
-                    .map(|()| None);
+        let nested = if execution.calls_others() {
+            let Self { world, code, effort, ledger, .. } = self;
+            Nest::new((world, ledger.modules()), (code, effort), request, max_units)
+                .first_run(&mut execution, for_size)?
+        } else {
+            let ending = execution.run_in_block(self.first_step, max_units, &mut self.effort)?;
+            execution.spend(&mut self.effort, for_size);
+            ending.map_or(Nested::Long, |ending| Nested::Ended(ending, execution.fuel_used()))
+        };
+        match nested {
+            Nested::Long => Ok(FirstRun::Long(Box::new(execution))),
+            Nested::Blocked(callee) if call.needs.times_blocked < MAX_TIMES_BLOCKED => {
+                Ok(FirstRun::Blocked(callee))
             }
-        };
-        let ending = execution.run_in_block(self.first_step, call.max_units, &mut self.effort)?;
-        execution.spend(&mut self.effort, for_size);
-        let Some(ending) = ending else { return Ok(Some(execution)) };
-        progress.fuel = progress.fuel.max(execution.fuel_used());
-        self.end(call, Entry::Included, progress, execution, ending).map(|()| None)
+            Nested::Blocked(_) => {
+                progress.fuel = self.first_step.min(max_units.to_fuel());
+                let times = MAX_TIMES_BLOCKED + 1;
+                self.fail_at_once(call, progress, Cause::CannotCall(BadCall::KeptWaiting { times }))
+            }
+            Nested::Ended(ending, fuel) => {
+                progress.fuel = progress.fuel.max(fuel);
+                self.end(call, Entry::Included, progress, execution, ending)
+                    .map(|()| FirstRun::Ended)
+            }
+        }
     }
 
     /// Gives a long call a place, and locks its contract.
@@ -120,16 +167,19 @@ impl Block {
             Some(Location::Waiting { contract, ticket }) => {
                 let call = self.world.lines.line(contract)?.get(ticket)?;
                 // A stranger's cancels must not be able to void what a board has approved.
-                if self.world.board(contract)?.is_some_and(|board| board.members.contains(&sender))
+                if self
+                    .world
+                    .board(call.contract)?
+                    .is_some_and(|board| board.members.contains(&sender))
                 {
-                    self.count_cancel(contract)?;
+                    self.count_cancel(call.contract)?;
                 }
                 let was_first = self.world.lines.remove(contract, ticket)?;
                 (self.procedures.refile)(&mut self.world, contract, was_first)?;
                 self.world.open_calls.set(key, None);
-                // It has had a run that found no place, and will never pay for the one that counts.
-                let tried =
-                    if Lane::of(ticket) == Lane::Long { self.first_step } else { Fuel::ZERO };
+                // It has had a run that left no trace, and will never pay for the one that counts.
+                let has_run = Lane::of(ticket) == Lane::Long || call.needs.times_blocked > 0;
+                let tried = if has_run { self.first_step } else { Fuel::ZERO };
                 let fuel = tried.min(call.max_units.to_fuel());
                 (call, Progress { fuel, ..Progress::default() }, None)
             }
@@ -199,9 +249,10 @@ impl Block {
         call: &Prepaid,
         entry: Entry,
         progress: Progress,
-        Execution { host: Host { mut effects, stores, .. }, code_hash, upgrade, .. }: Execution,
+        Execution { host, code_hash, upgrade, .. }: Execution,
         ending: Ending,
     ) -> Result<()> {
+        let Host { mut effects, stores, staged, more_events, .. } = host;
         if let Err(failure) = ending {
             return self.fail(call, entry, progress, effects.layer, failure);
         }
@@ -217,21 +268,39 @@ impl Block {
                 code_hash,
             )?;
         }
-        let accounts = &mut self.world.accounts;
+        let Staged { storages, payments } = staged;
+        let callees = Vec::from_iter(storages.keys().copied());
+        for (callee, storage) in storages {
+            self.world.contract_mut(callee)?.storage = storage;
+        }
+        let (accounts, count) = (&mut self.world.accounts, more_events.count);
         if let Some(watcher) = self.ledger.landing_watcher() {
             let mut credits = effects.credits.clone();
             effects.layer.into_iter().try_for_each(|it| accounts.layers.list(it, &mut credits))?;
-            let credits = credits.merged().to_vec();
-            watcher(Landing { call: call.id, contract: call.contract, value: call.value, credits });
+            watcher(Landing {
+                call: call.id,
+                contract: call.contract,
+                value: call.value,
+                credits: credits.merged().to_vec(),
+                payments: payments.clone(),
+                more_events: more_events.finish()?,
+            });
         }
         accounts.credit(call.contract, call.value)?;
         accounts.debit(call.contract, effects.paid)?;
         let credits = effects.credits.merged();
         accounts.credit_all(credits)?;
+        let mut payees = Vec::from_iter(credits.iter().map(|&(to, _)| to));
+        for payments in &payments {
+            accounts.debit(payments.payer, payments.total())?;
+            accounts.credit_all(&payments.credits)?;
+            payees.extend(payments.credits.iter().map(|&(to, _)| to));
+        }
+        payees.sort();
+        payees.dedup();
         // Only a call that has more payees than that gets a layer, so no cut changes the receipt.
-        let are_few = effects.layer.is_none() && credits.len() <= MAX_DIRECT_CREDITS;
-        let payees = (are_few && self.world.rulebook.lists_payees)
-            .then(|| credits.iter().map(|&(to, _)| to).collect());
+        let are_few = effects.layer.is_none() && payees.len() <= MAX_DIRECT_CREDITS;
+        let payees = (are_few && self.world.rulebook.lists_payees).then_some(payees);
         if let Some(layer) = effects.layer {
             accounts.layers.end(layer, Stage::Published)?;
         }
@@ -239,7 +308,7 @@ impl Block {
             &mut self.settle(call, entry, Status::Succeeded, progress)?.kind
         {
             (details.output, details.events) = (effects.output, effects.events);
-            details.payees = payees;
+            (details.payees, details.callees, details.more_events) = (payees, callees, count);
         }
         Ok(())
     }

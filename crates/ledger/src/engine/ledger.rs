@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use marrowgate_state::Store;
 use marrowgate_types::{Address, Amount, ChainId, Epochs, Genesis, Rules, TxId};
 
+use crate::runtime::events::EventLog;
 use crate::runtime::modules::Modules;
+use crate::runtime::nest::Payments;
 
 /// Makes states from blocks. It holds no state of its own, so it serves every fork.
 #[derive(Clone)]
@@ -26,7 +28,7 @@ type StepWatcher = Box<dyn Fn(TxId, u64) + Send + Sync>;
 
 type LandingWatcher = Box<dyn Fn(Landing) + Send + Sync>;
 
-/// The money that a call moved as it succeeded, which its receipt does not show.
+/// What a call did as it succeeded, and its receipt does not show.
 #[derive(Debug, Clone)]
 pub struct Landing {
     /// The call.
@@ -37,6 +39,10 @@ pub struct Landing {
     pub value: Amount,
     /// What it paid to each account.
     pub credits: Vec<(Address, Amount)>,
+    /// In place of those, if contracts that called each other have paid anything: all that, in order.
+    pub payments: Vec<Payments>,
+    /// The events that its receipt had no room for.
+    pub more_events: Option<EventLog>,
 }
 
 impl Ledger {

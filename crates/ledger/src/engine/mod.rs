@@ -6,7 +6,7 @@
 mod authority;
 pub(crate) mod bill;
 pub(crate) mod block;
-mod calls;
+pub(crate) mod calls;
 mod cancels;
 mod changes;
 mod guard;

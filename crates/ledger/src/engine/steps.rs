@@ -99,7 +99,8 @@ impl Block {
         offer: Fuel,
         is_timed: bool,
     ) -> Result<Stepped> {
-        let row = self.world.contract(live.call.contract)?;
+        let first_run = self.world.charter.params.first_run_units();
+        let row = (self.world.contract(live.call.contract)?, first_run);
         let mut execution = Execution::thaw(&live.frozen, &live.call, row, |code, rulebook| {
             self.code.module(self.ledger.modules(), code, rulebook, &mut self.effort)
         })?;

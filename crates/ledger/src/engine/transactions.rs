@@ -259,6 +259,8 @@ impl Block {
                 output: Vec::new(),
                 events: Vec::new(),
                 payees: None,
+                callees: Vec::new(),
+                more_events: 0,
             })),
             &Action::Cancel { nonce } => Kind::Cancel { nonce, ended: None },
             &Action::TopUp { nonce, .. } => Kind::TopUp { nonce },

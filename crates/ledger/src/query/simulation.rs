@@ -11,9 +11,11 @@ use marrowgate_types::{
 
 use crate::query::forecast::Forecast;
 use crate::rules::memory::MIB;
-use crate::runtime::effort::FUEL_PER_FAR_LOAD;
+use crate::runtime::effort::{Effort, FUEL_PER_FAR_LOAD};
 use crate::runtime::execution::{Ending, Execution};
-use crate::runtime::host::Effects;
+use crate::runtime::host::{Effects, Host, Role};
+use crate::runtime::modules::HeldCode;
+use crate::runtime::nest::{Nest, Nested};
 use crate::world::World;
 use crate::world::contracts::Code;
 use crate::world::prepaid::{least_fuel, plain_fee};
@@ -27,6 +29,13 @@ pub struct Simulation {
     pub result: std::result::Result<Vec<u8>, Failure>,
     /// Its events, if it succeeds.
     pub events: Vec<Event>,
+    /// How many more there are than a receipt has room for.
+    pub more_events: u64,
+    /// The first lines that it prints with `debug`.
+    pub prints: Vec<String>,
+    /// The fuel of each function's own instructions and calls to the host, the dearest first, if
+    /// that was asked for.
+    pub profile: Vec<(String, Fuel)>,
     /// The units of execution.
     pub units: Units,
     /// The size that its memory reaches.
@@ -63,20 +72,27 @@ struct DryRun {
     units: Units,
     blocks: u64,
     memory_bytes: u64,
+    more_events: u64,
+    prints: Vec<String>,
+    profile: Vec<(String, Fuel)>,
 }
 
 impl DryRun {
     fn unrun(ending: Ending, units: Units) -> Self {
-        Self { ending, effects: Effects::default(), units, blocks: 1, memory_bytes: 0 }
+        let (effects, memory_bytes, more_events, prints, profile) = Default::default();
+        Self { ending, effects, units, blocks: 1, memory_bytes, more_events, prints, profile }
     }
 }
 
-/// The memory of a simulated call that asks for none.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Memory {
-    Ordinary,
-    /// As much as any call can have, to find out what this one needs.
-    Ample,
+enum Purpose {
+    View,
+    /// A call that asks for no memory has as much as any can, to find out what it needs.
+    Simulation,
+    /// The same, with its fuel counted by function.
+    Profile,
+    /// It has just the memory that it had in its block.
+    Rerun,
 }
 
 /// Its error is a fault, or the refusal of a burden.
@@ -112,8 +128,13 @@ impl State {
         // No block holds a view. By that a contract can refuse to run a long one as a call.
         let request =
             Request { held_at: Timestamp::ZERO, ..self.request(caller, contract, method, input) };
-        let run =
-            self.dry_run(self.current_world()?, &request, (max_units, Amount::ZERO), true, hold)?;
+        let run = self.dry_run(
+            self.current_world()?,
+            &request,
+            (max_units, Amount::ZERO),
+            Purpose::View,
+            hold,
+        )?;
         Ok(run.ending.map(|()| run.effects.output))
     }
 
@@ -133,7 +154,29 @@ impl State {
         action: &Action,
         hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<Simulation, E> {
-        self.simulate_on(self.current_world()?, (sender, Nonce::ZERO), action, Memory::Ample, hold)
+        self.simulate_on(
+            self.current_world()?,
+            (sender, Nonce::ZERO),
+            action,
+            Purpose::Simulation,
+            hold,
+        )
+    }
+
+    /// [`Self::simulate_within`], with the call's fuel by function. That takes several times as long.
+    pub fn profile_within<E: From<Fault>>(
+        &self,
+        sender: Address,
+        action: &Action,
+        hold: impl FnMut(Burden) -> Outer<(), E>,
+    ) -> Outer<Simulation, E> {
+        self.simulate_on(
+            self.current_world()?,
+            (sender, Nonce::ZERO),
+            action,
+            Purpose::Profile,
+            hold,
+        )
     }
 
     /// Runs a call that this state's block held, in one piece and under that block's rules, unless
@@ -153,7 +196,7 @@ impl State {
             self.world(),
             (sender, nonce),
             action,
-            Memory::Ordinary,
+            Purpose::Rerun,
             hold,
         ) {
             Ok(simulation) => Ok(Some(simulation)),
@@ -189,26 +232,34 @@ impl State {
         world: World,
         (sender, nonce): (Address, Nonce),
         action: &Action,
-        memory: Memory,
+        purpose: Purpose,
         hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<Simulation, E> {
         let &Call { contract, ref method, ref input, value, max_units, tip } =
             action.call().expect("it makes a call");
         let asked = action.max_memory_mib();
         let mut request = Request { nonce, value, ..self.request(sender, contract, method, input) };
-        if asked.is_some() || memory == Memory::Ordinary {
+        if asked.is_some() || purpose == Purpose::Rerun {
             request.max_memory_mib = asked.unwrap_or(0);
         }
         let upgrade =
             action.code().map(|code| Code::new(self.ledger().store(), code)).transpose()?;
         request.upgrade = upgrade.as_ref();
         let (params, rulebook) = (self.params(), world.rulebook);
-        let DryRun { mut ending, effects, units, blocks, memory_bytes } =
-            match action.code().map(|code| self.ledger().check_module(code)) {
-                Some(Err(_)) => DryRun::unrun(Err(Cause::BadModule.into()), Units::ZERO),
-                Some(Ok(())) if method.is_empty() => DryRun::unrun(Ok(()), Units::ZERO),
-                _ => self.dry_run(world, &request, (max_units, tip), false, hold)?,
-            };
+        let DryRun {
+            mut ending,
+            effects,
+            units,
+            blocks,
+            memory_bytes,
+            more_events,
+            prints,
+            profile,
+        } = match action.code().map(|code| self.ledger().check_module(code)) {
+            Some(Err(_)) => DryRun::unrun(Err(Cause::BadModule.into()), Units::ZERO),
+            Some(Ok(())) if method.is_empty() => DryRun::unrun(Ok(()), Units::ZERO),
+            _ => self.dry_run(world, &request, (max_units, tip), purpose, hold)?,
+        };
         let needed = (memory_bytes + memory_bytes / 4).div_ceil(MIB).min(MAX_MEMORY_MIB.into());
         let is_large = memory_bytes > params.max_memory_bytes;
         let max_memory_mib = asked.or(is_large.then_some(needed as u16));
@@ -224,6 +275,9 @@ impl State {
         );
         Ok(Simulation {
             events: if ending.is_ok() { effects.events } else { Vec::new() },
+            more_events: if ending.is_ok() { more_events } else { 0 },
+            prints,
+            profile,
             result: ending.map(|()| effects.output),
             units,
             memory_bytes,
@@ -249,51 +303,87 @@ impl State {
         mut world: World,
         request: &Request<'_>,
         (max_units, tip): (Units, Amount),
-        is_view: bool,
-        mut hold: impl FnMut(Burden) -> Outer<(), E>,
+        purpose: Purpose,
+        hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<DryRun, E> {
-        let mut least_units = Units::ZERO;
+        let (mut least_units, modules) = (Units::ZERO, self.ledger().modules());
         let started = Execution::start(&mut world, request, |code, rulebook| {
             least_units = least_fuel(code, tip, max_units).to_units();
-            self.ledger().modules().of(code, rulebook)
+            modules.of(code, rulebook)
         })?;
         let mut execution = match started {
             Ok(execution) => execution,
             Err(cause) => return Ok(DryRun::unrun(Err(cause.into()), least_units)),
         };
-        execution.host.is_view = is_view;
-        execution.host.stores.meter();
-        let (params, least) = (self.params(), Params::default().step_units.to_fuel());
-        let (mut left, mut slice, mut blocks) = (params.first_run_units().to_fuel(), least, 1);
-        loop {
-            let before = execution.fuel_used();
-            if let Some(ending) = execution.run(left.min(slice), max_units)? {
-                let units = execution.fuel_used().to_units().max(least_units);
-                let (memory_bytes, effects) = (execution.memory_bytes(), execution.host.effects);
-                return Ok(DryRun { ending, effects, units, blocks, memory_bytes });
-            }
-            // Nothing needs these, and millions of them would fill the memory.
-            execution.host.effects.credits = Default::default();
-            execution.host.lookups.marks.clear();
-            let large = execution.memory_bytes().saturating_sub(params.max_memory_bytes);
-            let stores = &mut execution.host.stores;
-            let depth = Fuel(stores.far_loads.saturating_mul(FUEL_PER_FAR_LOAD)).to_units();
-            hold(Burden { bytes: large + stores.held_bytes()?, depth })?;
-            let used = execution.fuel_used() - before;
-            if left <= slice || execution.is_out_of_pages() {
-                (left, blocks) = (params.block_units.to_fuel(), blocks + 1);
-                // An ordinary call's pages all fit one block, and a view spans none.
-                if let Some(rules) =
-                    world.rulebook.large_memory.as_ref().filter(|_| large > 0 && !is_view)
-                {
-                    execution.put_pages_aside();
-                    execution.limit_pages(rules.allowance(params, left));
-                }
-            } else {
-                left -= used;
-            }
-            // Only a call's start can be too large for a least step.
-            slice = if used.0 == 0 { slice + least } else { least };
+        match purpose {
+            Purpose::View => execution.host.role = Role::View,
+            _ => execution.host.prints = Some(Vec::new()),
         }
+        if purpose == Purpose::Profile {
+            execution.start_profile();
+        }
+        execution.host.stores.meter();
+        let (mut left, mut ended) = (self.params().first_run_units().to_fuel(), None);
+        if execution.calls_others() {
+            let (code, effort) = (&mut HeldCode::default(), &mut Effort::new(&world, 0));
+            let mut nest = Nest::new((&mut world, modules), (code, effort), request, max_units);
+            nest.is_tried = true;
+            if let Nested::Ended(ending, fuel) = nest.first_run(&mut execution, Fuel::ZERO)? {
+                ended = Some((ending, fuel, 1));
+            }
+            left = Fuel::ZERO;
+        }
+        let (ending, fuel, blocks) = match ended {
+            Some(ended) => ended,
+            None => run_alone(&world, &mut execution, left, max_units, hold)?,
+        };
+        let (memory_bytes, profile) = (execution.memory_bytes(), execution.profile());
+        let Host { mut effects, prints, more_events, staged, .. } = execution.host;
+        for payments in staged.payments.iter().filter(|it| it.payer == request.contract) {
+            effects.paid = Amount(effects.paid.0.saturating_add(payments.total().0));
+        }
+        let (units, prints, more_events) =
+            (fuel.to_units().max(least_units), prints.unwrap_or_default(), more_events.count);
+        Ok(DryRun { ending, effects, units, blocks, memory_bytes, more_events, prints, profile })
+    }
+}
+
+/// Runs a call to its end, with `left` of its first run. Gives its fuel, and the blocks that it spans.
+fn run_alone<E: From<Fault>>(
+    world: &World,
+    execution: &mut Execution,
+    mut left: Fuel,
+    max_units: Units,
+    mut hold: impl FnMut(Burden) -> Outer<(), E>,
+) -> Outer<(Ending, Fuel, u64), E> {
+    let (params, least) = (&world.charter.params, Params::default().step_units.to_fuel());
+    let (mut slice, mut blocks) = (least, 1);
+    loop {
+        let before = execution.fuel_used();
+        if let Some(ending) = execution.run(left.min(slice), max_units)? {
+            return Ok((ending, execution.fuel_used(), blocks));
+        }
+        // Nothing needs these, and millions of them would fill the memory.
+        execution.host.effects.credits = Default::default();
+        execution.host.lookups.marks.clear();
+        execution.host.more_events.forget();
+        let large = execution.memory_bytes().saturating_sub(params.max_memory_bytes);
+        let stores = &mut execution.host.stores;
+        let depth = Fuel(stores.far_loads.saturating_mul(FUEL_PER_FAR_LOAD)).to_units();
+        hold(Burden { bytes: large + stores.held_bytes()?, depth })?;
+        let used = execution.fuel_used() - before;
+        if left <= slice || execution.is_out_of_pages() {
+            (left, blocks) = (params.block_units.to_fuel(), blocks + 1);
+            // An ordinary call's pages all fit one block, and a view spans none.
+            let counts_pages = large > 0 && execution.host.role != Role::View;
+            if let Some(rules) = world.rulebook.large_memory.as_ref().filter(|_| counts_pages) {
+                execution.put_pages_aside();
+                execution.limit_pages(rules.allowance(params, left));
+            }
+        } else {
+            left -= used;
+        }
+        // Only a call's start can be too large for a least step.
+        slice = if used.0 == 0 { slice + least } else { least };
     }
 }

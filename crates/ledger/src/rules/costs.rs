@@ -43,7 +43,7 @@ impl Price {
 /// The prices of one version of the rules. A call pays those that it pinned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Prices {
-    /// `input`, `context`, `origin`, `iter_close`, and a view's `output`.
+    /// `input`, `context`, `origin`, `iter_close`, `debug`, and a view's `output`.
     pub copy: Price,
     /// `output`, `fail` and `event`. Every node keeps these bytes in a receipt.
     pub record: Price,
@@ -62,6 +62,12 @@ pub struct Prices {
     pub mul_div: Price,
     /// `hash`.
     pub hash: Price,
+    /// `sha256`.
+    pub sha256: Price,
+    /// `ed25519_verify`.
+    pub ed25519: Price,
+    /// `call` and `view`, beside all that the other contract uses.
+    pub call: Price,
     /// What each branch beyond [`FREE_BRANCHES`] adds to a read.
     pub read_per_branch: Fuel,
     /// What each such branch adds to a write.
@@ -80,6 +86,9 @@ pub(super) const FIRST: Prices = Prices {
     transfer: Price::new(3_050, 0),
     mul_div: Price::new(100, 0),
     hash: Price::new(80, 16),
+    sha256: Price::new(150, 48),
+    ed25519: Price::new(50_000, 32),
+    call: Price::new(2_000, 2),
     read_per_branch: Fuel(100),
     write_per_branch: Fuel(200),
     charges_scanned_depth: false,

@@ -16,6 +16,8 @@ pub(crate) struct Limits {
     hash_bytes: usize,
     iterators: usize,
     snapshots: usize,
+    call_input_bytes: usize,
+    call_depth: usize,
 }
 
 pub(super) const FIRST: Limits = Limits {
@@ -29,6 +31,8 @@ pub(super) const FIRST: Limits = Limits {
     hash_bytes: 32 * 1024,
     iterators: 16,
     snapshots: 16,
+    call_input_bytes: marrowgate_types::MAX_INPUT_BYTES,
+    call_depth: 8,
 };
 
 impl Limits {
@@ -44,6 +48,8 @@ impl Limits {
             Limit::HashBytes => self.hash_bytes,
             Limit::Iterators => self.iterators,
             Limit::Snapshots => self.snapshots,
+            Limit::CallInputBytes => self.call_input_bytes,
+            Limit::CallDepth => self.call_depth,
         }
     }
 
@@ -68,10 +74,12 @@ impl fmt::Display for Limit {
             Self::ViewOutputBytes => "bytes of output from a view",
             Self::EventNameBytes => "bytes in an event's name",
             Self::EventBytes => "bytes of data in an event",
-            Self::AllEventBytes => "bytes in all the events of a call",
+            Self::AllEventBytes => "bytes of events in a receipt",
             Self::HashBytes => "bytes hashed at once",
             Self::Iterators => "open iterators",
             Self::Snapshots => "snapshots opened by a call",
+            Self::CallInputBytes => "bytes of input to another contract",
+            Self::CallDepth => "contracts that wait for each other in a call",
         };
         write!(f, "at most {} {what}", self.most())
     }

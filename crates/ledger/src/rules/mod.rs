@@ -53,7 +53,9 @@ pub(crate) struct Rulebook {
     /// Whether the calls that leave their lines in the first block after a halt see that block's time.
     /// Otherwise they see the time at which the halt began.
     pub(crate) shows_the_end_of_a_halt: bool,
-    /// Whether contracts can be upgradable, as a treasury of an earlier release then is.
+    /// Whether the events that do not fit a receipt go to a log. Otherwise they fail the call.
+    pub(crate) logs_more_events: bool,
+    /// Whether contracts can be callable, and upgradable as a treasury of an earlier release then is.
     pub(crate) has_upgrades: bool,
     /// Whether the receipt of a call lists the accounts that it paid.
     pub(crate) lists_payees: bool,
@@ -77,6 +79,7 @@ const FIRST: Rulebook = Rulebook {
     refuses_repeated_sections: false,
     charges_large_losers: false,
     shows_the_end_of_a_halt: false,
+    logs_more_events: false,
     has_upgrades: false,
     lists_payees: false,
     has_members: false,
@@ -103,13 +106,15 @@ const THIRD: Rulebook = Rulebook {
 
 const FOURTH: Rulebook = Rulebook {
     rules: Rules::FOURTH,
-    imports: 21,
+    // Up to `debug`.
+    imports: 26,
     rates: rates::FOURTH,
     counts_chunks: true,
     features: Features::WITH_FLOATS,
     large_memory: Some(memory::FOURTH),
     charges_large_losers: true,
     shows_the_end_of_a_halt: true,
+    logs_more_events: true,
     has_upgrades: true,
     lists_payees: true,
     has_members: true,

@@ -7,15 +7,16 @@ mod pages;
 mod patch;
 
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Fuel, Hash, Units, encode};
+use marrowgate_types::{Fuel, Hash, Timestamp, Units, encode};
 use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES, Trap};
 
 use self::pages::{Bounds, SavedPages};
 use crate::rules::Rulebook;
 use crate::rules::memory::MIB;
 use crate::runtime::effort::Effort;
-use crate::runtime::host::{Context, Effects, Host, Origin, Outlook};
-use crate::runtime::lookups::Lookups;
+use crate::runtime::events::MoreEvents;
+use crate::runtime::host::{Context, Effects, Host, Origin, Outlook, Role, calls_others};
+use crate::runtime::nest::Exchange;
 use crate::runtime::stores::Stores;
 use crate::world::World;
 use crate::world::contracts::{Code, ContractRow};
@@ -39,6 +40,8 @@ const EFFECTS: &[u8] = b"effects";
 const STORES: &[u8] = b"stores";
 /// Only a call that started under rules 2 or later has one.
 const OUTLOOK: &[u8] = b"outlook";
+/// Only a call whose events have outgrown its receipt has one.
+const MORE_EVENTS: &[u8] = b"more events";
 /// Only an upgrade has one.
 const UPGRADE: &[u8] = b"upgrade";
 
@@ -101,25 +104,21 @@ impl Execution {
             trees.push(world.contract(named)?.storage.clone());
         }
         let (deployer, height, time) = (row.deployer, world.height, world.time);
+        let first_run = world.charter.params.first_run_units();
+        // A view is held by no block, and locks nothing however long it takes.
+        let never_locks = row.traits.is_callable && upgrade.is_none() && held_at != Timestamp::ZERO;
         let outlook = row.standing.map(|Standing { cancels, .. }| {
             let cancels_when_held = request.cancels_when_held.unwrap_or(cancels);
             let origin = Origin { nonce, held, cancels, cancels_when_held };
             let cap = cap(&module, request.method, &world.charter.params)
                 .filter(|_| caller != deployer && upgrade.is_none());
+            let cap = cap.into_iter().chain(never_locks.then_some(first_run)).min();
             Outlook { origin, cap, facts: world.facts.clone() }
         });
-        let host = Host {
-            rulebook,
-            outlook,
-            context: Context { caller, contract, deployer, value, balance, height, time, held_at },
-            input: request.input.to_vec(),
-            effects: Effects::default(),
-            stores: Stores::new(trees),
-            is_view: false,
-            lookups: Lookups::default(),
-            footprint: None,
-            most_far_loads: u64::MAX,
-        };
+        let context = Context { caller, contract, deployer, value, balance, height, time, held_at };
+        let (pinned, more_events) =
+            ((context, outlook, request.input.to_vec()), MoreEvents::new(pages.store()));
+        let host = Host::new(rulebook, pinned, Stores::new(trees), more_events, first_run);
         let machine = with_memory(Machine::start(&module, method, &[]), request.max_memory_mib);
         Ok(Ok(Self { machine, pages, code_hash, upgrade, host }))
     }
@@ -127,7 +126,7 @@ impl Execution {
     pub(crate) fn thaw(
         frozen: &Tree,
         call: &Prepaid,
-        row: &ContractRow,
+        (row, first_run): (&ContractRow, Units),
         module_of: impl FnOnce(&Code, &Rulebook) -> Result<Module>,
     ) -> Result<Self> {
         let (code_hash, context, input) = decode(&entry(frozen, START)?.bytes)?;
@@ -155,18 +154,13 @@ impl Execution {
             .map_err(|_| Fault::Corrupt("frozen machine"))?;
         let machine = with_memory(machine, call.needs.max_memory_mib);
         let stores = Stores::thaw(&entry(frozen, STORES)?)?;
-        let host = Host {
-            rulebook,
-            outlook,
-            context,
-            input,
-            effects: frozen_effects(frozen)?,
-            stores,
-            is_view: false,
-            lookups: Lookups::default(),
-            footprint: None,
-            most_far_loads: u64::MAX,
+        let more_events = match frozen.get(MORE_EVENTS)? {
+            Some(saved) => MoreEvents::thaw(&saved)?,
+            None => MoreEvents::new(frozen.store()),
         };
+        let mut host =
+            Host::new(rulebook, (context, outlook, input), stores, more_events, first_run);
+        host.effects = frozen_effects(frozen)?;
         Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, upgrade, host })
     }
 
@@ -184,6 +178,7 @@ impl Execution {
         frozen.update([
             (EFFECTS, Some(encode(&host.effects).into())),
             (MACHINE, Some(machine)),
+            (MORE_EVENTS, host.more_events.freeze()?),
             (OUTLOOK, outlook),
             (START, Some(encode(&(code_hash, &host.context, &host.input)).into())),
             (STORES, Some(host.stores.freeze()?)),
@@ -194,6 +189,19 @@ impl Execution {
 
     pub(crate) fn dirty_pages(&self) -> usize {
         self.machine.dirty_pages().count()
+    }
+
+    /// Whether its first run must be that of a [`Nest`](super::nest::Nest).
+    pub(crate) fn calls_others(&self) -> bool {
+        calls_others(self.machine.module())
+    }
+
+    pub(crate) fn start_profile(&mut self) {
+        self.machine.start_profile();
+    }
+
+    pub(crate) fn profile(&self) -> Vec<(String, Fuel)> {
+        self.machine.profile()
     }
 
     /// Ends the step once it has touched this many pages.
@@ -219,8 +227,11 @@ impl Execution {
     }
 
     /// Counts the effort of its first run, of whose start `for_size` was for the module's size.
-    pub(crate) fn spend(&self, effort: &mut Effort, for_size: Fuel) {
-        effort.spend_on_run(self.machine.last_step(), for_size, &self.host.lookups);
+    pub(crate) fn spend(&mut self, effort: &mut Effort, for_size: Fuel) {
+        let mut spent = self.machine.last_step();
+        spent.host -= std::mem::take(&mut self.host.fuel_of_callees);
+        effort.spend_on_run(spent, for_size, &self.host.lookups);
+        self.host.lookups.clear();
     }
 
     /// Counts the effort of the slice of a step that it has just run, in which it made so many `payments`.
@@ -248,11 +259,16 @@ impl Execution {
         // A cap promises that its method takes no lock. At these prices such a run has paid for all depth
         // but what it has just made, which is in memory and under 100,000 chunks.
         let is_capped = self.cap().is_some_and(|cap| cap.to_fuel() <= offer);
-        let runs_whole = is_capped && self.host.prices().charges_scanned_depth;
+        // And whether a call may call another must depend on its fuel alone.
+        let runs_whole =
+            self.host.may_call || is_capped && self.host.prices().charges_scanned_depth;
         self.host.most_far_loads = if runs_whole { u64::MAX } else { effort.most_far_loads(offer) };
         let ending = self.run(offer, max_units);
         // Only the last output is kept.
-        if matches!(ending, Ok(Some(Ok(())))) && !self.host.effects.output.is_empty() {
+        if matches!(ending, Ok(Some(Ok(()))))
+            && self.host.role == Role::Call
+            && !self.host.effects.output.is_empty()
+        {
             self.host.count_record(self.host.effects.output.len());
         }
         effort.footprint = self.host.footprint.take();
@@ -274,7 +290,10 @@ impl Execution {
         let cause = match outcome.map_err(Fault::UnderContract)? {
             Outcome::Returned(_) => return Ok(Some(Ok(()))),
             Outcome::OutOfFuel
-                if offer < prepaid || self.host.is_winded() || self.is_out_of_pages() =>
+                if offer < prepaid
+                    || matches!(self.host.exchange, Some(Exchange::Asked(_)))
+                    || self.host.is_winded()
+                    || self.is_out_of_pages() =>
             {
                 return Ok(None);
             }
@@ -288,6 +307,12 @@ impl Execution {
         let cause = match (self.machine.lacks_memory(), cause) {
             (Some(max_bytes), Cause::Trap(Trap::Unreachable) | Cause::Message(_)) => {
                 Cause::OutOfMemory { max_bytes }
+            }
+            (_, Cause::Trap(Trap::MemoryOutOfBounds))
+                if let Some(max_bytes) = self.machine.lacks_stack()
+                    && self.host.rulebook.large_memory.is_some() =>
+            {
+                Cause::OutOfStack { max_bytes }
             }
             (_, cause) => cause,
         };

@@ -5,14 +5,20 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ethnum::U256;
-use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Timestamp, Units, encode};
-use marrowgate_vm::{Guest, Import, Interrupt};
+use marrowgate_types::{
+    Address, Amount, Fuel, Hash, Height, MAX_METHOD_BYTES, Nonce, Signature, Timestamp, Units,
+    encode, sha256,
+};
+use marrowgate_vm::{Guest, GuestError, Import, Interrupt, Module};
 
+use crate::failure::BadCall;
 use crate::rules::Rulebook;
 use crate::rules::costs::{Price, Prices};
 use crate::runtime::answer::Answer;
+use crate::runtime::events::MoreEvents;
 use crate::runtime::footprint::Footprint;
 use crate::runtime::lookups::{Lookups, Mark};
+use crate::runtime::nest::{Exchange, Invocation, Staged};
 use crate::runtime::stores::{OWN_STORE, Stores};
 use crate::world::facts::Facts;
 use crate::world::layers::Credits;
@@ -23,6 +29,8 @@ use crate::{Cause, Event, Limit};
 const MAX_MESSAGE_BYTES: u32 = 1024;
 /// What each event counts beside its name and data, so that empty ones are bounded too.
 const EVENT_OVERHEAD_BYTES: usize = 16;
+/// A simulation keeps this many of what `debug` prints.
+const MAX_PRINTS: usize = 200;
 /// The result -1.
 const ABSENT: u32 = u32::MAX;
 
@@ -70,6 +78,19 @@ pub(crate) struct Effects {
     pub(crate) paid: Amount,
 }
 
+/// Who takes a call's output and events.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// A receipt.
+    Call,
+    /// A client. There is no receipt, so the output may be large.
+    View,
+    /// The contract that called it.
+    Callee,
+    /// The same, which drops all but the output.
+    CalledView,
+}
+
 /// The host's side of one call.
 pub(crate) struct Host {
     /// The rules whose prices and limits it pinned.
@@ -79,8 +100,21 @@ pub(crate) struct Host {
     pub(crate) input: Vec<u8>,
     pub(crate) effects: Effects,
     pub(crate) stores: Stores,
-    /// A view leaves no receipt, so its output may be large.
-    pub(crate) is_view: bool,
+    pub(crate) more_events: MoreEvents,
+    pub(crate) role: Role,
+    /// What it may pay, beside what `effects` says that it has paid.
+    pub(crate) funds: Amount,
+    /// Whether it is in a first run, in which it may call other contracts.
+    pub(crate) may_call: bool,
+    /// The units of a first run, which a call that asks too late is told.
+    pub(crate) first_run: Units,
+    /// What it has paid for other contracts since its effort was last counted. They count their own.
+    pub(crate) fuel_of_callees: Fuel,
+    pub(crate) exchange: Option<Exchange>,
+    /// What the contracts that it has called have done, once its first run has ended.
+    pub(crate) staged: Staged,
+    /// What it has printed, if it is a simulation.
+    pub(crate) prints: Option<Vec<String>>,
     /// Since the start or the thaw.
     pub(crate) lookups: Lookups,
     /// The block's, while it runs in one that counts bytes.
@@ -102,7 +136,7 @@ macro_rules! imports {
         const FUNCTIONS: [fn(&mut Host, &[u32], &mut Guest<'_>) -> Answer<u32>; IMPORTS.len()] =
             [$(|host, args, guest| {
                 let args: [u32; $params] = args.try_into().expect("the loader checks the type");
-                host.$name(args, guest)
+                Host::$name(host, args, guest)
             }),*];
     };
 }
@@ -129,6 +163,17 @@ imports! {
     halt_at(2) -> true,
     snapshot_start(0) -> true,
     snapshot_remove(2) -> false,
+    call(8) -> true,
+    view(7) -> true,
+    sha256(3) -> false,
+    ed25519_verify(4) -> true,
+    debug(2) -> false,
+}
+
+/// Whether a module can call other contracts.
+pub(crate) fn calls_others(module: &Module) -> bool {
+    let mut imports = IMPORTS.iter().enumerate();
+    imports.any(|(index, it)| matches!(it.name, "call" | "view") && module.imports(index))
 }
 
 impl marrowgate_vm::Host for Host {
@@ -152,6 +197,36 @@ fn read_amount(guest: &mut Guest<'_>, at: u32) -> Answer<u128> {
 }
 
 impl Host {
+    /// That of a call which a block runs, with nothing done yet.
+    pub(crate) fn new(
+        rulebook: &'static Rulebook,
+        (context, outlook, input): (Context, Option<Outlook>, Vec<u8>),
+        stores: Stores,
+        more_events: MoreEvents,
+        first_run: Units,
+    ) -> Self {
+        Self {
+            rulebook,
+            outlook,
+            funds: context.balance,
+            context,
+            input,
+            effects: Effects::default(),
+            stores,
+            more_events,
+            role: Role::Call,
+            may_call: false,
+            first_run,
+            fuel_of_callees: Fuel::ZERO,
+            exchange: None,
+            staged: Staged::default(),
+            prints: None,
+            lookups: Lookups::default(),
+            footprint: None,
+            most_far_loads: u64::MAX,
+        }
+    }
+
     pub(crate) fn is_winded(&self) -> bool {
         self.stores.far_loads > self.most_far_loads
     }
@@ -217,10 +292,10 @@ impl Host {
     }
 
     fn output(&mut self, [at, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
-        let (limit, price) = if self.is_view {
-            (Limit::ViewOutputBytes, self.prices().copy)
-        } else {
-            (Limit::OutputBytes, self.prices().record)
+        let (limit, price) = match self.role {
+            Role::Call => (Limit::OutputBytes, self.prices().record),
+            Role::View => (Limit::ViewOutputBytes, self.prices().copy),
+            Role::Callee | Role::CalledView => (Limit::OutputBytes, self.prices().copy),
         };
         guest.charge(price.base)?;
         self.effects.output = self.take(guest, at, len, limit, price)?;
@@ -242,12 +317,27 @@ impl Host {
         guest.charge(self.prices().record.of(EVENT_OVERHEAD_BYTES))?;
         let name = self.take(guest, name, name_len, Limit::EventNameBytes, self.prices().record)?;
         let data = self.take(guest, data, data_len, Limit::EventBytes, self.prices().record)?;
-        self.effects.event_bytes += name_len + data_len + EVENT_OVERHEAD_BYTES as u32;
-        self.rulebook.limits.check(Limit::AllEventBytes, self.effects.event_bytes as usize)?;
+        if !self.rulebook.logs_more_events {
+            let all = self.effects.event_bytes as usize + name.len() + data.len();
+            self.rulebook.limits.check(Limit::AllEventBytes, all + EVENT_OVERHEAD_BYTES)?;
+        }
         let name = String::from_utf8(name).map_err(|_| Cause::NotUtf8)?;
         self.count_record(name.len() + data.len());
-        self.effects.events.push(Event { name, data });
+        self.record(Event { name, data, callee: None });
         Ok(0)
+    }
+
+    /// Adds an event to the receipt, or to the log once that is full. A callee's go to its caller.
+    pub(crate) fn record(&mut self, event: Event) {
+        let bytes = event.name.len() + event.data.len() + EVENT_OVERHEAD_BYTES;
+        self.effects.event_bytes = self.effects.event_bytes.saturating_add(bytes as u32);
+        let fits =
+            self.rulebook.limits.check(Limit::AllEventBytes, self.effects.event_bytes as usize);
+        if fits.is_ok() || self.role == Role::Callee {
+            self.effects.events.push(event);
+        } else {
+            self.more_events.push(event);
+        }
     }
 
     fn context(&mut self, [out]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
@@ -396,14 +486,101 @@ impl Host {
         guest.charge(self.prices().transfer.base)?;
         self.lookups.count_account();
         let (to, amount) = (Address(guest.read_array(to)?), Amount(read_amount(guest, amount)?));
-        let available = self.context.balance - self.effects.paid;
-        if amount > available {
-            return Err(Cause::Overdraft { amount, available }.into());
-        }
+        self.check_funds(amount)?;
         if amount > Amount::ZERO {
-            self.effects.credits.add(to, amount);
-            self.effects.paid += amount;
-            self.effects.transfers += 1;
+            self.pay(to, amount);
+        }
+        Ok(0)
+    }
+
+    fn check_funds(&self, amount: Amount) -> Answer<()> {
+        let available = self.funds - self.effects.paid;
+        if amount > available { Err(Cause::Overdraft { amount, available }.into()) } else { Ok(()) }
+    }
+
+    /// Its funds must cover the amount.
+    pub(crate) fn pay(&mut self, to: Address, amount: Amount) {
+        self.effects.credits.add(to, amount);
+        self.effects.paid += amount;
+        self.effects.transfers += 1;
+    }
+
+    fn call(&mut self, args: [u32; 8], guest: &mut Guest<'_>) -> Answer<u32> {
+        let [to, method, method_len, input, input_len, value, out, cap] = args;
+        let value = Amount(read_amount(guest, value)?);
+        if value > Amount::ZERO {
+            guest.charge(self.prices().transfer.base)?;
+        }
+        self.invoke([to, method, method_len, input, input_len, out, cap], Some(value), guest)
+    }
+
+    fn view(&mut self, args: [u32; 7], guest: &mut Guest<'_>) -> Answer<u32> {
+        self.invoke(args, None, guest)
+    }
+
+    /// The first time, it asks and pauses as if it did not fit the step. The second time, it pays.
+    fn invoke(
+        &mut self,
+        args: [u32; 7],
+        value: Option<Amount>,
+        guest: &mut Guest<'_>,
+    ) -> Answer<u32> {
+        let ([to, method, method_len, input, input_len, out, cap], price) =
+            (args, self.prices().call);
+        self.rulebook.limits.check(Limit::CallInputBytes, input_len as usize)?;
+        guest.charge(price.of(input_len as usize))?;
+        if let Some(Exchange::Answered { output, fuel }) = &self.exchange {
+            guest.charge(*fuel + price.of_bytes(output.len()))?;
+        }
+        if let Some(Exchange::Answered { output, fuel }) = self.exchange.take() {
+            if output.len() <= cap as usize {
+                guest.write(out, &output)?;
+            }
+            self.fuel_of_callees += fuel;
+            return Ok(output.len() as u32);
+        }
+        if !self.may_call {
+            return Err(Cause::CannotCall(BadCall::TooLong { first_run: self.first_run }).into());
+        }
+        if method_len as usize > MAX_METHOD_BYTES {
+            return Err(Cause::NoSuchMethod.into());
+        }
+        let method = String::from_utf8(guest.read_vec(method, method_len)?);
+        let (method, contract) =
+            (method.map_err(|_| Cause::NoSuchMethod)?, Address(guest.read_array(to)?));
+        let (input, is_view, value) =
+            (guest.read_vec(input, input_len)?, value.is_none(), value.unwrap_or_default());
+        self.check_funds(value)?;
+        // The callee's account. Its row counts with its module.
+        self.lookups.count_account();
+        self.exchange =
+            Some(Exchange::Asked(Invocation { contract, method, input, value, is_view }));
+        Err(GuestError::OutOfFuel.into())
+    }
+
+    fn sha256(&mut self, [at, len, out]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(self.prices().sha256.base)?;
+        let bytes = self.take(guest, at, len, Limit::HashBytes, self.prices().sha256)?;
+        guest.write(out, &sha256(&bytes))?;
+        Ok(0)
+    }
+
+    fn ed25519_verify(&mut self, args: [u32; 4], guest: &mut Guest<'_>) -> Answer<u32> {
+        let [key, signature, message, len] = args;
+        guest.charge(self.prices().ed25519.base)?;
+        let message = self.take(guest, message, len, Limit::HashBytes, self.prices().ed25519)?;
+        let (key, signature) =
+            (Address(guest.read_array(key)?), Signature(guest.read_array(signature)?));
+        Ok(key.has_signed(&message, &signature).into())
+    }
+
+    /// It costs the same whether or not anybody listens, so that a simulation gives the true fee.
+    fn debug(&mut self, [at, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        let len = len.min(MAX_MESSAGE_BYTES);
+        guest.charge(self.prices().copy.of(len as usize))?;
+        let bytes = guest.read_vec(at, len)?;
+        if let Some(prints) = self.prints.as_mut().filter(|it| it.len() < MAX_PRINTS) {
+            prints.push(String::from_utf8_lossy(&bytes).into());
         }
         Ok(0)
     }

@@ -25,6 +25,12 @@ impl Lookups {
         (self.count, self.accounts) = (self.count + 1, self.accounts + 1);
     }
 
+    /// Forgets those that have been counted as effort.
+    pub(crate) fn clear(&mut self) {
+        (self.count, self.accounts) = (0, 0);
+        self.marks.clear();
+    }
+
     /// Marks a lookup that has been counted, of a key that is `kind` of thing in `store`.
     pub(crate) fn mark(&mut self, contract: Address, store: u32, kind: u8, key: &[u8]) -> Mark {
         let opened = self.snapshots.iter().find(|&&(handle, _)| handle == store);

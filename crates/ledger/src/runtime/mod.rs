@@ -4,10 +4,12 @@
 
 mod answer;
 pub(crate) mod effort;
+pub(crate) mod events;
 pub(crate) mod execution;
 mod footprint;
 pub(crate) mod host;
 mod lookups;
 pub(crate) mod modules;
+pub(crate) mod nest;
 mod stores;
 mod visits;

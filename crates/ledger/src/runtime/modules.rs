@@ -32,6 +32,9 @@ pub enum BadModule {
     /// It is not a module that the interpreter takes.
     #[error(transparent)]
     Load(#[from] LoadError),
+    /// The same, where one function is at fault.
+    #[error("in its function {0}, {1}")]
+    Function(String, LoadError),
     /// What it declares to the ledger cannot be read.
     #[error("its custom section `{0}` is malformed, or is declared twice")]
     Section(&'static str),

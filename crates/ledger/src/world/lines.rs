@@ -2,7 +2,8 @@
 //!
 //! A line exists only while it has calls. It has three lanes, and each keeps its calls in the order
 //! in which they joined. It is in the queues exactly as its turn says, and a locked one is in none,
-//! so a block does no work for calls that cannot run.
+//! so a block does no work for calls that cannot run. A call waits in another contract's line if it
+//! calls that one while an upgrade has locked it.
 
 use std::collections::BTreeMap;
 
@@ -321,8 +322,13 @@ impl Lines {
     }
 
     /// Puts a call at the back of a lane, and gives its ticket. A new line has `turn`.
-    pub(crate) fn push(&mut self, parked: Parked, lane: Lane, turn: Turn) -> Result<u64> {
-        let contract = parked.call.contract;
+    pub(crate) fn push(
+        &mut self,
+        contract: Address,
+        parked: Parked,
+        lane: Lane,
+        turn: Turn,
+    ) -> Result<u64> {
         let slot = self.rows.slot(contract.0)?;
         let is_new = slot.is_none();
         let lanes = || [(); 3].map(|()| Calls::new(self.queues.store().tree()));

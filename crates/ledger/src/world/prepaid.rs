@@ -78,6 +78,8 @@ pub(crate) struct Needs {
     pub(crate) unpaid: Fuel,
     /// Whether it is an upgrade. While that waits, its input holds the new module too.
     pub(crate) is_upgrade: bool,
+    /// How often it has found a contract that it calls locked.
+    pub(crate) times_blocked: u8,
 }
 
 /// The fields of a [`Prepaid`] that rules 1 lacked, as its row stores them.
@@ -272,6 +274,8 @@ impl Prepaid {
             output: Vec::new(),
             events: Vec::new(),
             payees: None,
+            callees: Vec::new(),
+            more_events: 0,
         }));
         let &Self { id, sender, nonce, .. } = self;
         let (units, sponsored) = (self.entry_units + used, self.has(Flags::SPONSORED));

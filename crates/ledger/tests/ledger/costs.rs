@@ -15,7 +15,7 @@ fn page(name: &str) -> String {
 fn the_published_costs_are_those_in_the_code() {
     let page = page("costs.md").replace(',', "");
     let rows = [
-        ("`input` `context` `origin` `iter_close`", CURRENT.copy),
+        ("`input` `context` `origin` `iter_close` `debug`", CURRENT.copy),
         ("`output` in a view", CURRENT.copy),
         ("`output` `fail` `event`", CURRENT.record),
         ("`storage_get` `iter_open` `snapshot_open` `snapshot_start`", CURRENT.read),
@@ -26,6 +26,9 @@ fn the_published_costs_are_those_in_the_code() {
         ("`transfer`", CURRENT.transfer),
         ("`mul_div`", CURRENT.mul_div),
         ("`hash`", CURRENT.hash),
+        ("`sha256`", CURRENT.sha256),
+        ("`ed25519_verify`", CURRENT.ed25519),
+        ("`call` `view`", CURRENT.call),
     ];
     let rows = rows.map(|(name, Price { base, per_16_bytes })| {
         format!("| {name} | {base} | {per_16_bytes} |")
@@ -48,7 +51,8 @@ fn the_published_costs_are_those_in_the_code() {
 fn the_published_limits_are_those_in_the_code() {
     use Limit::*;
     let page = page("host-interface.md").replace(',', "");
-    let bytes = [KeyBytes, ValueBytes, OutputBytes, ViewOutputBytes, HashBytes];
+    let bytes =
+        [KeyBytes, ValueBytes, OutputBytes, ViewOutputBytes, HashBytes, CallInputBytes, CallDepth];
     for limit in
         bytes.into_iter().chain([EventNameBytes, EventBytes, AllEventBytes, Iterators, Snapshots])
     {

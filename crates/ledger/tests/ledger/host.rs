@@ -107,7 +107,8 @@ fn arithmetic_hashes_and_events_are_exact() {
     }
     assert_eq!(Report::of(&run(script().hash(b"abc"))).scratch()[..32], Hash::of(b"abc").0);
     let receipt = run(script().event(b"first", b"1").idle(1_000).event(b"second", b""));
-    let event = |name: &str, data: &[u8]| Event { name: name.into(), data: data.into() };
+    let event =
+        |name: &str, data: &[u8]| Event { name: name.into(), data: data.into(), callee: None };
     assert_eq!(receipt.call().unwrap().events, [event("first", b"1"), event("second", b"")]);
 }
 
@@ -124,7 +125,6 @@ fn each_misuse_of_the_host_fails_the_call_with_its_cause() {
         (script().op(Op::Output, &[0, 4097]), limit(Limit::OutputBytes)),
         (script().event(&[b'e'; 65], b""), limit(Limit::EventNameBytes)),
         (script().event(b"e", &[0; 4097]), limit(Limit::EventBytes)),
-        (script().event(b"", b"").times(1_025), limit(Limit::AllEventBytes)),
         (script().op(Op::Hash, &[0, 32_769, 0]), limit(Limit::HashBytes)),
         (script().open(0, b"", b"").times(17), limit(Limit::Iterators)),
         (script().keep(0, b"k").reopen(b"k").times(17), limit(Limit::Snapshots)),

@@ -1,6 +1,7 @@
 //! The ledger as its callers see it.
 
 mod authority;
+mod calls;
 mod changes;
 mod costs;
 mod crowd;
@@ -9,6 +10,7 @@ mod depth;
 mod disks;
 mod effort;
 mod estimates;
+mod events;
 mod extensions;
 mod fairness;
 mod folding;

@@ -11,6 +11,15 @@ use marrowgate_types::{Action, Address, Amount, Call, FUEL_PER_UNIT, TxId, Units
 pub(crate) static CODE: LazyLock<Vec<u8>> =
     LazyLock::new(|| wat::parse_str(include_str!("puppet.wat")).unwrap());
 
+/// The puppet with what rules 4 added. The first one must keep its bytes, which released roots depend on.
+pub(crate) static LATER_CODE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let (imports, orders) = include_str!("later.wat").split_once(";; Orders").unwrap();
+    let text = include_str!("puppet.wat")
+        .replacen("  (memory", &format!("{imports}  (memory"), 1)
+        .replacen("    block block", &format!("    ;; Orders{orders}    block block"), 1);
+    wat::parse_str(text).unwrap()
+});
+
 /// Where operations write their results.
 pub(crate) const SCRATCH: u32 = 65_552;
 pub(crate) const RICH: Amount = Amount(1 << 80);
@@ -41,6 +50,11 @@ pub(crate) enum Op {
     Trap,
     Recurse,
     Grow,
+    Call,
+    View,
+    Sha256,
+    Verify,
+    Debug,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -191,7 +205,20 @@ impl Script {
         self.op(Op::Hash, &[at, len, SCRATCH])
     }
 
-    fn with_bytes(mut self, op: Op, bytes: &[u8]) -> Self {
+    /// Has another puppet obey a script. With no `value` it is a view.
+    pub(crate) fn invoke(mut self, to: Address, script: &Script, value: Option<u128>) -> Self {
+        let ([to, _], [amount, _]) = (
+            self.place(&[&to.0[..], b"run"].concat()),
+            self.place(&value.unwrap_or(0).to_le_bytes()),
+        );
+        let [input, len] = self.place(&script.on(Address([0; 32])).input);
+        self.op(
+            if value.is_some() { Op::Call } else { Op::View },
+            &[to, input, len, amount, SCRATCH],
+        )
+    }
+
+    pub(crate) fn with_bytes(mut self, op: Op, bytes: &[u8]) -> Self {
         let args = self.place(bytes);
         self.op(op, &args)
     }

@@ -17,6 +17,7 @@ use marrowgate_types::{
 use super::members::Members;
 use super::{Checked, demand, violation};
 use crate::Setup;
+use crate::relay;
 use crate::worker::{CODE, DIGEST_KEY, Work, uncut};
 
 /// In a block that pays nobody from a contract, one payee in this many is looked up.
@@ -61,7 +62,7 @@ impl Money {
             fee_account: genesis.fee_account,
             unit_price: genesis.params.unit_price,
             members: setup.register(),
-            balances: balances.collect(),
+            balances: balances.chain(relay::relays(setup).map(|it| (it, 0))).collect(),
             payees: BTreeMap::new(),
             nonces: BTreeMap::new(),
             paid: BTreeSet::new(),
@@ -301,7 +302,8 @@ impl Money {
     /// What a call pays if it succeeds now.
     fn credits(&self, call: &Call) -> Vec<(Address, Amount)> {
         let Some(order) = dividend(call).filter(|it| !self.dividends.contains(&it.id)) else {
-            return Work::in_call(call).into_iter().flat_map(Work::credits).collect();
+            let of_work = Work::in_call(call).into_iter().flat_map(Work::credits);
+            return of_work.chain(relay::credit(call)).collect();
         };
         let total: u128 = self.members.iter().map(|it| u128::from(it.shares)).sum();
         let share =

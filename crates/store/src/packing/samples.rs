@@ -88,6 +88,8 @@ pub fn varied(picks: &[(u8, u64, u128)]) -> LoggedBlock {
                 refund: Amount::ZERO,
                 output: vec![form],
                 events: Vec::new(),
+                callees: Vec::new(),
+                more_events: 0,
                 payees: number
                     .is_multiple_of(3)
                     .then(|| vec![address(number); amount as usize % 3]),

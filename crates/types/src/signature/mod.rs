@@ -109,6 +109,12 @@ impl Claim {
 }
 
 impl Address {
+    /// Whether this key has signed a message of any form, by the same rules. Only contracts ask that.
+    pub fn has_signed(self, message: &[u8], signature: &Signature) -> bool {
+        let key = ed25519_zebra::VerificationKey::try_from(self.0);
+        !is_anyones(self) && key.is_ok_and(|key| key.verify(&signature.0.into(), message).is_ok())
+    }
+
     /// Whether there is a key that signs for it. Half of all contracts' addresses pass too.
     pub fn can_sign(self) -> bool {
         !is_anyones(self) && equation::point_of(self).is_some()

@@ -170,6 +170,7 @@ impl Loader {
             return Err(LoadError::ImportType { name, params, results });
         }
         self.declare(type_index, Body::Host(index as u32));
+        self.parts.imported.insert(index);
         Ok(())
     }
 

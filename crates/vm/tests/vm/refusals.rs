@@ -106,3 +106,19 @@ fn a_segment_outside_its_memory_or_table_is_refused() {
         assert!(matches!(refusal(fields), LoadError::SegmentOutOfBounds { .. }), "{fields}");
     }
 }
+
+#[test]
+fn a_refusal_can_name_its_function() {
+    for (fields, function) in [
+        ("(func $fine) (func $wide (drop (v128.const i64x2 0 0)))", Some("wide")),
+        (
+            r#"(import "env" "now" (func $now)) (func $fine) (func $clock (call $now))"#,
+            Some("clock"),
+        ),
+        ("(func) (func (return_call 0))", Some("1")),
+        ("(func $fine) (memory 33)", None),
+    ] {
+        let wasm = wat::parse_str(format!("(module {fields})")).unwrap();
+        assert_eq!(load(&wasm).unwrap_err().function(&wasm).as_deref(), function, "{fields}");
+    }
+}

@@ -1,6 +1,7 @@
 //! `marrowgate contract`.
 
 pub(super) mod authority;
+mod events;
 mod project;
 mod upgrade;
 
@@ -9,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use marrowgate_abi::{Interface, lists_types};
 use marrowgate_client::Client;
-use marrowgate_client::api::{Bytes, CallRequest, Level};
+use marrowgate_client::api::{Bytes, CallRequest, FunctionCost, Level};
 use marrowgate_types::{Action, Address, Amount, Hash, MAX_MEMORY_MIB, Units};
 use serde_json::{Value, json};
 
@@ -39,6 +40,8 @@ enum Command {
     Simulate(Simulate),
     /// Read from a contract, for free
     View(View),
+    /// List a contract's final events, from an archive node
+    Events(events::Events),
     /// End a contract's running call, as its authority or one of its board
     Stop(authority::Stop),
     /// Hand on the right to stop a contract's calls
@@ -112,6 +115,9 @@ struct Simulate {
     view: View,
     #[command(flatten)]
     payment: Payment,
+    /// Count the units by function, which takes several times as long
+    #[arg(long)]
+    profile: bool,
 }
 
 #[derive(clap::Args)]
@@ -135,6 +141,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Call(args) => call(args, global).await,
         Command::Simulate(args) => simulate(args, global).await,
         Command::View(args) => view(args, global).await,
+        Command::Events(args) => events::run(args, global).await,
         Command::Stop(args) => authority::stop(args, global).await,
         Command::Authority(args) => authority::set_authority(args, global).await,
         Command::Reserve(args) => authority::reserve(args, global).await,
@@ -215,7 +222,8 @@ async fn call(Call { target, payment, name, wait }: Call, global: &Global) -> an
     session.pay(name, words, terms.clone(), async |_| prepare().await).await
 }
 
-async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyhow::Result<()> {
+async fn simulate(args: Simulate, global: &Global) -> anyhow::Result<()> {
+    let Simulate { view, payment, profile } = args;
     let client = connect(global).await?.at(view.at);
     let params = &client.params().await?;
     let request = CallRequest {
@@ -223,6 +231,7 @@ async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyh
         tip: payment.units.tip(params)?.unwrap_or_default(),
         max_units: payment.units.max_units,
         max_memory_mib: payment.max_memory_mib,
+        profile,
         ..view.request(global)?
     };
     let run = client.simulate(view.target.address, &request).await?;
@@ -233,7 +242,10 @@ async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyh
     let paid = format!("{} to {} accounts", run.paid.to_coins(params.decimals), run.credits);
     let memory = |most| format!("{} MiB, sent with {most}", run.memory_bytes.div_ceil(1 << 20));
     let mut fields = Fields::default();
+    let cost = |it: &FunctionCost| format!("{:>9} {}", it.units.0, it.function);
     fields
+        .add_each("prints", &run.prints)
+        .add_each("profile", run.profile.iter().map(cost))
         .add("units", run.units)
         .add_each("memory", run.max_memory_mib.map(memory))
         .add("fee", run.fee.to_coins(params.decimals))
@@ -242,11 +254,13 @@ async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyh
         .add_each("pays", (run.credits > 0).then_some(paid))
         .add_effects(
             show::value(run.result.as_ref(), &run.output),
-            &run.events,
+            (&run.events, run.more_events),
             run.failure.as_ref(),
         );
     global.print(&run, fields)?;
     match run.failure {
+        // The text has shown the reason.
+        Some(_) if !global.json => bail!("the call would fail"),
         Some(failure) => bail!("the call would fail: {}", show::printable(&failure.to_string())),
         None => Ok(()),
     }

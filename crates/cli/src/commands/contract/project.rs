@@ -33,7 +33,7 @@ pub(super) struct New {
 
 #[derive(clap::Args)]
 pub(super) struct Build {
-    /// The project's folder
+    /// The project's folder, or any folder in it
     #[arg(default_value = ".")]
     dir: PathBuf,
 }
@@ -55,6 +55,7 @@ pub(super) fn new(New { dir }: New, global: &Global) -> anyhow::Result<()> {
 }
 
 pub(super) fn build(Build { dir }: Build, global: &Global) -> anyhow::Result<()> {
+    let dir = project_of(dir);
     let built = marrowgate_devkit::build(&dir)?;
     let file = dir.join(format!("{}.wasm", built.name));
     fs::write(&file, &built.code).with_context(|| format!("cannot write {}", file.display()))?;
@@ -63,6 +64,14 @@ pub(super) fn build(Build { dir }: Build, global: &Global) -> anyhow::Result<()>
     let mut fields = Fields::default();
     fields.add("module", &file).add("bytes", bytes).add("methods", methods.join(", "));
     global.print(&json!({ "module": file, "bytes": bytes, "interface": built.interface }), fields)
+}
+
+/// The nearest folder at or above `dir` that has a manifest, as Cargo would find it.
+fn project_of(dir: PathBuf) -> PathBuf {
+    let has_manifest = |dir: &Path| dir.join("Cargo.toml").try_exists().unwrap_or(true);
+    let full = fs::canonicalize(&dir).ok().filter(|_| !has_manifest(&dir));
+    full.and_then(|full| full.ancestors().find(|it| has_manifest(it)).map(Path::to_owned))
+        .unwrap_or(dir)
 }
 
 fn is_crate_name(name: &str) -> bool {

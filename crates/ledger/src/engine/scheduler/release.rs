@@ -10,10 +10,11 @@ use super::estimates;
 use super::places::{finds_place, has_open_place, is_kept_free, next_claimant};
 use super::queues::refile;
 use crate::engine::block::Block;
+use crate::engine::calls::FirstRun;
 use crate::world::lines::{Claim, Lane, Queue, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Flags, Pins, Prepaid, Progress};
-use crate::{Entry, Result, Status, Wait};
+use crate::{Entry, Fault, Result, Status, Wait};
 
 /// The effort that a line may use before the next has its turn.
 const TURN: u64 = 1_000_000;
@@ -26,10 +27,23 @@ const ROOM: u64 = 16;
 /// Ordinary writes count as up to this many times the estimate of their call.
 const SURPRISE: u64 = 4;
 
-/// Says whether the call began. Otherwise it is long, and its run has left no trace.
-fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<bool> {
+/// What came of trying a call. Unless it began, its run has left no trace.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tried {
+    Began,
+    /// It is long, and found no place.
+    NoPlace,
+    /// It needs this contract, which is locked.
+    Blocked(Address),
+}
+
+fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<Tried> {
     block.effort.spend(estimates::of_call(input));
-    let Some(execution) = block.first_run(call, input)? else { return Ok(true) };
+    let execution = match block.first_run(call, input)? {
+        FirstRun::Ended => return Ok(Tried::Began),
+        FirstRun::Blocked(callee) => return Ok(Tried::Blocked(callee)),
+        FirstRun::Long(execution) => *execution,
+    };
     let has_place = finds_place(block, call, granted)?;
     if has_place {
         let board = block.world.board(call.contract)?;
@@ -41,7 +55,21 @@ fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Resu
         });
         block.make_live(&call, execution)?;
     }
-    Ok(has_place)
+    Ok(if has_place { Tried::Began } else { Tried::NoPlace })
+}
+
+/// Puts a call in the line of the locked contract that it needs, so that it holds up nobody in its own.
+fn wait_for(block: &mut Block, locked: Address, mut parked: Parked, entry: Entry) -> Result<()> {
+    let computation = block.world.lock(locked)?.ok_or(Fault::Corrupt("lock"))?;
+    parked.call.needs.times_blocked += u8::from(locked != parked.call.contract);
+    block.report(
+        &parked.call,
+        entry,
+        Status::Waiting(Wait::Lock { computation }),
+        Progress::default(),
+    );
+    block.park_in(locked, parked, Lane::Plain, Turn::UNFILED)?;
+    refile(&mut block.world, locked, 0)
 }
 
 /// Runs a new call if there is effort for it and nothing goes before it, and otherwise parks it.
@@ -61,7 +89,7 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     // A call to no contract has no line to wait in, and fails at once.
     let (lane, wait) = if row.is_none() || has_room && !world.would_wait(contract)? {
         let (left, before) = (block.effort.left(), block.effort.unforeseen());
-        let began = begin(block, &call, input, false)?;
+        let tried = begin(block, &call, input, false)?;
         // Nothing foretells a run's bytes or depth. So the first such run must not take the second
         // half, and later calls are judged by it.
         let (unforeseen, quarter) =
@@ -72,10 +100,18 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
         if left > 2 * quarter && unforeseen > quarter {
             block.effort.restore_quarter();
         }
-        if began {
-            return Ok(());
+        match tried {
+            Tried::Began => return Ok(()),
+            Tried::NoPlace => (Lane::Long, Wait::Place),
+            Tried::Blocked(callee) => {
+                return wait_for(
+                    block,
+                    callee,
+                    Parked { call, input: input.to_vec() },
+                    Entry::Parked,
+                );
+            }
         }
-        (Lane::Long, Wait::Place)
     } else {
         let board = world.board(contract)?.filter(|board| board.goes_first);
         let goes_first = board.is_some_and(|board| board.members.contains(&call.sender));
@@ -90,20 +126,28 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     refile(&mut block.world, contract, 0)
 }
 
-/// Runs the first call of a lane, and says whether it began. The caller refiles the line.
+/// Runs the first call of a lane, and says whether it has left that lane. The caller refiles the line.
 fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> Result<bool> {
     let (ticket, parked) = block.head(contract, lane)?;
-    let call = &parked.call;
-    let began = begin(block, call, &parked.input, granted)?;
-    if began && block.world.lock(contract)?.is_none() {
-        block.world.open_calls.set(call.key(), None);
-    } else if !began && lane == Lane::Long {
-        return Ok(false);
-    } else if !began {
-        block.report(call, Entry::Updated, Status::Waiting(Wait::Place), Progress::default());
-        block.park(parked, Lane::Long, Turn::UNFILED)?;
+    let (call, own) = (&parked.call, parked.call.contract);
+    let tried = match own != contract && block.world.lock(own)?.is_some() {
+        true => Tried::Blocked(own),
+        false => begin(block, call, &parked.input, granted)?,
+    };
+    match tried {
+        Tried::Began if block.world.lock(own)?.is_some() => {}
+        Tried::Began => block.world.open_calls.set(call.key(), None),
+        Tried::Blocked(locked) => wait_for(block, locked, parked, Entry::Updated)?,
+        Tried::NoPlace if lane == Lane::Long => return Ok(false),
+        Tried::NoPlace => {
+            block.report(call, Entry::Updated, Status::Waiting(Wait::Place), Progress::default());
+            block.park(parked, Lane::Long, Turn::UNFILED)?;
+            if own != contract {
+                refile(&mut block.world, own, 0)?;
+            }
+        }
     }
-    block.world.lines.remove(contract, ticket).map(|_| began)
+    block.world.lines.remove(contract, ticket).map(|_| true)
 }
 
 /// Whether `next` would have won the turn in this order as `first` did. Otherwise a small call

@@ -5,6 +5,7 @@
 use marrowgate_types::{Address, Amount, encode};
 
 use crate::engine::block::Block;
+use crate::engine::calls::FirstRun;
 use crate::world::World;
 use crate::world::lines::{Lane, Lines, Queue, Turn};
 use crate::world::parked::Parked;
@@ -40,11 +41,11 @@ pub(super) fn refile(world: &mut World, contract: Address, first_has_left: bool)
 /// Says whether the call began. Unless it has been `granted` a place, it takes one only if no call
 /// waits for one.
 fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<bool> {
-    let Some(execution) = block.first_run(call, input)? else { return Ok(true) };
+    let FirstRun::Long(execution) = block.first_run(call, input)? else { return Ok(true) };
     if block.free_places == 0 || !granted && block.world.lines.next_claimant()?.is_some() {
         return Ok(false);
     }
-    block.make_live(call, execution).map(|()| true)
+    block.make_live(call, *execution).map(|()| true)
 }
 
 pub(super) fn hold(block: &mut Block, call: Prepaid, _: Flags, input: &[u8]) -> Result<()> {

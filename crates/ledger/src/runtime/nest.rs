@@ -1,0 +1,299 @@
+//! A first run in which contracts call each other.
+//!
+//! The caller pauses at its `call`, the callee runs to its end, and the caller's `call` is then made
+//! again, to pay for all that and take the output. The whole tree of calls fits one first run, so none
+//! of it is ever frozen, and whether it fits depends on its fuel alone. What the callees do is only
+//! *staged* here. It lands with the outermost call, and any failure ends them all.
+
+use std::collections::BTreeMap;
+
+use marrowgate_state::Tree;
+use marrowgate_types::{Address, Amount, Fuel, Timestamp, Units};
+use marrowgate_vm::StackFrame;
+
+use crate::failure::BadCall;
+use crate::runtime::effort::Effort;
+use crate::runtime::execution::{Ending, Execution};
+use crate::runtime::host::{Host, Role};
+use crate::runtime::modules::{HeldCode, Modules};
+use crate::runtime::stores::Stores;
+use crate::world::World;
+use crate::world::request::Request;
+use crate::{Cause, Event, Failure, Limit, Result};
+
+/// What a contract asks of another.
+pub(crate) struct Invocation {
+    pub(crate) contract: Address,
+    pub(crate) method: String,
+    pub(crate) input: Vec<u8>,
+    pub(crate) value: Amount,
+    /// Whether all that the callee does is dropped. Any contract can be asked so, even a locked one.
+    pub(crate) is_view: bool,
+}
+
+/// Where a contract stands with its `call`.
+pub(crate) enum Exchange {
+    Asked(Invocation),
+    Answered { output: Vec<u8>, fuel: Fuel },
+}
+
+/// What one contract paid between two of its calls.
+#[derive(Debug, Clone)]
+pub struct Payments {
+    /// The contract.
+    pub payer: Address,
+    /// What it paid to each account.
+    pub credits: Vec<(Address, Amount)>,
+}
+
+impl Payments {
+    /// Their sum, which the payer's balance has covered.
+    pub fn total(&self) -> Amount {
+        self.credits.iter().map(|&(_, amount)| amount).sum()
+    }
+}
+
+/// What a tree of calls has done so far, beside the outermost contract's writes and events.
+#[derive(Clone, Default)]
+pub(crate) struct Staged {
+    /// The storage of each callee.
+    pub(crate) storages: BTreeMap<Address, Tree>,
+    /// In order, since a contract may pass on what it has just been paid.
+    pub(crate) payments: Vec<Payments>,
+}
+
+/// How a first run ended.
+pub(crate) enum Nested {
+    /// With the fuel of all its contracts.
+    Ended(Ending, Fuel),
+    /// It has called nobody, and goes on as a computation.
+    Long,
+    /// It must wait for an upgrade of this contract. It has left no trace.
+    Blocked(Address),
+}
+
+pub(crate) struct Nest<'a> {
+    world: &'a mut World,
+    modules: &'a Modules,
+    code: &'a mut HeldCode,
+    effort: &'a mut Effort,
+    /// That of the outermost call.
+    request: &'a Request<'a>,
+    max_units: Units,
+    /// A call that is only tried reads what has landed, and waits for no lock.
+    pub(crate) is_tried: bool,
+    staged: Staged,
+    /// The contracts that wait for a callee.
+    callers: Vec<Address>,
+}
+
+impl<'a> Nest<'a> {
+    pub(crate) fn new(
+        (world, modules): (&'a mut World, &'a Modules),
+        (code, effort): (&'a mut HeldCode, &'a mut Effort),
+        request: &'a Request<'a>,
+        max_units: Units,
+    ) -> Self {
+        let (is_tried, staged, callers) = Default::default();
+        Self { world, modules, code, effort, request, max_units, is_tried, staged, callers }
+    }
+
+    /// Runs the first run of an execution, of whose start `for_size` is for its module's size.
+    pub(crate) fn first_run(mut self, execution: &mut Execution, for_size: Fuel) -> Result<Nested> {
+        let offer = self.world.charter.params.first_run_units().to_fuel();
+        let nested = self.run(execution, offer, for_size)?;
+        execution.host.may_call = false;
+        if !self.staged.payments.is_empty() {
+            self.stage_payments(&mut execution.host);
+        }
+        execution.host.staged = self.staged;
+        Ok(nested)
+    }
+
+    /// Runs one contract, and all that it calls, within `offer`.
+    fn run(&mut self, execution: &mut Execution, offer: Fuel, for_size: Fuel) -> Result<Nested> {
+        execution.host.may_call = true;
+        let mut has_called = !self.callers.is_empty();
+        loop {
+            let left = offer.saturating_sub(execution.fuel_used());
+            let ending = execution.run_in_block(left, self.max_units, self.effort)?;
+            execution.spend(self.effort, for_size);
+            let used = execution.fuel_used();
+            let invocation = match (ending, execution.host.exchange.take()) {
+                (_, Some(Exchange::Asked(invocation))) => invocation,
+                // It could not pay for its callee.
+                (ending, Some(Exchange::Answered { fuel, .. })) => {
+                    let ending = ending.unwrap_or_else(|| Err(self.out_of_fuel().into()));
+                    return Ok(Nested::Ended(ending, used + fuel));
+                }
+                (Some(ending), None) => return Ok(Nested::Ended(ending, used)),
+                (None, None) if has_called => {
+                    return Ok(Nested::Ended(Err(self.out_of_fuel().into()), used));
+                }
+                (None, None) => return Ok(Nested::Long),
+            };
+            has_called = true;
+            let left = offer.min(self.max_units.to_fuel()) - used;
+            self.callers.push(execution.host.context.contract);
+            let called = self.invoke(&mut execution.host, &invocation, left)?;
+            self.callers.pop();
+            match called {
+                Nested::Ended(Ok(()), _) => {}
+                Nested::Ended(Err(failure), fuel) => {
+                    // A call that fails pays for asking too, or a stranger could ask for free.
+                    let fuel =
+                        (fuel + execution.host.prices().call.of(invocation.input.len())).min(left);
+                    return Ok(Nested::Ended(
+                        Err(within(failure, invocation.contract)),
+                        used + fuel,
+                    ));
+                }
+                other => return Ok(other),
+            }
+        }
+    }
+
+    fn out_of_fuel(&self) -> Cause {
+        let (max_units, first_run) = (self.max_units, self.world.charter.params.first_run_units());
+        match max_units <= first_run {
+            true => Cause::OutOfUnits { max_units },
+            false => Cause::CannotCall(BadCall::TooLong { first_run }),
+        }
+    }
+
+    /// Runs a callee, and leaves its answer with the `caller`.
+    fn invoke(
+        &mut self,
+        caller: &mut Host,
+        invocation: &Invocation,
+        offer: Fuel,
+    ) -> Result<Nested> {
+        let &Invocation { contract, ref method, ref input, value, is_view } = invocation;
+        let is_view = is_view || caller.role == Role::CalledView;
+        if let Err(cause) = self.check(caller, contract, is_view)? {
+            return Ok(Nested::Ended(Err(cause.into()), Fuel::ZERO));
+        }
+        if !is_view && !self.is_tried && self.world.lock(contract)?.is_some() {
+            return Ok(Nested::Blocked(contract));
+        }
+        if value > Amount::ZERO {
+            caller.pay(contract, value);
+        }
+        self.stage_payments(caller);
+        let request = Request {
+            caller: caller.context.contract,
+            contract,
+            method,
+            input,
+            value: Amount::ZERO,
+            max_memory_mib: 0,
+            held_at: if is_view { Timestamp::ZERO } else { self.request.held_at },
+            cancels_when_held: None,
+            upgrade: None,
+            ..*self.request
+        };
+        let mut for_size = Fuel::ZERO;
+        let started = Execution::start(self.world, &request, |code, rulebook| {
+            for_size = code.least_fuel();
+            self.code.module(self.modules, code, rulebook, self.effort)
+        })?;
+        let mut callee = match started {
+            Ok(callee) => callee,
+            Err(cause) => return Ok(Nested::Ended(Err(cause.into()), Fuel::ZERO)),
+        };
+        let (host, funds) = (&mut callee.host, self.balance(contract)?);
+        (host.context.value, host.context.balance, host.funds) = (value, funds, funds);
+        host.role = if is_view { Role::CalledView } else { Role::Callee };
+        (host.stores, host.prints) = (self.stores(contract)?, caller.prints.take());
+
+        let payments = self.staged.payments.len();
+        let ended = self.run(&mut callee, offer, for_size)?;
+        caller.prints = callee.host.prints.take();
+        let Nested::Ended(Ok(()), fuel) = ended else { return Ok(ended) };
+        let output = std::mem::take(&mut callee.host.effects.output);
+        if is_view {
+            self.staged.payments.truncate(payments);
+        } else {
+            self.stage(callee.host, caller)?;
+        }
+        caller.funds = self.balance(caller.context.contract)?;
+        caller.exchange = Some(Exchange::Answered { output, fuel });
+        Ok(ended)
+    }
+
+    fn check(
+        &mut self,
+        caller: &Host,
+        contract: Address,
+        is_view: bool,
+    ) -> Result<std::result::Result<(), Cause>> {
+        let Some(row) = self.world.contracts.get(contract.0)? else {
+            return Ok(Err(Cause::NoSuchContract { address: contract }));
+        };
+        Ok(if self.callers.contains(&contract) {
+            Err(Cause::CannotCall(BadCall::Reentry { contract }))
+        } else if !is_view && !row.traits.is_callable {
+            Err(Cause::CannotCall(BadCall::NotCallable { contract }))
+        } else {
+            caller.rulebook.limits.check(Limit::CallDepth, self.callers.len())
+        })
+    }
+
+    /// A callee's own storage and those that it reads, with what earlier callees have written.
+    fn stores(&mut self, contract: Address) -> Result<Stores> {
+        let mut trees = Vec::new();
+        for address in [contract].into_iter().chain(self.world.contract(contract)?.reads.clone()) {
+            let landed = &self.world.contract(address)?.storage;
+            trees.push(self.staged.storages.get(&address).unwrap_or(landed).clone());
+        }
+        Ok(Stores::new(trees))
+    }
+
+    /// Stages what a callee has done, and hands its events on to its caller.
+    fn stage(&mut self, mut callee: Host, caller: &mut Host) -> Result<()> {
+        self.stage_payments(&mut callee);
+        let contract = callee.context.contract;
+        let storage = self.world.contract(contract)?.storage.store().tree();
+        callee.stores.land(self.staged.storages.entry(contract).or_insert(storage))?;
+        for event in callee.effects.events {
+            caller.record(Event { callee: event.callee.or(Some(contract)), ..event });
+        }
+        caller.effects.transfers += callee.effects.transfers;
+        Ok(())
+    }
+
+    fn stage_payments(&mut self, host: &mut Host) {
+        let credits = std::mem::take(&mut host.effects.credits).merged().to_vec();
+        host.funds -= std::mem::take(&mut host.effects.paid);
+        if !credits.is_empty() {
+            self.staged.payments.push(Payments { payer: host.context.contract, credits });
+        }
+    }
+
+    /// What a contract has after the staged payments.
+    fn balance(&mut self, contract: Address) -> Result<Amount> {
+        let attached =
+            if contract == self.request.contract { self.request.value } else { Amount::ZERO };
+        let mut balance = self.world.accounts.balance(contract)? + attached;
+        for payments in &self.staged.payments {
+            if payments.payer == contract {
+                balance -= payments.total();
+            }
+            if let Ok(at) = payments.credits.binary_search_by_key(&contract, |&(to, _)| to) {
+                // Only a simulation can attach money that nobody has.
+                balance = Amount(balance.0.saturating_add(payments.credits[at].1.0));
+            }
+        }
+        Ok(balance)
+    }
+}
+
+/// Says in a callee's stack whose that is.
+fn within(mut failure: Failure, contract: Address) -> Failure {
+    failure.stack.push(StackFrame {
+        function: 0,
+        name: Some(format!("contract {contract}")),
+        offset: 0,
+    });
+    failure
+}
