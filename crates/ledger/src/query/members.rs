@@ -55,6 +55,11 @@ impl State {
         }))
     }
 
+    /// How much of this member's fees their sponsor pays.
+    pub fn allowance(&self, member: Address) -> Result<FeeAllowance> {
+        self.world().guardians.allowance(member, self.params())
+    }
+
     /// Why an invitation that `inviter` has signed cannot claim the account, if it cannot.
     pub fn invitation_denial(&self, account: Address, inviter: Address) -> Result<Option<Denial>> {
         self.world().invitation_denial(account, inviter, self.time())

@@ -200,11 +200,12 @@ fn add_fees_and_transfers(moves: &mut Moves, transactions: &[&Transaction], outc
     }
 }
 
-/// A balance, with what its open calls have prepaid if the block may have changed that.
+/// A balance, with what it has prepaid for its open calls if the block may have changed that.
 fn wealth(state: &State, account: Address, has_sent: bool) -> Result<Amount> {
     let mut wealth = state.balance(account)?;
     for open in has_sent.then(|| state.open_calls_of(account)).into_iter().flatten() {
-        wealth += open?.call().map_or(Amount::ZERO, |call| call.prepaid);
+        let open = open?;
+        wealth += open.call().filter(|_| !open.sponsored).map_or(Amount::ZERO, |call| call.prepaid);
     }
     Ok(wealth)
 }

@@ -5,6 +5,7 @@
 //! calls that are open.
 
 mod dividends;
+mod keys;
 mod lines;
 mod promises;
 mod replay;

@@ -64,6 +64,7 @@ impl Promises {
             self.follow_lock(receipt, call.contract, call.started.is_some(), &mut found);
         }
         self.check_room(&new, transactions, after, &mut found)?;
+        super::keys::check(before, transactions, &new, &mut found)?;
         new.retain(|receipt| receipt.has_used_its_nonce());
         check_nonces(&new, before, after, &mut found)?;
         contracts.extend(self.lines.contracts());

@@ -3,4 +3,5 @@
 mod alarms;
 mod blocks;
 mod dividends;
+mod members;
 mod promises;

@@ -1,0 +1,90 @@
+# Members' accounts
+
+## The problem
+
+Tried as a cooperative would use it, the treasury could not be adopted. A sheet needed an address for every member, so a treasurer held
+400,000 key files. Money at a lost key was gone. A joiner could do nothing until someone sent them coins for fees.
+
+All timings below come from a 32-core machine that others kept at a load of 40 to 110, with the optimised development build. Each is one run unless it says otherwise.
+
+## Where the accounts lie
+
+A payout to hashed addresses scatters over the whole tree. Accounts that are kept by number make the register's walk, the credits and the fold all merges.
+
+| Option | Outcome |
+| --- | --- |
+| The hash of the register and the number, as an ordinary address | Not built. It needs no change at all, and keeps the scattering. |
+| A tree of their own, keyed by number | Not built. It would save about 28 bytes a row. But a verifier that follows the released docs looks only in the two old trees, so a lying node could prove the account absent there, and that verifier would read 0. Only a new key for the root would stop that. |
+| **The same tree, under an address that ends with the number** | Chosen. The steps of a proof and the row are unchanged, so an old verifier gets the right balance. |
+
+The last needed one rule. Accounts whose first six bytes are alike are set aside as namesakes, and one register's are all alike. They are now exempt. That reopens
+the attack which namesakes closed, of dust that makes a victim's path deep, unless the beginning of the address cannot be chosen. So it begins with 8 bytes of a hash of the register's tag, which also lets anyone
+recognise such an address without state. The number is 32 bits, because dust can add a branch for each of its nibbles: 8 more, where 64 bits would have allowed 16.
+An address of this form that rules 3 had already set aside stays there, and a test covers that.
+
+The gain in folding was only reasoned here, and not measured against hashed addresses. A dividend to 400,000 accounts cost 3,001,851 units, which is within the 2.7 to 3.3 million of one to addresses.
+
+Keys and the spent allowance lie in a second table. Putting them in the account's row would have saved a lookup, but released verifiers refuse a row of another length.
+
+## Who gives out the numbers
+
+The first plan had the register derive an account from its own number for the member. Instead the importer picks the lowest numbers that the register has never had, and the register takes the result as any address.
+No contract changed, and a treasury of any release has accounts without a migration. The price is that an account's number is not the member's.
+
+An interrupted import must plan the same chunks again. It does, because joiners get the free numbers in a fixed order, and those who are loaded have taken exactly their own.
+That order is by the hash of the id, in which the register keeps its second list, so loading appends to both. Creating 400,000 took 13.9 s and 284 MB.
+
+A row of totals has no address, and nor has a keyless member. Guessing by the label had once dropped a member called Suma, so the stated totals choose among four readings.
+
+## How the board acts on an account
+
+| Option | Outcome |
+| --- | --- |
+| A host function, with which the register stages changes of keys | Not built. A call's effects land at its end, and may span blocks in which a member claims or objects, so each would need checking again at the landing, where nothing may fail. It would also wait behind the register's lock. |
+| **An action of the ledger, whose approvals it counts as it does a stop's** | Chosen. It runs no code, takes one transaction, and works for any contract that has an authority. |
+
+The cost is a second list of proposals, which the commands merge with the contracts'.
+
+**A wrong guess.** A late approval must not undo a revocation. The first version let an officer's word with the higher nonce stand. The ledger's tests passed, since their nonces count up.
+The first test on real nodes failed: clients draw nonces at random, so a revocation was ignored and a second officer's approval carried the order out. An approval now names how often its officer has revoked the motion.
+
+## A key that may not act
+
+The first design had each transaction name the number of its key's binding, so that one which was refused could never become valid. That costs a lookup before every signature, and a transaction could still name a binding that is yet to come.
+Instead the state keeps the id of each transaction that a block has denied, and a key that was dropped cannot return. The same bytes are then dead for good, which surprised two of the ledger's own tests: a retry needs a new nonce.
+
+An invitation's signature needs no state, so it is checked with the transactions' own, in batches and off the path of execution. Checking it in the ledger would have put one unbatched check into every claim.
+One producer held 10,000 claims a second with 0.61 cores, against 0.41 for plain transfers, and a 99th percentile of 1.2 s at 1 s blocks. It was not pinned to two cores, and no payout ran meanwhile.
+
+Signing 400,000 links took 9.9 s and 36 MB, with 20 s of processor time: 50 µs a member. At that rate 25 million need 21 minutes of processor time. That was not run.
+
+## The sponsor
+
+A flag in the transaction was planned. It was dropped: nobody wants to pay a fee that the sponsor would, and a client that sets a flag must guess whether the allowance will last. The sponsor pays whenever it can pay the whole.
+It is an ordinary account, number 0, so anyone funds it with a transfer and it is never locked.
+
+A member's transfer has 202 bytes against 170, which is 1.19 times. Half claims and half sponsored transfers took 0.52 cores. Set against the 0.61 above, that leaves about 0.43 for sponsored transfers against 0.41 for plain ones.
+That is a difference of noisy runs, and those senders had just been touched, so it is not a measurement of cold ones.
+
+The audit first counted a sponsored call's prepaid units as the member's own, and so raised a false alarm when such a call ended in the block in which a dividend landed.
+The simulator's check that a transaction given back from a lost block ends had gone by its nonce, which a denied one never uses. One seed in the first 180 showed that. Afterwards 3,000 seeds passed.
+
+## The console
+
+A passkey's PRF extension yields the seed of an Ed25519 key, so the chain needs no second scheme. Without PRF the browser makes a key that it will not export.
+A passkey's user handle holds the account's number, the treasury and chance. With the address alone, a second passkey would replace the first, whose key may still be the account's.
+
+A payment's nonce is a hash of the terms in its link. So pressing twice, reloading and a second device all make one payment, with nothing stored.
+
+| A first view of the balance, at 1 Mbit/s with 150 ms of delay | Time | Bytes |
+| --- | --- | --- |
+| the script compressed, from about 200 KB | 2.02 and 2.03 s until shown | 99 KB |
+| also the genesis asked for beside the status, and the contracts' interfaces after the balance | 1.59 to 1.62 s until it arrived, in three runs | 88 KB |
+
+The two rows end at different moments, so the gain is less than they suggest. Chromium's throttle does not delay the handshakes, which a real link would add: about 0.3 s.
+
+## A miss: the latest entries
+
+The index by account keeps only where each entry is, and reads the block for the rest. Halving finds the latest 100 in about 5 ms, but each block of 4,000 transactions then costs 2.5 ms.
+100 entries in 32 to 40 such blocks took 75 to 132 ms among 500,000 transactions, where the target was 50 ms among 100 million. The profile is flat: unpacking, hashing ids, and a map of the block's transfers.
+Reading one batch would help only while the block is in the log. Keeping whole entries in the index would meet the target, at two scattered writes for each transfer. Neither was built.
