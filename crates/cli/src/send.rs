@@ -329,8 +329,10 @@ impl<'a> Session<'a> {
         if let (Value::Object(fields), Value::Object(extra)) = (&mut json, extra) {
             fields.extend(extra);
         }
+        let gives_reason = !self.global.json && text.has("reason");
         self.global.print_outcome(&json, text, info.status.has_ended())?;
         match &info.failure {
+            Some(_) if gives_reason && show::has_one_output() => bail!("it failed"),
             Some(failure) => bail!("it failed: {}", show::printable(&failure.to_string())),
             None => Ok(()),
         }

@@ -26,6 +26,10 @@ impl Fields {
         values.into_iter().fold(self, |fields, value| fields.add(name, value))
     }
 
+    pub(crate) fn has(&self, name: &str) -> bool {
+        self.0.iter().any(|&(it, _)| it == name)
+    }
+
     /// Adds the lines of `other`.
     pub(crate) fn append(&mut self, other: Self) {
         self.0.extend(other.0);
@@ -131,6 +135,18 @@ pub(crate) fn transaction(info: &TransactionInfo, decimals: u8) -> Fields {
         .add_each("stop", info.stop.as_ref().map(stop))
         .add_effects(result, (&info.events, info.more_events), info.failure.as_ref());
     fields
+}
+
+/// Whether standard output and standard error lead to one place, such as a terminal. An error need not
+/// then repeat the text above it.
+pub(crate) fn has_one_output() -> bool {
+    use std::os::fd::AsFd;
+    use std::os::unix::fs::MetadataExt;
+    let place = |output: &dyn AsFd| {
+        let file = std::fs::File::from(output.as_fd().try_clone_to_owned().ok()?);
+        file.metadata().ok().map(|it| (it.dev(), it.ino()))
+    };
+    place(&std::io::stdout()).is_some_and(|it| Some(it) == place(&std::io::stderr()))
 }
 
 /// A time of the chain's, in UTC.

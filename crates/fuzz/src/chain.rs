@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use marrowgate_ledger::Outcome;
 use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Fuel, KeyChange, Motion, Nonce, Order, Params, SecretKey,
-    Signature, Timestamp, Transaction, Units, encode,
+    Action, Address, Amount, Body, Call, Fuel, Hash, KeyChange, Motion, Nonce, Order, Params,
+    SecretKey, Signature, Timestamp, Transaction, Units, encode,
 };
 use marrowgate_vm::{Guest, Host, Interrupt, Limits, Machine, Module, NoPages};
 
@@ -39,6 +39,7 @@ pub(crate) fn check_module(code: &[u8]) -> bool {
 }
 
 pub(crate) fn sample_transactions() -> Vec<Transaction> {
+    const EMPTY: &[u8] = b"\0asm\x01\0\0\0";
     let chain = Sandbox::new().state().ledger().genesis().chain();
     let actions = [
         Action::Transfer { to: first_contract(), amount: Amount(u128::MAX / 2) },
@@ -46,7 +47,16 @@ pub(crate) fn sample_transactions() -> Vec<Transaction> {
         Action::Call(Call { tip: Amount(3), input: vec![1], ..call(first_contract()) }),
         Action::Call(call(first_contract())),
         Action::Cancel { nonce: Nonce(3) },
-        Action::Deploy { code: b"\0asm\x01\0\0\0".into(), reads: vec![first_contract()] },
+        Action::Deploy { code: EMPTY.into(), reads: vec![first_contract()] },
+        Action::DeployUpgradable { code: EMPTY.into(), reads: Vec::new() },
+        Action::CallWithMemory { call: call(first_contract()), max_memory_mib: 3 },
+        Action::ApproveUpgrade { contract: first_contract(), digest: Some(Hash::ZERO) },
+        Action::Upgrade {
+            call: Call { method: String::new(), ..call(Address::of_contract(FAUCET, Nonce(7))) },
+            replaces: Hash::of(EMPTY),
+            code: EMPTY.into(),
+            max_memory_mib: Some(3),
+        },
     ];
     let transaction = |(action, nonce)| {
         let body =

@@ -310,6 +310,11 @@ pub struct CallReceipt {
 }
 
 impl CallReceipt {
+    /// Its own contract, and then its callees.
+    pub fn contracts(&self) -> impl Iterator<Item = Address> {
+        [self.contract].into_iter().chain(self.callees.iter().copied())
+    }
+
     /// The reference of its payments: the text with which its first event named `Memo` begins.
     pub fn memo(&self) -> Option<&str> {
         let (length, text) = self

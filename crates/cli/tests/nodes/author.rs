@@ -107,6 +107,24 @@ fn a_module_in_assemblyscript_costs_what_its_simulation_says() {
 }
 
 #[test]
+fn a_failed_call_gives_its_reason_once_in_each_place_that_it_prints_to() {
+    let network = with_key(Network::launch(1, 0, |_| ()));
+    let (dir, api) = (network.dir.path(), network.devnet.node(0).api());
+    std::fs::copy(format!("{ROOT}/examples/assemblyscript/primes.wasm"), dir.join("m")).unwrap();
+    let options = format!("--key key --api {api}");
+    let deployed = support::json(dir, &format!("contract deploy m {options}"));
+    let primes = deployed["contract"].as_str().unwrap();
+    let call = format!(r#"contract call {primes} count '{{"below":1000000}}' --max-units 100"#);
+    let counts = ["", "2>&1"].map(|redirection| {
+        let script = format!("{PROGRAM} {call} {options} {redirection}");
+        let output = Command::new("bash").args(["-c", &script]).current_dir(dir).output().unwrap();
+        [output.stdout, output.stderr]
+            .map(|text| String::from_utf8(text).unwrap().matches("that were prepaid").count())
+    });
+    assert_eq!(counts, [[1, 1], [1, 0]]);
+}
+
+#[test]
 fn a_new_project_overwrites_nothing_and_needs_a_name_that_cargo_takes() {
     let dir = tempfile::tempdir().unwrap();
     assert_eq!(support::json(dir.path(), "contract new deep/gifts")["name"], "gifts");

@@ -107,7 +107,7 @@ impl Dividends {
         };
         let succeeded = outcome.receipts.iter().filter(|it| it.status == Status::Succeeded);
         let mut others: BTreeSet<_> =
-            succeeded.filter_map(|it| Some(it.call()?.contract)).collect();
+            succeeded.filter_map(Receipt::call).flat_map(|call| call.contracts()).collect();
         others.retain(|contract| payments.iter().all(|(fund, _)| fund != contract));
         for &contract in &others {
             let at = owed.binary_search_by_key(&contract, |&(account, _)| account);

@@ -65,7 +65,8 @@ impl<'a> Boards<'a> {
 pub(super) struct Lines {
     /// No lane is empty.
     lanes: BTreeMap<(Address, Lane), VecDeque<TxId>>,
-    waiting: BTreeMap<TxId, Lane>,
+    /// A call waits in its own contract's line, or in that of a locked contract which it calls.
+    waiting: BTreeMap<TxId, (Address, Lane)>,
 }
 
 impl Lines {
@@ -82,10 +83,11 @@ impl Lines {
         lanes.map(|(_, lane)| lane.len()).sum()
     }
 
-    /// Takes a call's receipt, and its position in its block.
+    /// Takes a call's receipt, its position in its block, and the holder of each lock by then.
     pub(super) fn follow(
         &mut self,
         (at, receipt): (usize, &Receipt),
+        locks: &BTreeMap<Address, TxId>,
         boards: &mut Boards<'_>,
         found: &mut Findings,
     ) -> Result<()> {
@@ -93,18 +95,27 @@ impl Lines {
         let has_lanes = boards.states[1].rules() > Rules::FIRST;
         let is_long = has_lanes && receipt.status == Status::Waiting(Wait::Place);
         let own = self.waiting.get(&id).copied();
-        if own != Some(Lane::Board)
+        let (line, lane) = own.unwrap_or((call.contract, Lane::Plain));
+        if lane != Lane::Board
             && (is_long || receipt.entry == Entry::Included && call.started.is_some())
         {
-            let lane = self.lanes.get(&(call.contract, own.unwrap_or(Lane::Plain)));
+            let lane = self.lanes.get(&(line, lane));
             let in_turn = lane.is_none_or(|lane| lane[0] == id);
             found.require(in_turn, Check::P3, format_args!("{id} runs before an earlier call"));
         }
-        if is_long || !matches!(receipt.status, Status::Waiting(_)) {
-            self.leave(call.contract, id);
+        let holder = match receipt.status {
+            Status::Waiting(Wait::Lock { computation }) => Some(computation),
+            _ => None,
+        };
+        let locked = holder.and_then(|holder| locks.iter().find(|&(_, &it)| it == holder));
+        let other_line = locked.map(|(&contract, _)| contract).filter(|&it| it != line);
+        if is_long || other_line.is_some() || !matches!(receipt.status, Status::Waiting(_)) {
+            self.leave(id);
         }
         if is_long {
             self.join(call.contract, Lane::Long, id);
+        } else if let Some(contract) = other_line {
+            self.join(contract, Lane::Plain, id);
         } else if receipt.entry == Entry::Parked {
             let is_first = has_lanes && boards.may_go_first(call.contract, receipt.sender, at)?;
             let lane = if is_first { Lane::Board } else { Lane::Plain };
@@ -115,11 +126,11 @@ impl Lines {
 
     fn join(&mut self, contract: Address, lane: Lane, id: TxId) {
         self.lanes.entry((contract, lane)).or_default().push_back(id);
-        self.waiting.insert(id, lane);
+        self.waiting.insert(id, (contract, lane));
     }
 
-    fn leave(&mut self, contract: Address, id: TxId) {
-        let Some(lane) = self.waiting.remove(&id) else { return };
+    fn leave(&mut self, id: TxId) {
+        let Some((contract, lane)) = self.waiting.remove(&id) else { return };
         let calls = self.lanes.entry((contract, lane)).or_default();
         calls.iter().position(|&waiting| waiting == id).and_then(|place| calls.remove(place));
         if calls.is_empty() {

@@ -53,14 +53,16 @@ impl Promises {
                 new.push(receipt);
             }
             let Kind::Call(call) = &receipt.kind else { continue };
-            contracts.insert(call.contract);
+            contracts.extend(call.contracts());
             if receipt.status == Status::Succeeded {
-                landed.insert(call.contract);
+                landed.extend(call.contracts());
             }
+            let is_free = call.callees.iter().all(|callee| !self.locks.contains_key(callee));
+            found.require(is_free, Check::P3, format_args!("{id} calls a locked contract"));
             let settled = receipt.fee.checked_add(call.refund) == Some(call.prepaid);
             let short = format_args!("the fee and refund of {id} are not what it prepaid");
             found.require(settled || !receipt.ended(), Check::P2, short);
-            self.lines.follow((at, receipt), &mut boards, &mut found)?;
+            self.lines.follow((at, receipt), &self.locks, &mut boards, &mut found)?;
             self.follow_lock(receipt, call.contract, call.started.is_some(), &mut found);
         }
         self.check_room(&new, transactions, after, &mut found)?;

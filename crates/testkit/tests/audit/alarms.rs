@@ -7,7 +7,7 @@ use marrowgate_ledger::{Cause, Kind, Outcome, State, Status};
 use marrowgate_testkit::audit::{Check, Promises};
 use marrowgate_treasury::{Basis, ImportPlan, Member, Officers, Treasury, on};
 use marrowgate_types::{
-    Action, Address, Amount, Call, Nonce, Params, Rules, Transaction, Units, encode,
+    Action, Address, Amount, Call, Hash, Nonce, Params, Rules, Transaction, Units, encode,
 };
 
 /// `run` loops for 30,000 units, and returns whether its input is a contract, and its origin.
@@ -241,4 +241,81 @@ fn a_move_may_mend_a_treasury_and_do_nothing_else_to_it() {
     fork.block();
     let found = Audited::of(sandbox).block(vec![failing], |_, after| *after = fork.state().clone());
     assert_eq!(found, [Check::P2]);
+}
+
+/// `ask` calls `write` of the contract that its input names. `write` stores a key and pays a coin away,
+/// and `idle` loops for 30,000 units.
+fn relay(is_callable: bool) -> Vec<u8> {
+    let section = if is_callable { r#"(@custom "marrowgate.callable" "\01")"# } else { "" };
+    let text = format!(
+        r#"(module {section}
+  (import "marrowgate" "input" (func $input (param i32 i32) (result i32)))
+  (import "marrowgate" "call" (func $call (param i32 i32 i32 i32 i32 i32 i32 i32) (result i32)))
+  (import "marrowgate" "storage_set" (func $set (param i32 i32 i32 i32)))
+  (import "marrowgate" "transfer" (func $transfer (param i32 i32)))
+  (memory (export "memory") 1)
+  (data (i32.const 32) "write")
+  (data (i32.const 64) "\01")
+  (func (export "ask")
+    (drop (call $input (i32.const 0) (i32.const 32)))
+    (drop (call $call (i32.const 0) (i32.const 32) (i32.const 5) (i32.const 0) (i32.const 0)
+      (i32.const 96) (i32.const 0) (i32.const 0))))
+  (func (export "write")
+    (call $set (i32.const 32) (i32.const 5) (i32.const 32) (i32.const 5))
+    (call $transfer (i32.const 32) (i32.const 64)))
+  (func (export "idle") (local $left i32)
+    (local.set $left (i32.const 3000000))
+    (loop $again (br_if $again (local.tee $left (i32.sub (local.get $left) (i32.const 1)))))))"#
+    );
+    wat::parse_str(text).unwrap()
+}
+
+/// A chain with a relay that can lock and one that can be called, and a call from one to the other.
+fn relays() -> (Audited, [Address; 2], Action) {
+    let mut sandbox = Sandbox::new();
+    let [caller, callee] =
+        [false, true].map(|it| sandbox.deploy_upgradable(FAUCET, &relay(it), &[]));
+    sandbox.fund(callee, Amount(10));
+    let ask = Action::Call(sandbox::call(caller, "ask", callee.0.into()));
+    (Audited::of(sandbox), [caller, callee], ask)
+}
+
+#[test]
+fn a_callee_changes_without_a_call_of_its_own_but_only_if_the_receipt_names_it() {
+    let plants: [fn(&mut Outcome, &mut State); 2] = [
+        |_, _| (),
+        |outcome, _| match &mut outcome.receipts[1].kind {
+            Kind::Call(call) => call.callees.clear(),
+            _ => unreachable!(),
+        },
+    ];
+    let found = plants.map(|plant| {
+        let (mut audited, [_, callee], ask) = relays();
+        let failing = Action::Call(sandbox::call(callee, "absent", Vec::new()));
+        audited.block(vec![failing, ask], plant)
+    });
+    assert_eq!(found, [vec![], vec![Check::P2, Check::P3]]);
+}
+
+#[test]
+fn a_call_may_wait_for_its_callees_upgrade_and_then_for_its_own_contract() {
+    let (mut audited, [caller, callee], ask) = relays();
+    let idle = |contract| sandbox::call(contract, "idle", Vec::new());
+    let (code, max_memory_mib) = (relay(true), None);
+    let upgrade =
+        Action::Upgrade { call: idle(callee), replaces: Hash::of(&code), code, max_memory_mib };
+    let waiting = |audited: &Audited| {
+        [caller, callee].map(|it| audited.sandbox.state().account(it).unwrap().waiting)
+    };
+    assert_eq!(audited.block(vec![upgrade, ask.clone(), ask], |_, _| ()), []);
+    assert_eq!(audited.block(vec![Action::Call(idle(caller))], |_, _| ()), []);
+    let mut lines = vec![waiting(&audited)];
+    while audited.sandbox.state().open_calls().count() > 0 {
+        assert_eq!(audited.block(vec![], |_, _| ()), []);
+        lines.push(waiting(&audited));
+    }
+    lines.dedup();
+    assert_eq!(lines, [[0, 2], [2, 0], [0, 0]]);
+    assert_eq!(audited.sandbox.balance(callee), Amount(8));
+    assert_eq!(audited.promises.computations(), (2, 2));
 }

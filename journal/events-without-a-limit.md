@@ -1,0 +1,18 @@
+# As many events as a call pays for
+
+## The problem
+
+A call could make 16 KiB of events, because they all went into its receipt. A job over 400,000 rows could not announce each row.
+Lifting the limit would have put them all in the landing block, which every node must make within one slot.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Publish each step's events with that step | Not built. A call that later fails would have announced things that never happened. |
+| Keep them in the state for good | Not built. Every node would store, and every new node fetch, what only readers of history want. |
+| **A log in the frozen state, which the state lets go of at the landing and archives take over** | Chosen. |
+
+The log grows step by step, so the landing does no work for each event. The receipt keeps the first 16 KiB and a count of the rest, so a small call looks as it always did.
+
+The price is that only an archive can list the rest, and that they come with no proof.

@@ -1,0 +1,69 @@
+# 128 MiB for a call
+
+## The problem
+
+Authors are promised that they never split work by hand. But a call had 2 MiB of memory, so a ranked election, a median and a largest-remainder dividend
+over 400,000 rows all ran out of it when they were written the plain way. Rewritten to keep its working set in storage, that election cost 30 million units in place of 2.8.
+
+Raising the limit is one line. The work is in what the limit had been protecting:
+
+- A step saves the pages that it wrote, and no fee counted them. At 2 MiB, 500 hostile calls could already make a block save 53 MB.
+- Every node holds every live call's memory, and a new node must fetch it. 500 calls of 128 MiB are 64 GiB.
+- A call's result and fee must be those of the run that is never cut, so neither may depend on where steps end, or on other calls.
+
+## Who gets memory
+
+| Option | Outcome |
+| --- | --- |
+| `memory.grow` fails when the chain is short | Not built. A result would depend on other calls. |
+| A call waits at `memory.grow` | Not built. It would wait while it holds a lock and memory, so two calls could wait for each other. |
+| A call that outgrows 2 MiB starts again with a larger claim | Not built. Its first attempt is either paid for, which changes the fee, or free work for strangers. |
+| The claim follows from `max_units` | Not built. Every long payout would claim the most, and use almost none. |
+| **A call states its memory, and takes it from a pool before it starts** | Chosen. Simulation finds the figure, so the author declares nothing. |
+
+The first four were only reasoned about. The pool is 1 GiB, and it is given out by age, so small claims cannot starve a large one.
+A call that takes a reserved place has its memory outside the pool. That needs no share to be kept idle, and strangers cannot touch it.
+
+The first design had a flat fee and a deposit for the claim. A floor under the fee, of 1,000 units for each MiB, needs no new money to be held.
+It also costs an honest call nothing, because growing into a MiB costs about 1,050. It does not make the pool dear to hold: a stranger who fills it makes
+unreserved large calls wait. Rent by the block would, but the fee would then depend on the cuts.
+
+Growth beyond 2 MiB is priced so that a first run, which pages never end, cannot reach far past the 2 MiB that it could always touch.
+
+## What bounds the pages of a block
+
+| Option | Outcome |
+| --- | --- |
+| A window of pages, and a fee for each fault | A prototype made maps 4 to 6 times dearer. |
+| A step ends after so many pages, checked every 256 fuel | A prototype cut the worst block from 53 to 18 MB. But a step could overshoot by about 100 pages, which is as much as a least step may have. |
+| **Each touched page uses up a part of the step's offer, and the step ends exactly at the page too many** | Chosen. The fee does not see it. |
+
+An exact end was hard in fused code, where a load sits in the middle of one operation. The interpreter settles such an operation into the plain instructions
+that it stands for, and stops between them. Generated modules with large memories agree with wasmi under cuts by fuel and by pages.
+
+The prototype passed a page-bound step's spare units on to other calls. That was dropped: the spare would buy more pages, and the block's total would no longer be bounded by its units.
+It has a price. A call that touches pages at random takes an offer and pays for a sliver of it, so a high tip would be nearly free. Its tip is therefore ranked at the part that it pays for.
+
+First runs have a budget of their own, which is what the steps left, and at least 256 pages. This costs something too: a block now starts 9 computations
+that each dirty 480 pages, where it started 34.
+
+A fill, a copy or a growth that is dearer than a whole step would never run, and the call would hang. They go in parts of 16 KiB.
+
+## Results
+
+These are of three producers at the default budgets, over 400,000 rows. A separate program checked each answer, and the simulation had predicted each count of blocks exactly.
+
+| Job | Memory | Units | Blocks | Target |
+| --- | --- | --- | --- | --- |
+| ranked election | 25.8 MB | 2,736,525 | 275 | 300 |
+| median | 8.7 MB | 1,535,058 | 155 | 170 |
+| largest-remainder dividend | 68 MB | 6,267,478 | 630 | 660 |
+
+Each is within four blocks of what its units alone would take, so the bound on pages cost these jobs next to nothing.
+In the ledger's test of 492 hostile calls of 2 MiB and 8 large ones, no block saves over 24 MB.
+
+Not measured: whether 2 cores lose a slot under those 500 calls, the latency of dividend day with eight calls of 100 MB, and how long a wiped producer takes to fetch a full pool.
+
+## Left as it was
+
+A refused `memory.grow` still returns -1 and does not trap, because AssemblyScript's allocator asks for double and then for less. A call that traps after such a refusal is reported as out of memory.
