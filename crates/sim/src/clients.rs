@@ -17,6 +17,13 @@ use crate::setup::{CROWDED_UNITS, USERS, address, key, pick};
 use crate::worker::{CODE, Work, version};
 use crate::{Cluster, Setup, members};
 
+/// What the last release deploys as a treasury. The move to the current rules replaces it.
+const RELEASED_TREASURY: [&[u8]; 3] = [
+    include_bytes!("../../ledger/src/migrate/to_rules_3/register.wasm"),
+    include_bytes!("../../ledger/src/migrate/to_rules_3/fund.wasm"),
+    include_bytes!("../../ledger/src/migrate/to_rules_3/ballots.wasm"),
+];
+
 /// Retries, conflicts and cancels choose among this many of the latest transactions.
 const RECENT: usize = 12;
 
@@ -101,7 +108,16 @@ impl Clients {
         }
         if setup.members > 0 {
             let officer = Setup::officer();
+            let mut released =
+                RELEASED_TREASURY.into_iter().filter(|_| setup.rules < Rules::FOURTH);
             let Ok(treasury) = Treasury::deploy(|action| {
+                let action = match (action, released.next()) {
+                    (
+                        Action::Deploy { reads, .. } | Action::DeployUpgradable { reads, .. },
+                        Some(code),
+                    ) => Action::Deploy { code: code.into(), reads },
+                    (action, _) => action,
+                };
                 let nonce = bodies.push_mut(self.body(officer, action)).nonce;
                 Ok::<_, Infallible>(Address::of_contract(officer, nonce))
             });
