@@ -77,7 +77,7 @@ plant founders-keys message.rs 's/Ok(committees.of(round)/Ok(committees.of(Round
 plant asked-handover restart.rs 's/match answer.reach >= handover/match false/' \
     model wiped_in_a_handover_never 'counterexample'
 plant unseen-handover restart.rs 's/true => committees.of(handover).*/true => Some(handover),/' \
-    model a_wiped_newcomer 'counterexample'
+    model a_wiped_founder 'counterexample'
 plant carried-locks machine/rounds.rs \
     's/self.retire_if_unseated();/& (self.record.soft_lock, self.record.hard_lock) = (None, None);/' \
     model a_newcomer_without_locks 'conflicting'
@@ -85,10 +85,10 @@ plant one-seat ../../types/src/committee.rs \
     's/next.ids.remove(position);/& if next.ids.len() > 1 { next.ids.remove(position); }/' \
     model a_leaver_takes_no_block 'conflicting'
 plant old-witnesses restart.rs 's/counts = self.active.iter()/&.rev().take(1)/' \
-    model wiped_in_a_handover 'counterexample'
+    model wiped_in_a_handover_never 'counterexample'
 plant new-witnesses restart.rs 's/counts = self.active.iter()/&.take(1)/' \
-    model a_wiped_newcomer 'counterexample'
+    model a_wiped_founder 'counterexample'
 plant leavers-floor machine/handover.rs '/self.record.floor = /d' \
-    model wiped_in_a_handover 'counterexample'
+    model a_leaver_takes_no_block 'a vote by a producer'
 plant unseated-votes rules.rs 's/ && has_seat(round)/ \&\& (has_seat(round) || true)/' \
     model a_newcomer_without_locks 'panicked'

@@ -63,10 +63,9 @@ fn a_producer_that_is_wiped_in_a_handover_never_votes_twice() {
 }
 
 #[test]
-#[ignore = "a larger search"]
-fn large_a_producer_that_is_wiped_in_a_handover_regains_the_old_committees_locks() {
-    let bounds = Bounds { rounds: &[2, SECOND + 3], most_signed: 16, ..WIPED };
-    search::check(bounds, &["recovery"]);
+fn a_wiped_founder_never_votes_twice_in_later_rounds_of_the_new_committee() {
+    let bounds = Bounds { producers: 4, changes: &[Leave(3)], rounds: &[SECOND + 2], ..WIPED };
+    search::check(bounds, &["final after a change"]);
 }
 
 #[test]

@@ -142,6 +142,7 @@ impl Producer {
 
     pub(crate) fn step(&mut self, world: &mut World, inputs: &[Input]) -> Vec<Output> {
         let mut outputs = Vec::new();
+        let has_retired = self.machine.committee().has_retired(self.id);
         for input in inputs {
             match input {
                 Input::Receive(from, message) => {
@@ -187,6 +188,9 @@ impl Producer {
             }
         }
         self.settle(world, &mut outputs);
+        // A recovery counts on this, but only a search too large to finish would show the fork.
+        let has_voted = outputs.iter().any(|it| matches!(it, Output::Vote(_)));
+        assert!(!(has_retired && has_voted), "a vote by a producer that has retired");
         outputs
     }
 

@@ -38,6 +38,8 @@ pub struct Node {
     pub processor: Processor,
     /// How it lies, if it does.
     pub lie: Option<Lie>,
+    /// Whether any of its messages has been altered, which may still be on its way.
+    pub(crate) has_lied: bool,
     /// The bytes that it has sent.
     pub sent_bytes: u64,
     /// The index of the first node with its key.
@@ -100,6 +102,7 @@ impl Node {
             line: Line::default(),
             processor: Processor::default(),
             lie: None,
+            has_lied: false,
             sent_bytes: 0,
             identity,
             side: false,

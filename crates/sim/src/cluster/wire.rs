@@ -237,6 +237,7 @@ impl Cluster {
             let cost = (packet.bytes.len() as u64, signatures.unwrap_or(0));
             match self.nodes[from].lie.and_then(|lie| lie.tell(&message, to, &mut self.audit)) {
                 Some(told) => {
+                    self.nodes[from].has_lied = true;
                     told.into_iter().for_each(|it| self.post(from, identity, Rc::new(it), cost))
                 }
                 None => self.post(from, identity, message.clone(), cost),
@@ -343,7 +344,12 @@ impl Cluster {
         }
         let Some(message) = message else { return Ok(None) };
         if self.setup.signer.is_some() || self.setup.seats_change {
-            let Some(claims) = self.claims(from, to, &message)? else {
+            let claims = self.claims(from, to, &message);
+            // What it meant to send was checked then, so this is a lie that its receiver sees through.
+            if claims.is_err() && self.setup.seats_change && self.nodes[from].has_lied {
+                return Ok(None);
+            }
+            let Some(claims) = claims? else {
                 self.audit.counts[Seen::Untimely] += 1;
                 return Ok(None);
             };
