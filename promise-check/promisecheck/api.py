@@ -216,6 +216,11 @@ class Certificate(Struct):
     signatures: list[tuple[int, str]]
 
 
+class Handover(Struct):
+    certificate: Certificate
+    proof: str
+
+
 class BalanceProof(Struct):
     height: int
     address: str
@@ -223,6 +228,7 @@ class BalanceProof(Struct):
     certificate: Certificate
     proof: str
     stale: bool = False
+    handovers: tuple[Handover, ...] = ()
 
 
 class Simulation(Struct):

@@ -1,8 +1,8 @@
-"""Verifies a balance proof: a final certificate against the genesis, and the chunks against its root."""
+"""Verifies a balance proof: its handovers, its final certificate, and the chunks against its root."""
 
 import struct
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, replace
 
 from blake3 import blake3
 from nacl.exceptions import CryptoError
@@ -13,7 +13,9 @@ from .wire import raw_address, sized, u64, u128
 
 EMPTY = bytes(32)
 BUCKET, BRANCH = 1, 2
-ACCOUNTS, CREDITS, LAYERS, NAMESAKES = 0, 1, 2, 10
+ACCOUNTS, CREDITS, LAYERS, FACTS, NAMESAKES = 0, 1, 2, 9, 10
+ADD, REMOVE, PARAMS, STEWARD, RULES = range(5)
+ROUNDS_PER_EPOCH = 10**12
 PUBLISHED = b"\1"
 FINALIZE = b"\2"
 
@@ -29,9 +31,36 @@ class Entry:
     links: list[bytes]
 
 
+@dataclass(frozen=True)
+class Committee:
+    keys: tuple[bytes | None, ...]  # By id. One that has left leaves a gap.
+    chosen_quorum: int | None
+
+    @classmethod
+    def first(cls, genesis: api.Genesis) -> "Committee":
+        return cls(tuple(raw_address(each.key) for each in genesis.producers), genesis.params.final_quorum)
+
+    def quorum(self) -> int:
+        count = sum(key is not None for key in self.keys)
+        return self.chosen_quorum or (count // 2 + 1 if count < 4 else 2 * count // 3 + 1)
+
+    def after(self, change: bytes) -> "Committee":
+        tag, fields = change[0], change[1:]
+        if tag == ADD:
+            at = 4 + int.from_bytes(fields[:4], "little")
+            return replace(self, keys=(*self.keys, fields[at : at + 32]))
+        if tag == REMOVE:
+            return replace(self, keys=tuple(None if key == fields[:32] else key for key in self.keys))
+        if tag == PARAMS:
+            option = fields[7 * 8 + 16 + 1 :]
+            return replace(self, chosen_quorum=int.from_bytes(option[1:3], "little") if option[0] else None)
+        if tag in (STEWARD, RULES):
+            return self
+        raise Rejected(f"it has a change of the unknown kind {tag}")
+
+
 def final_quorum(genesis: api.Genesis) -> int:
-    count = len(genesis.producers)
-    return genesis.params.final_quorum or (count // 2 + 1 if count < 4 else 2 * count // 3 + 1)
+    return Committee.first(genesis).quorum()
 
 
 def chain_id(genesis: api.Genesis) -> bytes:
@@ -53,19 +82,39 @@ def chain_id(genesis: api.Genesis) -> bytes:
     return blake3(b"gnss" + b"".join(fields)).digest()[:16]
 
 
-def verify_certificate(certificate: api.Certificate, genesis: api.Genesis) -> None:
+def verify_votes(certificate: api.Certificate, committees: list[Committee], chain: bytes) -> None:
     block, voters = certificate.block, [voter for voter, _ in certificate.signatures]
-    if certificate.phase != "finalize" or len(voters) < final_quorum(genesis):
+    if (epoch := block.round // ROUNDS_PER_EPOCH) >= len(committees):
+        raise Rejected(f"no handover leads to epoch {epoch}")
+    committee = committees[epoch]
+    if certificate.phase != "finalize" or len(voters) < committee.quorum():
         raise Rejected(f"it has {len(voters)} {certificate.phase} votes")
-    if voters != sorted(set(voters)) or voters[-1] >= len(genesis.producers):
+    if voters != sorted(set(voters)) or voters[-1] >= len(committee.keys):
         raise Rejected(f"its voters are {voters}")
     vote = FINALIZE + u64(block.round) + u64(block.height) + bytes.fromhex(block.hash + block.state_root)
-    message = b"\x0fmarrowgate.vote" + blake3(b"sign" + chain_id(genesis) + vote).digest()
+    message = b"\x0fmarrowgate.vote" + blake3(b"sign" + chain + vote).digest()
     for voter, signature in certificate.signatures:
+        if not (key := committee.keys[voter]):
+            raise Rejected(f"producer {voter} has left")
         try:
-            VerifyKey(raw_address(genesis.producers[voter].key)).verify(message, bytes.fromhex(signature))
+            VerifyKey(key).verify(message, bytes.fromhex(signature))
         except CryptoError as error:
             raise Rejected(f"producer {voter} did not sign it") from error
+
+
+def verify_certificate(
+    certificate: api.Certificate, genesis: api.Genesis, handovers: Iterable[api.Handover] = ()
+) -> None:
+    committees, chain = [Committee.first(genesis)], chain_id(genesis)
+    for epoch, handover in enumerate(handovers, start=1):
+        verify_votes(handover.certificate, committees, chain)
+        block, chunks = handover.certificate.block, Chunks(bytes.fromhex(handover.proof))
+        ledger = chunks.get(bytes.fromhex(block.state_root), b"ledger.1")
+        decision = ledger and chunks.get(ledger.links[FACTS], b"\x10" + epoch.to_bytes(8, "big"))
+        if not decision or block.round // ROUNDS_PER_EPOCH != epoch - 1:
+            raise Rejected(f"it shows no decision on epoch {epoch}")
+        committees.append(committees[-1].after(decision.value))
+    verify_votes(certificate, committees, chain)
 
 
 def nibbles(data: bytes) -> list[int]:
@@ -115,7 +164,7 @@ class Chunks:
 
 def verify(proof: api.BalanceProof, genesis: api.Genesis) -> int:
     """Returns how much of the balance lies in credits that are not folded yet."""
-    verify_certificate(proof.certificate, genesis)
+    verify_certificate(proof.certificate, genesis, proof.handovers)
     block, chunks = proof.certificate.block, Chunks(bytes.fromhex(proof.proof))
     if block.height != proof.height:
         raise Rejected(f"its certificate is for block {block.height}")

@@ -69,23 +69,26 @@ fn a_wiped_founder_never_votes_twice_in_later_rounds_of_the_new_committee() {
 }
 
 #[test]
+fn a_founder_or_a_newcomer_that_is_wiped_in_a_handover_recovers_and_never_votes_twice() {
+    let bounds = Bounds { producers: 2, changes: &[Join], rounds: &[SECOND + 2], ..WIPED };
+    for restarter in [Some(1), Some(2)] {
+        search::check(Bounds { restarter, ..bounds }, &["final after a change", "recovery"]);
+    }
+}
+
+/// The liar leads the first round of both epochs. Two final quorums have one more producer in common.
+const LIED_TO: Bounds =
+    Bounds { final_quorum: Some(3), liars: &[1], rounds: &[1, SECOND + 1], ..ACROSS };
+
+#[test]
 #[ignore = "a larger search"]
-fn large_a_wiped_newcomer_never_votes_twice() {
-    let bounds = Bounds { producers: 1, changes: &[Join], restarter: Some(1), ..WIPED };
-    search::check(Bounds { rounds: &[1, SECOND + 1, SECOND + 4], ..bounds }, &["recovery"]);
+fn large_final_blocks_survive_a_liar_while_a_fourth_joins() {
+    search::check(Bounds { changes: &[Join], ..LIED_TO }, BOTH);
 }
 
 #[test]
 #[ignore = "a larger search"]
-fn large_four_survive_a_liar_while_a_fifth_joins() {
-    // The liar leads the first round of both epochs.
-    let bounds = Bounds { producers: 4, changes: &[Join], liars: &[1], ..ACROSS };
-    search::check(Bounds { rounds: &[1, SECOND + 1], ..bounds }, BOTH);
-}
-
-#[test]
-#[ignore = "a larger search"]
-fn large_five_survive_a_liar_while_one_leaves() {
-    let bounds = Bounds { producers: 5, changes: &[Leave(4)], liars: &[1], ..ACROSS };
-    search::check(Bounds { rounds: &[1, SECOND + 1], ..bounds }, BOTH);
+fn large_final_blocks_survive_a_liar_while_a_fourth_leaves() {
+    let bounds = Bounds { producers: 4, changes: &[Leave(3)], rounds: &[1, SECOND], ..LIED_TO };
+    search::check(bounds, BOTH);
 }
