@@ -38,3 +38,28 @@ version. Only builds with debug assertions contain it, and they use it only if `
 | the simulator | A leaver that was cut off during its handover took itself for a producer for ever, and nobody fed it. Peers now show it a final block of the new epoch. |
 | the simulator | A producer that was left alone held every piece of its history, and asked peers for them. |
 | a property test | A newcomer took one piece from a producer that kept four. |
+
+## What was checked
+
+The model check runs the real state machine. These searches found no fork and no double vote:
+
+| Change | With | Stages |
+| --- | --- | ---: |
+| 3 producers to 4 | any delivery and any rounds | 18,831 |
+| 2 to 3 | real asks, and a crash of any producer | 8,409 |
+| 2 to 3 | a wiped founder or newcomer, through its recovery | 278 and 399 |
+| 4 to 3 | a wiped founder, in later rounds of the new committee | 1,281 |
+| 3 to 4, and 4 to 3 | a liar that leads in both epochs, where confirmed blocks do fork | 65,145 and 38,077 |
+
+`crates/consensus/plant.sh` has ten plants for the five rules. Eight fail a search, and the two that judge a round by the founders fail a test in virtual time. For rule 5 the
+search only checks that a retired producer casts no vote. One that could show the fork did not finish, and neither did those with a liar among five.
+No search has both a wiped disk and blocks in both epochs. Random runs in virtual time and the simulator's seeds do.
+
+`scenarios/changes` ran once in each mode on real nodes: 7 producers on a busy machine, 2 s blocks, and 500 transactions a second through one follower.
+
+| In mid-payout | Slots lost | p99 of the worst 10 s | Violations |
+| --- | ---: | ---: | ---: |
+| all 7 replaced, in 14 changes and 129 blocks, beside a payout to 240,000 | 0 | 2,173 ms | 0 |
+| a rolling restart, the trial rules and the profile `large`, beside a payout to 140,000 | 0 | 2,212 ms | 0 |
+
+Each of the 16 changes took effect one block after the block with its last approval.
