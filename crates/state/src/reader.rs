@@ -38,6 +38,12 @@ impl Reader {
         &self.key
     }
 
+    /// For each chunk on the path to that key, from the root down, how many of the key's nibbles lead
+    /// to it. Every key that begins with those passes that chunk.
+    pub fn places(&self) -> impl DoubleEndedIterator<Item = usize> {
+        self.finder.places()
+    }
+
     /// The size of each chunk on the path to that key which is on the path to none of `others`: the
     /// bytes of its body and links. They depend on the content alone.
     pub fn sizes_apart_from<'a>(

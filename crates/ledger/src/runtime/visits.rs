@@ -1,19 +1,17 @@
 //! The chunks of contracts' storage that a part of a block takes. No fee depends on them.
 //!
 //! A chunk counts the first time that a lookup passes it, as if no cache had it. So a key that was read
-//! before counts nothing, and the branches that all keys share count once. Only what lies deeper than
-//! any ordinary key counts every time. This follows from the keys and the trees' content alone.
+//! before counts little, and the branches that all keys share count once. Passing a chunk again counts a sixteenth, unless it lies
+//! deeper than any ordinary key. This follows from the keys and the trees' content alone.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Included, Unbounded};
-
+use hashbrown::{HashMap, HashSet};
 use marrowgate_state::Reader;
 use marrowgate_types::{Address, Hash};
 
 use crate::rules::costs::FREE_BRANCHES;
 
 /// Tells the trees apart that calls read.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum TreeName {
     /// One of those that a contract begins with. What writes have changed in it is in memory.
     Of(Address, usize),
@@ -21,33 +19,45 @@ pub(crate) enum TreeName {
     Snapshot(Hash),
 }
 
+/// Taking a chunk from a cache takes this many times less than reading it.
+const CACHED_PER_COLD: u64 = 16;
+
 #[derive(Clone, Default)]
 pub(crate) struct Visits {
-    /// The keys whose paths have been counted. Each took a new chunk, so the effort bounds their number.
-    keys: BTreeMap<TreeName, BTreeSet<Vec<u8>>>,
-    chunks: u64,
+    /// Each chunk that has been counted, by the nibbles that lead to it. The effort bounds their number.
+    places: HashMap<TreeName, HashSet<Box<[u8]>>>,
+    /// In chunks from a cache.
+    count: u64,
+    /// Scratch space for one place.
+    place: Vec<u8>,
 }
 
 impl Visits {
     /// Counts the chunks on the path to the key at which `path` stands, of which it has just taken `loads`.
     pub(crate) fn count(&mut self, tree: TreeName, path: &Reader, loads: u64) {
-        let (keys, key) = (self.keys.entry(tree).or_default(), path.key());
-        let before = keys.range::<[u8], _>((Unbounded, Included(key))).next_back();
-        let after = keys.range::<[u8], _>((Included(key), Unbounded)).next();
-        let new = path.sizes_apart_from(before.into_iter().chain(after).map(|it| &it[..])).count();
-        self.chunks += loads.saturating_sub(FREE_BRANCHES as u64).max(new as u64);
-        if new > 0 {
-            keys.insert(key.to_vec());
-        }
+        let (places, place, key) =
+            (self.places.entry(tree).or_default(), &mut self.place, path.key());
+        // Whatever lies above a chunk that has been counted was counted with it.
+        let new = path.places().rev().take_while(|&nibbles| {
+            place.clear();
+            place.extend(&key[..key.len().min(nibbles / 2)]);
+            place.extend(key.get(nibbles / 2).filter(|_| nibbles % 2 == 1).map(|byte| byte >> 4));
+            place.extend((nibbles as u16).to_le_bytes());
+            !places.contains(&place[..]) && places.insert(place[..].into())
+        });
+        let cold = (new.count() as u64).max(loads.saturating_sub(FREE_BRANCHES as u64));
+        self.count += CACHED_PER_COLD * cold + loads.saturating_sub(cold);
     }
 
     /// Counts the chunks that an iterator has taken, whether or not they were taken before.
     pub(crate) fn count_listed(&mut self, chunks: u64) {
-        self.chunks += chunks;
+        self.count += CACHED_PER_COLD * chunks;
     }
 
-    /// What has been counted since this was last asked.
+    /// The whole cold chunks that the count since this was last asked amounts to.
     pub(crate) fn take_chunks(&mut self) -> u64 {
-        std::mem::take(&mut self.chunks)
+        let chunks = self.count / CACHED_PER_COLD;
+        self.count %= CACHED_PER_COLD;
+        chunks
     }
 }

@@ -92,6 +92,11 @@ impl Finder {
         bucket::entries(bucket).find(|entry| entry.key.last() == key.last() && entry.key == key)
     }
 
+    /// For each chunk on the path, from the root down, the number of leading nibbles that chose it.
+    pub(crate) fn places(&self) -> impl DoubleEndedIterator<Item = usize> {
+        self.path.iter().map(|&(chosen_by, _)| chosen_by)
+    }
+
     /// The sizes of the chunks on the path, which leads to `key`, that no path to `others` has.
     pub(crate) fn sizes_apart_from<'a>(
         &self,
