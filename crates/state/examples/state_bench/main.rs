@@ -7,6 +7,7 @@
 mod accounts;
 mod frozen;
 mod node;
+mod transfers;
 
 use clap::Parser;
 
@@ -19,6 +20,8 @@ enum Workload {
     Accounts(accounts::Args),
     /// Steps that rewrite scattered pages of frozen memories.
     Frozen(frozen::Args),
+    /// The processor time of uniform transfers and of credits, by where it goes.
+    Transfers(transfers::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -26,5 +29,6 @@ fn main() -> anyhow::Result<()> {
     match Workload::parse() {
         Workload::Accounts(args) => accounts::run(folder.path(), &args),
         Workload::Frozen(args) => frozen::run(folder.path(), &args),
+        Workload::Transfers(args) => transfers::run(folder.path(), &args),
     }
 }
