@@ -2,6 +2,7 @@
 
 mod crash;
 mod deep;
+mod forks;
 mod golden;
 mod interleaved;
 mod memory;
