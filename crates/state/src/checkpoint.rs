@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use hashbrown::HashSet;
+use parking_lot::{Condvar, Mutex};
 
 use crate::{
     Result, StateError, Store, Tree,
@@ -17,20 +18,46 @@ use crate::{
 /// How much is written before its memory is freed.
 const BUFFER_BYTES: usize = 1 << 20;
 
+/// The checkpoints that are under way, for those who wait for the memory that they free.
+#[derive(Default)]
+pub(crate) struct Running {
+    count: Mutex<usize>,
+    progress: Condvar,
+}
+
+impl Running {
+    fn change(&self, by: isize) {
+        let mut count = self.count.lock();
+        *count = count.strict_add_signed(by);
+        self.progress.notify_all();
+    }
+}
+
 impl Store {
+    /// Waits while [`Self::dirty_bytes`] is over `most_bytes` and a checkpoint is under way. Whoever
+    /// changes state faster than the disk takes it is thereby slowed to the disk's pace.
+    pub fn wait_for_room(&self, most_bytes: u64) {
+        let Running { count, progress } = &self.0.running;
+        progress
+            .wait_while(&mut count.lock(), |count| *count > 0 && self.dirty_bytes() > most_bytes);
+    }
+
     /// Makes `trees` durable, and adds their roots to the kept ones. Only chunks that are not on disk
     /// yet are written. Other threads may read and change any tree meanwhile.
     pub fn checkpoint(&self, trees: &[&Tree]) -> Result<()> {
         let roots: Vec<_> = trees.iter().map(|tree| tree.root()).collect();
         let links: Vec<_> = trees.iter().flat_map(|tree| tree.0.links_in(self)).collect();
-        self.write(|writer| {
+        self.0.running.change(1);
+        let saved = self.write(|writer| {
             let (waiting, addresses, chunk) = Default::default();
             let mut saver =
                 Saver { store: self, writer, waiting, addresses, waiting_bytes: 0, chunk };
             links.iter().try_for_each(|link| link.walk_dirty(&mut saver))?;
             saver.release()?;
             self.keep(writer, &roots)
-        })
+        });
+        self.0.running.change(-1);
+        saved
     }
 }
 
@@ -55,6 +82,7 @@ impl Saver<'_> {
         }
         self.addresses.clear();
         self.waiting_bytes = 0;
+        self.store.0.running.change(0);
         Ok(())
     }
 }
@@ -73,5 +101,43 @@ impl Visitor for Saver<'_> {
         self.waiting.push((cell, node));
         self.waiting_bytes += self.chunk.len();
         if self.waiting_bytes >= BUFFER_BYTES { self.release() } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{thread, time::Duration};
+
+    use super::*;
+
+    #[test]
+    fn whoever_is_ahead_of_a_checkpoint_waits_until_it_has_made_room() {
+        let store = Store::in_memory();
+        let [mut saved, mut unsaved] = [store.tree(), store.tree()];
+        saved.insert(b"", vec![0; 100_000]).unwrap();
+        unsaved.insert(b"", vec![0; 1_000]).unwrap();
+        store.wait_for_room(0);
+        thread::scope(|scope| {
+            let stall = |_: &mut Writer| {
+                scope.spawn(|| store.checkpoint(&[&saved]).unwrap());
+                while *store.0.running.count.lock() == 0 {
+                    thread::yield_now();
+                }
+                store.wait_for_room(200_000);
+                // The checkpoint meets the first limit, and ends without meeting the second.
+                let store = &store;
+                let waiters = [10_000, 0].map(|most_bytes| {
+                    scope.spawn(move || {
+                        store.wait_for_room(most_bytes);
+                        store.dirty_bytes()
+                    })
+                });
+                thread::sleep(Duration::from_millis(100));
+                Ok(waiters)
+            };
+            for waiter in store.write(stall).unwrap() {
+                assert!(waiter.join().unwrap() < 10_000);
+            }
+        });
     }
 }

@@ -18,6 +18,7 @@ use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 
 use crate::{
     Result, StateError, Tree,
+    checkpoint::Running,
     chunk::Kind,
     node::{Dirty, Link, Node},
     packs::{
@@ -70,6 +71,7 @@ pub(crate) struct Shared {
     cache: Cache<Hash, Node, ByMemory>,
     dirty: Dirty,
     pub(crate) pins: Pins,
+    pub(crate) running: Running,
     pub(crate) pruning: Mutex<()>,
     /// `None` once a write has failed.
     writer: Mutex<Option<Writer>>,
@@ -130,6 +132,7 @@ impl Store {
             cache: new_cache(options.cache_bytes),
             dirty: Dirty::default(),
             pins: Pins::default(),
+            running: Running::default(),
             pruning: Mutex::default(),
             writer: Mutex::new(Some(writer)),
             kept: Mutex::new(roots),

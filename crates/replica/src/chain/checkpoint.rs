@@ -25,6 +25,8 @@ const USUAL_LEAD_BLOCKS: u64 = 2;
 const DIRTY_PER_BLOCK_BYTE: u64 = 16;
 const SMALL_BLOCK_BYTES: u64 = 2 << 20;
 const MOST_TIMES_AS_MUCH: u64 = 4;
+/// Blocks wait for a checkpoint that has fallen behind by twice as much, but never for less than this.
+const LEAST_BACKLOG_BYTES: u64 = 128 << 20;
 
 pub(super) struct Checkpoints {
     manifest: CheckpointList,
@@ -38,6 +40,8 @@ pub(super) struct Checkpoints {
     block_bytes: u64,
     /// Whether the state has changed since its size was last looked at.
     moved: bool,
+    /// With more unsaved state than this, no block is executed until a checkpoint has freed some.
+    pub(super) most_backlog_bytes: u64,
 }
 
 impl Checkpoints {
@@ -46,7 +50,9 @@ impl Checkpoints {
         log_final: Height,
         log_start: Height,
         logged_bytes: u64,
+        settings: &Settings,
     ) -> Self {
+        let backlog_bytes = settings.checkpoint_bytes.saturating_mul(2 * MOST_TIMES_AS_MUCH);
         Self {
             manifest,
             log_final,
@@ -56,6 +62,7 @@ impl Checkpoints {
             logged_bytes,
             block_bytes: 0,
             moved: false,
+            most_backlog_bytes: backlog_bytes.max(LEAST_BACKLOG_BYTES),
         }
     }
 

@@ -168,8 +168,11 @@ impl Chain {
         self.execution.last_weight = batches.iter().map(|it| it.weight(around.io.params)).sum();
         self.tree.get_mut(hash).expect("it was just found").stage =
             Stage::Executing(batches.clone());
-        let ledger = self.ledger.clone();
-        let work = move || execute(&ledger, &parent, &beginnings, &block, batches);
+        let (ledger, most_bytes) = (self.ledger.clone(), self.checkpoints.most_backlog_bytes);
+        let work = move || {
+            ledger.store().wait_for_room(most_bytes);
+            execute(&ledger, &parent, &beginnings, &block, batches)
+        };
         let job = job(JobKind::Execute, work, move |chain, _, stage| {
             let Some(candidate) = chain.tree.get_mut(hash) else { return };
             if let Stage::Invalid(reason) = stage {

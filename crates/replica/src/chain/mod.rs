@@ -38,7 +38,7 @@ use self::execute::Execution;
 use crate::chain::batches::Batches;
 use crate::chain::tree::{Tree, Trunk};
 use crate::io::Io;
-use crate::{Action, BlockLog, Counters, Halt, Job, JobKind, Tip};
+use crate::{Action, BlockLog, Counters, Halt, Job, JobKind, Settings, Tip};
 
 pub(crate) struct Chain {
     pub(crate) tree: Tree,
@@ -103,9 +103,11 @@ impl Chain {
         manifest: CheckpointList,
         log_final: Height,
         replayed_bytes: u64,
+        settings: &Settings,
     ) -> Self {
         let log_start = *log.heights().start();
-        let checkpoints = Checkpoints::new(manifest, log_final, log_start, replayed_bytes);
+        let checkpoints =
+            Checkpoints::new(manifest, log_final, log_start, replayed_bytes, settings);
         let capacity = Capacity::new(tree.trunk.confirmed().state.params());
         Self {
             capacity,
