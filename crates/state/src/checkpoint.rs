@@ -1,18 +1,17 @@
-//! Writing trees' dirty chunks to the packs, and freeing their memory as it goes.
+//! Writing trees' dirty chunks to the packs, and handing them to the cache as it goes.
 //!
-//! Children are written before parents, and a cell is released only once its chunk is readable. So a
-//! reader that finds a released cell can load all that lies below it.
+//! Children are written before parents, and a cell counts as saved only once its chunk is readable.
+//! So a reader that finds a saved cell can load all that lies below it.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use hashbrown::HashSet;
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
     Result, StateError, Store, Tree,
-    node::{Cell, Node, Visitor},
+    link::{Cell, Visitor},
+    node::Node,
     packs::writer::Writer,
-    store::Want,
 };
 
 /// How much is written before its memory is freed.
@@ -34,12 +33,12 @@ impl Running {
 }
 
 impl Store {
-    /// Waits while [`Self::dirty_bytes`] is over `most_bytes` and a checkpoint is under way. Whoever
+    /// Waits while [`Self::excess_bytes`] is over `most_bytes` and a checkpoint is under way. Whoever
     /// changes state faster than the disk takes it is thereby slowed to the disk's pace.
     pub fn wait_for_room(&self, most_bytes: u64) {
         let Running { count, progress } = &self.0.running;
         progress
-            .wait_while(&mut count.lock(), |count| *count > 0 && self.dirty_bytes() > most_bytes);
+            .wait_while(&mut count.lock(), |count| *count > 0 && self.excess_bytes() > most_bytes);
     }
 
     /// Makes `trees` durable, and adds their roots to the kept ones. Only chunks that are not on disk
@@ -48,10 +47,10 @@ impl Store {
         let roots: Vec<_> = trees.iter().map(|tree| tree.root()).collect();
         let links: Vec<_> = trees.iter().flat_map(|tree| tree.0.links_in(self)).collect();
         self.0.running.change(1);
+        self.0.cache.forget_the_dead();
         let saved = self.write(|writer| {
-            let (waiting, addresses, chunk) = Default::default();
-            let mut saver =
-                Saver { store: self, writer, waiting, addresses, waiting_bytes: 0, chunk };
+            let (waiting, chunk) = Default::default();
+            let mut saver = Saver { store: self, writer, waiting, waiting_bytes: 0, chunk };
             links.iter().try_for_each(|link| link.walk_dirty(&mut saver))?;
             saver.release()?;
             self.keep(writer, &roots)
@@ -66,7 +65,6 @@ struct Saver<'a> {
     writer: &'a mut Writer,
     /// Given to the writer but not yet released.
     waiting: Vec<(Arc<Cell>, Node)>,
-    addresses: HashSet<*const Cell>,
     waiting_bytes: usize,
     chunk: Vec<u8>,
 }
@@ -74,13 +72,7 @@ struct Saver<'a> {
 impl Saver<'_> {
     fn release(&mut self) -> Result<()> {
         self.writer.flush()?;
-        for (cell, node) in self.waiting.drain(..) {
-            if self.store.admits(&node, Want::InPassing) {
-                self.store.cache(cell.known_hash(), node.detached());
-            }
-            cell.release();
-        }
-        self.addresses.clear();
+        self.store.0.cache.saved(self.waiting.drain(..), &self.store.0.dirty);
         self.waiting_bytes = 0;
         self.store.0.running.change(0);
         Ok(())
@@ -90,14 +82,14 @@ impl Saver<'_> {
 impl Visitor for Saver<'_> {
     type Error = StateError;
 
-    fn wants(&mut self, cell: &Arc<Cell>) -> bool {
-        !self.addresses.contains(&Arc::as_ptr(cell))
+    fn may_want(cell: &Cell) -> bool {
+        !cell.is_taken.load(Relaxed)
     }
 
     fn visit(&mut self, _: usize, cell: Arc<Cell>, node: Node) -> Result<()> {
         node.encode(&mut self.chunk);
         self.writer.put(cell.known_hash(), &self.chunk)?;
-        self.addresses.insert(Arc::as_ptr(&cell));
+        cell.is_taken.store(true, Relaxed);
         self.waiting.push((cell, node));
         self.waiting_bytes += self.chunk.len();
         if self.waiting_bytes >= BUFFER_BYTES { self.release() } else { Ok(()) }

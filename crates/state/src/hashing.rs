@@ -8,7 +8,8 @@ use marrowgate_types::{Hash, hash_each};
 
 use crate::{
     fork,
-    node::{Cell, Link, Node, Visitor},
+    link::{Cell, Link, Visitor},
+    node::Node,
 };
 
 /// The memory of the chunks that are gathered to be hashed side by side. They stay in the
@@ -87,6 +88,10 @@ impl Visitor for Hasher {
 
     fn goes_backwards(&self) -> bool {
         self.backwards
+    }
+
+    fn may_want(cell: &Cell) -> bool {
+        !cell.is_hashed()
     }
 
     /// A shared chunk that is met again ends the batch, since its new parent may lie deeper.

@@ -6,7 +6,7 @@
 //! of state.
 //!
 //! A new chunk is *dirty*: it lives in memory for as long as something links to it. A *checkpoint*
-//! writes dirty chunks to *packs* on disk, and from then on they are held only by a bounded cache.
+//! writes dirty chunks to *packs* on disk, and from then on they stay in memory only while the cache has room.
 //! *Pruning* frees the chunks that no *kept root* and no live handle reaches.
 //!
 //! ```
@@ -26,14 +26,17 @@
 //! # Ok::<(), marrowgate_state::StateError>(())
 //! ```
 
-mod body;
+mod cache;
 mod checkpoint;
 mod chunk;
 mod fork;
 mod hashing;
+mod link;
+mod memory;
 mod node;
 mod packs;
 mod pin;
+mod prefetch;
 mod proof;
 mod prune;
 mod reader;

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 
-use crate::{Result, Store, node::Link};
+use crate::{Result, Store, link::Link};
 
 /// Keeps all that some links reach from being pruned.
 pub(crate) struct Pin {

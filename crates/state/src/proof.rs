@@ -12,7 +12,8 @@ use marrowgate_types::Hash;
 use crate::{
     Result, Store, Tree, Value,
     chunk::Kind,
-    node::{Link, Node},
+    link::Link,
+    node::Node,
     trie::{
         bucket::Entry,
         read::{Finder, Scan},
@@ -89,13 +90,13 @@ pub struct Verifier<'a>(BTreeMap<Hash, &'a [u8]>);
 impl Verifier<'_> {
     /// The value at `key` in the tree `root`. `None` is proof that there is none.
     pub fn get(&self, root: Hash, key: &[u8]) -> Result<Option<Proven>, ProofError> {
-        let mut finder = Finder::new(self.load(&Link::Stored(root))?);
+        let mut finder = Finder::new(self.load(&Link::stored(root))?);
         Ok(finder.find(key, |link| self.load(link))?.map(Proven::of))
     }
 
     /// All entries of the tree `root` whose keys start with `prefix`.
     pub fn prefix(&self, root: Hash, prefix: &[u8]) -> Result<Vec<(Vec<u8>, Proven)>, ProofError> {
-        let mut scan = Scan::new(Link::Stored(root), prefix, &[]);
+        let mut scan = Scan::new(Link::stored(root), prefix, &[]);
         // No chunk occurs twice in one tree. A forged root could repeat a few without end.
         let mut seen = std::collections::BTreeSet::new();
         let mut load = |link: &Link| match seen.insert(link.hash()) {
@@ -112,6 +113,8 @@ impl Verifier<'_> {
         }
         let hash = link.hash();
         let chunk = self.0.get(&hash).ok_or(ProofError::Missing(hash))?;
-        Node::decode(chunk).filter(|node| node.kind != Kind::Blob).ok_or(ProofError::NotATree(hash))
+        Node::decode(chunk)
+            .filter(|node| node.kind() != Kind::Blob)
+            .ok_or(ProofError::NotATree(hash))
     }
 }

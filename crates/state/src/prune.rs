@@ -23,7 +23,7 @@ use marrowgate_types::Hash;
 use crate::{
     Result, StateError, Store,
     chunk::Chunk,
-    node::Link,
+    link::Link,
     packs::{
         index::{Entry, FRESH, MARKED},
         writer::Writer,
@@ -169,12 +169,12 @@ impl Store {
 /// their dirty chunks die during the long part of marking.
 fn stored_below(pins: Vec<Arc<Pin>>) -> Vec<Hash> {
     let mut ahead: Vec<Link> = pins.iter().flat_map(|pin| pin.links.clone()).collect();
-    // Every cell met here was alive at the start, so no two can have had the same address.
+    // Every dirty cell met here was alive at the start, so no two can have had the same address.
     let mut seen_cells = HashSet::new();
     let mut seen_hashes = HashSet::new();
     let mut stored = Vec::new();
     while let Some(link) = ahead.pop() {
-        if let Link::Made(cell) = &link
+        if let Some(cell) = link.cell().filter(|cell| !cell.is_saved())
             && !seen_cells.insert(Arc::as_ptr(cell))
         {
             continue;

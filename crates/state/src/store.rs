@@ -14,13 +14,15 @@ use std::{
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_types::Hash;
 use parking_lot::Mutex;
-use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 
 use crate::{
     Result, StateError, Tree,
+    cache::{self, Cache, Want},
     checkpoint::Running,
     chunk::Kind,
-    node::{Dirty, Link, Node},
+    link::{Cell, Link},
+    memory::Dirty,
+    node::Node,
     packs::{
         Packs,
         recover::{Recovered, recover},
@@ -32,7 +34,7 @@ use crate::{
 /// A store's sizes. Neither affects any root.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Options {
-    /// The memory for trees' chunks that are also on disk.
+    /// The memory for trees' chunks that are also on disk. Dirty ones may borrow all but 256 MiB.
     pub cache_bytes: u64,
     /// The size at which a pack is full. Pruning frees whole packs.
     pub pack_bytes: u32,
@@ -68,8 +70,8 @@ pub struct Store(
 pub(crate) struct Shared {
     pub(crate) options: Options,
     pub(crate) packs: Arc<Packs>,
-    cache: Cache<Hash, Node, ByMemory>,
-    dirty: Dirty,
+    pub(crate) cache: Cache,
+    pub(crate) dirty: Dirty,
     pub(crate) pins: Pins,
     pub(crate) running: Running,
     pub(crate) pruning: Mutex<()>,
@@ -81,39 +83,8 @@ pub(crate) struct Shared {
     pub(crate) syncs_ended: AtomicU64,
 }
 
-/// Why a chunk is at hand, which tells how likely it is to be read again.
-#[derive(Clone, Copy)]
-pub(crate) enum Want {
-    /// A key leads to it.
-    ByKey,
-    /// A listing or a checkpoint passes it. Such a bucket is cached only while there is room, or
-    /// one pass over a large tree would turn the whole cache over for nothing.
-    InPassing,
-}
-
 fn of_tree(node: Node) -> Result<Node> {
-    if node.kind == Kind::Blob { Err(StateError::WrongLink) } else { Ok(node) }
-}
-
-#[derive(Clone)]
-struct ByMemory;
-
-impl Weighter<Hash, Node> for ByMemory {
-    fn weight(&self, _: &Hash, node: &Node) -> u64 {
-        node.memory_bytes()
-    }
-}
-
-fn new_cache(bytes: u64) -> Cache<Hash, Node, ByMemory> {
-    let options = OptionsBuilder::new()
-        .weight_capacity(bytes)
-        .estimated_items_capacity((bytes / 2048) as usize)
-        .shards(8)
-        // A block reads a chunk and soon rewrites it, so newcomers need room to last that long.
-        .hot_allocation(0.5)
-        .build()
-        .expect("both capacities are set");
-    Cache::with_options(options, ByMemory, Default::default(), Default::default())
+    if node.kind() == Kind::Blob { Err(StateError::WrongLink) } else { Ok(node) }
 }
 
 impl Store {
@@ -129,7 +100,7 @@ impl Store {
         let shared = Arc::new(Shared {
             options,
             packs,
-            cache: new_cache(options.cache_bytes),
+            cache: Cache::new(options.cache_bytes),
             dirty: Dirty::default(),
             pins: Pins::default(),
             running: Running::default(),
@@ -169,7 +140,7 @@ impl Store {
     pub fn open(&self, root: Hash) -> Option<Tree> {
         // Pinned under the lock, so that pruning sees the root as kept or as pinned.
         let kept = self.0.kept.lock();
-        kept.contains(&root).then(|| Tree::new(self, Link::Stored(root)))
+        kept.contains(&root).then(|| Tree::new(self, Link::stored(root)))
     }
 
     /// Stops keeping every root that is not in `keep`. The disk learns of it with the next checkpoint
@@ -184,6 +155,13 @@ impl Store {
         self.dirty().bytes()
     }
 
+    /// The part of [`Self::dirty_bytes`] for which the cache has no room to lend. It says when a
+    /// checkpoint is due.
+    pub fn excess_bytes(&self) -> u64 {
+        let Shared { cache, dirty, .. } = &*self.0;
+        dirty.bytes().saturating_sub(cache.lent_bytes(dirty))
+    }
+
     fn dirty(&self) -> &Dirty {
         self.1.as_deref().unwrap_or(&self.0.dirty)
     }
@@ -196,7 +174,7 @@ impl Store {
     pub fn stats(&self) -> Stats {
         Stats {
             dirty_bytes: self.dirty_bytes(),
-            cached_bytes: self.0.cache.weight(),
+            cached_bytes: self.0.cache.bytes(),
             disk_bytes: self.0.packs.bytes.load(Relaxed),
             chunks: self.0.packs.index.len(),
         }
@@ -211,66 +189,36 @@ impl Store {
         self.dirty().make(node)
     }
 
-    pub(crate) fn load(&self, link: &Link, want: Want) -> Result<Node> {
-        let hash = match link.dirty() {
-            Ok(node) => return Ok(node),
-            Err(Hash::ZERO) => return Ok(Node::empty()),
-            Err(hash) => hash,
-        };
-        if let Some(node) = self.0.cache.get(&hash) {
-            return Ok(node);
-        }
-        let found = self.0.packs.get(hash)?.ok_or_else(|| self.0.packs.damaged(hash))?;
-        let node = Node::decode(&found.bytes).ok_or(StateError::Malformed(hash))?;
-        if self.admits(&node, want) {
-            self.cache(hash, node.clone());
+    #[inline]
+    fn load(&self, link: &Link, want: Want) -> Result<Node> {
+        let Some(cell) = link.cell() else { return Ok(Node::empty()) };
+        let Some(node) = cell.node() else { return self.read(cell, want) };
+        if matches!((want, &node), (Want::ByKey, _) | (_, Node::Parent(_))) {
+            cache::touch(cell, &node);
         }
         Ok(node)
     }
 
-    /// Blobs are left to the system's own file cache. A page is seldom read twice before it is
-    /// rewritten, so here they would only push out the branches that every read passes through.
-    pub(crate) fn admits(&self, node: &Node, want: Want) -> bool {
-        match (node.kind, want) {
-            (Kind::Blob, _) => false,
-            (Kind::Branch, _) | (Kind::Bucket, Want::ByKey) => true,
-            // The cache's shards do not fill quite evenly.
-            (Kind::Bucket, Want::InPassing) => {
-                self.0.cache.weight() < self.0.options.cache_bytes / 16 * 15
-            }
-        }
+    fn read(&self, cell: &Arc<Cell>, want: Want) -> Result<Node> {
+        let Shared { packs, cache, dirty, .. } = &*self.0;
+        let hash = cell.known_hash();
+        let found = packs.get(hash)?.ok_or_else(|| packs.damaged(hash))?;
+        let node = Node::decode(&found.bytes).ok_or(StateError::Malformed(hash))?;
+        Ok(cache.offer(cell, node, want, dirty))
     }
 
-    /// The node must hold none of its children in memory.
-    pub(crate) fn cache(&self, hash: Hash, node: Node) {
-        self.0.cache.insert(hash, node);
+    /// Has the cache give up the room that new dirty chunks have borrowed.
+    pub(crate) fn trim_cache(&self) {
+        self.0.cache.trim(&self.0.dirty);
     }
 
+    #[inline]
     pub(crate) fn load_tree(&self, link: &Link) -> Result<Node> {
         of_tree(self.load(link, Want::ByKey)?)
     }
 
     pub(crate) fn load_listed(&self, link: &Link) -> Result<Node> {
         of_tree(self.load(link, Want::InPassing)?)
-    }
-
-    /// A chunk that has a newer version is unlikely to be read again, however hot it has been.
-    pub(crate) fn superseded(&self, link: &Link) {
-        if let Err(hash) = link.dirty() {
-            self.0.cache.remove(&hash);
-        }
-    }
-
-    /// The same for a subtree, as far as it can be followed without reading the packs.
-    pub(crate) fn superseded_whole(&self, link: &Link) {
-        let mut ahead = vec![link.clone()];
-        while let Some(link) = ahead.pop() {
-            let take = |hash| self.0.cache.remove(&hash).map(|(_, node)| node);
-            let node = link.dirty().map_or_else(take, Some);
-            if let Some(branch) = node.filter(|node| node.kind == Kind::Branch) {
-                ahead.extend_from_slice(branch.links());
-            }
-        }
     }
 
     /// Runs `work` as the only writer. If it fails, the packs may be in any state, so none follows.

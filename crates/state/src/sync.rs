@@ -20,7 +20,7 @@ use marrowgate_types::Hash;
 use crate::{
     Result, StateError, Store, Tree,
     chunk::Chunk,
-    node::Link,
+    link::Link,
     packs::{
         index::{Entry, WHOLE},
         unless_damaged,
@@ -244,7 +244,7 @@ impl StateSync {
             return Err(StateError::Unfinished(self.root));
         }
         self.store.write(|writer| self.store.keep(writer, &[self.root]))?;
-        Ok(Tree::new(&self.store, Link::Stored(self.root)))
+        Ok(Tree::new(&self.store, Link::stored(self.root)))
     }
 
     fn lacks(&self, hash: &Hash) -> bool {

@@ -6,7 +6,8 @@ use marrowgate_types::Hash;
 
 use crate::{
     MAX_KEY_BYTES, MAX_LINKS, MAX_VALUE_BYTES, Result, Store, Value, check_size, fork,
-    node::{Link, Node},
+    link::Link,
+    node::Node,
     pin::Pin,
     trie::{
         bucket::Entry,
@@ -27,6 +28,11 @@ pub struct Tree(pub(crate) Arc<Pin>);
 impl Tree {
     pub(crate) fn new(store: &Store, root: Link) -> Self {
         Self(Pin::new(store, vec![root]))
+    }
+
+    fn set_root(&mut self, root: Link) {
+        *self = Self::new(self.store(), root);
+        self.store().trim_cache();
     }
 
     pub(crate) fn link(&self) -> &Link {
@@ -134,7 +140,7 @@ impl Tree {
         // The values pin their links, so they must outlive the making of the new root's pin.
         let owned = Vec::from_iter(changes);
         if let Some(root) = update::update(self.store(), self.link(), &self.sorted(&owned)?)? {
-            *self = Self::new(self.store(), root);
+            self.set_root(root);
         }
         Ok(())
     }
@@ -150,7 +156,9 @@ impl Tree {
         if changes.is_empty() {
             return Ok(self);
         }
-        self.0.changed(|store, root| update::update_own(store, root, &changes)).map(Self)
+        let tree = Self(self.0.changed(|store, root| update::update_own(store, root, &changes))?);
+        tree.store().trim_cache();
+        Ok(tree)
     }
 
     /// Sets each of `keys` to the bytes that `with` makes of its old ones, with no links. It reads,
@@ -169,7 +177,7 @@ impl Tree {
         let longest = changes.iter().map(|change| change.key().len()).max();
         check_size("a key", longest.unwrap_or(0), MAX_KEY_BYTES)?;
         if let Some(root) = update::update_and_hash(self.store(), self.link(), &changes)? {
-            *self = Self::new(self.store(), root);
+            self.set_root(root);
         }
         Ok(())
     }
@@ -194,7 +202,7 @@ impl Tree {
     /// reads only what lies near the two ends.
     pub fn remove_range(&mut self, from: &[u8], to: Option<&[u8]>) -> Result<()> {
         if let Some(root) = range::remove(self.store(), self.link(), from, to)? {
-            *self = Self::new(self.store(), root);
+            self.set_root(root);
         }
         Ok(())
     }

@@ -7,7 +7,8 @@ use marrowgate_types::Hash;
 use crate::{
     MAX_BLOB_BYTES, MAX_LINKS, Result, StateError, Store, Tree, check_size,
     chunk::{Chunk, Kind},
-    node::{Link, Node},
+    link::Link,
+    node::Node,
     pin::Pin,
     trie::bucket::Entry,
 };
@@ -151,7 +152,7 @@ impl Store {
     /// It passes the cache by, which holds no blobs.
     fn read_blob(&self, link: &Link) -> Result<Arc<[u8]>> {
         match link.dirty() {
-            Ok(node) if node.kind == Kind::Blob => Ok(node.body.into_shared()),
+            Ok(Node::Leaf(Kind::Blob, bytes)) => Ok(bytes),
             Ok(_) | Err(Hash::ZERO) => Err(StateError::WrongLink),
             Err(hash) => {
                 let found = self.0.packs.get(hash)?.ok_or_else(|| self.0.packs.damaged(hash))?;

@@ -13,7 +13,8 @@ use std::cmp::Ordering;
 use super::{SLOTS, Totals, shared_nibbles, slot};
 use crate::{
     chunk::Kind,
-    node::{Link, Node},
+    link::Link,
+    node::{Node, Parent},
 };
 
 /// A view of a branch's chunk.
@@ -28,7 +29,12 @@ pub(crate) struct Branch<'a> {
 impl<'a> Branch<'a> {
     #[inline]
     pub(crate) fn parse(node: &'a Node) -> Option<Self> {
-        let (depth, rest) = node.body.split_first_chunk()?;
+        Self::parse_parts(node.body(), node.links())
+    }
+
+    #[inline]
+    fn parse_parts(body: &'a [u8], links: &'a [Link]) -> Option<Self> {
+        let (depth, rest) = body.split_first_chunk()?;
         let (slots, rest) = rest.split_first_chunk()?;
         let (count, rest) = rest.split_first_chunk()?;
         let (weight, prefix) = rest.split_first_chunk()?;
@@ -36,7 +42,6 @@ impl<'a> Branch<'a> {
         let slots = u32::from_le_bytes(*slots);
         let totals =
             Totals { count: u64::from_le_bytes(*count), weight: u64::from_le_bytes(*weight) };
-        let links = node.links();
         let agrees = prefix.len() == depth.div_ceil(2)
             && slots >> SLOTS == 0
             && slots.count_ones() as usize == links.len();
@@ -44,8 +49,15 @@ impl<'a> Branch<'a> {
     }
 
     /// The view of `node`, unless it is a bucket.
+    #[inline]
     pub(super) fn of(node: &'a Node) -> Option<Self> {
-        (node.kind == Kind::Branch).then(|| Self::parse(node).expect("a node is well formed"))
+        (node.kind() == Kind::Branch).then(|| Self::parse(node).expect("a node is well formed"))
+    }
+
+    /// The same for a chunk that is being changed in place.
+    pub(super) fn of_parent(parent: &'a Parent) -> Option<Self> {
+        let parse = || Self::parse_parts(&parent.body, &parent.links).expect("it is well formed");
+        (parent.kind == Kind::Branch).then(parse)
     }
 
     pub(super) fn child(&self, slot: usize) -> Option<&'a Link> {
@@ -72,10 +84,10 @@ pub(super) fn position(slots: u32, slot: usize) -> usize {
 }
 
 /// Changes a branch's totals, using `body` as scratch space.
-pub(super) fn set_totals(node: &mut Node, totals: Totals, body: &mut Vec<u8>) {
-    let Branch { prefix, depth, slots, .. } = Branch::of(node).expect("it is a branch");
+pub(super) fn set_totals(node: &mut Parent, totals: Totals, body: &mut Vec<u8>) {
+    let Branch { prefix, depth, slots, .. } = Branch::of_parent(node).expect("it is a branch");
     write_body(prefix, depth, totals, slots, body);
-    node.body = body[..].into();
+    node.body.copy_from_slice(body);
 }
 
 /// Packs a branch over the first `depth` nibbles of `key`, using `body` as scratch space.

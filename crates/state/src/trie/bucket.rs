@@ -8,10 +8,7 @@
 //! Each entry takes its `links` from the chunk's links, in turn.
 
 use super::{LEAST_WEIGHT, Totals};
-use crate::{
-    chunk::Kind,
-    node::{Link, Node},
-};
+use crate::{chunk::Kind, link::Link, node::Node};
 
 const ENTRY_HEADER_BYTES: usize = 7;
 
@@ -47,7 +44,7 @@ impl Place {
     #[inline]
     pub(super) fn advance<'a>(&mut self, bucket: &'a Node) -> Option<Entry<'a>> {
         let (&[k0, k1, v0, v1, v2, v3, links], rest) =
-            bucket.body[self.byte..].split_first_chunk()?;
+            bucket.body()[self.byte..].split_first_chunk()?;
         let (key, rest) = rest.split_at_checked(u16::from_le_bytes([k0, k1]).into())?;
         let bytes = rest.get(..u32::from_le_bytes([v0, v1, v2, v3]) as usize)?;
         let links = bucket.links()[self.link..].get(..links.into())?;
@@ -65,7 +62,7 @@ impl Place {
         body: &mut Vec<u8>,
         links: &mut Vec<Link>,
     ) {
-        body.extend_from_slice(&from.body[self.byte..end.byte]);
+        body.extend_from_slice(&from.body()[self.byte..end.byte]);
         if self.link < end.link {
             links.extend_from_slice(&from.links()[self.link..end.link]);
         }
@@ -81,7 +78,7 @@ pub(super) fn entries(bucket: &Node) -> impl Iterator<Item = Entry<'_>> {
 pub(crate) fn is_well_formed(bucket: &Node) -> bool {
     let mut place = Place::default();
     while place.advance(bucket).is_some() {}
-    place.byte > 0 && (place.byte, place.link) == (bucket.body.len(), bucket.links().len())
+    place.byte > 0 && (place.byte, place.link) == (bucket.body().len(), bucket.links().len())
 }
 
 #[inline]

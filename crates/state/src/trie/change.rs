@@ -7,11 +7,7 @@ use super::{
     bucket::{self, Entry, Place},
     compare, slot,
 };
-use crate::{
-    MAX_VALUE_BYTES, Result, StateError, check_size,
-    chunk::Kind,
-    node::{Link, Node},
-};
+use crate::{MAX_VALUE_BYTES, Result, StateError, check_size, chunk::Kind, link::Link, node::Node};
 
 /// Given a key's number and its bytes so far, adds its new bytes to the buffer. It gives `None`
 /// if it cannot read the old ones.

@@ -9,7 +9,7 @@ use super::{
     change::{Change, by_slot},
     update::Updater,
 };
-use crate::{Result, node::Link};
+use crate::{Result, link::Link};
 
 /// Bounds the recursion. Only keys that were chosen for it lie deeper.
 pub(super) const MOST_LEVELS: usize = 16;
@@ -29,17 +29,18 @@ impl Updater<'_> {
         };
         let own = link.unshared().filter(|_| levels > 0);
         let Some((node, hash)) =
-            own.filter(|(node, _)| Branch::of(node).is_some_and(|it| keeps_slots(&it)))
+            own.filter(|(node, _)| Branch::of_parent(node).is_some_and(|it| keeps_slots(&it)))
         else {
             return Ok(self.apply(link, changes)?.map(|changed| {
                 *link = changed.link;
                 (changed.before, changed.after)
             }));
         };
-        let Branch { depth, slots, totals: before, .. } = Branch::of(node).expect("it is one");
+        let Branch { depth, slots, totals: before, .. } =
+            Branch::of_parent(node).expect("it is one");
         let mut after = None;
         for (slot, group) in by_slot(changes, depth) {
-            let child = &mut node.links_mut()[branch::position(slots, slot)];
+            let child = &mut node.links[branch::position(slots, slot)];
             if let Some((was, is)) = self.apply_in_place(child, group, levels - 1)? {
                 after = Some(after.unwrap_or(before) + is - was);
             }
@@ -48,7 +49,7 @@ impl Updater<'_> {
         hash.take();
         branch::set_totals(node, after, &mut self.scratch);
         if after.fits_bucket() {
-            self.children.extend_from_slice(node.links());
+            self.children.extend_from_slice(&node.links);
             *link = self.join(changes[0].key(), depth, after, slots)?;
         }
         Ok(Some((before, after)))

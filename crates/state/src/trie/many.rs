@@ -10,10 +10,7 @@ use super::{
     bucket::{self, Entry},
     by_slot, compare, slot,
 };
-use crate::{
-    Result, Store,
-    node::{Link, Node},
-};
+use crate::{Result, Store, link::Link, node::Node};
 
 /// Enough to keep the memory busy, and few enough that their buckets stay in the nearest caches.
 const WINDOW_KEYS: usize = 128;
@@ -49,7 +46,6 @@ pub(crate) fn find<K: AsRef<[u8]>>(
             for (link, range) in links {
                 below.push((store.load_tree(link)?, range));
             }
-            below.iter().for_each(|(node, _)| node.warm_content());
             level.clear();
             std::mem::swap(&mut level, &mut below);
         }

@@ -5,7 +5,7 @@
 use std::cmp::Ordering::{Greater, Less};
 
 use super::{branch::Branch, bucket, change::Change, update::update};
-use crate::{Result, Store, node::Link};
+use crate::{Result, Store, link::Link};
 
 /// The root without the keys from `from` up to `to`, or `None` if there are none.
 pub(crate) fn remove(

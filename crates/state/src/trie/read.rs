@@ -13,10 +13,7 @@ use super::{
     bucket::{self, Entry, Place},
     shared_nibbles, slot,
 };
-use crate::{
-    chunk::Kind,
-    node::{Link, Node},
-};
+use crate::{chunk::Kind, link::Link, node::Node};
 
 pub(crate) fn totals(node: &Node) -> Totals {
     Branch::of(node).map_or_else(|| bucket::totals(bucket::entries(node)), |branch| branch.totals)
@@ -87,7 +84,7 @@ impl Finder {
 
     /// The entry of the key that the path leads to.
     pub(crate) fn entry(&self, key: &[u8]) -> Option<Entry<'_>> {
-        let bucket = Some(self.last()).filter(|node| node.kind == Kind::Bucket)?;
+        let bucket = Some(self.last()).filter(|node| node.kind() == Kind::Bucket)?;
         // Neighbours start alike, so their ends tell them apart soonest.
         bucket::entries(bucket).find(|entry| entry.key.last() == key.last() && entry.key == key)
     }
@@ -107,12 +104,12 @@ impl Finder {
         let first = self.path.partition_point(|(chosen_by, _)| Some(*chosen_by) <= shared);
         self.path[first..]
             .iter()
-            .map(|(_, node)| (node.body.len() + 32 * node.links().len()) as u64)
+            .map(|(_, node)| (node.body().len() + 32 * node.links().len()) as u64)
     }
 
     /// The branches on the path.
     pub(crate) fn depth(&self) -> usize {
-        self.path.len() - usize::from(self.last().kind == Kind::Bucket)
+        self.path.len() - usize::from(self.last().kind() == Kind::Bucket)
     }
 
     fn last(&self) -> &Node {

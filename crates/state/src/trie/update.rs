@@ -14,11 +14,7 @@ use super::{
     in_place::MOST_LEVELS,
     shared_nibbles, slot,
 };
-use crate::{
-    Result, Store, fork,
-    hashing::Batch,
-    node::{Link, Node},
-};
+use crate::{Result, Store, fork, hashing::Batch, link::Link, node::Node};
 
 /// A subtree that changed.
 pub(super) struct Changed {
@@ -116,7 +112,7 @@ impl<'s> Updater<'s> {
     fn make(&mut self, node: Node) -> Link {
         let Some(batch) = &mut self.unhashed else { return self.store.make(node) };
         let link = self.store.make(node.clone());
-        if let Link::Made(cell) = &link {
+        if let Some(cell) = link.cell() {
             let depth = Branch::of(&node).map_or(usize::MAX, |branch| branch.depth);
             batch.add(depth, cell.clone(), node);
         }
@@ -150,7 +146,7 @@ impl<'s> Updater<'s> {
 
     /// Loads the children that will change, all together, so that their cache misses overlap.
     fn load_children(&mut self, rewrite: &Rewrite<'_>) -> Result<()> {
-        let (old, first) = (rewrite.old_branch(), self.loaded.len());
+        let old = rewrite.old_branch();
         let (mut children, mut count) = ([&EMPTY; SLOTS], 0);
         for (slot, _) in by_slot(rewrite.rest, rewrite.depth) {
             (children[count], count) = (rewrite.old_child(&old, slot), count + 1);
@@ -159,7 +155,6 @@ impl<'s> Updater<'s> {
         for child in children[..count].iter().rev() {
             self.loaded.push(self.store.load_tree(child)?);
         }
-        self.loaded[first..].iter().for_each(Node::warm_content);
         Ok(())
     }
 
@@ -172,11 +167,9 @@ impl<'s> Updater<'s> {
     ) -> Result<Option<Changed>> {
         node.links().iter().for_each(Link::warm);
         let Some(branch) = Branch::of(&node) else {
-            let changed = self.apply_to_bucket(&node, changes)?;
-            return Ok(changed.inspect(|_| self.store.superseded(&link)));
+            return self.apply_to_bucket(&node, changes);
         };
         if matches!(changes, [Change::RemoveBranch { depth, .. }] if *depth == branch.depth) {
-            self.store.superseded_whole(&link);
             let (before, after) = (branch.totals, Totals::default());
             return Ok(Some(Changed { link: Link::EMPTY, before, after }));
         }
@@ -203,7 +196,6 @@ impl<'s> Updater<'s> {
 
     fn leave(&mut self, rewrite: Rewrite<'_>) -> Result<Option<Changed>> {
         let (Some(after), old) = (rewrite.after, rewrite.old_branch()) else { return Ok(None) };
-        self.store.superseded(&rewrite.old.0);
         let replaced = self.replaced.drain(rewrite.first_replaced..);
         let mut left =
             replaced.as_slice().iter().fold(rewrite.old_slots(&old), |all, (at, _)| all | 1 << at);

@@ -67,15 +67,16 @@ fn a_checkpoint_writes_only_chunks_that_are_not_on_disk() {
 fn removing_a_range_reads_only_its_ends() {
     let disk = MemDisk::new();
     let store = Store::new(Arc::new(disk.clone()), Options::default()).unwrap();
-    let tree = accounts(&store);
+    let mut tree = accounts(&store);
     store.checkpoint(&[&tree]).unwrap();
     let whole = store.stats().cached_bytes;
 
-    tree.clone().remove_range(&[], None).unwrap();
+    let root = tree.root();
+    tree.remove_range(&[], None).unwrap();
     assert_eq!(store.stats().cached_bytes, 0, "what is removed leaves the cache");
 
     let store = Store::new(Arc::new(disk.crash(0)), Options::default()).unwrap();
-    let mut tree = store.open(tree.root()).unwrap();
+    let mut tree = store.open(root).unwrap();
     tree.remove_range(&5u32.to_be_bytes(), Some(&49_990u32.to_be_bytes())).unwrap();
     assert!(store.stats().cached_bytes < whole / 20);
     let keys = tree.iter().map(|entry| entry.unwrap().0);
