@@ -73,13 +73,18 @@ fn by_slot<T>(
     items.chunk_by(move |a, b| slot(a) == slot(b)).map(move |group| (slot(&group[0]), group))
 }
 
-/// The order of two keys. The first word mostly decides it, without a call.
+/// The order of two keys. Whole words mostly decide it, without a call.
 #[inline]
-pub(crate) fn compare(a: &[u8], b: &[u8]) -> Ordering {
-    match (a.first_chunk(), b.first_chunk()) {
-        (Some(&x), Some(&y)) if x != y => u64::from_be_bytes(x).cmp(&u64::from_be_bytes(y)),
-        _ => a.cmp(b),
+pub(crate) fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
+    while let (Some((&x, rest_a)), Some((&y, rest_b))) =
+        (a.split_first_chunk(), b.split_first_chunk())
+    {
+        if x != y {
+            return u64::from_be_bytes(x).cmp(&u64::from_be_bytes(y));
+        }
+        (a, b) = (rest_a, rest_b);
     }
+    a.iter().cmp(b)
 }
 
 /// How many leading nibbles `a` and `b` share.

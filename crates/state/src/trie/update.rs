@@ -12,9 +12,13 @@ use super::{
     bucket::{self, Entry},
     change::{Change, Spliced, by_slot, splice},
     in_place::MOST_LEVELS,
+    many::{Descent, WINDOW_KEYS},
     shared_nibbles, slot,
 };
 use crate::{Result, Store, fork, hashing::Batch, link::Link, node::Node};
+
+/// Fewer changes than this have too few paths to gain by fetching them together.
+const LEAST_WARMED: usize = 4;
 
 /// A subtree that changed.
 pub(super) struct Changed {
@@ -128,14 +132,27 @@ impl<'s> Updater<'s> {
 
     pub(super) fn apply(&mut self, link: &Link, changes: &[Change<'_>]) -> Result<Option<Changed>> {
         let mut path = Vec::new();
-        let old = (link.clone(), self.store.load_tree(link)?);
-        let mut changed = self.enter(old, changes, &mut path)?;
+        let root = self.store.load_tree(link)?;
+        let (mut descent, mut warmed) = (Descent::default(), 0);
+        // Before a small subtree is entered, its paths and those that follow are fetched together.
+        let mut warm = |group: &[Change<'_>]| {
+            let start = group.first().and_then(|first| changes.element_offset(first)).unwrap_or(0);
+            let end = changes.len().min(start + WINDOW_KEYS);
+            if changes.len() >= LEAST_WARMED && (warmed + 1..=end).contains(&(start + group.len()))
+            {
+                descent.warm(&root, &changes[warmed.max(start)..end]);
+                warmed = end;
+            }
+        };
+        warm(changes);
+        let mut changed = self.enter((link.clone(), root.clone()), changes, &mut path)?;
         while let Some(rewrite) = path.last_mut() {
             self.record(rewrite, rewrite.slot, changed);
             changed = if let Some((slot, group)) = by_slot(rewrite.rest, rewrite.depth).next() {
                 (rewrite.slot, rewrite.rest) = (slot, &rewrite.rest[group.len()..]);
                 let child = rewrite.old_child(&rewrite.old_branch(), slot).clone();
                 let node = self.loaded.pop().expect("entering the branch loaded it");
+                warm(group);
                 self.enter((child, node), group, &mut path)?
             } else {
                 self.leave(path.pop().expect("it is the last"))?
