@@ -20,6 +20,7 @@ use marrowgate_types::{Address, BadGenesis, Epochs, Genesis, SecretKey};
 
 pub(crate) use self::marks::keep_marks_synced;
 use crate::backup::{RESTORE_MARK, UNFINISHED_MARK};
+use crate::memory::most_cache_bytes;
 use crate::{DEVNET_NAME, Settings};
 
 /// The version of everything under `data`. A release that changes any layout there raises it.
@@ -244,6 +245,7 @@ impl Home {
         let mut config = Config::new(genesis, key, marrowgate_keyfile::generate().seed());
         config.settings = settings.chain.clone();
         config.settings.archive.get_or_insert(kept_all && settings.chain.keep_blocks.is_none());
+        config.settings.cache_bytes = settings.chain.cache_bytes.min(most_cache_bytes());
         Ok(config)
     }
 

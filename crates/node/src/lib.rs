@@ -5,6 +5,7 @@ mod assign;
 mod backup;
 mod crash;
 mod home;
+mod memory;
 mod runtime;
 mod settings;
 

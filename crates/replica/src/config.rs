@@ -150,7 +150,7 @@ pub struct Settings {
     pub checkpoint_blocks: u64,
     /// State is also written when this much of it has changed, or half as much has been logged.
     pub checkpoint_bytes: u64,
-    /// The memory for state that is also on disk.
+    /// The most memory for state that is also on disk, or that has borrowed its room.
     pub cache_bytes: u64,
     /// The encoded size of the transactions of each kind, ordinary or waiting, that may await a block.
     pub pool_bytes: u64,
@@ -172,7 +172,7 @@ impl Default for Settings {
             keep_blocks: None,
             checkpoint_blocks: 64,
             checkpoint_bytes: 96 << 20,
-            cache_bytes: 192 << 20,
+            cache_bytes: 3 << 30,
             pool_bytes: 128 << 20,
             max_followers: 3,
             sync_gap_blocks: 1_000,

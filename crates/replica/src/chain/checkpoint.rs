@@ -27,6 +27,8 @@ const SMALL_BLOCK_BYTES: u64 = 2 << 20;
 const MOST_TIMES_AS_MUCH: u64 = 4;
 /// Blocks wait for a checkpoint that has fallen behind by twice as much, but never for less than this.
 const LEAST_BACKLOG_BYTES: u64 = 128 << 20;
+/// An extension takes about as long to replay as this many changed bytes for each millisecond of a slot.
+const EXTENSION_BYTES_PER_MS: u64 = 700;
 
 pub(super) struct Checkpoints {
     manifest: CheckpointList,
@@ -36,6 +38,8 @@ pub(super) struct Checkpoints {
     pruning: bool,
     /// What a restart would replay, counted as changed bytes.
     logged_bytes: u64,
+    /// The same for the extensions of those blocks.
+    extended_bytes: u64,
     /// The size of the last block's batches. One small block among large ones only halves it.
     block_bytes: u64,
     /// Whether the state has changed since its size was last looked at.
@@ -60,6 +64,7 @@ impl Checkpoints {
             writing: false,
             pruning: false,
             logged_bytes,
+            extended_bytes: 0,
             block_bytes: 0,
             moved: false,
             most_backlog_bytes: backlog_bytes.max(LEAST_BACKLOG_BYTES),
@@ -76,6 +81,8 @@ impl Checkpoints {
 
     pub(super) fn count(&mut self, block: &LoggedBlock, params: &Params) {
         self.logged_bytes += replay_bytes(&block.batches, params);
+        let extended_ms = u64::from(block.block.extensions) * params.block_time_ms;
+        self.extended_bytes += extended_ms * EXTENSION_BYTES_PER_MS;
         self.block_bytes = HeldBatch::total_bytes(&block.batches).max(self.block_bytes / 2);
         self.moved = true;
     }
@@ -110,7 +117,8 @@ impl Chain {
             return;
         }
         let Some(plan) = self.plan_checkpoint(settings, leased) else { return };
-        (self.checkpoints.writing, self.checkpoints.logged_bytes) = (true, 0);
+        self.checkpoints.writing = true;
+        (self.checkpoints.logged_bytes, self.checkpoints.extended_bytes) = (0, 0);
         let (disk, store) = (disk.clone(), self.ledger.store().clone());
         let blocks = blocks.clone();
         let write = move || {
@@ -131,7 +139,8 @@ impl Chain {
     }
 
     fn plan_checkpoint(&mut self, settings: &Settings, leased: Option<Height>) -> Option<Plan> {
-        let Checkpoints { manifest, logged_bytes, block_bytes, moved, .. } = &mut self.checkpoints;
+        let Checkpoints { manifest, logged_bytes, extended_bytes, block_bytes, moved, .. } =
+            &mut self.checkpoints;
         let period = settings.checkpoint_blocks.max(1);
         let (finalized, confirmed) = (self.tree.trunk.finalized(), self.tree.trunk.confirmed());
         let (final_height, height) = (finalized.block.height.0, confirmed.block.height.0);
@@ -139,8 +148,11 @@ impl Chain {
         let passing = DIRTY_PER_BLOCK_BYTE * block_bytes.saturating_sub(SMALL_BLOCK_BYTES);
         let most_dirty =
             most_bytes + passing.min(most_bytes.saturating_mul(MOST_TIMES_AS_MUCH - 1));
+        // Long work that has changed much is slow to replay, even where the cache has room for it.
+        let store = self.ledger.store();
+        let extended_bytes = if store.dirty_bytes() >= most_dirty { *extended_bytes } else { 0 };
         let heavy = std::mem::take(moved)
-            && (self.ledger.store().dirty_bytes() >= most_dirty || *logged_bytes >= most_bytes);
+            && (store.excess_bytes() >= most_dirty || *logged_bytes + extended_bytes >= most_bytes);
         let lagging = height > final_height + USUAL_LEAD_BLOCKS;
         let new_period = final_height / period > manifest.final_height().0 / period;
         let save_confirmed = lagging && (heavy || height >= manifest.height().0 + period);

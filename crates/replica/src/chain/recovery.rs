@@ -237,7 +237,7 @@ fn replay(
         bytes += replay_bytes(&batches, state.params());
         let state = run(ledger, &state, &block, &batches, reference)?;
         // Only a start without a checkpoint replays enough to matter.
-        if ledger.store().dirty_bytes() > 2 * settings.checkpoint_bytes {
+        if ledger.store().excess_bytes() > 2 * settings.checkpoint_bytes {
             ledger.store().checkpoint(&[state.tree()])?;
         }
         let certificate =
