@@ -12,7 +12,7 @@ use std::{
 };
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_types::Hash;
+use marrowgate_types::{Hash, hash_each};
 use parking_lot::Mutex;
 
 use crate::{
@@ -200,11 +200,44 @@ impl Store {
     }
 
     fn read(&self, cell: &Arc<Cell>, want: Want) -> Result<Node> {
-        let Shared { packs, cache, dirty, .. } = &*self.0;
-        let hash = cell.known_hash();
-        let found = packs.get(hash)?.ok_or_else(|| packs.damaged(hash))?;
-        let node = Node::decode(&found.bytes).ok_or(StateError::Malformed(hash))?;
-        Ok(cache.offer(cell, node, want, dirty))
+        let (packs, hash) = (&self.0.packs, cell.known_hash());
+        self.offer(cell, &packs.get(hash)?.ok_or_else(|| packs.damaged(hash))?.bytes, want)
+    }
+
+    /// `bytes` must have been found to match the cell's hash.
+    fn offer(&self, cell: &Arc<Cell>, bytes: &[u8], want: Want) -> Result<Node> {
+        let node = Node::decode(bytes).ok_or_else(|| StateError::Malformed(cell.known_hash()))?;
+        Ok(self.0.cache.offer(cell, node, want, &self.0.dirty))
+    }
+
+    /// What [`Self::load_tree`] gives for each of `links`. Their misses of the processor's cache
+    /// overlap, and those that must be read from the packs are hashed side by side.
+    pub(crate) fn load_trees(&self, links: &[&Link]) -> Result<Vec<Node>> {
+        let in_memory = |link: &&Link| {
+            let cell = link.cell()?;
+            let node = cell.node()?;
+            cache::touch(cell, &node);
+            Some(node)
+        };
+        links.iter().for_each(|link| link.warm());
+        links.iter().for_each(|link| link.warm_content());
+        let mut nodes = Vec::from_iter(links.iter().map(in_memory));
+        let absent = links.iter().zip(&mut nodes).filter(|(_, node)| node.is_none());
+        let read = Vec::from_iter(absent.filter_map(|(link, node)| {
+            let cell = link.cell()?;
+            Some((cell, node, self.0.packs.only_candidate(cell.known_hash())?))
+        }));
+        let hashes = hash_each(&Vec::from_iter(read.iter().map(|(.., bytes)| &bytes[..])));
+        for ((cell, node, bytes), hash) in read.into_iter().zip(hashes) {
+            if hash == cell.known_hash() {
+                *node = Some(self.offer(cell, &bytes, Want::ByKey)?);
+            }
+        }
+        // Anything unusual, such as damage, is left to the plain way.
+        let finish = |(link, node): (&&Link, Option<Node>)| {
+            node.map_or_else(|| self.load_tree(link), of_tree)
+        };
+        links.iter().zip(nodes).map(finish).collect()
     }
 
     /// Has the cache give up the room that new dirty chunks have borrowed.

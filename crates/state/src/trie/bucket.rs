@@ -40,6 +40,10 @@ pub(super) struct Place {
 }
 
 impl Place {
+    pub(super) fn end_of(bucket: &Node) -> Self {
+        Self { byte: bucket.body().len(), link: bucket.links().len() }
+    }
+
     /// Steps over the next entry and returns it.
     #[inline]
     pub(super) fn advance<'a>(&mut self, bucket: &'a Node) -> Option<Entry<'a>> {

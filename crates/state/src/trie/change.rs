@@ -54,7 +54,8 @@ pub(super) fn by_slot<'c>(
     super::by_slot(changes, move |change| slot(change.key(), depth))
 }
 
-/// A bucket after its changes, and the totals of its entries before and after.
+/// A bucket after its changes, and the totals of its entries before and after. If the two are the
+/// same, both may leave out the entries after the last change.
 pub(super) struct Spliced {
     /// It may be empty, or hold more than a bucket may.
     pub(super) node: Node,
@@ -115,11 +116,14 @@ pub(super) fn splice(
     if !differs {
         return Ok(None);
     }
-    while let Some(entry) = next {
+    // Where the totals stay, as they do when a balance changes, the bucket keeps its shape.
+    while added != removed
+        && let Some(entry) = next
+    {
         before = before + entry.totals();
         next = ahead.advance(old);
     }
-    copied.copy_until(ahead, old, body, &mut links);
+    copied.copy_until(Place::end_of(old), old, body, &mut links);
     let node = Node::new(Kind::Bucket, body, links.into_iter());
     Ok(Some(Spliced { node, before, after: before + added - removed }))
 }

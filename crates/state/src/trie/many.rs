@@ -3,7 +3,7 @@
 //! A lookup is a chain of loads that miss the processor's cache, each of which waits for the last.
 //! So a window of keys goes down together, a level at a time, and their misses overlap.
 
-use std::{convert::Infallible, ops::Range};
+use std::ops::Range;
 
 use super::{
     branch::Branch,
@@ -24,10 +24,9 @@ pub(crate) fn find<K: AsRef<[u8]>>(
     keys: &[K],
     mut visit: impl FnMut(usize, Entry<'_>),
 ) -> Result<()> {
-    let (root, mut descent) = (store.load_tree(root)?, Descent::default());
+    let root = store.load_tree(root)?;
     for (keys, start) in keys.chunks(WINDOW_KEYS).zip((0..).step_by(WINDOW_KEYS)) {
-        let load = |link: &Link| store.load_tree(link).map(Some);
-        descent.run(&root, keys, K::as_ref, load, |node, range| {
+        descend(store, &root, keys, K::as_ref, |node, range| {
             if node.kind() == Kind::Bucket {
                 let start = start + range.start;
                 search(node, &keys[range], |at, entry| visit(start + at, entry));
@@ -37,55 +36,41 @@ pub(crate) fn find<K: AsRef<[u8]>>(
     Ok(())
 }
 
-/// The chunks at one level and at the next, each with the keys that have come to it.
-#[derive(Default)]
-pub(super) struct Descent {
-    level: Vec<(Node, Range<usize>)>,
-    below: Vec<(Node, Range<usize>)>,
+/// Fetches what `changes` will copy: the chunks on their paths, and the cells of those chunks' children.
+pub(super) fn warm(store: &Store, root: &Node, changes: &[Change<'_>]) -> Result<()> {
+    let warm = |node: &Node, _| node.links().iter().for_each(Link::warm);
+    descend(store, root, changes, |change| change.key(), warm)
 }
 
-impl Descent {
-    /// Has the processor fetch what `changes` will copy, as far as that is in memory: the chunks on
-    /// their paths, and the cells of those chunks' children.
-    pub(super) fn warm(&mut self, root: &Node, changes: &[Change<'_>]) {
-        let load = |link: &Link| Ok::<_, Infallible>(link.cell().and_then(|cell| cell.node()));
-        let warm = |node: &Node, _| node.links().iter().for_each(Link::warm);
-        let Ok(()) = self.run(root, changes, |change| change.key(), load, warm);
-    }
-
-    /// Shows `visit` each chunk that `items` pass. A path ends where `load` gives nothing.
-    fn run<T, E>(
-        &mut self,
-        root: &Node,
-        items: &[T],
-        key: impl Fn(&T) -> &[u8] + Copy,
-        load: impl Fn(&Link) -> Result<Option<Node>, E>,
-        mut visit: impl FnMut(&Node, Range<usize>),
-    ) -> Result<(), E> {
-        let Self { level, below } = self;
-        level.push((root.clone(), 0..items.len()));
-        while !level.is_empty() {
-            let mut links = Vec::with_capacity(items.len());
-            for (node, range) in &*level {
-                visit(node, range.clone());
-                let Some(branch) = Branch::of(node) else { continue };
-                let mut from = range.start;
-                let slot = |item: &T| slot(key(item), branch.depth);
-                for (slot, group) in by_slot(&items[range.clone()], slot) {
-                    let child = branch.child(slot).inspect(|link| link.warm());
-                    links.extend(child.map(|link| (link, from..from + group.len())));
-                    from += group.len();
+/// Shows `visit` each chunk that the keys of `items` pass, with the items that have come to it.
+fn descend<T>(
+    store: &Store,
+    root: &Node,
+    items: &[T],
+    key: impl Fn(&T) -> &[u8] + Copy,
+    mut visit: impl FnMut(&Node, Range<usize>),
+) -> Result<()> {
+    let (mut nodes, mut ranges) =
+        (vec![root.clone()], Vec::from_iter(std::iter::once(0..items.len())));
+    while !nodes.is_empty() {
+        let (mut links, mut below) =
+            (Vec::with_capacity(items.len()), Vec::with_capacity(items.len()));
+        for (node, range) in nodes.iter().zip(ranges) {
+            visit(node, range.clone());
+            let Some(branch) = Branch::of(node) else { continue };
+            let mut from = range.start;
+            let slot = |item: &T| slot(key(item), branch.depth);
+            for (slot, group) in by_slot(&items[range], slot) {
+                if let Some(child) = branch.child(slot) {
+                    links.push(child);
+                    below.push(from..from + group.len());
                 }
+                from += group.len();
             }
-            links.iter().for_each(|(link, _)| link.warm_content());
-            for (link, range) in links {
-                below.extend(load(link)?.map(|node| (node, range)));
-            }
-            level.clear();
-            std::mem::swap(level, below);
         }
-        Ok(())
+        (nodes, ranges) = (store.load_trees(&links)?, below);
     }
+    Ok(())
 }
 
 /// Goes through the bucket once for each ascending run of `keys`.

@@ -31,7 +31,7 @@ const BUCKET_WEIGHT: u64 = 4096;
 const LEAST_WEIGHT: u64 = 128;
 
 /// The size of a set of entries.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Totals {
     pub(crate) count: u64,
     weight: u64,

@@ -12,10 +12,10 @@ use super::{
     bucket::{self, Entry},
     change::{Change, Spliced, by_slot, splice},
     in_place::MOST_LEVELS,
-    many::{Descent, WINDOW_KEYS},
+    many::{self, WINDOW_KEYS},
     shared_nibbles, slot,
 };
-use crate::{Result, Store, fork, hashing::Batch, link::Link, node::Node};
+use crate::{Result, StateError, Store, chunk::Kind, fork, hashing::Batch, link::Link, node::Node};
 
 /// Fewer changes than this have too few paths to gain by fetching them together.
 const LEAST_WARMED: usize = 4;
@@ -54,8 +54,6 @@ pub(crate) fn update_own(store: &Store, mut root: Link, changes: &[Change<'_>]) 
 pub(super) struct Updater<'s> {
     store: &'s Store,
     pub(super) scratch: Vec<u8>,
-    /// The children that the branches on the path have yet to change, the next one last.
-    loaded: Vec<Node>,
     /// The new children of each branch on the path, with their slots, in order.
     replaced: Vec<(usize, Link)>,
     /// The children of the branch that is being made.
@@ -104,9 +102,9 @@ static EMPTY: Link = Link::EMPTY;
 
 impl<'s> Updater<'s> {
     fn new(store: &'s Store, may_fork: bool, hashes: bool) -> Self {
-        let (scratch, loaded, replaced, children) = Default::default();
+        let (scratch, replaced, children) = Default::default();
         let unhashed = hashes.then(Batch::default);
-        Self { store, scratch, loaded, replaced, children, unhashed, may_fork }
+        Self { store, scratch, replaced, children, unhashed, may_fork }
     }
 
     fn finish(self) {
@@ -133,46 +131,37 @@ impl<'s> Updater<'s> {
     pub(super) fn apply(&mut self, link: &Link, changes: &[Change<'_>]) -> Result<Option<Changed>> {
         let mut path = Vec::new();
         let root = self.store.load_tree(link)?;
-        let (mut descent, mut warmed) = (Descent::default(), 0);
+        let (store, mut warmed) = (self.store, 0);
         // Before a small subtree is entered, its paths and those that follow are fetched together.
         let mut warm = |group: &[Change<'_>]| {
             let start = group.first().and_then(|first| changes.element_offset(first)).unwrap_or(0);
             let end = changes.len().min(start + WINDOW_KEYS);
             if changes.len() >= LEAST_WARMED && (warmed + 1..=end).contains(&(start + group.len()))
             {
-                descent.warm(&root, &changes[warmed.max(start)..end]);
+                many::warm(store, &root, &changes[warmed.max(start)..end])?;
                 warmed = end;
             }
+            Ok::<_, StateError>(())
         };
-        warm(changes);
+        warm(changes)?;
         let mut changed = self.enter((link.clone(), root.clone()), changes, &mut path)?;
         while let Some(rewrite) = path.last_mut() {
             self.record(rewrite, rewrite.slot, changed);
             changed = if let Some((slot, group)) = by_slot(rewrite.rest, rewrite.depth).next() {
                 (rewrite.slot, rewrite.rest) = (slot, &rewrite.rest[group.len()..]);
-                let child = rewrite.old_child(&rewrite.old_branch(), slot).clone();
-                let node = self.loaded.pop().expect("entering the branch loaded it");
-                warm(group);
-                self.enter((child, node), group, &mut path)?
+                warm(group)?;
+                let child = rewrite.old_child(&rewrite.old_branch(), slot);
+                let node = self.store.load_tree(child)?;
+                if node.kind() == Kind::Bucket {
+                    self.apply_to_bucket(&node, group)?
+                } else {
+                    self.enter((child.clone(), node), group, &mut path)?
+                }
             } else {
                 self.leave(path.pop().expect("it is the last"))?
             };
         }
         Ok(changed)
-    }
-
-    /// Loads the children that will change, all together, so that their cache misses overlap.
-    fn load_children(&mut self, rewrite: &Rewrite<'_>) -> Result<()> {
-        let old = rewrite.old_branch();
-        let (mut children, mut count) = ([&EMPTY; SLOTS], 0);
-        for (slot, _) in by_slot(rewrite.rest, rewrite.depth) {
-            (children[count], count) = (rewrite.old_child(&old, slot), count + 1);
-        }
-        children[..count].iter().for_each(|child| child.warm_content());
-        for child in children[..count].iter().rev() {
-            self.loaded.push(self.store.load_tree(child)?);
-        }
-        Ok(())
     }
 
     /// Changes a bucket at once, or adds a branch to `path`.
@@ -206,7 +195,6 @@ impl<'s> Updater<'s> {
         {
             self.apply_in_halves(&mut rewrite, middle)?;
         }
-        self.load_children(&rewrite)?;
         path.push(rewrite);
         Ok(None)
     }
