@@ -22,10 +22,13 @@ use crate::{
     link::Cell,
     memory::{Dirty, Held, Meter},
     node::Node,
+    trie::read::totals,
 };
 
 /// The room that is never lent, so that reads always have some.
 const UNLENT_BYTES: u64 = 256 << 20;
+/// A branch with no more entries than this lies just above its buckets.
+const NEAR_BUCKETS_ENTRIES: u64 = 512;
 /// How many cells are listed before the dead ones among them are first looked for.
 const LEAST_LISTED: usize = 1024;
 
@@ -34,9 +37,11 @@ const LEAST_LISTED: usize = 1024;
 pub(crate) enum Want {
     /// A key leads to it.
     ByKey,
-    /// A listing or a checkpoint passes it. Such a bucket is cached only while there is room, or
+    /// A listing passes it. A tree's lowest levels are then cached only while there is room, or
     /// one pass over a large tree would turn the whole cache over for nothing.
-    InPassing,
+    Listed,
+    /// A checkpoint has written it. The same holds for a bucket, unless it had borrowed its room.
+    Written,
 }
 
 pub(crate) struct Cache {
@@ -90,13 +95,15 @@ impl Cache {
     }
 
     fn admits(&self, node: &Node, want: Want, dirty: &Dirty) -> bool {
-        match (node.kind(), want) {
-            (Kind::Blob, _) => false,
-            (Kind::Branch, _) | (Kind::Bucket, Want::ByKey) => true,
-            (Kind::Bucket, Want::InPassing) => {
-                !node.links().is_empty() || self.bytes() < self.room_bytes(dirty) / 16 * 15
+        let is_needed = match want {
+            Want::ByKey => true,
+            Want::Listed => {
+                node.kind() == Kind::Branch && totals(node).count > NEAR_BUCKETS_ENTRIES
             }
-        }
+            // Its children would go with it.
+            Want::Written => !node.links().is_empty() || self.lent_bytes(dirty) > 0,
+        };
+        node.kind() != Kind::Blob && (is_needed || self.bytes() < self.room_bytes(dirty) / 16 * 15)
     }
 
     /// Offers it a chunk that was read from the packs, and gives the copy that is to be used.
@@ -114,11 +121,9 @@ impl Cache {
 
     /// Takes dirty chunks that have just become readable from the packs, and keeps those that it may.
     pub(crate) fn saved(&self, chunks: impl Iterator<Item = (Arc<Cell>, Node)>, dirty: &Dirty) {
-        // Those that have borrowed room keep it.
-        let want = if self.lent_bytes(dirty) > 0 { Want::ByKey } else { Want::InPassing };
         let mut kept = Vec::new();
         for (cell, node) in chunks {
-            let is_kept = self.admits(&node, want, dirty);
+            let is_kept = self.admits(&node, Want::Written, dirty);
             cell.save(is_kept.then(|| Held::new(node, &self.meter)));
             kept.extend(is_kept.then(|| Arc::downgrade(&cell)));
         }

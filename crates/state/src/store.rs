@@ -251,7 +251,7 @@ impl Store {
     }
 
     pub(crate) fn load_listed(&self, link: &Link) -> Result<Node> {
-        of_tree(self.load(link, Want::InPassing)?)
+        of_tree(self.load(link, Want::Listed)?)
     }
 
     /// Runs `work` as the only writer. If it fails, the packs may be in any state, so none follows.

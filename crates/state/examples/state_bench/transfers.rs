@@ -43,7 +43,7 @@ pub(crate) struct Args {
     blocks: u32,
     #[arg(long, default_value_t = 192)]
     cache_mib: u64,
-    /// A checkpoint is due at this much dirty state.
+    /// A checkpoint is due at this much dirty state, beyond what the cache lends room to.
     #[arg(long, default_value_t = 192)]
     dirty_mib: u64,
     #[arg(long, default_value_t = 1)]
@@ -155,7 +155,7 @@ impl Chain<'_> {
         self.spent.on("free", || self.versions.truncate(LIVE_VERSIONS));
         self.height += 1;
         let store = self.state.store();
-        let is_heavy = store.dirty_bytes() >= self.args.dirty_mib << 20;
+        let is_heavy = store.excess_bytes() >= self.args.dirty_mib << 20;
         if is_last || is_heavy || self.height.is_multiple_of(CHECKPOINT_BLOCKS) {
             self.spent.on("checkpoint", || store.checkpoint(&[&self.state]))?;
             let roots = store.roots();

@@ -166,3 +166,27 @@ fn read_errors_that_pass_cost_nothing_and_lasting_ones_a_sync() {
         }
     }
 }
+
+#[test]
+fn damage_is_the_same_fault_where_many_keys_are_read_or_changed_together() {
+    let disk = MemDisk::new();
+    let mut world = World::new(&open(&disk), 9);
+    world.advance(3000);
+    let accounts = Vec::from_iter(world.expected.iter().filter(|(key, _)| key.len() == 2));
+    let (keys, mut faults) = (Vec::from_iter(accounts.iter().map(|&(key, _)| key)), 0);
+    for offset in (100..16_000).step_by(397) {
+        let disk = disk.snapshot();
+        let mut tree = open(&disk).open(world.tree.root()).unwrap();
+        disk.spoil("state-00000000.pack", offset);
+        match tree.read_many(&keys, <[u8]>::to_vec) {
+            Ok(found) => assert!(found.iter().flatten().eq(accounts.iter().map(|it| it.1))),
+            Err(error) => {
+                assert!(matches!(error, StateError::Damaged(_)));
+                let removed = tree.update(keys.iter().map(|key| (key, None)));
+                assert!(matches!(removed, Err(StateError::Damaged(_))));
+                faults += 1;
+            }
+        }
+    }
+    assert!(faults > 5, "{faults}");
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use marrowgate_disk::MemDisk;
-use marrowgate_state::{Options, Store, Tree, Value};
+use marrowgate_state::{Options, Stats, Store, Tree, Value};
 
 use crate::world::{SMALL, World, open};
 
@@ -81,4 +81,49 @@ fn removing_a_range_reads_only_its_ends() {
     assert!(store.stats().cached_bytes < whole / 20);
     let keys = tree.iter().map(|entry| entry.unwrap().0);
     assert!(keys.eq((0..5u32).chain(49_990..50_000).map(|n| n.to_be_bytes())));
+}
+
+#[test]
+fn a_state_that_outgrows_the_cache_leaves_its_busy_chunks_there() {
+    let disk = MemDisk::new();
+    let options = Options { cache_bytes: 256 << 10, ..Options::default() };
+    let store = Store::new(Arc::new(disk.clone()), options).unwrap();
+    let tree = accounts(&store);
+    store.checkpoint(&[&tree]).unwrap();
+    let get = |n: u32| tree.get(&n.to_be_bytes());
+    for n in 0..50_000 {
+        get(7).unwrap().unwrap();
+        get(n * 7_919 % 50_000).unwrap().unwrap();
+        assert!(store.stats().cached_bytes <= options.cache_bytes);
+    }
+    assert_eq!(tree.iter().count(), 50_000);
+
+    disk.fail_reads("state-00000000.pack", 0..u64::MAX);
+    assert!(get(7).is_ok());
+    assert!((0..50_000).filter(|&n| get(n).is_err()).count() > 40_000);
+}
+
+#[test]
+fn dirty_trees_borrow_the_room_of_a_large_cache_and_blobs_do_not() {
+    const MIB: u64 = 1 << 20;
+    let options = Options { cache_bytes: 288 * MIB, ..Options::default() };
+    let store = Store::new(Arc::new(MemDisk::new()), options).unwrap();
+    let mut tree = store.tree();
+    let mut add_mib = |keys: std::ops::Range<u16>| {
+        let value = |n: u16| Value::new(n.to_be_bytes().repeat(MIB as usize * 8 / 17));
+        tree.update(keys.map(|n| (n.to_be_bytes(), Some(value(n))))).unwrap();
+        tree.clone()
+    };
+    let mib = || {
+        let Stats { cached_bytes, dirty_bytes, .. } = store.stats();
+        [cached_bytes, dirty_bytes, store.excess_bytes()].map(|bytes| (bytes + MIB / 2) / MIB)
+    };
+    store.checkpoint(&[&add_mib(0..280)]).unwrap();
+    assert_eq!(mib(), [280, 0, 0]);
+    add_mib(280..300);
+    assert!(matches!(mib(), [267..=268, 20, 0]), "{:?}", mib());
+    let _blob = store.blob(&vec![0; MIB as usize]).unwrap();
+    assert!(matches!(mib(), [267..=268, 21, 1]), "{:?}", mib());
+    add_mib(300..330);
+    assert!(matches!(mib(), [255..=256, 51, 19]), "{:?}", mib());
 }
