@@ -34,3 +34,51 @@ readers or recovery, and takes 2.3 to 2.8 µs on a quiet Zen 3, where release 0.
 | An arena that is changed in place, with an undo list and a log of rows | The least work: no copy, allocation or reference count | Only the newest version has its chunks. The final state, which every read, proof and checkpoint uses, is two blocks older, so its chunks would be rebuilt from undo lists under a lock that execution holds. Record dates and long calls keep versions for days. A state that outgrows memory needs today's store as well. Peers ask for chunks by hash, so those must be written anyway |
 | A branch and its buckets in one allocation, with changed rows laid over them | One allocation and one count for a changed branch | By arithmetic it moves 9 KB for a transfer, where copying buckets moves 8. Not built |
 | Immutable chunks, whose links point straight at them | Forks, snapshots, proofs, sync, recovery and every file stay as they are. One mechanism serves any size | It still copies each changed bucket, and counts references |
+
+**The third was built.** The files did not change, so every earlier home, backup and peer works as it did, and the tests of crashes and damage kept their meaning. It does not reach the arena: see
+[the misses](#the-misses).
+
+## The design
+
+- **A link points at a cell,** which has the chunk's hash and may hold the chunk. A checkpoint marks the cell as saved and leaves the chunk in it. So there is no table by hash, and a replaced chunk
+  is freed with the last version that has it. That is why the default cache could grow from 192 MiB to 3 GiB without a small node growing.
+- **The cache is a clock over weak pointers to cells.** Evicting a parent drops all below it, so a parent has three lives and a bucket one. Two `Store::open`s of one root no longer share memory.
+- **Dirty chunks of trees borrow the cache's room,** all but 256 MiB. Blobs do not, so frozen pages are written as often as before.
+- **Borrowing removed a bound on the restart.** A payout's work was bounded only by the memory that it dirtied. Extensions now count as work to replay, once as much has changed as used to force a checkpoint.
+- **The machine bounds the cache,** at half of its memory beyond 2 GiB. The other half is for the system's file cache and the allocator's waste.
+- **Blocks wait for a checkpoint that has fallen behind.** Nothing had bounded what changed while one was written, and checkpoints run at a low priority. This was found by reading, and no node was seen to die of it.
+- **Chunks that are read together are hashed together,** 128 keys at a time. One at a time, BLAKE3 was 19% of the profile of a state that did not fit.
+
+## What each change gained
+
+On a Zen 5 with 50 to 120 runnable threads on its 32 cores, at 10 million accounts with room for all of them. Runs in one row ran at the same time. Rows cannot be compared, since the load and the number of blocks differed.
+
+| Change | Before | After | Where |
+| --- | --- | --- | --- |
+| room for the state: the cache's size, and lending it | 20.4 | 6.6 | everywhere |
+| cells in place of the table, a branch in one allocation, and prefetching in place of loads | 6.4 | 5.1 | write 4.6 to 3.7, read 0.5 to 0.3, free 0.7 to 0.55 |
+| the same, for a token's transfer | 26.7 | 16.5 | |
+| fetching the paths of 128 changes together | 4.53 | 4.56 | nothing. Kept for the next row, which it makes possible |
+| hashing cold chunks together, with a cache of 192 MiB (one after the other) | 5.0 | 3.6 | the read alone |
+| leaving the rest of a bucket unparsed when its totals stay, and fewer clones | 5.68 | 5.70 | nothing. Kept, since it removed a stack |
+| huge pages | 4.56 | 4.14 | a tenth. Left off, as [before](state-store.md) |
+| prefetching a chunk's content on a single lookup | 16.5 | 17.0 | nothing. Dropped |
+
+**Wrong guesses.** I took the write for a chain of cache misses, and expected the window of 128 to halve it. The children of a branch were already fetched together, and what is left is spread thinly.
+A first version let a listing keep every branch that it passed. A branch with its 16 cells is 2 KB where it was 0.8, so one pass over a register emptied a small cache. A test caught that.
+
+At 400,000 a transfer in a block of 4,000 went from 6.9 to 4.5 µs, and in one of 100,000 from 1.0 to 0.9. A lone producer ran the first 150 s of dividend day three times with each store. It took 698, 697 and 648 MB
+before and 656, 604 and 625 after, on 0.3 cores. The waits of those runs were ruled by the machine's load, and say nothing.
+
+## The misses
+
+**A transfer takes about three times the arena's time.** On the busy machine the arena took 1.3 µs at 10 million, and this store 4.2 without checkpoints. No function is over 8% of the profile.
+
+| Share | Goes to | What would remove it |
+| --- | --- | --- |
+| 21% | the allocator, and the first write to each new chunk | a pool of dead buckets whose next ones are prefetched. Not built |
+| 12% | BLAKE3, of which a third is each chunk's last block, hashed alone | nothing in the library |
+| 12% | counting and freeing the 16 children of each copied branch | changing in place |
+| 13% | reaching chunks: a lock, a count and a cell before the bytes | changing in place |
+
+A design that gets the arena's time and keeps versions would share one buffer among all versions of a branch's buckets, change it in place, and leave old rows to the older versions. It was only reasoned.
