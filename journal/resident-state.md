@@ -46,6 +46,7 @@ readers or recovery, and takes 2.3 to 2.8 µs on a quiet Zen 3, where release 0.
 - **Dirty chunks of trees borrow the cache's room,** all but 256 MiB. Blobs do not, so frozen pages are written as often as before.
 - **Borrowing removed a bound on the restart.** A payout's work was bounded only by the memory that it dirtied. Extensions now count as work to replay, once as much has changed as used to force a checkpoint.
 - **The machine bounds the cache,** at half of its memory beyond 2 GiB. The other half is for the system's file cache and the allocator's waste.
+- **A backup keeps a small cache,** since it may run beside its node.
 - **Blocks wait for a checkpoint that has fallen behind.** Nothing had bounded what changed while one was written, and checkpoints run at a low priority. This was found by reading, and no node was seen to die of it.
 - **Chunks that are read together are hashed together,** 128 keys at a time. One at a time, BLAKE3 was 19% of the profile of a state that did not fit.
 
@@ -62,9 +63,11 @@ On a Zen 5 with 50 to 120 runnable threads on its 32 cores, at 10 million accoun
 | hashing cold chunks together, with a cache of 192 MiB (one after the other) | 5.0 | 3.6 | the read alone |
 | leaving the rest of a bucket unparsed when its totals stay, and fewer clones | 5.68 | 5.70 | nothing. Kept, since it removed a stack |
 | huge pages | 4.56 | 4.14 | a tenth. Left off, as [before](state-store.md) |
+| prefetching at all, at 5 million | 6.7 | 4.8 | read 0.76 to 0.32, write 4.8 to 3.6 |
+| [a pool of dead buckets](../experiments/spare-buckets/README.md), at 5 million | 4.8 | 4.7 | nothing, and the peak rose from 1.2 to 1.9 GB. Dropped |
 | prefetching a chunk's content on a single lookup | 16.5 | 17.0 | nothing. Dropped |
 
-**Wrong guesses.** I took the write for a chain of cache misses, and expected the window of 128 to halve it. The children of a branch were already fetched together, and what is left is spread thinly.
+**Wrong guesses.** I took the write for a chain of cache misses, and expected the window of 128 to halve it, and the pool to take off a fifth. The children of a branch were already fetched together, and what is left is spread thinly.
 A first version let a listing keep every branch that it passed. A branch with its 16 cells is 2 KB where it was 0.8, so one pass over a register emptied a small cache. A test caught that.
 
 At 400,000 a transfer in a block of 4,000 went from 6.9 to 4.5 µs, and in one of 100,000 from 1.0 to 0.9. A lone producer ran the first 150 s of dividend day three times with each store. It took 698, 697 and 648 MB
@@ -76,7 +79,7 @@ before and 656, 604 and 625 after, on 0.3 cores. The waits of those runs were ru
 
 | Share | Goes to | What would remove it |
 | --- | --- | --- |
-| 21% | the allocator, and the first write to each new chunk | a pool of dead buckets whose next ones are prefetched. Not built |
+| 21% | the allocator, and the first write to each new chunk | changing in place. A pool of dead buckets did not |
 | 12% | BLAKE3, of which a third is each chunk's last block, hashed alone | nothing in the library |
 | 12% | counting and freeing the 16 children of each copied branch | changing in place |
 | 13% | reaching chunks: a lock, a count and a cell before the bytes | changing in place |

@@ -95,11 +95,13 @@ impl Config {
 
     /// How backups are read and restored for this node.
     pub fn backup_setup(&self) -> archive::backup::Setup {
+        // A backup may run beside the node, whose own cache has taken what the machine can spare.
+        let cache_bytes = self.settings.cache_bytes.min(Options::default().cache_bytes);
         archive::backup::Setup {
             key: Some(self.key.address()),
             genesis: self.genesis.clone(),
             archive: self.archive_options(),
-            state: Options { cache_bytes: self.settings.cache_bytes, pack_bytes: self.pack_bytes },
+            state: Options { cache_bytes, pack_bytes: self.pack_bytes },
             checks_signatures: self.sign_votes,
         }
     }
