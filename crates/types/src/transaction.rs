@@ -53,6 +53,8 @@ const CANCEL_UNITS: Units = Units(200);
 const TOP_UP_UNITS: Units = Units(2_000);
 /// The same for reading and writing a member's keys.
 const KEYS_UNITS: Units = Units(20);
+/// The same for checking a new key, and for the rows of an account that is claimed.
+const KEY_CHANGE_UNITS: Units = Units(100);
 /// The same for each account that a board's order lists.
 const LISTED_UNITS: u64 = 200;
 /// Validating the most awkward module takes this many times as long as transfers of its size.
@@ -488,7 +490,7 @@ impl Transaction {
         for_keys
             + match &self.body.action {
                 Action::Transfer { .. } | Action::TransferWithMemo { .. } => self.size_units(),
-                Action::Keys(_) => self.size_units() + CANCEL_UNITS,
+                Action::Keys(_) => self.size_units() + KEY_CHANGE_UNITS,
                 Action::Guard { motion, .. } => {
                     self.size_units()
                         + TOP_UP_UNITS

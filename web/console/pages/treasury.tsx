@@ -135,7 +135,11 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
   );
   return (
     <>
-      <Heading title="Treasury" id={address} />
+      <Heading title="Treasury" id={address}>
+        <a class="button end" href={routes.join(address)}>
+          New or lost phone
+        </a>
+      </Heading>
       <Loaded from={books}>
         {([{ balance }, summary, officers, dividends, ballots]) => (
           <>
