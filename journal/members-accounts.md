@@ -56,6 +56,10 @@ Instead the state keeps the id of each transaction that a block has denied, and 
 An invitation's signature needs no state, so it is checked with the transactions' own, in batches and off the path of execution. Checking it in the ledger would have put one unbatched check into every claim.
 One producer held 10,000 claims a second with 0.61 cores, against 0.41 for plain transfers, and a 99th percentile of 1.2 s at 1 s blocks. It was not pinned to two cores, and no payout ran meanwhile.
 
+A claim first weighed 291 units, as a cancel does. That lets a default block of 2 s hold only 8,600 a second, so it now weighs 191, which still covers the 16 µs that it took to run.
+At 2 s blocks, beside a payout that held the fund's lock, one producer then took all of 10,000 claims a second for 30 s, with 0.66 cores and a 99th percentile of 2.5 s.
+An earlier run was pinned to two cores while the machine's load was 140. It fell behind, at 8,400 a second, and had used only 0.51 cores, so it probably shows the machine and not the node.
+
 Signing 400,000 links took 9.9 s and 36 MB, with 20 s of processor time: 50 µs a member. At that rate 25 million need 21 minutes of processor time. That was not run.
 
 ## The sponsor

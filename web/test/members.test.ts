@@ -122,7 +122,7 @@ for (const [member, hasPrf] of [
 
 test("a link that is cut, used, voided or expired says which", async (t) => {
   const device = await phone(t, await site(t), true);
-  const [voided, expired] = [await invite("cy"), await invite("di", "--expires", "1s")];
+  const [voided, expired] = [await invite("cy"), await invite("di", "--expires", "8s")];
   await board("void", "cy");
   const used = await invite("cy");
   const { oneTimeKey, account } = new Invitation(used);
@@ -141,7 +141,7 @@ test("a link that is cut, used, voided or expired says which", async (t) => {
 });
 
 test("a member adds a device, stops the board, and gets a new key when all is lost", async (t) => {
-  const [url, link] = [await site(t), await invite("ed", "--delay", "12s")];
+  const [url, link] = [await site(t), await invite("ed", "--delay", "20s")];
   const [first, second, third] = [
     await phone(t, url, true),
     await phone(t, url, false),

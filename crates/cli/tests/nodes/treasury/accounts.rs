@@ -138,7 +138,7 @@ fn a_member_keeps_their_account_through_a_new_device_and_a_lost_key_unless_they_
 fn a_board_of_two_invites_voids_and_takes_back_only_what_was_never_claimed() {
     let coop = Coop::open();
     let office = &coop.office;
-    let lapsing = coop.invite("001 002 --expires 1s");
+    let lapsing = coop.invite("001 002 --expires 8s");
     let [ann, bob] = ["ann", "bob"].map(|it| office.address(it));
     coop.board("officers", &format!("{ann} {bob} --threshold 2"));
     let second = || {
@@ -156,6 +156,8 @@ fn a_board_of_two_invites_voids_and_takes_back_only_what_was_never_claimed() {
     assert_eq!(office.run("bob", &coop.words("void", "004"))["decision"], "pending");
     assert_eq!(coop.board("void", "004")["decision"], "done");
     office.refuses("tablet", &claim(&links, "004"), "has voided");
+    let has_expired = || office.text(&coop.words("accounts", "")).0.contains("expired at");
+    support::until("the first links have expired", || has_expired().then_some(()));
     office.refuses("tablet", &claim(&lapsing, "001"), "has expired");
 
     office.refuses("ann", &coop.words("take-back", "003"), "has been claimed");
@@ -165,6 +167,57 @@ fn a_board_of_two_invites_voids_and_takes_back_only_what_was_never_claimed() {
     assert_eq!(office.balance(coop.treasury.parse().unwrap()), Amount(3 * COIN));
     assert_eq!(coop.history(&coop.account("002").to_string())[1], "-2 ");
     assert_eq!(coop.board("accounts", "")["claimed"], 1);
+    coop.audit();
+}
+
+#[test]
+fn thousands_are_invited_in_pages_and_their_money_is_taken_back_in_several_orders() {
+    let coop = Coop::open();
+    let rows = String::from_iter((5..=2_100).map(|id| format!("m{id},1\n")));
+    let import = coop.import(&format!("member,shares\n001,1\n002,1\n003,1\n004,1\n{rows}"));
+    coop.office.run("ann", &format!("{import} --members 2100 --total-shares 2100"));
+    coop.office.run("ann", &format!("transfer {} 2100", coop.treasury));
+    coop.board("dividend", "2100 --id second");
+    let invited = coop.board("invite", "--url https://pay.coop.example --expires 8s");
+    let links = invited["links"].as_array().unwrap();
+    assert_eq!((&invited["invited"], links.len()), (&json!(2_100), 2_100));
+    let last = links.last().unwrap();
+    coop.office.run(
+        "phone",
+        &format!("claim {}", coop.invite(last["member"].as_str().unwrap()).pop_first().unwrap().1),
+    );
+    let taken = support::until("the links have expired", || {
+        Some(coop.board("take-back", "--all")).filter(|it| it["accounts"] != 0)
+    });
+    assert_eq!(
+        (&taken["accounts"], &taken["taken_back"]),
+        (&json!(2_099), &json!(Amount(2_109 * COIN)))
+    );
+}
+
+#[test]
+fn the_board_sets_the_allowance_voids_a_batch_and_takes_the_sponsors_money_back() {
+    let coop = Coop::open();
+    let (office, account) = (&coop.office, coop.account("002"));
+    coop.board("sponsor", "2");
+    let voided = coop.board("invite", "--url https://pay.coop.example");
+    coop.board("void", &format!("--batch {}", voided["batch"].as_str().unwrap()));
+    office.refuses(
+        "phone",
+        &format!("claim {}", voided["links"][0]["link"].as_str().unwrap()),
+        "has voided",
+    );
+    coop.board("allowance", "0.00001 --period 1day");
+    let claimed = office.run("phone", &format!("claim {}", coop.invite("002")["002"]));
+    assert!(claimed["payer"].is_null() && office.balance(account) < Amount(2 * COIN));
+    coop.board("allowance", "1");
+    let [phone, tablet] = ["phone", "tablet"].map(|it| office.address(it));
+    let added = office.run("phone", &format!("account add-key {tablet} --account {account}"));
+    assert_eq!(added["payer"], json!(account.sponsor()));
+    let dropped = office.run("phone", &format!("account drop-key {phone} --account {account}"));
+    assert_eq!(dropped["keys"], json!([tablet]));
+    let left = office.balance(account.sponsor());
+    assert_eq!(coop.board("take-back", "--sponsor")["taken_back"], json!(left));
     coop.audit();
 }
 
