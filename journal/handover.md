@@ -33,7 +33,7 @@ version. Only builds with debug assertions contain it, and they use it only if `
 | Found by | Bug |
 | --- | --- |
 | reading | When a handover came, consensus took in its record again. By then that held a vote that was not yet saved, which it could then pass on. |
-| random faults | A handover was on disk only where its certificate had been made. That disk was wiped and the others restarted. Their records named an epoch that nobody could prove, so none counted as a witness and the chain stood still. Producers now save a handover before they act on it. |
+| random faults | A handover was on disk only where its certificate had been made. That disk was wiped and the others restarted. Their records named an epoch that nobody could prove, so none counted as a witness and the chain stood still. Producers now save a handover before they act on it. This was seen only in consensus's own tests: a directed run of whole nodes got through without that file too. |
 | the model check | With three producers becoming two, a wiped one had too few witnesses unless the leaver counted. That gave rule 5. |
 | the simulator | A leaver that was cut off during its handover took itself for a producer for ever, and nobody fed it. Peers now show it a final block of the new epoch. |
 | the simulator | A producer that was left alone held every piece of its history, and asked peers for them. |
@@ -62,4 +62,4 @@ No search has both a wiped disk and blocks in both epochs. Random runs in virtua
 | all 7 replaced, in 14 changes and 129 blocks, beside a payout to 240,000 | 0 | 2,173 ms | 0 |
 | a rolling restart, the trial rules and the profile `large`, beside a payout to 140,000 | 0 | 2,212 ms | 0 |
 
-Each of the 16 changes took effect one block after the block with its last approval.
+Each of the 16 changes took effect one block after the block with its last approval. So did the removal of a key that a thief's node was voting with, in a test of four producers.

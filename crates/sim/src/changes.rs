@@ -210,6 +210,10 @@ impl Run {
         self.cluster.nodes.iter_mut().for_each(|node| node.camp = node.side);
         for _ in 0..4 {
             self.pass_ms(self.cluster.slot_ms().max(500) * 2)?;
+            // A second removal would leave three, who survive no liar.
+            if self.cluster.seated().epoch() > committee.epoch() {
+                break;
+            }
             for (via, leaver) in [(honest[0], honest[2]), (honest[2], honest[0])] {
                 self.cluster.approve(&self.cluster.unseat(leaver), via);
             }

@@ -188,6 +188,31 @@ fn every_founder_is_replaced_and_the_genesis_alone_still_proves_everything() {
 }
 
 #[test]
+fn a_stolen_key_loses_its_seat_within_five_blocks_while_the_thief_uses_it() {
+    let mut net = Operators::start(4, 1, "300ms");
+    net.stop(3);
+    fs::copy(net.dir().join("3/key.json"), net.dir().join("4/key.json")).unwrap();
+    fs::remove_file(net.dir().join("4/card.json")).unwrap();
+    net.join(4, 0);
+    net.pay(4);
+    net.until_healthy(0);
+
+    let proposed = json(net.dir(), &net.chain(0, "propose --remove 3"));
+    let approve = format!("approve {}", text(&proposed["proposal"]));
+    json(net.dir(), &net.chain(1, &approve));
+    let last = json(net.dir(), &net.chain(2, &approve));
+    let status = format!("status {} --api {}", text(&last["id"]), net.api(2));
+    let approved = json(net.dir(), &status)["height"].as_u64().unwrap();
+    let first = net.show(2)["changes"][0]["first_height"].as_u64().unwrap();
+    println!("the key was out {} blocks after the last approval", first - approved);
+    assert!(first <= approved + 5);
+    net.pay(4);
+    assert_eq!(block_on(client(&net.api(4)).status()).unwrap().producer, None);
+    let steal = format!("chain propose --remove 0 --key 4/key.json --api {}", net.api(0));
+    assert!(refusal(net.dir(), &steal).contains("no seat"));
+}
+
+#[test]
 fn prices_the_pace_and_the_steward_change_and_a_bad_change_is_refused() {
     let net = Operators::start(4, 1, "200ms");
     let refused = |node, words: &str| refusal(net.dir(), &net.chain(node, words));

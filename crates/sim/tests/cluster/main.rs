@@ -13,6 +13,7 @@ mod followers;
 mod forks;
 mod freshness;
 mod halts;
+mod handovers;
 mod health;
 mod holders;
 mod messages;
