@@ -33,4 +33,8 @@ as soon as a call waited in another contract's line. It now follows a receipt's 
 
 ## Cost
 
-A swap of two tokens took 122 units with a token that uses `std`, against a target of 120. Each start pays for its module's size, and with the token built as `no_std` the swap is within the target.
+A swap of two tokens took 122 units with a token that uses `std`, against a target of 120. Each start pays for its module's size, and with the token built as `no_std` the swap takes 120.
+With the transaction's own units, its receipt shows 182.
+
+Three producers on one busy machine, at 2 s blocks, were sent 40,000 swaps at 2,500 a second. Each full block held 5,000, the last swap was final 1.9 s after it was sent,
+and both traders' balances were right. A swap took 32 µs of the executing thread. No higher rate was tried.

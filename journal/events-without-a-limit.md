@@ -15,4 +15,7 @@ Lifting the limit would have put them all in the landing block, which every node
 
 The log grows step by step, so the landing does no work for each event. The receipt keeps the first 16 KiB and a count of the rest, so a small call looks as it always did.
 
+One producer ran a call that paid interest to 400,000 holders, with an event for each, in 598 blocks. Its executing thread took a median of 8.1 ms of processor time for a block,
+and at most 17, over the last 200. The last two readings before it fell idle were 15.3 and 8.7 ms. So the landing does not stand out, but one run on a busy machine cannot show that it is within 20%.
+
 The price is that only an archive can list the rest, and that they come with no proof.

@@ -21,7 +21,15 @@ Floats are a feature of rules 4, so an older block that refused such a module st
 The specification's suite comes from a crate. Of what the interpreter accepts, it loads 1,028 modules, and checks 21,425 results and 2,341 traps.
 Each runs uncut, and again frozen and thawed after every instruction, which makes 17 million thaws. Generated modules with floats agree with wasmi under any cuts.
 
-Only x86-64 was tried. The slowest float instructions, such as those on subnormal numbers, were not timed against their prices.
+Floats do not make the slowest code any slower. Each of these loops was simulated three times for a million units, on a busy AMD machine:
+
+| Loop | Seconds |
+| --- | --- |
+| a random mix of cheap integer instructions, which was the slowest code known | 4.3 to 4.8 |
+| a random mix of roundings, `abs` and `neg` | 2.4 to 2.7 |
+| multiplication, division, square root or narrowing of subnormal numbers | 0.8 to 1.2 |
+
+Only that processor was tried. Some others take far longer over subnormal numbers, so time them again there.
 
 ## `std`
 

@@ -62,7 +62,13 @@ These are of three producers at the default budgets, over 400,000 rows. A separa
 Each is within four blocks of what its units alone would take, so the bound on pages cost these jobs next to nothing.
 In the ledger's test of 492 hostile calls of 2 MiB and 8 large ones, no block saves over 24 MB.
 
-Not measured: whether 2 cores lose a slot under those 500 calls, the latency of dividend day with eight calls of 100 MB, and how long a wiped producer takes to fetch a full pool.
+One real producer, held to 2 cores of a busy machine, ran 500 such calls with the whole pool claimed. It lost none of 150 slots of 2 s, and wrote 11.5 MB a block.
+Its executing thread took a median of 33 ms of processor time for a block, and at most 349 ms.
+
+A new follower fetched a state of 749 MB, with eight running calls of about 93 MB, and was ready in 25 s with the producer's root. That was over loopback.
+At 100 Mbit/s those bytes alone would take 60 s.
+
+Not measured: the latency of dividend day with eight calls of 100 MB, and how long a wiped producer takes to fetch a full pool at 100 Mbit/s.
 
 ## Left as it was
 
