@@ -10,12 +10,16 @@ import { Funds } from "./funds.ts";
 import { checkRecipient } from "./recipient.ts";
 import { refusalOf } from "./refusal.ts";
 import { transactionId } from "./transaction.ts";
-import { pause, type Transport } from "./transport.ts";
+import { pause, type Request, type Transport } from "./transport.ts";
 
 /** A call that waits or runs has blocks ahead of it, and many others may wait with it. */
 const LOOK_MS = { pending: 200, held: 1_000 };
 /** Looks at one that stays pending grow rarer: they are this share of its wait apart. */
 const LOOK_SHARE = 1 / 16;
+/** How long a node may hold a look at a pending transaction. That covers a slot and its votes. */
+const HOLD_MS = 3_000;
+/** A browser opens six connections to a node, so further waits on a page do not have theirs held. */
+const holds = { free: "document" in globalThis ? 3 : Number.POSITIVE_INFINITY };
 const MAX_REMEMBERED = 65_536;
 
 export interface WaitOptions {
@@ -88,12 +92,16 @@ export class Delivery {
     const path = transactionPath(id);
     const began = performance.now();
     let lastKnown = began;
+    let info: TransactionInfo | null = null;
     for (;;) {
-      let info: TransactionInfo | null;
+      const asked = performance.now();
+      const isOpen = Boolean(info?.waiting || info?.progress);
+      const grown = Math.min((asked - began) * LOOK_SHARE, LOOK_MS.held);
+      const gapMs = Math.max(LOOK_MS[isOpen ? "held" : "pending"], grown);
+      // Progress must show, and nothing is known yet of what another client has sent.
+      const holdMs = isOpen || !(info || resend) ? Math.ceil(gapMs) : HOLD_MS;
       try {
-        info = await unlessNotFound(
-          this.#http.request<TransactionInfo>(path, { query: LATEST, signal }),
-        );
+        info = await this.#look(path, level, holdMs, signal);
         if (info?.final) this.#settle(info);
         const ended = info?.status === "succeeded" || info?.status === "failed";
         if (info && ended && (info.final || level === "confirmed")) return info;
@@ -106,11 +114,22 @@ export class Delivery {
       }
       if (info) lastKnown = performance.now();
       else if (resend) await this.#resend(id, resend, lastKnown, signal);
-      const least = LOOK_MS[info?.waiting || info?.progress ? "held" : "pending"];
-      const grown = Math.min((performance.now() - began) * LOOK_SHARE, LOOK_MS.held);
-      await pause(Math.max(least, grown), signal).catch((error) =>
+      await pause(Math.max(0, asked + gapMs - performance.now()), signal).catch((error) =>
         Promise.reject(new OutcomeUnknown(id, error)),
       );
+    }
+  }
+
+  /** The status, as soon as a block of the level `until` changes it, or else after `holdMs`. */
+  async #look(path: string, until: Level, holdMs: number, signal?: AbortSignal) {
+    const ask = (request: Request) =>
+      unlessNotFound(this.#http.request<TransactionInfo>(path, { ...request, signal }));
+    if (holds.free === 0) return await ask({ query: LATEST });
+    holds.free -= 1;
+    try {
+      return await ask({ query: { ...LATEST, until, hold_ms: holdMs }, holdMs });
+    } finally {
+      holds.free += 1;
     }
   }
 

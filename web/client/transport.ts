@@ -41,6 +41,8 @@ export interface Request {
   signal?: AbortSignal;
   /** It runs a contract, which may take long. */
   slow?: boolean;
+  /** For how long the node may hold it. */
+  holdMs?: number;
   /** Its route takes no demands, because its answer cannot be out of date. */
   timeless?: boolean;
   /** Counts the attempts that a node may have acted on without saying so. */
@@ -150,8 +152,8 @@ export class Transport {
   }
 
   /** Returns when `node` seems unable to answer. */
-  async #supervise(node: Endpoint, { signal, slow }: Flight): Promise<void> {
-    const overdue = slow ? Number.POSITIVE_INFINITY : performance.now() + OVERDUE_MS;
+  async #supervise(node: Endpoint, { signal, slow, holdMs = 0 }: Flight): Promise<void> {
+    const overdue = slow ? Number.POSITIVE_INFINITY : performance.now() + OVERDUE_MS + holdMs;
     do await pause(CHECK_MS, signal);
     while (performance.now() < overdue && (await this.nodes.check(node)) !== null);
     signal.throwIfAborted();

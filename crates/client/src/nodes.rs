@@ -78,7 +78,8 @@ pub(crate) struct Nodes {
     pub(crate) acknowledged: Mutex<Acknowledged>,
     pub(crate) uplink: Mutex<Uplink>,
     crowd_http: reqwest::Client,
-    /// Places for submissions and for other requests. Streams and questions of health need none.
+    /// Places for submissions and for other requests. Streams, held requests and questions of health
+    /// need none.
     submissions: Semaphore,
     reads: Semaphore,
     /// The node that last refused a submission as busy, when it did, and its words.
@@ -119,11 +120,14 @@ impl Nodes {
     }
 
     /// Waits for a place for a request, and gives it with the connections to use.
-    pub(crate) async fn place(&self, submits: bool) -> (SemaphorePermit<'_>, &reqwest::Client) {
+    pub(crate) async fn place(
+        &self,
+        submits: bool,
+    ) -> (Option<SemaphorePermit<'_>>, &reqwest::Client) {
         let places = if submits { &self.submissions } else { &self.reads };
         let place = places.acquire().await.expect("it is never closed");
         let is_crowd = submits && places.available_permits() + FEW_SUBMISSIONS < MAX_REQUESTS;
-        (place, if is_crowd { &self.crowd_http } else { &self.http })
+        (Some(place), if is_crowd { &self.crowd_http } else { &self.http })
     }
 
     pub(crate) fn note_refusal(&self, node: usize, problem: &Problem) {

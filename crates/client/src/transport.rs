@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use marrowgate_api::{BINARY, ErrorCode, Problem};
-use marrowgate_types::encode;
+use marrowgate_api::{BINARY, ErrorCode, Level, Problem, TransactionInfo};
+use marrowgate_types::{TxId, encode};
 use reqwest::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Response, StatusCode};
 use serde::Serialize;
@@ -36,6 +36,8 @@ const ONLY_SMALL: &str = "it answers small requests, so the link may be too slow
 const LAST_CHANCE: Duration = Duration::from_millis(500);
 /// How often a node that runs a view or a simulation is asked whether it is still there.
 const LOOK_GAP: Duration = Duration::from_secs(2);
+/// The end of a held reply is awaited this long, since its connection cannot be used again without.
+const LAST_PACKET: Duration = Duration::from_millis(15);
 
 /// What to ask of a node.
 pub(crate) struct Request<'a> {
@@ -45,11 +47,13 @@ pub(crate) struct Request<'a> {
     body: Option<Bytes>,
     /// The time for one that runs a contract.
     run_time: Option<Duration>,
+    /// For how long the node may hold it. That comes on top of any limit on the reply's time.
+    hold: Duration,
 }
 
 impl<'a> Request<'a> {
     fn get(route: &'a str, media_type: &'static str) -> Self {
-        Self { route, media_type, body: None, run_time: None }
+        Self { route, media_type, body: None, run_time: None, hold: Duration::ZERO }
     }
 
     pub(crate) fn binary(route: &'a str, body: &(impl BorshSerialize + ?Sized)) -> Self {
@@ -142,8 +146,11 @@ impl Client {
     }
 
     async fn fetch_from(&self, node: usize, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
-        let Request { route, media_type, ref body, run_time } = *request;
-        let (place, http) = self.nodes.place(route == SUBMIT).await;
+        let Request { route, media_type, ref body, run_time, hold } = *request;
+        let (place, http) = match hold {
+            Duration::ZERO => self.nodes.place(route == SUBMIT).await,
+            _ => (None, &self.nodes.http),
+        };
         if let Some(problem) = self.nodes.standing_refusal(node).filter(|_| route == SUBMIT) {
             return Err(problem.into());
         }
@@ -156,7 +163,7 @@ impl Client {
             Some(body) => http.post(url).header(CONTENT_TYPE, media_type).body(body.clone()),
             None => http.get(url),
         };
-        let timeout = run_time.unwrap_or_else(|| self.reply_time());
+        let timeout = run_time.unwrap_or_else(|| self.reply_time()) + hold;
         let response = match self
             .exchange(node, sent.header(ACCEPT, media_type).timeout(timeout))
             .await
@@ -187,7 +194,8 @@ impl Client {
             self.nodes.seen.note_staleness(response.headers());
         }
         let fitness = Fitness::of(response.headers());
-        Ok((response.bytes().await.map_err(|error| self.unreachable(node, error))?, fitness))
+        let body = if hold.is_zero() { response.bytes().await } else { first_line(response).await };
+        Ok((body.map_err(|error| self.unreachable(node, error))?, fitness))
     }
 
     pub(crate) async fn try_fetch(&self, request: &Request<'_>) -> Tried<Bytes> {
@@ -224,11 +232,19 @@ impl Client {
 
     /// As [`Self::get`], with `None` for what is unknown at this node.
     pub(crate) async fn find<T: DeserializeOwned>(&self, route: &str) -> Result<Option<T>> {
-        use ErrorCode::{HistoryUnavailable, NotFound};
-        match self.get(route).await {
-            Err(error) if matches!(error.code(), Some(NotFound | HistoryUnavailable)) => Ok(None),
-            other => other.map(Some),
-        }
+        unless_unknown(self.get(route).await)
+    }
+
+    /// The status of `id`, as soon as a block of `level` changes it, or else after `hold`.
+    pub(crate) async fn next_status(
+        &self,
+        id: TxId,
+        level: Level,
+        hold: Duration,
+    ) -> Result<Option<TransactionInfo>> {
+        let route = format!("/v1/transactions/{id}?until={level}&hold_ms={}", hold.as_millis());
+        let reply = self.fetch(Request { hold, ..Request::get(&route, JSON) }).await;
+        unless_unknown(reply.and_then(|reply| self.decode_json(&reply)))
     }
 
     pub(crate) async fn get_binary<T: BorshDeserialize>(&self, route: &str) -> Result<T> {
@@ -242,8 +258,11 @@ impl Client {
         timeout: Duration,
     ) -> Result<T> {
         let body = serde_json::to_vec(body).expect("the API's types have only text keys");
-        let request =
-            Request { route, media_type: JSON, body: Some(body.into()), run_time: Some(timeout) };
+        let request = Request {
+            body: Some(body.into()),
+            run_time: Some(timeout),
+            ..Request::get(route, JSON)
+        };
         // Its answer may take minutes, so only another request can show that the node has gone.
         let gone = async {
             loop {
@@ -307,6 +326,27 @@ impl Client {
         }
         self.silent(node, error)
     }
+}
+
+fn unless_unknown<T>(answer: Result<T>) -> Result<Option<T>> {
+    use ErrorCode::{HistoryUnavailable, NotFound};
+    match answer {
+        Err(error) if matches!(error.code(), Some(NotFound | HistoryUnavailable)) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// A held reply is whole at its first line break. The packet that follows may be lost.
+async fn first_line(mut response: Response) -> reqwest::Result<Bytes> {
+    let mut line = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        line.extend(chunk);
+        if line.ends_with(b"}\n") {
+            drop(tokio::time::timeout(LAST_PACKET, response.bytes()).await);
+            break;
+        }
+    }
+    Ok(line.into())
 }
 
 /// A gateway's own failure may look like a `Problem`, but a node blames no request with a 5xx.

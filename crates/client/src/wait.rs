@@ -1,22 +1,28 @@
 //! Waiting for transactions to end.
 //!
-//! Block events only say when to look; the answer always comes from asking for the status. So a
-//! missed event, a fork switch or a restart of the node costs time and never misleads. Once a
-//! transaction may have reached the node, every error says that its outcome is unknown.
+//! The answer always comes from asking for the status. For one transaction the node holds that
+//! request until there is news, and for a list block events say when to ask. So a missed event, a fork
+//! switch or a restart of the node costs time and never misleads. Once a transaction may have reached
+//! the node, every error says that its outcome is unknown.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use marrowgate_api::{Event, Level, Outcome, TransactionInfo};
+use marrowgate_api::{Event, Level, Outcome, TransactionInfo, TxStatus};
 use marrowgate_types::{Transaction, TxId};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::submit::chunks;
 use crate::{Client, Error, Events, Result};
 
-/// How often a node with a gap in its history may not know an id, before waiting is given up.
-const UNKNOWN_LOOKS: u32 = 60;
+/// How long a node may hold a look at a pending transaction. That covers a slot and its votes.
+const HOLD: Duration = Duration::from_secs(3);
+/// Looks begin at least this share of the wait apart, within these bounds. A call that waits or runs
+/// is held no longer, so that its progress shows.
+const LOOK_SHARE: u32 = 16;
+const SHORTEST_GAP: Duration = Duration::from_millis(200);
+const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// A gateway may hold events back, and a balancer may have given the stream to a node that is behind.
 const LONGEST_SLEEP: Duration = Duration::from_millis(1_200);
 /// A wait sits out a halt that lasts this many times the client's patience.
@@ -109,7 +115,7 @@ impl Client {
     }
 
     /// Submits `transaction` and waits until it has ended, whether it succeeds or fails.
-    /// `progress` sees its status about once a block.
+    /// `progress` sees its status whenever that changes, and in any case every few seconds.
     pub async fn send(
         &self,
         transaction: &Transaction,
@@ -150,18 +156,26 @@ impl Client {
         level: Level,
         mut progress: impl FnMut(&TransactionInfo),
     ) -> Result<TransactionInfo> {
-        let (mut alarm, mut unknown_looks) = (Alarm::set(self).await?, 0);
+        let (client, began) = (self.at(Level::Confirmed), Instant::now());
+        let (mut last_known, mut may_be_open) = (began, resend.is_empty());
         loop {
-            let info = self.at(Level::Confirmed).transaction(id).await?;
-            unknown_looks = if info.is_some() { 0 } else { unknown_looks + 1 };
+            let asked = Instant::now();
+            let gap = ((asked - began) / LOOK_SHARE).clamp(SHORTEST_GAP, LONGEST_GAP);
+            let info = client.next_status(id, level, if may_be_open { gap } else { HOLD }).await?;
+            if let Some(info) = &info {
+                last_known = Instant::now();
+                may_be_open = matches!(info.status, TxStatus::Waiting | TxStatus::Running);
+            }
             match info {
                 Some(info) if info.outcome().has_ended_at(level) => return Ok(info),
                 Some(info) => progress(&info),
                 None if !resend.is_empty() => self.submit_chunk(resend, vec![0], true).await?,
-                None if unknown_looks >= UNKNOWN_LOOKS => self.require_whole_history(id).await?,
+                None if last_known.elapsed() > self.patience.max(HOLD) => {
+                    self.require_whole_history(id).await?;
+                }
                 None => {}
             }
-            alarm.ring(level).await?;
+            sleep_until(asked + gap).await;
         }
     }
 

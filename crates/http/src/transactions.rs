@@ -3,7 +3,11 @@
 //! The pool is asked first and the history second. A transaction moves from one to the other, so
 //! in this order it cannot slip between them.
 
-use marrowgate_api::limits::OUTCOME_IDS;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use marrowgate_api::limits::{HOLD_MS, OUTCOME_IDS};
 use marrowgate_api::{
     Bytes, ErrorCode, Failure, Level, Outcome, Outcomes, OutcomesRequest, TransactionInfo,
     TxStatus, Waiting, schema,
@@ -11,17 +15,61 @@ use marrowgate_api::{
 use marrowgate_index::{Found, Snapshot};
 use marrowgate_ledger::{Kind, OpenCall, Receipt, Status};
 use marrowgate_types::{Address, Height, Nonce, Transaction, TxId};
+use serde::Deserialize;
+use tokio::time::timeout;
+use utoipa::IntoParams;
 
+use super::connections::OneShot;
 use super::describe::Values;
-use super::freshness::denying_finality;
+use super::freshness::{denying_finality, not_ready};
+use super::held::WasHeld;
 use super::reply::{Encoding, Refused, Reply, json};
-use super::request::{At, Path, Payload};
+use super::request::{At, Path, Payload, Query};
 use super::{Api, App, describe};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Hold {
+    /// Holds the reply while the node knows the transaction and it has not ended at this level, until
+    /// a block of this level changes its status.
+    until: Option<Level>,
+    /// The longest time for that. By default, and at most, 5,000.
+    hold_ms: Option<u64>,
+}
 
 /// A transaction's latest status.
 #[utoipa::path(get, path = "/v1/transactions/{id}", operation_id = "transaction",
-    params(("id" = schema::Hex, Path), At), responses((status = OK, body = TransactionInfo)))]
-pub(super) async fn by_id(api: App, Path(id): Path<TxId>) -> Reply {
+    params(("id" = schema::Hex, Path), At, Hold), responses((status = OK, body = TransactionInfo)))]
+pub(super) async fn by_id(
+    api: App,
+    one_shot: Option<Extension<OneShot>>,
+    Path(id): Path<TxId>,
+    Query(Hold { until, hold_ms }): Query<Hold>,
+) -> Reply {
+    let Some(level) = until.filter(|_| one_shot.is_none() && !api.freshness().health().stale)
+    else {
+        return status(&api, id).await;
+    };
+    let mut listening = api.waits.listen(id, level);
+    let pooled = api.node.pool().get(id).as_ref().map(Pooled::of);
+    let look = move |_: &Api, snapshot: &Snapshot| outcome(snapshot, id, pooled);
+    let outcome = api.look_up(api.current_snapshot().await?, look).await?;
+    if outcome.is_none_or(|outcome| outcome.has_ended_at(level)) {
+        return status(&api, id).await;
+    }
+    let longest = Duration::from_millis(hold_ms.unwrap_or(HOLD_MS).min(HOLD_MS));
+    if api.stop.run_until_cancelled(timeout(longest, listening.news())).await.is_none() {
+        return Err(not_ready("the node is stopping").into());
+    }
+    // The reply is marked by how the node stood when the request came.
+    api.freshness().require_current()?;
+    let _turn = api.waits.turns.acquire().await;
+    let mut response = status(&api, id).await?;
+    response.extensions_mut().insert(WasHeld);
+    Ok(response)
+}
+
+async fn status(api: &Arc<Api>, id: TxId) -> Reply {
     let pooled = api.node.pool().get(id);
     api.look_up(api.current_snapshot().await?, move |api, snapshot| {
         match (find(snapshot, id, pooled.as_ref().map(Pooled::of))?, &pooled) {

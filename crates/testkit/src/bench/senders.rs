@@ -63,7 +63,7 @@ impl Senders {
     }
 }
 
-/// Asks for a status, as `Client::send` does when it hears of a block. One stands for all senders'.
+/// Asks for a status, as `Client::send_all` does when it hears of a block. One stands for all senders'.
 async fn look(run: Arc<Run>, senders: usize, height: Height) {
     let id = run.record.lock().last_sent[senders];
     while run.senders[senders].client.at(Level::Confirmed).transaction(id).await.is_err() {

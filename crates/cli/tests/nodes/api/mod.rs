@@ -9,6 +9,7 @@ mod finality;
 mod freshness;
 mod gateways;
 mod harness;
+mod held;
 mod memory;
 mod openapi;
 mod payments;
