@@ -7,7 +7,8 @@ use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_replica::{
-    Config, Header, HeldBatch, Message, Peer, Place, Replica, Request, Response, Status, Verifier,
+    Abridged, Config, Header, HeldBatch, Message, Peer, Place, Replica, Request, Response, Status,
+    Verifier,
 };
 use marrowgate_types::{
     Batch, BatchKind, Block, Certificate, Change, Decision, Genesis, Handover, Hash, Height, Phase,
@@ -52,7 +53,9 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
     let proof = encode(&Sandbox::new().state().prove_balance(genesis.fee_account).unwrap());
     let handover = Handover { decision, certificate: (*certificate).clone(), proof };
     let reply = |response| Message::Reply { id: 1, response };
+    let (anchor, parent) = ((Phase::Finalize, subject), Some((Phase::Prepare, subject)));
     let messages = [
+        Message::Abridged(Abridged { block: block.clone(), anchor, parent }),
         Message::Consensus(consensus::Message::Proposal(Arc::new(proposal))),
         Message::Consensus(consensus::Message::Vote(vote)),
         Message::Status(Status { endpoint: Some("a:1".into()), ..Status::default() }),

@@ -52,6 +52,7 @@ impl Port {
             slots: self.epoch.slots,
             roomiest: self.committees.roomiest(),
             committee: self.committees.latest(),
+            committees: &self.committees,
             me: self.me,
             producers: self.committees.latest().size(),
             now: self.now,
@@ -79,6 +80,8 @@ pub(crate) struct Io<'a> {
     pub(crate) roomiest: &'a Params,
     /// The latest committee that is known.
     pub(crate) committee: &'a Committee,
+    /// Those of every epoch that this node knows of.
+    pub(crate) committees: &'a Committees,
     pub(crate) me: Peer,
     /// How many producers there are.
     pub(crate) producers: usize,

@@ -70,6 +70,6 @@ pub use view::{
     Activity, Condition, Counters, PassedOn, PeerView, ProducerView, Relation, Tip, Update, View,
 };
 pub use wire::{
-    Exchange, Lane, Message, PROTOCOL_VERSIONS, Pace, Packet, Place, Pulse, Request, Response,
-    Status, Strain, Tending, Vitals, wide_connections,
+    Abridged, Exchange, Lane, Message, PROTOCOL_VERSIONS, Pace, Packet, Place, Pulse, Request,
+    Response, Status, Strain, Tending, Vitals, wide_connections,
 };

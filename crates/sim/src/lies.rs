@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use marrowgate_consensus::{self as consensus, Answer, Message as Consensus, Proposal, Summary};
+use marrowgate_consensus::{self as consensus, Answer, Message as Consensus, Summary};
 use marrowgate_replica::{
     ArchiveMessage, Exchange, Header, HeldBatch, Message, Response, Status, Supply,
 };
@@ -87,11 +87,12 @@ fn withhold_batches(message: &Message, to: usize) -> Option<Vec<Message>> {
 }
 
 fn withhold_votes(message: &Message, to: usize) -> Option<Vec<Message>> {
-    let Message::Consensus(message) = message else { return None };
     let told = match message {
         _ if to.is_multiple_of(3) => return None,
-        Consensus::Vote(_) | Consensus::Proposal(_) => Vec::new(),
-        Consensus::Status(status) if !status.votes.is_empty() => {
+        Message::Consensus(Consensus::Vote(_) | Consensus::Proposal(_)) | Message::Abridged(_) => {
+            Vec::new()
+        }
+        Message::Consensus(Consensus::Status(status)) if !status.votes.is_empty() => {
             let status = consensus::Status { votes: Vec::new(), ..(**status).clone() };
             vec![Message::Consensus(Consensus::Status(Arc::new(status)))]
         }
@@ -100,24 +101,27 @@ fn withhold_votes(message: &Message, to: usize) -> Option<Vec<Message>> {
     Some(told)
 }
 
-fn propose(proposal: &Proposal, block: Block) -> Vec<Message> {
-    let proposal = Proposal { block: Arc::new(block), ..proposal.clone() };
-    vec![Message::Consensus(Consensus::Proposal(Arc::new(proposal)))]
+/// The proposal in `message`, whole or abridged, for the block that `change` gives in place of its own.
+fn propose(message: &Message, change: impl FnOnce(Block) -> Option<Block>) -> Option<Vec<Message>> {
+    let mut told = message.clone();
+    let block = match &mut told {
+        Message::Consensus(Consensus::Proposal(proposal)) => &mut Arc::make_mut(proposal).block,
+        Message::Abridged(abridged) => &mut abridged.block,
+        _ => return None,
+    };
+    *block = Arc::new(change(Block::clone(block))?);
+    Some(vec![told])
 }
 
 fn equivocate(message: &Message, to: usize) -> Option<Vec<Message>> {
     match message {
         _ if to.is_multiple_of(2) => None,
-        Message::Consensus(Consensus::Proposal(proposal)) => {
-            let block = &*proposal.block;
-            Some(propose(proposal, Block { time: block.time.after_ms(1), ..block.clone() }))
-        }
         Message::Consensus(Consensus::Vote(vote)) => {
             let mut other = *vote;
             other.block.hash.0[0] ^= 1;
             Some(vec![Message::Consensus(Consensus::Vote(other)), message.clone()])
         }
-        _ => None,
+        _ => propose(message, |block| Some(Block { time: block.time.after_ms(1), ..block })),
     }
 }
 
@@ -126,16 +130,16 @@ fn forge(
     audit: &mut Audit,
     change: fn(&mut Vec<Continuation>),
 ) -> Option<Vec<Message>> {
-    let Message::Consensus(Consensus::Proposal(proposal)) = message else { return None };
-    let mut block = Some((*proposal.block).clone()).filter(|it| !it.continuations.is_empty())?;
-    change(&mut block.continuations);
-    audit.forged(block.hash());
-    Some(propose(proposal, block))
+    propose(message, |block| {
+        let mut block = Some(block).filter(|it| !it.continuations.is_empty())?;
+        change(&mut block.continuations);
+        audit.forged(block.hash());
+        Some(block)
+    })
 }
 
 fn overfill(message: &Message) -> Option<Vec<Message>> {
-    let Message::Consensus(Consensus::Proposal(proposal)) = message else { return None };
-    Some(propose(proposal, Block { extensions: MAX_EXTENSIONS, ..(*proposal.block).clone() }))
+    propose(message, |block| Some(Block { extensions: MAX_EXTENSIONS, ..block }))
 }
 
 fn falsify(step: &mut Continuation) {

@@ -125,6 +125,10 @@ impl Verifier {
             Message::Flush { .. } | Message::Flushed(_) => {
                 require_seats(is_producer && from.producer().is_some(), "only producers flush")?;
             }
+            Message::Abridged(_) | Message::Unabridge(_) => {
+                let allowed = is_producer && from.producer().is_some();
+                require_seats(allowed, "only producers take part in consensus")?;
+            }
             Message::Archive(message) => {
                 // The committee that made a segment's last block final is the first that can seal it.
                 let first_sealers = |segment: u64| {

@@ -1,5 +1,6 @@
 //! A producer's part: driving consensus, saving its votes and building its blocks.
 
+mod abridge;
 mod restore;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use marrowgate_types::{
 };
 use parking_lot::Mutex;
 
+use self::abridge::Abridger;
 use crate::chain::Chain;
 use crate::chain::tree::Tree;
 use crate::health::Health;
@@ -25,7 +27,7 @@ use crate::limits::blocks_in;
 use crate::peers::Peers;
 use crate::stages::Stages;
 use crate::succession::Succession;
-use crate::{Config, Halt, Job, JobKind, Lane, Message, Packet, Peer, WaitStage};
+use crate::{Abridged, Config, Halt, Job, JobKind, Lane, Message, Packet, Peer, WaitStage};
 
 /// Each proposal that fails on one parent halves the next, down to this many halvings. If blocks
 /// are too heavy for the machines, the chain then slows down instead of stopping.
@@ -43,6 +45,7 @@ const REMINDER_GAP_MS: u64 = 30_000;
 pub(crate) struct Producer {
     pub(crate) consensus: Consensus,
     pub(crate) stages: Stages,
+    abridger: Abridger,
     /// The latest proposal, until it has been executed.
     unexecuted: Option<(Round, BlockHash)>,
     id: ProducerId,
@@ -148,6 +151,7 @@ impl Producer {
         Ok(Self {
             consensus,
             stages: Stages::default(),
+            abridger: Abridger::default(),
             unexecuted: None,
             id,
             votes: Arc::new(Mutex::new(votes)),
@@ -233,8 +237,19 @@ impl Producer {
     ) {
         if let consensus::Message::Vote(vote) = &message {
             self.time_vote(around, vote);
+            self.abridger.note(*vote);
         }
         self.consensus.receive(around.io.now, from, message);
+    }
+
+    pub(crate) fn hear_abridged(&mut self, around: &Around<'_>, from: Peer, abridged: Abridged) {
+        if let Some(from) = from.producer() {
+            self.abridger.receive(&around.io, from, abridged);
+        }
+    }
+
+    pub(crate) fn send_whole(&mut self, around: &mut Around<'_>, to: Peer, round: Round) {
+        self.abridger.send_whole(&mut around.io, to, round);
     }
 
     fn time_vote(&self, around: &mut Around<'_>, vote: &Vote) {
@@ -247,6 +262,7 @@ impl Producer {
     /// A copy on another connection seldom meets the same loss.
     fn send_vote(&mut self, around: &mut Around<'_>, vote: Vote) {
         self.time_vote(around, &vote);
+        self.abridger.note(vote);
         around.has_voted = true;
         let stage = match vote.phase {
             Phase::Prepare => WaitStage::VoteSync,
@@ -282,6 +298,9 @@ impl Producer {
         self.review_trust(&around.chain.tree);
         self.time_execution(&around.chain.tree, uptime_ms);
         self.consensus.set_running_ahead(around.chain.is_running_ahead());
+        for (from, proposal) in self.abridger.completed(&mut around.io) {
+            self.consensus.receive(now, from, proposal);
+        }
         let actions = self.consensus.poll(now, &around.chain.tree);
         let patience_ms = LEAST_PATIENCE_MS.max(PATIENT_SLOTS * params.block_time_ms);
         self.report_hindrance(committee, uptime_ms, patience_ms);
@@ -302,6 +321,9 @@ impl Producer {
                 around.io.send(linked, &Message::Consensus(message));
             }
             Action::Broadcast(consensus::Message::Vote(vote)) => self.send_vote(around, vote),
+            Action::Broadcast(consensus::Message::Proposal(proposal)) => {
+                self.abridger.broadcast(&mut around.io, around.peers, proposal);
+            }
             Action::Broadcast(message) => {
                 around.io.send(around.peers.producers(), &Message::Consensus(message));
             }

@@ -284,6 +284,12 @@ impl Replica {
                     self.hear_producer(from, message);
                 }
             }
+            Message::Abridged(abridged) => {
+                self.with_producer(|it, around| it.hear_abridged(around, from, abridged));
+            }
+            Message::Unabridge(round) => {
+                self.with_producer(|it, around| it.send_whole(around, from, round));
+            }
             Message::Status(status) => {
                 let met = status.endpoint.clone().filter(|_| from.producer().is_some());
                 self.succession.met.extend(met.map(|endpoint| (from, endpoint)));

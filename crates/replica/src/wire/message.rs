@@ -108,6 +108,10 @@ pub enum Message {
         /// Makes a block of the last of those epochs final, which ends the work of the committee before.
         settled: Option<Arc<Certificate>>,
     },
+    /// A proposal whose receiver has the votes of its certificates.
+    Abridged(crate::Abridged),
+    /// The sender lacks the votes for the abridged proposal of this round, and asks for the whole.
+    Unabridge(marrowgate_types::Round),
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
@@ -237,6 +241,8 @@ impl Message {
             | Self::Pulse(_)
             | Self::Flush { .. }
             | Self::Handovers { .. }
+            | Self::Abridged(_)
+            | Self::Unabridge(_)
             | Self::Join(_)
             | Self::Tending(_)
             | Self::Placed { .. }
@@ -264,6 +270,8 @@ impl Message {
             Self::Flush { .. } => "flush",
             Self::Flushed(_) => "flushed",
             Self::Handovers { .. } => "handovers",
+            Self::Abridged(_) => "abridged",
+            Self::Unabridge(_) => "unabridge",
             Self::Join(_) => "join",
             Self::Tending(_) => "tending",
             Self::Placed { .. } => "placed",

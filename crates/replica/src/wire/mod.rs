@@ -2,6 +2,7 @@
 //!
 //! These are only types and their encodings. The part that handles a message explains its purpose.
 
+mod abridged;
 mod exchange;
 mod message;
 pub(crate) mod pace;
@@ -10,6 +11,8 @@ mod pulse;
 mod tending;
 mod vitals;
 
+pub use abridged::Abridged;
+pub(crate) use abridged::Subject;
 pub use exchange::Exchange;
 pub use message::{Lane, Message, PROTOCOL_VERSIONS, Packet, Place, Request, Response, Status};
 pub use pace::{Pace, wide_connections};

@@ -250,6 +250,9 @@ impl Audit {
     }
 
     pub(crate) fn sent(&mut self, from: usize, message: &Message) -> Checked {
+        if let Message::Abridged(abridged) = message {
+            self.votes.note_proposed(&abridged.block);
+        }
         let Message::Consensus(message) = message else { return Ok(()) };
         self.votes.note(message);
         if let marrowgate_consensus::Message::Proposal(proposal) = message {

@@ -25,14 +25,15 @@ impl Votes {
     /// Takes note of a message from anyone.
     pub(super) fn note(&mut self, message: &Message) {
         match message {
-            Message::Proposal(proposal) => {
-                let block = &proposal.block;
-                if self.proposed.insert(block.hash(), block.clone()).is_none() {
-                    self.latest = Some(block.clone());
-                }
-            }
+            Message::Proposal(proposal) => self.note_proposed(&proposal.block),
             Message::DoubleVote(proof) => _ = self.convicted.insert(proof.first.voter),
             _ => {}
+        }
+    }
+
+    pub(super) fn note_proposed(&mut self, block: &Arc<Block>) {
+        if self.proposed.insert(block.hash(), block.clone()).is_none() {
+            self.latest = Some(block.clone());
         }
     }
 

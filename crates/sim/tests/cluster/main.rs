@@ -1,5 +1,6 @@
 //! Whole replicas together, one behaviour at a time, with every signature checked for real.
 
+mod abridged;
 mod admission;
 mod archive;
 mod backups;

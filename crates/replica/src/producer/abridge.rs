@@ -1,0 +1,138 @@
+//! Sending a proposal without its certificates, and making it whole again.
+//!
+//! Among 60 producers the certificates fill two to four packets, and every producer has just had
+//! their votes. A receiver makes certificates of its own from those, and consensus gets only a whole
+//! proposal that passes the usual checks. So this decides nothing. A receiver that lacks the votes
+//! asks the leader for the whole.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use marrowgate_consensus::{self as consensus, Proposal};
+use marrowgate_types::{Certificate, Committees, ProducerId, Round, Vote};
+
+use crate::io::Io;
+use crate::peers::{Link, Peers};
+use crate::wire::Subject;
+use crate::{Abridged, Message, Peer};
+
+/// A proposal up to this size fits one packet, and goes whole.
+const PACKET_BYTES: usize = 1_400;
+/// The votes of three rounds are kept for each producer, so that none can push out another's.
+const KEPT_VOTES: usize = 9;
+/// Votes that left before a proposal may come this much later, by jitter.
+const PATIENCE_MS: u64 = 10;
+/// By then the whole proposal has come, or the votes will not.
+const LIFE_MS: u64 = 200;
+
+#[derive(Default)]
+pub(super) struct Abridger {
+    /// Those whose signatures have been checked, and this producer's own. The latest first.
+    votes: BTreeMap<ProducerId, VecDeque<Vote>>,
+    /// Each leader's last proposal that lacks votes, and when it came.
+    awaited: BTreeMap<ProducerId, Awaited>,
+    /// This producer's last proposal, and who has had it only abridged.
+    sent: Option<(Arc<Proposal>, BTreeSet<Peer>)>,
+}
+
+struct Awaited {
+    abridged: Abridged,
+    came_ms: u64,
+    is_asked_for: bool,
+}
+
+fn subject(certificate: &Certificate) -> Subject {
+    (certificate.phase, certificate.block)
+}
+
+impl Abridger {
+    pub(super) fn note(&mut self, vote: Vote) {
+        let votes = self.votes.entry(vote.voter).or_default();
+        if !votes.contains(&vote) {
+            votes.truncate(KEPT_VOTES - 1);
+            votes.push_front(vote);
+        }
+    }
+
+    fn votes_on(&self, subject: Subject) -> impl Iterator<Item = &Vote> {
+        let is_on = move |vote: &&Vote| (vote.phase, vote.block) == subject;
+        self.votes.values().filter_map(move |votes| votes.iter().find(is_on))
+    }
+
+    fn complete(&self, committees: &Committees, abridged: &Abridged) -> Option<consensus::Message> {
+        let certify = |(phase, block): Subject, is_anchor: bool| {
+            let committee = committees.of(block.round)?;
+            let quorum = if is_anchor { committee.final_quorum() } else { committee.quorum(phase) };
+            let votes = self.votes_on((phase, block)).take(quorum);
+            Some(Arc::new(Certificate::new(phase, block, votes.map(|it| (it.voter, it.signature)))))
+        };
+        let whole = consensus::Message::Proposal(Arc::new(Proposal {
+            block: abridged.block.clone(),
+            anchor: Some(certify(abridged.anchor, true)?),
+            parent: abridged.parent.map_or(Some(None), |it| certify(it, false).map(Some))?,
+            entry: None,
+        }));
+        // The signatures that this gives are those of the votes, as long as the block has none.
+        (abridged.block.handover.is_none() && whole.claims(committees).is_ok()).then_some(whole)
+    }
+
+    /// Sends this producer's proposal to the others, abridged for those who probably have the votes.
+    pub(super) fn broadcast(&mut self, io: &mut Io<'_>, peers: &Peers, proposal: Arc<Proposal>) {
+        let whole = Message::Consensus(consensus::Message::Proposal(proposal.clone()));
+        let abridged = proposal.anchor.as_deref().map(|anchor| Abridged {
+            block: proposal.block.clone(),
+            anchor: subject(anchor),
+            parent: proposal.parent.as_deref().map(subject),
+        });
+        let abridged = abridged.filter(|it| {
+            let is_long = whole.packet().bytes.len() > PACKET_BYTES;
+            is_long && proposal.entry.is_none() && self.complete(io.committees, it).is_some()
+        });
+        let Some(abridged) = abridged else { return io.send(peers.producers(), &whole) };
+        let voters: BTreeSet<_> = self.votes_on(abridged.anchor).map(|it| it.voter).collect();
+        let has_votes = |link: &Link| {
+            link.is_heard(io.params, io.uptime_ms)
+                && !link.status.unheard.iter().any(|it| voters.contains(it))
+        };
+        let (short, long): (Vec<_>, Vec<_>) =
+            peers.producers().into_iter().partition(|peer| has_votes(&peers.links[peer]));
+        self.sent = Some((proposal, short.iter().copied().collect()));
+        io.send(short, &Message::Abridged(abridged));
+        io.send(long, &whole);
+    }
+
+    /// Answers a request for the whole proposal of `round`, once for each producer.
+    pub(super) fn send_whole(&mut self, io: &mut Io<'_>, to: Peer, round: Round) {
+        if let Some((proposal, abridged_for)) = &mut self.sent
+            && proposal.block.round == round
+            && abridged_for.remove(&to)
+        {
+            io.send(vec![to], &Message::Consensus(consensus::Message::Proposal(proposal.clone())));
+        }
+    }
+
+    pub(super) fn receive(&mut self, io: &Io<'_>, from: ProducerId, abridged: Abridged) {
+        self.awaited.insert(from, Awaited { abridged, came_ms: io.uptime_ms, is_asked_for: false });
+    }
+
+    /// The proposals that have become whole, with their senders. Each of the rest is asked for once,
+    /// after which consensus gets it, or does without, as with any that is lost.
+    pub(super) fn completed(&mut self, io: &mut Io<'_>) -> Vec<(ProducerId, consensus::Message)> {
+        let mut completed = Vec::new();
+        for (from, mut awaited) in std::mem::take(&mut self.awaited) {
+            if let Some(whole) = self.complete(io.committees, &awaited.abridged) {
+                completed.push((from, whole));
+                continue;
+            }
+            if !awaited.is_asked_for && io.reached(awaited.came_ms + PATIENCE_MS) {
+                let round = awaited.abridged.block.round;
+                io.send(vec![Peer::Producer(from)], &Message::Unabridge(round));
+                awaited.is_asked_for = true;
+            }
+            if io.uptime_ms < awaited.came_ms + LIFE_MS {
+                self.awaited.insert(from, awaited);
+            }
+        }
+        completed
+    }
+}
