@@ -27,6 +27,9 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// votes wait for it.
 const REST_FACTOR: u64 = 2;
 const LONGEST_REST_MS: u64 = 10;
+/// Such syncs also begin this far apart. A disk with a budget of operations is quick until that is
+/// spent, so their time warns too late. A hundred syncs are a third of a budget of 3,000.
+const SYNC_GAP_MS: u64 = 10;
 
 pub(super) struct Intake {
     pub(super) inbox: Arc<Mutex<Inbox>>,
@@ -126,11 +129,15 @@ impl Mempool {
         let waiting_bytes = self.custody.room_bytes(&around.io, &self.outbox.window);
         let room = Room { waiting_bytes, ..self.outbox.room(around) };
         let (began_ms, is_shared) = (around.io.uptime_ms, submissions.len() > 1);
+        let syncs = submissions.iter().any(|it| !matches!(it.source, Source::Follower));
         let admit = move || inbox.lock().admit(submissions, &state, now, room);
         around.run(JobKind::Admit, admit, move |mempool, around, report| {
             let rest_ms = REST_FACTOR * (around.io.uptime_ms - began_ms) * u64::from(is_shared);
             mempool.intake.admitting = false;
             mempool.intake.next_ms = around.io.uptime_ms + rest_ms.min(LONGEST_REST_MS);
+            if syncs && (is_shared || !mempool.intake.queued.is_empty()) {
+                mempool.intake.next_ms = mempool.intake.next_ms.max(began_ms + SYNC_GAP_MS);
+            }
             mempool.act_on(around, report);
         });
     }

@@ -5,6 +5,7 @@ mod floods;
 
 use marrowgate_ledger::Refusal::{CannotPay, NonceUsed};
 use marrowgate_replica::{Message, Refusal, Update};
+use marrowgate_sim::Cluster;
 use marrowgate_types::{Action, Amount, Body, Nonce, Units};
 
 use crate::ALICE;
@@ -204,4 +205,22 @@ fn a_node_that_is_stopped_as_it_starts_waits_for_a_peer_to_hand_over_to() {
         net.kill(at);
         net.until_paid(ALICE, 5);
     }
+}
+
+#[test]
+fn a_stream_of_lone_transactions_takes_at_most_a_hundred_syncs_a_second() {
+    let mut net = Net::new(4, 0);
+    net.until("it is ready", 10_000, |net| net.view(0).ready);
+    let (mut open, mut syncs) = (Vec::new(), 0);
+    for _ in 0..1_000 {
+        for transfer in net.transfers(ALICE, 2) {
+            open.push(Cluster::submit(&mut net, 0, vec![transfer]));
+        }
+        net.run_ms(1);
+        let answered = open.extract_if(.., |ticket| net.answer(*ticket).is_some()).count();
+        syncs += usize::from(answered > 0);
+        assert!(open.len() <= 2 * 20, "an answer takes over 20 ms");
+    }
+    assert!(syncs <= 105, "{syncs} syncs");
+    net.until_paid(ALICE, 2_000);
 }
