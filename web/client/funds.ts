@@ -37,25 +37,29 @@ export class Funds {
     let unitPrice = this.#unitPrice ?? terms.genesis.params.unit_price;
     this.#terms = terms;
     const [account, nonce] = [`/v1/accounts/${transaction.sender}`, BigInt(transaction.nonce)];
-    const read = async (demand = {}) => {
-      const query = { at: "confirmed", ...demand };
-      return BigInt((await this.#http.request<Account>(account, { query, signal })).balance);
-    };
     const isUnknown = async (path: string) =>
       (await unlessNotFound(this.#http.request(path, { query: { at: "confirmed" }, signal }))) ===
       null;
     if (transaction.chain !== terms.chain) return null;
     const { key, action } = transaction;
-    const query = { at: "confirmed", max_age_ms: 0 };
-    const member =
-      key && (await this.#http.request<AccountKeys>(`${account}/keys`, { query, signal }));
     const isClaim = action.type === "keys" && action.change.type === "claim";
-    const isDenied = !!member && !isClaim && !member.keys.includes(key);
-    const least = (opensWord: boolean) =>
-      leastBalance(transaction, unitPrice, opensWord, BigInt(member ? member.sponsorship : 0));
-    if (!isDenied && (await read()) >= least(true)) return null;
+    const look = async (demand = {}) => {
+      const request = { query: { at: "confirmed", ...demand }, signal };
+      const [{ balance }, member] = await Promise.all([
+        this.#http.request<Account>(account, request),
+        key ? this.#http.request<AccountKeys>(`${account}/keys`, request) : null,
+      ]);
+      const sponsorship = BigInt(member?.sponsorship ?? 0);
+      return {
+        balance: BigInt(balance),
+        isDenied: !!key && !isClaim && !member?.keys.includes(key),
+        least: (opensWord: boolean) => leastBalance(transaction, unitPrice, opensWord, sponsorship),
+      };
+    };
+    const first = await look();
+    if (!first.isDenied && first.balance >= first.least(true)) return null;
     // Only a refusal needs all that is confirmed by now, which takes a node longer.
-    const balance = await read({ max_age_ms: 0 });
+    const { balance, isDenied, least } = await look({ max_age_ms: 0 });
     // A node of an earlier release has no such route, and its chain has had no change.
     const present = this.#http.request<ChainInfo>("/v1/chain", { timeless: true, signal });
     unitPrice = this.#unitPrice = (await unlessNotFound(present))?.params.unit_price ?? unitPrice;

@@ -47,31 +47,38 @@ impl Client {
     async fn find_shortage(&self, transaction: &Transaction) -> Result<Option<Problem>> {
         let (body, genesis) = (transaction.body(), self.genesis().await?);
         let (sender, nonce) = (body.sender, body.nonce);
-        let unit_price = self.params().await?.unit_price;
-        let (mut sponsorship, mut is_denied) = (Amount::ZERO, false);
-        if let Some(key) = body.key {
+        // What a sponsor would pay, and whether the key may not sign.
+        let keys = async |demand: &str| {
+            let Some(key) = body.key else { return Ok((Amount::ZERO, false)) };
             let found: AccountKeys =
-                self.get(&format!("/v1/accounts/{sender}/keys?max_age_ms=0")).await?;
+                self.get(&format!("/v1/accounts/{sender}/keys{demand}")).await?;
             let is_claim = matches!(body.action, Action::Keys(KeyChange::Claim { .. }));
-            (sponsorship, is_denied) = (found.sponsorship, !is_claim && !found.keys.contains(&key));
-        }
-        let cost = |nonce_units| {
+            Ok((found.sponsorship, !is_claim && !found.keys.contains(&key)))
+        };
+        let cost = |unit_price, nonce_units, sponsorship| {
             cost(transaction, unit_price, nonce_units, sponsorship).unwrap_or(Amount(u128::MAX))
         };
-        if body.chain != genesis.chain()
-            || !is_denied && self.account(sender).await?.balance >= cost(NONCE_WORD_UNITS)
-        {
+        if body.chain != genesis.chain() {
+            return Ok(None);
+        }
+        // Every sender waits for this first look, so it is one round trip and takes the first price.
+        let (account, (sponsorship, is_denied)) = tokio::try_join!(self.account(sender), keys(""))?;
+        let first_price = genesis.params.unit_price;
+        if !is_denied && account.balance >= cost(first_price, NONCE_WORD_UNITS, sponsorship) {
             return Ok(None);
         }
         // Only a refusal needs all that is confirmed by now, which takes a node longer.
+        let (sponsorship, is_denied) = keys("?max_age_ms=0").await?;
         let Account { balance, .. } =
             self.get(&format!("/v1/accounts/{sender}?max_age_ms=0")).await?;
+        let unit_price = self.params().await?.unit_price;
         let is_unused = async |nonce| {
             Ok::<_, crate::Error>(self.nonce_use(sender, nonce).await? == NonceUse::Unused)
         };
         let opens_word =
             nonce.0 > 0 && nonce.0 % NONCES_PER_WORD == 0 && is_unused(Nonce(nonce.0 + 1)).await?;
-        let needed = cost(if opens_word { NONCE_WORD_UNITS } else { Units::ZERO });
+        let nonce_units = if opens_word { NONCE_WORD_UNITS } else { Units::ZERO };
+        let needed = cost(unit_price, nonce_units, sponsorship);
         // An earlier run may have sent it, and the money may be gone for that very reason.
         let is_short = (is_denied || balance < needed)
             && self.transaction(transaction.id()).await?.is_none()
