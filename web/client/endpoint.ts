@@ -82,18 +82,12 @@ function codeOf(error: unknown): string {
   return typeof code === "string" ? code : "the connection failed";
 }
 
-/** The end of a held reply is awaited this long, since its connection cannot be used again without. */
-const LAST_PACKET_MS = 15;
-
-async function read({ body }: Response, isHeld: boolean, onBytes: () => void): Promise<string> {
+async function read({ body }: Response, onBytes: () => void): Promise<string> {
   const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
   let text = "";
   for (let piece = await reader?.read(); piece?.done === false; piece = await reader?.read()) {
     text += piece.value;
     onBytes();
-    // A held reply is whole at its first line break. The packet that follows may be lost.
-    if (isHeld && text.endsWith("}\n"))
-      setTimeout(() => reader?.cancel().catch(() => {}), LAST_PACKET_MS);
   }
   return text;
 }
@@ -165,12 +159,7 @@ export class Endpoint {
       const request = { method, headers, body, redirect: "manual", signal: ended.signal } as const;
       const response = await fetch(url, request);
       const { status, ok } = response;
-      return {
-        status,
-        ok,
-        headers: response.headers,
-        text: await read(response, "until" in query, listen),
-      };
+      return { status, ok, headers: response.headers, text: await read(response, listen) };
     } catch (error) {
       signal.throwIfAborted();
       const silence = `silent for ${Math.round(silenceMs / 100) / 10} s`;

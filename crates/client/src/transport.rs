@@ -36,8 +36,6 @@ const ONLY_SMALL: &str = "it answers small requests, so the link may be too slow
 const LAST_CHANCE: Duration = Duration::from_millis(500);
 /// How often a node that runs a view or a simulation is asked whether it is still there.
 const LOOK_GAP: Duration = Duration::from_secs(2);
-/// The end of a held reply is awaited this long, since its connection cannot be used again without.
-const LAST_PACKET: Duration = Duration::from_millis(15);
 
 /// What to ask of a node.
 pub(crate) struct Request<'a> {
@@ -194,8 +192,7 @@ impl Client {
             self.nodes.seen.note_staleness(response.headers());
         }
         let fitness = Fitness::of(response.headers());
-        let body = if hold.is_zero() { response.bytes().await } else { first_line(response).await };
-        Ok((body.map_err(|error| self.unreachable(node, error))?, fitness))
+        Ok((response.bytes().await.map_err(|error| self.unreachable(node, error))?, fitness))
     }
 
     pub(crate) async fn try_fetch(&self, request: &Request<'_>) -> Tried<Bytes> {
@@ -334,19 +331,6 @@ fn unless_unknown<T>(answer: Result<T>) -> Result<Option<T>> {
         Err(error) if matches!(error.code(), Some(NotFound | HistoryUnavailable)) => Ok(None),
         other => other.map(Some),
     }
-}
-
-/// A held reply is whole at its first line break. The packet that follows may be lost.
-async fn first_line(mut response: Response) -> reqwest::Result<Bytes> {
-    let mut line = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        line.extend(chunk);
-        if line.ends_with(b"}\n") {
-            drop(tokio::time::timeout(LAST_PACKET, response.bytes()).await);
-            break;
-        }
-    }
-    Ok(line.into())
 }
 
 /// A gateway's own failure may look like a `Problem`, but a node blames no request with a 5xx.

@@ -18,7 +18,7 @@ use marrowgate_api::ErrorCode;
 
 use super::panics::contain_async;
 use super::reply::Refused;
-use super::{Api, held, reply, submit};
+use super::{Api, reply, submit};
 
 const SUBMIT: &str = "/v1/transactions";
 
@@ -51,7 +51,7 @@ impl FastPath {
         // A page from another origin needs the router's word that it is allowed.
         if !is_submission || request.headers().contains_key(ORIGIN) {
             let Ok(response) = Box::pin(self.router.call(request)).await;
-            return held::chase(response);
+            return response;
         }
         let response = submit::submit.call(request.map(Body::new), self.api.clone()).await;
         reply::complete(&self.api, SUBMIT, response).await

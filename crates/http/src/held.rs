@@ -5,19 +5,12 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
-use axum::http::header::CONTENT_LENGTH;
-use axum::response::Response;
-use bytes::Bytes;
-use futures_util::{StreamExt, stream};
 use marrowgate_api::Level;
 use marrowgate_index::Snapshot;
 use marrowgate_types::{Height, TxId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::sleep;
 
 use super::reply::Reply;
 use super::{Api, blocks};
@@ -26,8 +19,6 @@ use super::{Api, blocks};
 const MAX_BLOCKS: u64 = 16;
 /// One block may wake more requests than the lane for reads has places. So many look at a time.
 const TURNS: usize = 256;
-/// Long enough for the last byte of a held reply to get a packet of its own.
-const CHASE_AFTER: Duration = Duration::from_millis(1);
 
 /// The transactions that held requests ask about, by the level that they wait for.
 pub(super) struct Waits {
@@ -121,28 +112,4 @@ fn named_after(snapshot: &Snapshot, after: Height, level: Level) -> Reply<HashSe
         named.extend(outcome.repeats.iter().map(|it| it.id));
     }
     Ok(named)
-}
-
-/// Marks the reply to a request that was held.
-#[derive(Clone, Copy)]
-pub(super) struct WasHeld;
-
-/// Ends a held reply with a line break, and sends a second one in a packet of its own.
-///
-/// TCP notices the loss of a last packet only by a time-out of 200 ms or more, and that of any other
-/// within a round trip. A client that stops reading at the first line break never needs the last.
-pub(super) fn chase(response: Response) -> Response {
-    let size = response.body().size_hint().exact();
-    let Some(size) = size.filter(|_| response.extensions().get::<WasHeld>().is_some()) else {
-        return response;
-    };
-    let (mut parts, body) = response.into_parts();
-    parts.headers.insert(CONTENT_LENGTH, (size + 2).into());
-    let line_break = || Ok(Bytes::from_static(b"\n"));
-    let chaser = stream::once(async move {
-        sleep(CHASE_AFTER).await;
-        line_break()
-    });
-    let body = body.into_data_stream().chain(stream::iter([line_break()])).chain(chaser);
-    Response::from_parts(parts, Body::from_stream(body))
 }

@@ -22,7 +22,6 @@ use utoipa::IntoParams;
 use super::connections::OneShot;
 use super::describe::Values;
 use super::freshness::{denying_finality, not_ready};
-use super::held::WasHeld;
 use super::reply::{Encoding, Refused, Reply, json};
 use super::request::{At, Path, Payload, Query};
 use super::{Api, App, describe};
@@ -64,9 +63,7 @@ pub(super) async fn by_id(
     // The reply is marked by how the node stood when the request came.
     api.freshness().require_current()?;
     let _turn = api.waits.turns.acquire().await;
-    let mut response = status(&api, id).await?;
-    response.extensions_mut().insert(WasHeld);
-    Ok(response)
+    status(&api, id).await
 }
 
 async fn status(api: &Arc<Api>, id: TxId) -> Reply {

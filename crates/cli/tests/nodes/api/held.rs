@@ -42,7 +42,7 @@ async fn a_hold_ends_with_its_time_and_there_is_none_for_what_is_unknown_or_has_
         (reply.status().as_u16(), reply.text().await.unwrap(), asked.elapsed())
     };
     let (code, text, took) = look(running.id, "until=final&hold_ms=700").await;
-    assert!(code == 200 && text.contains(r#""running""#) && text.ends_with("}\n\n"), "{text}");
+    assert!(code == 200 && text.contains(r#""running""#), "{text}");
     assert!(took >= Duration::from_millis(700), "{took:?}");
     for (id, query, expected) in [
         (paid.id, "until=final", 200),
