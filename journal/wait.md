@@ -14,7 +14,7 @@ needs all three, so those trips are about 140 ms. `wait_stage_seconds` gives, wi
 | at the middle site | 24 | 0 | 6 | 5 | 34 | 51 | 41 | 5 | 166 |
 | at the far site | 46 | 0 | 3 | 2 | 34 | 42 | 58 | 2 | 187 |
 
-So consensus is within about 40 ms of its trips. Senders saw a p50 of 431 ms and a p99 of 737 through one producer.
+So consensus is within about 40 ms of its trips. Senders saw a p50 of 431 ms and a p99 of 737 through one producer. [The client's legs](client-legs.md) and [fewer packets](fewer-packets.md) continue this entry.
 
 | For a block, at each of 60 producers | Count | Costs, on these machines |
 | --- | --- | --- |
