@@ -73,6 +73,9 @@ That is a difference of noisy runs, and those senders had just been touched, so 
 The audit first counted a sponsored call's prepaid units as the member's own, and so raised a false alarm when such a call ended in the block in which a dividend landed.
 The simulator's check that a transaction given back from a lost block ends had gone by its nonce, which a denied one never uses. One seed in the first 180 showed that. Afterwards 3,000 seeds passed.
 
+Planting bugs showed that the simulator's check of allowances proved nothing, since no run spent 6,000 units. At 600 it catches a ledger that forgets what it has paid, in 4 of 200 seeds, and 1,500 seeds pass without that bug.
+At first it also fired on a sound ledger, where a fault had lost the order that sets the allowance, so it now applies only once that order is in. A ledger that accepts any key is caught in 61 of 100 seeds.
+
 ## The console
 
 A passkey's PRF extension yields the seed of an Ed25519 key, so the chain needs no second scheme. Without PRF the browser makes a key that it will not export.

@@ -12,8 +12,8 @@ use crate::{Cluster, Setup};
 
 /// The keys that members' accounts may come to have.
 pub(crate) const DEVICES: usize = 3;
-/// What the sponsor pays for each member in a run: a few calls.
-pub(crate) const ALLOWANCE: Amount = Amount(6_000);
+/// What the sponsor pays for each member in a run: so little that it often runs out.
+pub(crate) const ALLOWANCE: Amount = Amount(600);
 /// Accounts 1 and 2 can be claimed. The invitation of this one expires at once.
 const UNCLAIMED: u32 = 3;
 

@@ -16,6 +16,8 @@ pub(super) struct Members {
     /// Those that have dropped themselves.
     gone: BTreeSet<(Address, Address)>,
     sponsored: BTreeMap<Address, Amount>,
+    /// Whether the board set [`ALLOWANCE`] before any account had a key. A fault may lose that order.
+    is_limited: bool,
 }
 
 impl Members {
@@ -41,6 +43,8 @@ impl Members {
                 self.gone.insert((sender, key));
             }
             (Action::Guard { motion, .. }, Kind::Guard(count)) if count.is_done => {
+                self.is_limited |=
+                    matches!(motion.order, Order::SetAllowance { .. }) && self.given.is_empty();
                 if let Order::ReplaceKeys { member, key } = motion.order {
                     self.given.insert((account(member), key));
                 }
@@ -55,7 +59,7 @@ impl Members {
         let spent = self.sponsored.entry(receipt.sender).or_default();
         *spent += if receipt.sponsored && receipt.ended() { receipt.fee } else { Amount::ZERO };
         demand!(
-            *spent <= ALLOWANCE,
+            *spent <= ALLOWANCE || !self.is_limited,
             P7Money,
             "the sponsor has paid {spent} for {}",
             receipt.sender
