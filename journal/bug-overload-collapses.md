@@ -4,7 +4,7 @@
 
 **How it showed.** With a payout and senders who retry, rounds failed after 140 to 200 s, and the rate stayed at half while the load lasted.
 
-**Cause.** Unknown. One way to lose rounds under load is [mended](bug-leader-names-unchecked-batches.md), and nothing shows that it was this one.
+**Cause.** Not shown. Three ways to lose rounds under load are mended: [a leader names unchecked batches](bug-leader-names-unchecked-batches.md), [votes are repeated and checked again](overload.md#repeated-votes-f554), and [every copy of a batch is checked](overload.md#copies-of-a-batch-f559). The last two feed themselves, as this did.
 
 **Attempts to reproduce it,** on one busy machine, with a payout, a killed leader and senders who retry. No balance was wrong in any.
 

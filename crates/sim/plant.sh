@@ -56,6 +56,7 @@ plant unchecked-steps VotingRules replica/src/chain/execute.rs \
 plant stranded-follower Progress replica/src/overlay/feed.rs '/&Message::UpToDate/d'
 plant shut-window Throughput replica/src/pool/window.rs \
     's/self.size_bytes.saturating_sub(cut_bytes).max(least_bytes)/if self.latest_ms > 1_000 { 1 } else { & }/; s/self.quickest_ms.min(took_ms), took_ms/self.quickest_ms.min(took_ms), self.latest_ms.max(took_ms)/'
+plant rechecked-batches Recovery replica/src/pool/verify.rs '/self.checked.add(&self.batches_to_check/d'
 plant stale-feed Wire replica/src/overlay/feed.rs 's/it.hash() == certificate.block.hash/tree.trunk.confirmed().block == certificate.block/'
 plant skipped-replay Halt replica/src/chain/recovery.rs 's/block, transactions)/block, transactions.skip(1))/'
 plant forgotten-vote-lock VotingRules consensus/src/rules.rs \

@@ -50,6 +50,8 @@ struct Due {
     repeated: Option<(Message, u32)>,
     /// How many challenges in a row have been left unanswered by somebody.
     challenges: u32,
+    /// What a message to another producer and its reply usually take just now.
+    round_trip_ms: Ms,
     pull: Ms,
     challenge: Ms,
     fetch: Ms,

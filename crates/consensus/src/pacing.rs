@@ -77,11 +77,13 @@ impl Timing {
     }
 }
 
-/// The gap after something has been sent to all `producers` and then repeated so many `times`.
-pub(crate) fn backed_off(first_ms: Ms, times: u32, producers: usize) -> Ms {
+/// The gap after something has been sent to all `producers` and then repeated so many `times`. While a
+/// round trip takes longer than two beats, messages are queueing, and a repeat would only join them.
+pub(crate) fn backed_off(first_ms: Ms, times: u32, producers: usize, round_trip_ms: Ms) -> Ms {
+    let queued_ms = if round_trip_ms > 2 * first_ms { round_trip_ms } else { 0 };
     let longest_ms = first_ms.max(REPEAT_MS_PER_PRODUCER * producers as u64);
-    longest_ms
-        .min(first_ms.saturating_mul(2_u64.saturating_pow(times.saturating_sub(PROMPT_REPEATS))))
+    let times = times.saturating_sub(PROMPT_REPEATS);
+    first_ms.saturating_mul(2_u64.saturating_pow(times)).max(queued_ms).min(longest_ms)
 }
 
 /// The wall clock, and the time that has passed by it without its steps back.
@@ -322,7 +324,9 @@ mod tests {
 
     #[test]
     fn repeats_back_off_only_where_producers_are_many() {
-        let gaps = |producers| [0, 32, 33, 35, u32::MAX].map(|it| backed_off(166, it, producers));
+        let gaps =
+            |producers| [0, 32, 33, 35, u32::MAX].map(|it| backed_off(166, it, producers, 90));
         assert_eq!((gaps(4), gaps(60)), ([166; 5], [166, 166, 332, 1_328, 1_500]));
+        assert_eq!([300, 900, 9_000].map(|ms| backed_off(166, 0, 60, ms)), [166, 900, 1_500]);
     }
 }

@@ -48,6 +48,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// While the server is crowded, kept-alive connections that are idle for this long are closed.
 const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A client that has its request ready sends it within this time.
+const FIRST_LOOK: Duration = Duration::from_millis(50);
 const HEADER_BYTES: usize = 64 * 1024;
 /// A one-shot connection that has sent nothing for this long gives way to a new one.
 const FIRST_BYTE_GRACE: Duration = Duration::from_millis(200);
@@ -217,13 +219,6 @@ async fn accept(listener: TcpListener, server: Arc<Server>, pending: usize) {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        // Otherwise every request would wait for this one thread to notice it.
-        let Ok(stream) = stream.into_std().and_then(|stream| {
-            let _inside = server.threads[Traffic::Requests as usize].enter();
-            TcpStream::from_std(stream)
-        }) else {
-            continue;
-        };
         let (server, client) = (server.clone(), Client::default());
         if !client.try_keep_alive(&server) && swept.elapsed() >= SWEEP_INTERVAL {
             swept = Instant::now();
@@ -241,10 +236,24 @@ async fn accept(listener: TcpListener, server: Arc<Server>, pending: usize) {
                 *client.one_shot.lock() = one_shot.ok();
             }
             drop(waiting);
+            let stream = hand_to_requests(stream, &server).await.ok()?;
             serve_connection(stream, server, Arc::new(client)).await;
             Some(())
         });
     }
+}
+
+/// Has the threads for requests notice what comes on a connection, unless it begins with monitoring.
+/// Otherwise every request would wait for this one thread, or a monitor's for those busy ones.
+async fn hand_to_requests(stream: TcpStream, server: &Server) -> std::io::Result<TcpStream> {
+    let mut start = [0; 32];
+    let length = timeout(FIRST_LOOK, stream.peek(&mut start)).await.unwrap_or(Ok(0))?;
+    let path = str::from_utf8(&start[..length]).unwrap_or_default().split([' ', '?']).nth(1);
+    if path.is_some_and(|path| Traffic::of(path) == Traffic::Monitoring) {
+        return Ok(stream);
+    }
+    let _inside = server.threads[Traffic::Requests as usize].enter();
+    TcpStream::from_std(stream.into_std()?)
 }
 
 async fn serve_connection(stream: TcpStream, server: Arc<Server>, client: Arc<Client>) {

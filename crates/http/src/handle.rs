@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use marrowgate_index::BlockReader;
 use marrowgate_ledger::Ledger;
-use marrowgate_replica::{Event, Lap, Pool, Refusal, Replica, Verifier, View};
+use marrowgate_replica::{Door, Event, Lap, Pool, Refusal, Replica, Verifier, View};
 use marrowgate_types::{Genesis, Transaction};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -42,6 +42,7 @@ pub struct Handle {
     ledger: Ledger,
     blocks: BlockReader,
     pool: Pool,
+    door: Door,
     verifier: Verifier,
     views: watch::Receiver<Arc<View>>,
     registry: Arc<Mutex<Registry>>,
@@ -66,6 +67,7 @@ impl Handle {
             ledger: replica.ledger(),
             blocks: BlockReader::new(replica.block_store(), views.clone(), fetch),
             pool: replica.pool(),
+            door: replica.door(),
             verifier: replica.verifier(),
             views,
             registry: Arc::new(Mutex::new(registry)),
@@ -88,6 +90,10 @@ impl Handle {
 
     pub(crate) fn pool(&self) -> &Pool {
         &self.pool
+    }
+
+    pub(crate) fn door(&self) -> &Door {
+        &self.door
     }
 
     pub(crate) fn verifier(&self) -> &Verifier {

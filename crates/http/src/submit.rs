@@ -8,11 +8,11 @@
 //! takes no call either: a vote, for one, could wait here past its deadline.
 
 mod funds;
-mod gate;
 mod gather;
 mod verdict;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::response::IntoResponse;
 use borsh::BorshDeserialize;
@@ -21,12 +21,13 @@ use marrowgate_api::limits::SUBMIT_TRANSACTIONS;
 use marrowgate_api::{
     Demand, ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
 };
+use marrowgate_process::moment;
+use marrowgate_replica::{Door, Passage, Refusal, Shortage};
 use marrowgate_types::{Action, Body, Signature, Transaction, Transactions};
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-pub(super) use self::gate::Gate;
 pub(super) use self::gather::Queues;
 use self::verdict::{TxSummary, VERDICT_BYTES};
 use super::freshness::not_ready;
@@ -36,8 +37,6 @@ use super::{Api, App};
 
 /// A request up to this size is decoded in less time than handing it to another thread would take.
 const INLINE_BYTES: usize = 16 << 10;
-/// While this many signatures await their check, requests are refused. It is 0.2 to 0.6 s of a core.
-const MAX_UNCHECKED: usize = 32_768;
 /// Far more JSON values than any transaction has.
 const MAX_VALUES: usize = 8_192;
 
@@ -75,12 +74,6 @@ fn is_call(action: &Action) -> bool {
     action.call().is_some()
 }
 
-/// Whether a node that is full may still have room for it, in a share of its own.
-fn has_own_share(action: &Action) -> bool {
-    is_call(action)
-        || matches!(action, Action::Cancel { .. } | Action::TopUp { .. } | Action::Stop { .. })
-}
-
 /// Sends one transaction or many. A lone JSON object that is not taken for sure gives an error status.
 #[utoipa::path(post, path = "/v1/transactions", params(Demand),
     request_body(content((Submission = "application/json"), ("application/octet-stream"))),
@@ -96,8 +89,7 @@ pub(super) async fn submit(
         freshness.require_current()?;
     }
     let doubt = freshness.doubt().map(|cause| not_ready(&cause));
-    let unmet =
-        freshness.require(demand, marrowgate_process::moment()).err().map(Refused::into_problem);
+    let unmet = freshness.require(demand, moment()).err().map(Refused::into_problem);
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
     let full = has_room(&api)?;
     // The payload stays charged for the transactions that were decoded from it.
@@ -115,7 +107,7 @@ pub(super) async fn submit(
         checked.bar(&api, doubt, is_call);
     }
     if let Some(full) = &full {
-        checked.bar(&api, full, |action| !has_own_share(action));
+        checked.bar(&api, full, |action| !Door::has_own_share(action));
     }
     let Checked { mut verdicts, valid } = checked;
     let room = ReplyPermit::take(&api.lanes.replies, verdicts.len() * VERDICT_BYTES)?;
@@ -154,12 +146,28 @@ pub(super) async fn submit(
 }
 
 /// Refuses a request that would only wait, before it has cost anything. Otherwise it gives the
-/// replica's refusal, if that has just been full.
+/// refusal for ordinary transactions, if the door is shut to those.
 fn has_room(api: &Api) -> Reply<Option<Problem>> {
-    if api.checker.backlog() >= MAX_UNCHECKED {
-        return Err(Refused::busy("checking signatures"));
+    let Passage { refusal, starts_probe } = api.node.door().pass(moment(), api.checker.backlog());
+    if starts_probe {
+        let (door, checker) = (api.node.door().clone(), api.checker.clone());
+        tokio::spawn(async move {
+            // A task that is spawned or woken by another jumps the queue. One woken by a timer does not.
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            checker.all_hold(Vec::new()).await;
+            door.end_probe(moment());
+        });
     }
-    api.gate.pass(&api.checker)
+    let Some((shortage, retry_after_ms)) = refusal else { return Ok(None) };
+    let busy = |activity| Refused::busy(activity).into_problem().retry_after_ms(retry_after_ms);
+    match shortage {
+        Shortage::Checks => Err(busy("checking signatures").into()),
+        Shortage::Time => Err(busy("with requests").into()),
+        Shortage::Room => {
+            let full = Problem::new(ErrorCode::Busy, Refusal::Full { retry_after_ms });
+            Ok(Some(full.retry_after_ms(retry_after_ms)))
+        }
+    }
 }
 
 /// Decodes without the size limits, so that an oversized transaction gets a verdict of its own.
@@ -232,12 +240,6 @@ async fn hand_over(
     let answers = summaries.into_iter().zip(answers);
     let verdicts: Vec<_> =
         answers.map(|(summary, answer)| (summary.verdict(answer), summary)).collect();
-    // Some may be refused for their own share, while there is room for everything else.
-    let full = verdicts.iter().find_map(|(verdict, summary)| match verdict {
-        Verdict::Refused(why) if why.code == ErrorCode::Busy && !summary.has_own_share => Some(why),
-        _ => None,
-    });
-    full.inspect(|problem| api.gate.shut(problem));
     let reviewed = verdict::review(api, verdicts, doubt).await.into_iter().zip(holders);
     let acknowledge = |(verdict, holders): (Verdict, Option<u8>)| {
         let holders = holders.filter(|_| verdict == Verdict::Accepted);

@@ -61,8 +61,8 @@ pub use marrowgate_store::{
     create_producer, trust,
 };
 pub use marrowgate_types::{Allowance, Peer};
-pub use pool::Verifier;
 pub use pool::inbox::{Pool, has_unreadable_inbox};
+pub use pool::{Door, Passage, Shortage, Verifier};
 pub use replica::Replica;
 pub use stages::{Lap, StageTimes, WaitStage};
 pub use time::{AsOf, Moment, Now};

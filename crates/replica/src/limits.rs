@@ -36,12 +36,6 @@ pub(crate) fn batch_weight(params: &Params) -> Units {
 /// The most handovers in one message.
 pub(crate) const MAX_HANDOVERS: usize = 32;
 
-/// The pool takes ordinary transactions up to two blocks' weight: the block that is being
-/// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
-pub(crate) fn pool_weight(capacity: Units) -> Units {
-    Units(2 * capacity.0)
-}
-
 /// Urgent transactions beyond this share of a block are treated as any others, and so are reserved ones.
 /// A node that is full takes as much of cancels.
 pub(crate) fn urgent_pool_weight(params: &Params) -> Units {

@@ -36,7 +36,7 @@ pub use counts::{Counts, Seen};
 pub use lies::Lie;
 pub use run::{
     FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS,
-    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_UPGRADE, Report, Run,
+    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_UPGRADE, Report, Run,
 };
 pub use setup::{FUNDS, Setup, key};
 pub use strangers::Stranger;

@@ -13,6 +13,8 @@ use crate::{Checked, Clients, Cluster, Counts, Seen, Setup};
 
 /// Lower seeds have none, so that those which once found a bug still run as they did.
 pub const FIRST_SEED_WITH_READ_ERRORS: u64 = 1_000_000;
+/// From this seed to the next kind, nodes also run short of processor time.
+pub const FIRST_SEED_WITH_STARVATION: u64 = 1_250_000;
 /// The same for rivals that pay if they lose their nonce.
 pub const FIRST_SEED_WITH_LARGE_RIVALS: u64 = 1_500_000;
 /// From this seed on, up to those with an upgrade, most of the traffic concerns members' accounts.
@@ -108,6 +110,9 @@ impl Run {
         }
         if seed >= FIRST_SEED_WITH_READ_ERRORS {
             faults.extend([Fault::ReadError; 3]);
+        }
+        if (FIRST_SEED_WITH_STARVATION..FIRST_SEED_WITH_LARGE_RIVALS).contains(&seed) {
+            faults.extend([Fault::Starvation; 3]);
         }
         if producers >= 4 && random.random() {
             run.limits.suspects = (0..producers).sample(&mut random, (producers - 1) / 3);
@@ -255,7 +260,7 @@ impl Run {
         let machines = (0..self.cluster.nodes.len()).map(Repair::Machine);
         let repairs = machines.chain((0..size).map(Repair::Restart));
         repairs
-            .chain([Repair::Weather, Repair::Network, Repair::Lines])
+            .chain([Repair::Weather, Repair::Network, Repair::Lines, Repair::Processors])
             .try_for_each(|it| self.repair(it))?;
         let honest =
             |&at: &usize| self.cluster.nodes[at].lie.is_none() && !self.cluster.nodes[at].has_twin;
@@ -268,6 +273,7 @@ impl Run {
         honest.iter().try_for_each(|&at| cluster.audit.read_back(at, cluster.replica(at)))?;
         self.check_history(&honest, height)?;
         self.demand_throughput(&honest)?;
+        self.demand_recovery(&honest)?;
         let cluster = &mut self.cluster;
         cluster.audit.count_forks();
         cluster.audit.counts[Seen::ReadError] =

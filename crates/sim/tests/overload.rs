@@ -11,9 +11,11 @@ const STEP_MS: u64 = 10;
 const LATE_REQUESTS: usize = 5;
 const SLOT_MS: u64 = 500;
 /// It executes 33,000 transfers a second, if it does nothing else.
-const SLOW_TO_EXECUTE: Processor = Processor { cores: 2, signature_ns: 1_000, unit_ns: 700 };
+const SLOW_TO_EXECUTE: Processor =
+    Processor { signature_ns: 1_000, unit_ns: 700, ..Processor::SMALL };
 /// It checks 20,000 signatures a second.
-const SLOW_TO_CHECK: Processor = Processor { cores: 2, signature_ns: 100_000, unit_ns: 50 };
+const SLOW_TO_CHECK: Processor =
+    Processor { signature_ns: 100_000, unit_ns: 50, ..Processor::SMALL };
 
 /// Offers so many transfers a second, spread over all. Gives those that were confirmed in a second,
 /// and the longest time between two blocks, once the producers have had ten seconds to learn.

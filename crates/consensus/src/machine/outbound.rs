@@ -6,7 +6,7 @@ use marrowgate_types::Vote;
 
 use super::Consensus;
 use crate::message::MAX_STATUS_VOTES;
-use crate::pacing::{Stage, backed_off};
+use crate::pacing::{Ms, Stage, backed_off};
 use crate::record::round_of;
 use crate::restart::NEVER_AGAIN;
 use crate::{Action, Chain, Holding, Message, Standing, Status, Summary};
@@ -52,8 +52,16 @@ impl Consensus {
         let times = same.map_or(0, |(_, times)| times.saturating_add(1));
         self.actions.push(Action::Broadcast(status.clone()));
         self.due.repeated = Some((status, times));
-        let producers = self.peers.count(|_| true);
-        self.due.status = self.after(backed_off(self.pacing.beat_ms(), times, producers));
+        self.due.status = self.after_repeats(self.pacing.beat_ms(), times);
+    }
+
+    /// Reports what a round trip to the other producers usually takes, with its time in their queues.
+    pub fn set_round_trip(&mut self, ms: u64) {
+        self.due.round_trip_ms = ms;
+    }
+
+    fn after_repeats(&mut self, first_ms: Ms, times: u32) -> Ms {
+        self.after(backed_off(first_ms, times, self.peers.count(|_| true), self.due.round_trip_ms))
     }
 
     pub(super) fn pull(&mut self) {
@@ -83,9 +91,8 @@ impl Consensus {
             let message = Message::Challenge(self.restart.challenge);
             let sends = wanted.into_iter().map(|to| Action::Send { to, message: message.clone() });
             self.actions.extend(sends);
-            let (times, producers) = (self.due.challenges, self.peers.count(|_| true));
-            self.due.challenge = self.after(backed_off(self.timing.timeout_ms, times, producers));
-            self.due.challenges = times.saturating_add(1);
+            self.due.challenge = self.after_repeats(self.timing.timeout_ms, self.due.challenges);
+            self.due.challenges = self.due.challenges.saturating_add(1);
         }
     }
 

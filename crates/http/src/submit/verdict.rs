@@ -29,7 +29,6 @@ pub(super) struct TxSummary {
     pub(super) sender: Address,
     nonce: Nonce,
     expires: Option<Timestamp>,
-    pub(super) has_own_share: bool,
     /// Whether this node held it before this request.
     was_held: bool,
 }
@@ -41,9 +40,9 @@ fn in_doubt(cause: &str, retry_after_ms: u64) -> Verdict {
 
 impl TxSummary {
     pub(super) fn of(api: &Api, transaction: &Transaction) -> Self {
-        let Body { sender, nonce, expires, ref action, .. } = *transaction.body();
-        let (id, has_own_share) = (transaction.id(), super::has_own_share(action));
-        Self { id, sender, nonce, expires, has_own_share, was_held: api.node.pool().contains(id) }
+        let Body { sender, nonce, expires, .. } = *transaction.body();
+        let id = transaction.id();
+        Self { id, sender, nonce, expires, was_held: api.node.pool().contains(id) }
     }
 
     /// The verdict when this request is not taken, for a `problem` that will pass.

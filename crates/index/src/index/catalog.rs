@@ -162,11 +162,19 @@ impl Catalog {
     }
 
     /// The oldest runs of the lowest level that has enough.
+    ///
+    /// Every node indexes the same blocks, so all would merge at the same moments, and slow the chain
+    /// together. So a level's first merge takes a number of runs that differs from node to node, which
+    /// shifts all its later ones.
     pub(super) fn due_for_merge(&self) -> Option<Vec<Run>> {
         let runs = self.runs();
         let levels = runs.chunk_by(|left, right| left.label.level == right.label.level);
         let mut open_levels = levels.rev().filter(|level| level[0].label.level < TOP_LEVEL);
-        open_levels.find_map(|level| level.get(..FAN_IN)).map(<[Run]>::to_vec)
+        let fan_in = |level: u8| match runs.iter().any(|run| run.label.level > level) {
+            true => FAN_IN,
+            false => 2 + usize::from(self.salt[usize::from(level)]) % (FAN_IN - 1),
+        };
+        open_levels.find_map(|level| level.get(..fan_in(level[0].label.level))).map(<[Run]>::to_vec)
     }
 
     /// Makes a merge give up.

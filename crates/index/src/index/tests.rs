@@ -63,6 +63,20 @@ proptest! {
 }
 
 #[test]
+fn nodes_that_index_the_same_blocks_merge_at_different_ones() {
+    let first_merge = |_| {
+        let (mut index, _, _) = Index::open(Arc::new(MemDisk::new()), CHAIN).unwrap();
+        (1..).find(|flushes| {
+            let heights = (flushes - 1) * FLUSH_BLOCKS..flushes * FLUSH_BLOCKS;
+            extend(&mut index, heights.start, heights.end, u64::MAX).unwrap();
+            finish_writing(&mut index);
+            index.snapshot().runs.len() < *flushes as usize
+        })
+    };
+    assert!((0..40).map(first_merge).unique().count() >= 4);
+}
+
+#[test]
 fn merging_keeps_every_hint_in_few_runs_with_the_latest_first() {
     let (mut index, _, _) = Index::open(Arc::new(MemDisk::new()), CHAIN).unwrap();
     let (busy, last) = (Key::Receipt(TxId::ZERO), 75 * FLUSH_BLOCKS);
@@ -73,7 +87,9 @@ fn merging_keeps_every_hint_in_few_runs_with_the_latest_first() {
     }
     finish_writing(&mut index);
     let hints = index.snapshot();
-    assert_eq!(hints.runs.iter().map(|run| run.label.level).collect_vec(), [2, 1, 0, 0, 0]);
+    let levels = hints.runs.iter().map(|run| run.label.level).dedup_with_count().collect_vec();
+    assert!(levels.is_sorted_by(|a, b| a.1 > b.1) && levels[0].1 >= 2, "{levels:?}");
+    assert!(levels.iter().all(|&(count, _)| count < 8), "{levels:?}");
     assert_finds(&hints, 1..=last);
     let heights = hints.find(busy).map(|place| place.unwrap().height.0).collect_vec();
     assert_eq!(heights, marks.into_iter().rev().collect_vec());

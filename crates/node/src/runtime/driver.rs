@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::mem::take;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -70,6 +71,7 @@ impl Input {
 pub(super) struct Links {
     pub(super) epochs: SharedEpochs,
     pub(super) verifier: Verifier,
+    pub(super) checking: super::checking::Checking,
     /// For producers' batches, which all arrive at the same moments.
     pub(super) batch_checker: Checker,
     /// For followers that this node does not depend on, so that feeding them never waits for a check.
@@ -80,7 +82,11 @@ pub(super) struct Links {
 impl Links {
     async fn take(&self, from: Peer, frame: &[u8], room: FramePermit) -> Result<(), BadMessage> {
         let message = Message::decode(frame)?;
-        let claims = match self.verifier.claims(from, &message) {
+        // A guest's checks have a low priority, so no other copy may wait for those.
+        let batches =
+            if room.paced { Vec::new() } else { self.verifier.batches_to_check(&message) };
+        let _turn = self.checking.turn(batches).await;
+        let mut claims = match self.verifier.claims(from, &message) {
             Err(error) if error.is_untimely() => {
                 tracing::debug!(%from, %error, "passing over a message");
                 return Ok(());
@@ -89,13 +95,12 @@ impl Links {
         };
         let holds = match &message {
             _ if claims.is_empty() => true,
-            _ if room.paced => self.follower_checker.all_hold(claims).await,
-            Message::Batches(_) => self.batch_checker.all_hold(claims).await,
-            _ => Claim::all_hold(&claims)
-                .then(|| self.verifier.note_verified(&message, &claims))
-                .is_some(),
+            _ if room.paced => self.follower_checker.all_hold(take(&mut claims)).await,
+            Message::Batches(_) => self.batch_checker.all_hold(take(&mut claims)).await,
+            _ => Claim::all_hold(&claims),
         };
         holds.then_some(()).ok_or(BadMessage::BadSignature)?;
+        self.verifier.note_verified(&message, &claims);
         let event = Event::Received { from, message };
         let _ = self.inputs.send(Input::Message { event, _room: room });
         Ok(())
@@ -240,7 +245,7 @@ impl Driver {
                 Action::Run(job) => {
                     // A transaction must not leave the pool before the view shows its block.
                     if job.kind() == JobKind::Settle && !updates.is_empty() {
-                        self.publish(&std::mem::take(&mut updates));
+                        self.publish(&take(&mut updates));
                     }
                     self.workers.run(job);
                 }
@@ -251,7 +256,7 @@ impl Driver {
                     // The client may have hung up.
                     let _ = reply.send(holders);
                 }
-                Action::Publish(Update::PassingOn) => self.publish(&std::mem::take(&mut updates)),
+                Action::Publish(Update::PassingOn) => self.publish(&take(&mut updates)),
                 Action::Publish(update) => updates.push(update),
                 Action::Halt(halt) => return Err(halt),
             }

@@ -21,6 +21,7 @@
 //! A node keeps nothing in memory that it has promised to anyone, so stopping is just ending the
 //! process, after other nodes have been given its transactions in case it never returns. The same recovery follows a signal, a failed write and a power cut.
 
+mod checking;
 mod driver;
 mod jobs;
 mod log;
@@ -326,6 +327,7 @@ impl Parts<'_> {
         let links = Links {
             epochs: epochs.clone(),
             verifier: replica.verifier(),
+            checking: checking::Checking::default(),
             batch_checker: batch_checker.clone(),
             follower_checker: Checker::start(
                 "follower-checks",

@@ -13,15 +13,14 @@ use parking_lot::Mutex;
 
 use self::visit::Visit;
 use super::custody::Withheld;
+use super::overload::MAX_QUEUED_BYTES;
 use super::{Around, Exchange, Mempool};
 use crate::chain::batches::waiting_bytes_per_block;
 use crate::io::Io;
 use crate::limits::resend_weight;
-use crate::pool::inbox::{Answer, Class, Inbox, Load, Report, Room, Source, Submission, Verdict};
+use crate::pool::inbox::{Answer, Class, Inbox, Load, Report, Source, Submission, Verdict};
 use crate::{Action, BlockLog, JobKind, LoggedBlock, Message, Pool, Refusal, Update};
 
-/// The most that may await admission. What arrives beyond it is refused at once.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// After a sync that several submissions shared, the next waits this many times as long as it took, up
 /// to the longest. Otherwise a stream of lone transactions takes every operation of a slow disk, and
 /// votes wait for it.
@@ -106,6 +105,7 @@ impl Mempool {
         let refusal = if !takes || self.stopping {
             Refusal::NotReady { retry_after_ms }
         } else if self.intake.queued_bytes >= MAX_QUEUED_BYTES {
+            self.door.shut(around.steady, retry_after_ms);
             Refusal::Full { retry_after_ms }
         } else {
             self.intake.queued_bytes +=
@@ -126,8 +126,7 @@ impl Mempool {
         let (inbox, submissions) =
             (self.intake.inbox.clone(), std::mem::take(&mut self.intake.queued));
         let (state, now) = (around.chain.confirmed().state.clone(), around.io.now);
-        let waiting_bytes = self.custody.room_bytes(&around.io, &self.outbox.window);
-        let room = Room { waiting_bytes, ..self.outbox.room(around) };
+        let room = self.budgets(around);
         let (began_ms, is_shared) = (around.io.uptime_ms, submissions.len() > 1);
         let syncs = submissions.iter().any(|it| !matches!(it.source, Source::Follower));
         let admit = move || inbox.lock().admit(submissions, &state, now, room);
@@ -234,7 +233,8 @@ impl Mempool {
     }
 
     fn act_on(&mut self, around: &mut Around<'_>, report: Report) {
-        let Report { answers, mut send, load, oldest, repeats_taken } = report;
+        let Report { answers, mut send, load, oldest, repeats_taken, full_for_ms } = report;
+        full_for_ms.inspect(|&ms| self.door.shut(around.steady, ms));
         self.intake.repeats_taken = repeats_taken;
         (self.intake.load, self.intake.oldest) = (load, oldest);
         // No other node could see a lone producer's calls into a block.

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `verify`, `verified` | the checks that need no state, which other threads make first, and only once |
+//! | `overload` | decides how much of each class to take, at the door and in the inbox |
 //! | `inbox` | admits transactions, and keeps them on disk until a confirmed block holds them |
 //! | `intake` | hands what arrives to the inbox, whose jobs judge and store it |
 //! | `outbox` | queues what is admitted, and seals or forwards it |
@@ -16,6 +17,7 @@ mod flush;
 pub(crate) mod inbox;
 mod intake;
 mod outbox;
+mod overload;
 mod queue;
 mod receipts;
 mod relay;
@@ -36,6 +38,8 @@ use marrowgate_types::{
 use self::custody::Custody;
 use self::intake::Intake;
 use self::outbox::Outbox;
+use self::overload::{Budgets, Measures};
+pub use self::overload::{Door, Passage, Shortage};
 use self::receipts::{Receipts, stands_for};
 use self::relay::Relay;
 use self::spreader::SMALL_BYTES;
@@ -59,6 +63,8 @@ pub(crate) struct Mempool {
     relay: Relay,
     custody: Custody,
     receipts: Receipts,
+    door: Door,
+    pool_bytes: u64,
     /// The receipts for followers, which get them only while the outbox has room for the like. That is what
     /// slows a follower to the pace of the links above it. Each says whether it is for bulky ones.
     withheld: Vec<(Peer, Name, bool)>,
@@ -75,6 +81,8 @@ pub(crate) struct Around<'a> {
     pub(crate) chain: &'a Trunk,
     pub(crate) batches: &'a mut Batches,
     pub(crate) verifier: &'a Verifier,
+    /// The steady clock, which the door's other callers have too.
+    pub(crate) steady: crate::Moment,
     /// Whether transactions carry real signatures. Only a simulator's do not.
     pub(crate) signed: bool,
     /// Whether the node has caught up.
@@ -167,6 +175,8 @@ impl Mempool {
             relay,
             custody: Custody::new(config.entropy),
             receipts,
+            door: Door::default(),
+            pool_bytes: config.settings.pool_bytes,
             withheld,
             upstream,
             stopping,
@@ -267,7 +277,7 @@ impl Mempool {
 
     fn send_receipts(&mut self, around: &mut Around<'_>) {
         if !self.withheld.is_empty() {
-            let room = self.outbox.room(around);
+            let room = self.budgets(around);
             let has_room = |bulky| if bulky { room.bulky_bytes } else { room.ordinary_bytes } > 0;
             let due = self.withheld.extract_if(.., |&mut (.., bulky)| has_room(bulky));
             due.for_each(|(peer, name, _)| self.receipts.owe(&around.io, peer, name));
@@ -324,6 +334,17 @@ impl Mempool {
     /// The size of what this node has admitted and has yet to send on.
     pub(crate) fn backlog_bytes(&self) -> u64 {
         self.outbox.bytes() as u64
+    }
+
+    /// How much more the node may take.
+    fn budgets(&mut self, around: &Around<'_>) -> Budgets {
+        let keepers_bytes = self.custody.room_bytes(&around.io, &self.outbox.window);
+        let (pool_bytes, measures) = (self.pool_bytes, self.outbox.measure(around));
+        Budgets::of(around.io.params, Measures { keepers_bytes, pool_bytes, ..measures })
+    }
+
+    pub(crate) fn door(&self) -> Door {
+        self.door.clone()
     }
 
     pub(crate) fn pool(&self) -> Pool {

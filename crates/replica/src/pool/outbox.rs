@@ -12,13 +12,14 @@ use std::sync::Arc;
 use marrowgate_types::{Batch, BatchHash, BatchKind, Slots, Timestamp, Transaction, Units};
 
 use super::Around;
+use super::overload::{Backlog, Measures};
 use super::queue::Queue;
 use super::spreader::{MANY_PRODUCERS, Spreader};
 use super::window::Window;
 use crate::chain::batches::{Batches, waiting_batch_bytes};
 use crate::io::Io;
-use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, blocks_in, fill};
-use crate::pool::inbox::{Class, Pending, Room};
+use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, fill};
+use crate::pool::inbox::{Class, Pending};
 use crate::wire::pace::forwarded_bytes_per_s;
 use crate::{Allowance, HeldBatch, LoggedBlock, Message, Pool, WaitStage};
 
@@ -35,17 +36,6 @@ const PIECES_GAP_MS: u64 = 100;
 const STEPS_AMONG_MANY: u64 = 3;
 /// However small the window, a batch may be this large.
 const LEAST_BATCH_BYTES: usize = 16 << 10;
-/// A producer whose oldest transaction has waited this many slots for a batch takes no more.
-const CONGESTED_SLOTS: u64 = 2;
-/// A queue that the window has held up for this long is no mere burst. The node then takes only as
-/// much as its links drain in the second time, or for bulky transactions in the third.
-const BURST_MS: u64 = 150;
-const ORDINARY_QUEUE_MS: u64 = 400;
-const BULKY_QUEUE_MS: u64 = 2_000;
-/// It takes this much whatever the window, which is small until it has been used.
-const LEAST_QUEUE_BYTES: usize = 192 << 10;
-/// A node takes no call to a locked contract behind more than blocks will park in this time.
-const LINE_MS: u64 = 30_000;
 /// A follower forwards at most once in this time.
 const FORWARD_GAP_MS: u64 = 5;
 
@@ -116,36 +106,30 @@ impl Outbox {
         (own + self.queues[Class::Cancels as usize].weight, others)
     }
 
-    /// How much more the node may take.
-    pub(super) fn room(&mut self, around: &Around<'_>) -> Room {
-        let (now_ms, is_producer) = (around.io.uptime_ms, around.io.me.producer().is_some());
-        let mut room_bytes = |class: Class, queue_ms| {
+    /// What the controller of overload needs to know of the outbox and the batches.
+    pub(super) fn measure(&mut self, around: &Around<'_>) -> Measures {
+        let now_ms = around.io.uptime_ms;
+        let [ordinary, bulky] = [Class::Ordinary, Class::Bulky].map(|class| {
             let queue = &self.queues[class as usize];
-            if queue.held_up_ms.is_none_or(|since_ms| now_ms < since_ms + BURST_MS) {
-                return usize::MAX;
-            }
-            let copies = self.spreader.copies(around, queue.bytes).max(1);
-            (self.window.drained_in(queue_ms) / copies)
-                .max(LEAST_QUEUE_BYTES)
-                .saturating_sub(queue.bytes)
-        };
-        let ordinary_bytes = room_bytes(Class::Ordinary, ORDINARY_QUEUE_MS);
-        let bulky_bytes = room_bytes(Class::Bulky, BULKY_QUEUE_MS);
-        let patience_ms = CONGESTED_SLOTS * around.io.params.block_time_ms.max(500);
-        let waited_ms = self.queues[Class::Ordinary as usize].waited_ms(now_ms);
-        let line_blocks = blocks_in(around.io.params, LINE_MS, 4);
+            let held_up =
+                queue.held_up_ms.filter(|since_ms| Backlog::is_lasting(now_ms - since_ms));
+            let drained_per_s = held_up.map(|_| {
+                self.window.drained_in(1_000) / self.spreader.copies(around, queue.bytes).max(1)
+            });
+            Backlog { bytes: queue.bytes, waited_ms: queue.waited_ms(now_ms), drained_per_s }
+        });
         let (own_cancels, other_cancels) = self.cancels_weight(around.batches);
         let above = around.upstream.and_then(|peer| around.peers.links.get(&peer));
-        Room {
-            line_bytes: line_blocks * around.batches.own_waiting_bytes_per_block(),
+        Measures {
+            is_producer: around.io.is_producer(),
+            capacity: around.batches.capacity(),
+            ordinary,
+            bulky,
+            line_bytes_per_block: around.batches.own_waiting_bytes_per_block(),
             own_cancels,
             other_cancels,
             upstream_refuses_cancels: above.is_some_and(|link| link.status.refuses_cancels),
-            capacity: around.batches.capacity(),
-            ordinary_bytes,
-            bulky_bytes,
-            waiting_bytes: usize::MAX,
-            congested: is_producer && waited_ms > patience_ms,
+            ..Measures::default()
         }
     }
 

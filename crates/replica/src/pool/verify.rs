@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use marrowgate_ledger::{check_chain, handover_claims};
 use marrowgate_types::{
-    Address, BadCertificate, Block, Certificate, Claim, Committees, Handover, Height, Phase,
-    ProducerId, SharedEpochs, Transaction,
+    Address, BadCertificate, BatchHash, Block, Certificate, Claim, Committees, Handover, Height,
+    Phase, ProducerId, SharedEpochs, Transaction,
 };
 
 use crate::chain::batches::{CANCEL_KINDS, Checked};
@@ -74,11 +74,28 @@ impl Verifier {
         Ok(())
     }
 
-    /// Notes that the `claims` of a message hold, so that a repeat of a vote need not be checked.
+    /// Notes that the `claims` of a message hold, so that no copy of its votes or batches is checked.
     pub fn note_verified(&self, message: &Message, claims: &[Claim]) {
         if matches!(message, Message::Consensus(_)) {
             self.verified.add(claims);
         }
+        // A node that has taken a seat since it made the claims made none for these batches.
+        if !claims.is_empty() {
+            self.checked.add(&self.batches_to_check(message));
+        }
+    }
+
+    /// The batches in a message whose signatures must hold, whether or not they have been checked before.
+    pub fn batches_to_check(&self, message: &Message) -> Vec<BatchHash> {
+        let is_producer = || self.epochs.committees().peer(self.key).producer().is_some();
+        let batches = match message {
+            Message::Batches(batches) if is_producer() => &batches[..],
+            Message::Reply {
+                response: Response::Batches { batches, certified: false }, ..
+            } => batches,
+            _ => &[],
+        };
+        batches.iter().map(|batch| batch.hash()).collect()
     }
 
     /// Checks everything but the signatures, and returns those for the caller to check.

@@ -37,6 +37,9 @@ impl Replica {
             self.peers.expire(&mut self.port.io(), &mut self.counters, is_needed);
             self.forget_closed();
             self.send_status(self.peers.matching(|_, _| true));
+            if let Some(producer) = self.role.producer_mut() {
+                producer.consensus.set_round_trip(self.health.vitals().link_delay_ms.into());
+            }
         }
     }
 

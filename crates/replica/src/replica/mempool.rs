@@ -17,6 +17,7 @@ impl Replica {
     ) -> T {
         let (upstream, relays) = (self.position().way_up(), self.is_relaying());
         let mut around = Around {
+            steady: self.port.clocks.steady,
             io: self.port.io(),
             peers: &mut self.peers,
             chain: &self.chain.tree.trunk,

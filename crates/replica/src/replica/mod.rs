@@ -229,6 +229,11 @@ impl Replica {
         self.mempool.pool()
     }
 
+    /// What a client's request must pass before any work is spent on it.
+    pub fn door(&self) -> crate::Door {
+        self.mempool.door()
+    }
+
     /// The chain's epochs, for other threads to ask.
     pub fn epochs(&self) -> SharedEpochs {
         self.verifier.epochs.clone()

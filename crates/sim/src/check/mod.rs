@@ -64,6 +64,8 @@ pub enum Checker {
     Progress,
     /// After thin lines, a steady load through any node is final without delay.
     Throughput,
+    /// Once an overload has ended, every node soon takes requests again, and waits are as usual.
+    Recovery,
     /// Nothing panics.
     Panic,
 }

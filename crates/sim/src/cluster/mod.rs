@@ -40,6 +40,10 @@ enum Step {
     /// It has passed the line, and its signatures are to be checked.
     Check(Delivery),
     Deliver(Delivery),
+    /// The thread for votes has done with so many messages.
+    CheckedVotes(usize),
+    /// The probe of the node's door has come through its queue of checks.
+    Probed,
 }
 
 /// A message on its way.
@@ -47,8 +51,6 @@ struct Delivery {
     from: usize,
     link: u64,
     message: Rc<Message>,
-    /// How many its receiver checks.
-    signatures: usize,
 }
 
 /// Nodes, the network between them, and the checkers that watch both.
@@ -187,6 +189,23 @@ impl Cluster {
         ticket
     }
 
+    /// The same through the node's door, as its API does. If that refuses the request, this gives the
+    /// time to retry instead. The transactions must be of those that have no share of their own.
+    pub fn request(&mut self, at: usize, transactions: Vec<Transaction>) -> Result<u64, u64> {
+        let (now, node) = (self.clock(at).steady, &mut self.nodes[at]);
+        let serving = node.replica.as_ref().filter(|it| node.is_awake() && it.view().ready);
+        let Some(door) = serving.map(Replica::door) else {
+            return Err(self.slot_ms());
+        };
+        let passage = door.pass(now, node.checks.backlog(node.processor, self.now_ms));
+        if passage.starts_probe {
+            let through_ms = node.checks.add(0, self.now_ms);
+            self.schedule(at, through_ms, Step::Probed);
+        }
+        self.audit.counts[Seen::TurnedAway] += u64::from(passage.refusal.is_some());
+        passage.refusal.map_or_else(|| Ok(self.submit(at, transactions)), |(_, ms)| Err(ms))
+    }
+
     /// Tells a node that it is about to stop, and returns the ticket of its answer.
     pub fn hand_over(&mut self, at: usize) -> u64 {
         self.serial += 1;
@@ -263,6 +282,11 @@ impl Cluster {
                 None
             }
             Step::Run { job, .. } => Some(Event::Done(job.run())),
+            Step::CheckedVotes(count) => return self.end_votes(at, count),
+            Step::Probed => {
+                self.replica(at).door().end_probe(self.clock(at).steady);
+                None
+            }
             Step::Dial(endpoint) => self.dial(at, endpoint),
             Step::Arrive(delivery, bytes) => self.arrive(at, delivery, bytes)?,
             Step::Check(delivery) => self.check(at, delivery)?,

@@ -1,17 +1,17 @@
 //! One simulated machine, and what can happen to its process and its disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_replica::{Config, Halt, Peer, Queue, Replica, Update, create_producer};
-use marrowgate_types::{Committee, Genesis, SecretKey};
+use marrowgate_types::{BatchHash, Committee, Genesis, SecretKey};
 use rand::RngExt;
 
 use super::line::Queues;
 use super::processor::Checks;
 use super::wire::Link;
-use super::{Cluster, Line, Processor, Step};
+use super::{Cluster, Delivery, Line, Processor, Step};
 use crate::{Checked, Lie, Seen, Setup};
 
 /// A machine.
@@ -57,6 +57,11 @@ pub struct Node {
     pub(super) outward: Queues,
     pub(super) inward: Queues,
     pub(super) checks: Checks,
+    /// When the batches in that queue will have been checked.
+    pub(super) checking: BTreeMap<BatchHash, u64>,
+    /// The thread for votes, and the messages that await it. It is at work on the first.
+    pub(super) vote_checks: Checks,
+    pub(super) votes: VecDeque<Delivery>,
     pub(super) starts: u64,
     /// What has come due while it is paused.
     pub(super) backlog: Option<Vec<Step>>,
@@ -113,6 +118,9 @@ impl Node {
             outward: Queues::default(),
             inward: Queues::default(),
             checks: Checks::default(),
+            checking: BTreeMap::new(),
+            vote_checks: Checks::default(),
+            votes: VecDeque::new(),
             starts: 0,
             backlog: None,
             deadline_ms: 0,
@@ -167,7 +175,8 @@ impl Cluster {
     fn end_process(&mut self, at: usize) {
         let node = &mut self.nodes[at];
         node.links.clear();
-        (node.outward, node.inward, node.checks) = Default::default();
+        (node.votes, node.checking) = Default::default();
+        (node.outward, node.inward, node.checks, node.vote_checks) = Default::default();
         (node.replica, node.backlog) = (None, None);
     }
 

@@ -1,7 +1,7 @@
 //! Processor time: how long a machine takes over signatures and blocks.
 //!
 //! Signature checks wait in one queue, which all the cores serve. A job takes one core from them for as
-//! long as it runs, as a node's priorities see to.
+//! long as it runs, as a node's priorities see to. The lane of votes has a thread of its own.
 
 use marrowgate_types::Units;
 
@@ -14,11 +14,17 @@ pub struct Processor {
     pub signature_ns: u64,
     /// What one takes over a unit of a block's transactions. A transfer has 43.
     pub unit_ns: u64,
+    /// What the thread for votes takes over a message.
+    pub message_ns: u64,
+    /// What it takes over each signature in it that it has not checked before. If this is set, it is the
+    /// price of a certificate's signatures too.
+    pub vote_ns: u64,
 }
 
 impl Processor {
     /// Two cores that take 12 µs over a signature, as without AVX-512, and 4 µs to execute a transfer.
-    pub const SMALL: Self = Self { cores: 2, signature_ns: 12_000, unit_ns: 93 };
+    pub const SMALL: Self =
+        Self { cores: 2, signature_ns: 12_000, unit_ns: 93, message_ns: 0, vote_ns: 0 };
 }
 
 /// When the queue of checks will be empty, in nanoseconds.
@@ -30,9 +36,19 @@ const NS_PER_MS: u64 = 1_000_000;
 impl Checks {
     /// Queues so many signatures, and gives the time at which they and all before are checked.
     pub(super) fn queue(&mut self, processor: Processor, signatures: usize, now_ms: u64) -> u64 {
-        let takes_ns = signatures as u64 * processor.signature_ns / processor.cores.max(1);
+        self.add(signatures as u64 * processor.signature_ns / processor.cores.max(1), now_ms)
+    }
+
+    /// Queues work that takes so long, and gives the time at which it is done.
+    pub(super) fn add(&mut self, takes_ns: u64, now_ms: u64) -> u64 {
         self.0 = self.0.max(now_ms * NS_PER_MS) + takes_ns;
         self.0 / NS_PER_MS
+    }
+
+    /// How many signatures' worth of work waits.
+    pub(super) fn backlog(self, processor: Processor, now_ms: u64) -> usize {
+        let work_ns = self.0.saturating_sub(now_ms * NS_PER_MS) * processor.cores;
+        work_ns.checked_div(processor.signature_ns).unwrap_or(0) as usize
     }
 
     /// Gives a core to a job of `weight`, and says for how many milliseconds.

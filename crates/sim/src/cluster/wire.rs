@@ -7,7 +7,9 @@
 use std::rc::Rc;
 
 use marrowgate_consensus as consensus;
-use marrowgate_replica::{Endpoint, Event, Lane, Message, Pace, Packet, Peer, wide_connections};
+use marrowgate_replica::{
+    Endpoint, Event, Lane, Message, Pace, Packet, Peer, Response, wide_connections,
+};
 use marrowgate_types::{Claim, Phase};
 use rand::RngExt;
 
@@ -15,6 +17,10 @@ use super::line::{Path, Queues};
 use super::{Cluster, Delivery, Processor, Step};
 use crate::check::violation;
 use crate::{Checked, Seen};
+
+/// The thread for votes hands on what it has checked about this often. Each message alone would make
+/// a large committee slow to simulate.
+const VOTES_BURST_NS: u64 = 20_000_000;
 
 /// Sees a message from one node to another, and may change or drop it.
 pub type Tamper = Box<dyn FnMut(usize, usize, Message) -> Option<Message>>;
@@ -43,6 +49,8 @@ pub(super) struct Link {
     to: usize,
     /// When each lane's last message arrives.
     last_ms: [u64; Lane::ALL.len()],
+    /// When this end has checked each lane's last message.
+    checked_ms: [u64; Lane::ALL.len()],
     /// What waits for a lossy path.
     queues: Queues,
     /// Whether a message towards this end has been lost.
@@ -191,6 +199,7 @@ impl Cluster {
                 number: self.serial,
                 to,
                 last_ms: [0; _],
+                checked_ms: [0; _],
                 queues: Queues::default(),
                 has_gap: false,
                 pace: None,
@@ -226,15 +235,15 @@ impl Cluster {
         let message = Message::decode(&packet.bytes);
         let message = Rc::new(message.map_err(|error| violation!(Wire, "node {from}: {error}"))?);
         self.audit.sent(from, &message)?;
-        let mut signatures = None;
+        let mut is_checked = false;
         for &peer in to {
             let identity = self.identity(peer);
             let Some(&Link { to, .. }) = self.nodes[from].links.get(&identity) else { continue };
             self.nodes[from].sent_bytes += packet.bytes.len() as u64;
-            if signatures.is_none() && self.nodes[to].replica.is_some() {
-                signatures = self.claims(from, to, &message)?.map(|claims| claims.len());
+            if !is_checked && self.nodes[to].replica.is_some() {
+                is_checked = self.claims(from, to, &message)?.is_some();
             }
-            let cost = (packet.bytes.len() as u64, signatures.unwrap_or(0));
+            let cost = packet.bytes.len() as u64;
             match self.nodes[from].lie.and_then(|lie| lie.tell(&message, to, &mut self.audit)) {
                 Some(told) => {
                     self.nodes[from].has_lied = true;
@@ -246,13 +255,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn post(
-        &mut self,
-        from: usize,
-        identity: usize,
-        message: Rc<Message>,
-        (bytes, signatures): (u64, usize),
-    ) {
+    fn post(&mut self, from: usize, identity: usize, message: Rc<Message>, bytes: u64) {
         let Weather { delay_ms, duplicate_percent, .. } = self.weather;
         let twice = duplicate_percent > 0 && self.random.random_ratio(duplicate_percent, 100);
         self.audit.counts[Seen::Delayed] += u64::from(delay_ms > 0);
@@ -276,7 +279,7 @@ impl Cluster {
             }
             let last_ms = &mut link.last_ms[lane as usize];
             *last_ms = (time_ms + self.random.random_range(2..=5 + delay_ms)).max(*last_ms);
-            let delivery = Delivery { from, link: link.number, message, signatures };
+            let delivery = Delivery { from, link: link.number, message };
             self.schedule(link.to, *last_ms, Step::Arrive(delivery, bytes));
             self.nodes[from].links.insert(identity, link);
         }
@@ -304,17 +307,80 @@ impl Cluster {
 
     /// Takes a message through its receiver's signature checks. Votes have a thread of their own.
     pub(super) fn check(&mut self, to: usize, delivery: Delivery) -> Checked<Option<Event>> {
+        let (identity, from) =
+            (self.nodes[delivery.from].identity, self.peer_at(to, delivery.from));
         let node = &mut self.nodes[to];
-        if delivery.message.lane() == Lane::Votes || node.processor == Processor::default() {
+        if delivery.message.lane() == Lane::Votes {
+            if node.votes.is_empty() && node.processor.message_ns == 0 {
+                return self.deliver(to, delivery);
+            }
+            node.votes.push_back(delivery);
+            if node.votes.len() == 1 {
+                self.begin_votes(to);
+            }
+            return Ok(None);
+        }
+        if node.processor == Processor::default() {
             return self.deliver(to, delivery);
         }
-        let checked_ms = node.checks.queue(node.processor, delivery.signatures, self.now_ms);
+        let is_certificate = matches!(
+            *delivery.message,
+            Message::Certified { .. }
+                | Message::Reply {
+                    response: Response::Blocks(_) | Response::Checkpoint { .. },
+                    ..
+                }
+        );
+        let verifier = node.replica.as_ref().expect("it is running").verifier();
+        let claims = verifier.claims(from, &delivery.message).unwrap_or_default();
+        verifier.note_verified(&delivery.message, &claims);
+        let mut checked_ms = match claims.len() as u64 {
+            0 => self.now_ms,
+            votes if is_certificate && node.processor.vote_ns > 0 => {
+                self.now_ms + votes * node.processor.vote_ns / 1_000_000
+            }
+            _ => node.checks.queue(node.processor, claims.len(), self.now_ms),
+        };
+        // A copy of a batch waits for the check of the first.
+        node.checking.retain(|_, done_ms| *done_ms > self.now_ms);
+        for batch in verifier.batches_to_check(&delivery.message) {
+            checked_ms = checked_ms.max(*node.checking.entry(batch).or_insert(checked_ms));
+        }
+        // A lane's next message waits for the last one's checks, and for no other lane's.
+        if let Some(link) = node.links.get_mut(&identity).filter(|it| it.number == delivery.link) {
+            let last_ms = &mut link.checked_ms[delivery.message.lane() as usize];
+            checked_ms = checked_ms.max(*last_ms);
+            *last_ms = checked_ms;
+        }
         self.schedule(to, checked_ms, Step::Deliver(delivery));
         Ok(None)
     }
 
+    /// Sets the thread for votes to work on its next few messages, at the speed that it has now.
+    fn begin_votes(&mut self, at: usize) {
+        let (verifier, node) = (self.replica(at).verifier(), &self.nodes[at]);
+        let (mut count, mut takes_ns) = (0, 0);
+        while let Some(delivery) = node.votes.get(count).filter(|_| takes_ns < VOTES_BURST_NS) {
+            let from = self.peer_at(at, delivery.from);
+            let claims = verifier.claims(from, &delivery.message).unwrap_or_default();
+            verifier.note_verified(&delivery.message, &claims);
+            takes_ns += node.processor.message_ns + claims.len() as u64 * node.processor.vote_ns;
+            count += 1;
+        }
+        if count > 0 {
+            let done_ms = self.nodes[at].vote_checks.add(takes_ns, self.now_ms);
+            self.schedule(at, done_ms.max(self.now_ms + 1), Step::CheckedVotes(count));
+        }
+    }
+
+    pub(super) fn end_votes(&mut self, at: usize, count: usize) -> Checked {
+        let checked = Vec::from_iter(self.nodes[at].votes.drain(..count));
+        self.begin_votes(at);
+        checked.into_iter().try_for_each(|delivery| self.take(at, Step::Deliver(delivery)))
+    }
+
     pub(super) fn deliver(&mut self, to: usize, delivery: Delivery) -> Checked<Option<Event>> {
-        let Delivery { from, link: number, message, .. } = delivery;
+        let Delivery { from, link: number, message } = delivery;
         let (identity, peer) = (self.nodes[from].identity, self.peer_at(to, from));
         let reaches = self.reaches(from, to);
         let strict = !self.in_mesh(from, to);

@@ -8,6 +8,7 @@
 mod disks;
 mod forks;
 mod lines;
+mod overload;
 mod restores;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,8 @@ pub(crate) enum Fault {
     DamagedDisk,
     /// It is not among [`Self::ALL`], since a longer list would change the run of every seed.
     ReadError,
+    /// Nor is this.
+    Starvation,
     Lie,
     Fork,
     Stranger,
@@ -86,6 +89,7 @@ pub(crate) enum Repair {
     Weather,
     Network,
     Lines,
+    Processors,
     Machine(usize),
     /// Starts the node if it is down, on a disk that works.
     Restart(usize),
@@ -120,6 +124,7 @@ impl Run {
         tracing::info!(ms = self.cluster.now_ms(), ?fault, at, lasts_ms);
         let repair = match fault {
             Fault::Weather | Fault::LostVotes => self.spoil_weather(fault),
+            Fault::Starvation => self.starve(at),
             Fault::ThinLines => self.thin_lines(at),
             Fault::Partition | Fault::OneWay => self.cut_network(fault, at),
             Fault::Pause | Fault::SlowJobs | Fault::ClockJump => self.hamper(fault, at),
@@ -174,6 +179,7 @@ impl Run {
         match repair {
             Repair::Weather => cluster.weather = Weather::default(),
             Repair::Lines => cluster.free_lines(),
+            Repair::Processors => self.mend_processors(),
             Repair::Network => cluster.partition([]),
             Repair::OwnDisks => self.return_own_disks(),
             Repair::Machine(at) => {

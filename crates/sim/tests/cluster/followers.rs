@@ -177,7 +177,7 @@ fn followers_run_a_block_while_the_producers_do() {
     let mut net = Net::with(4, 12, |params, _| params.block_time_ms = 2_000);
     net.run_slots(5);
     // A block of these takes 430 ms.
-    let slow = Processor { cores: 2, signature_ns: 0, unit_ns: 100_000 };
+    let slow = Processor { signature_ns: 0, unit_ns: 100_000, ..Processor::SMALL };
     net.nodes.iter_mut().for_each(|node| node.processor = slow);
     net.pay(0, ALICE, 100);
     let paid = |net: &Net, node| net.view(node).finalized.state.balance(ALICE).unwrap().0 == 100;

@@ -2,7 +2,8 @@
 
 use marrowgate_sim::{
     FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS,
-    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
+    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_UPGRADE, Seen, Sweep,
+    simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -16,7 +17,7 @@ fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     let sweep = passes(0..1_000, None);
     // Only later seeds have read errors, large rivals, upgrades and changes. A load is too seldom repeated,
     // and has a directed test.
-    let elsewhere = [Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad];
+    let elsewhere = [Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad, Seen::Starved];
     let elsewhere =
         [&elsewhere[..], &Seen::OF_UPGRADES, &Seen::OF_MEMBERS, &Seen::OF_CHANGES].concat();
     for &seen in Seen::ALL.iter().filter(|it| !elsewhere.contains(it)) {
@@ -59,6 +60,14 @@ fn seats_and_parameters_change_among_the_faults() {
     let sweep = passes((FIRST_SEED_WITH_CHANGES..).take(150), None);
     for seen in Seen::OF_CHANGES.into_iter().chain([Seen::StateSync, Seen::Recalled]) {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
+    }
+}
+
+#[test]
+fn nodes_that_run_short_of_processor_time_among_their_faults_recover() {
+    let sweep = passes((FIRST_SEED_WITH_STARVATION..).take(150), None);
+    for seen in [Seen::Starved, Seen::TurnedAway, Seen::Recovery] {
+        assert!(sweep.seeds[seen] >= 50, "too few reached: {}\n{sweep}", seen.words());
     }
 }
 

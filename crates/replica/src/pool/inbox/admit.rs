@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use marrowgate_ledger::{self as ledger, Admission, State};
 use marrowgate_store::segments::Location;
-use marrowgate_types::{
-    Action, Amount, BYTES_PER_UNIT, BatchKind, Height, Timestamp, Transaction, Units,
-};
+use marrowgate_types::{Action, Amount, BatchKind, Height, Timestamp, Transaction, Units};
 
 use super::journal::Held;
 use super::pool::{Contents, Share, Standing};
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
-use crate::limits::{MAX_RIVALS, pool_weight, relayed_cancel_blocks_left, urgent_pool_weight};
-use crate::{Halt, Peer, Refusal};
+use crate::limits::{MAX_RIVALS, relayed_cancel_blocks_left, urgent_pool_weight};
+use crate::pool::overload::Budgets;
+use crate::{Door, Halt, Peer, Refusal};
 
 /// A keeper gives the asker at most this many blocks more than it gives anyone.
 const MAX_ASKED_BLOCKS: u16 = 64;
@@ -27,39 +26,6 @@ const SMALL_LINE_SHARE: u64 = 256;
 const SMALL_LINES_SHARE: u64 = 8;
 /// A pressing class that is full still takes from a share that has less than one part in this many.
 const SURE_SHARE: u64 = 8;
-
-/// How much more the outbox can take.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Room {
-    /// What the links will soon have drained. A follower is not refused for these, but slowed.
-    pub(crate) ordinary_bytes: usize,
-    pub(crate) bulky_bytes: usize,
-    /// What keepers can be found for in time.
-    pub(crate) waiting_bytes: usize,
-    /// What blocks will take in good time of this node's calls to locked contracts.
-    pub(crate) line_bytes: u64,
-    /// The weight of the cancels in its outbox and its batches. A block may have a copy of some, so the pool lacks those.
-    pub(crate) own_cancels: Units,
-    /// The same in the other producers' batches.
-    pub(crate) other_cancels: Units,
-    /// Whether a node between this follower and the producers may soon have to drop a forwarded cancel.
-    pub(crate) upstream_refuses_cancels: bool,
-    /// Whether blocks are not taking what it has sent.
-    pub(crate) congested: bool,
-    /// The heaviest block that the producers can run in time.
-    pub(crate) capacity: Units,
-}
-
-impl Room {
-    fn bytes_for(&mut self, class: Class) -> Option<&mut usize> {
-        match class {
-            Class::Ordinary => Some(&mut self.ordinary_bytes),
-            Class::Bulky => Some(&mut self.bulky_bytes),
-            Class::Waiting => Some(&mut self.waiting_bytes),
-            Class::Reserved | Class::Cancels | Class::Urgent => None,
-        }
-    }
-}
 
 /// Whether a transaction was taken.
 pub(crate) type Verdict = Result<(), Refusal>;
@@ -95,7 +61,7 @@ pub(crate) struct Answer {
 struct Sitting {
     admission: Admission,
     now: Timestamp,
-    room: Room,
+    room: Budgets,
     /// Where what it takes will be on disk.
     record: Location,
     acknowledged: Vec<Arc<Transaction>>,
@@ -117,7 +83,7 @@ impl Inbox {
         submissions: Vec<Submission>,
         state: &State,
         now: Timestamp,
-        room: Room,
+        room: Budgets,
     ) -> Result<Report, Halt> {
         let kept = self.admission.take().filter(|kept| kept.state().root() == state.root());
         let mut admission = kept.unwrap_or_else(|| Admission::new(state));
@@ -130,6 +96,11 @@ impl Inbox {
             let mut answer = Answer { source, verdicts: Vec::new(), waiting: Vec::new() };
             for (at, transaction) in transactions.into_iter().map(Arc::new).enumerate() {
                 let waits = self.consider(&transaction, source, &mut sitting)?;
+                if let (Err(Refusal::Full { retry_after_ms }), Source::Client(_)) = (&waits, source)
+                    && !Door::has_own_share(&transaction.body().action)
+                {
+                    sitting.report.full_for_ms = Some(*retry_after_ms);
+                }
                 answer.waiting.extend((waits == Ok(true)).then_some((at, transaction)));
                 answer.verdicts.push(waits.map(drop));
             }
@@ -208,11 +179,10 @@ impl Inbox {
     }
 
     /// The kinds have separate bounds, so that a crowd of waiting calls shuts nobody else out.
-    fn is_full(&self, pending: &Pending, kind: BatchKind, room: Room) -> bool {
+    fn is_full(&self, pending: &Pending, kind: BatchKind, room: Budgets) -> bool {
         let pool = self.pool.lock();
-        let most = pool_weight(room.capacity).0.min(self.pool_bytes / BYTES_PER_UNIT as u64);
         match kind {
-            BatchKind::Ordinary => room.congested || pool.load.weight(kind).0 >= most,
+            BatchKind::Ordinary => pool.load.weight(kind) >= room.ordinary_weight,
             BatchKind::Waiting => {
                 let is_small = |it| pool.bytes_awaiting(it) < self.pool_bytes / SMALL_LINE_SHARE;
                 let is_small = pending.awaited().is_some_and(is_small);
@@ -225,7 +195,7 @@ impl Inbox {
 
     /// Whether an acknowledgement would mislead, since a block would hold the transaction too late:
     /// a call after its deadline, or a cancel after its target.
-    fn would_be_late(&self, pending: &Pending, is_client: bool, room: Room) -> bool {
+    fn would_be_late(&self, pending: &Pending, is_client: bool, room: Budgets) -> bool {
         let (pool, body) = (self.pool.lock(), pending.transaction.body());
         match body.action {
             // Every leader gets and keeps each cancel that is taken, so this is all that bounds them.
@@ -368,6 +338,7 @@ impl Inbox {
             record: None,
             acknowledged: false,
             hurried: false,
+            resends: 0,
             standing: Standing::Standby,
         })
     }

@@ -28,7 +28,7 @@ use marrowgate_types::{
     Action, Amount, BlockRef, Committee, Epoch, Height, Transaction, TxId, Units,
 };
 
-pub(crate) use self::admit::{Answer, Room, Source, Submission, Verdict};
+pub(crate) use self::admit::{Answer, Source, Submission, Verdict};
 pub use self::journal::has_unreadable_inbox;
 use self::journal::{Held, Journal};
 pub use self::pool::Pool;
@@ -37,6 +37,11 @@ pub(crate) use self::pool::{BULKY_BYTES, Class, Load, Pending};
 use crate::chain::batches::waiting_bytes_per_block;
 use crate::limits::{blocks_in, unpaid_weight};
 use crate::{Halt, LogError, LoggedBlock, Peer, Refusal};
+
+/// A follower forwards a transaction again at the same gap this often, and then doubles the gap up to
+/// so many times. Each copy costs every node on its way a check.
+const PROMPT_RESENDS: u8 = 2;
+const MAX_DOUBLINGS: u8 = 3;
 
 /// What the replica does after an inbox job.
 #[derive(Debug, Default)]
@@ -48,6 +53,8 @@ pub(crate) struct Report {
     /// The first record that holds a pending transaction.
     pub(crate) oldest: Option<Location>,
     pub(crate) repeats_taken: u64,
+    /// The time to retry, if a client's ordinary transaction has found no room.
+    pub(crate) full_for_ms: Option<u64>,
 }
 
 pub(crate) struct Inbox {
@@ -141,6 +148,7 @@ impl Inbox {
     fn remind(&mut self, pending: &Pending, height: Height) {
         // A relay forgets a block sooner, so that it does not take the next attempt for a repeat.
         let blocks = blocks_in(&self.epoch.params, 1_000, 3) - u64::from(pending.record.is_none());
+        let blocks = blocks << pending.resends.saturating_sub(PROMPT_RESENDS).min(MAX_DOUBLINGS);
         if let Some(overdue) = &mut self.overdue {
             // Blocks park only so many calls, so one in a crowd is not lost because it is late.
             let is_crowd = pending.waits && pending.record.is_some();
@@ -343,7 +351,7 @@ impl Inbox {
                 pool.remove(std::slice::from_ref(&relayed));
             } else if room > Units::ZERO {
                 room = room.saturating_sub(pending.weight);
-                send.push(pending.clone());
+                send.extend(pool.update(id, |it| it.resends = it.resends.saturating_add(1)));
             } else {
                 deferred.push(id);
             }

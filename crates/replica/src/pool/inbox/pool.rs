@@ -36,6 +36,8 @@ pub(crate) struct Pending {
     /// Whether it stands by for no longer than the least time.
     pub(super) hurried: bool,
     pub(super) standing: Standing,
+    /// How often this follower has forwarded it again.
+    pub(super) resends: u8,
 }
 
 impl Pending {

@@ -1,0 +1,118 @@
+//! How much more of each class the inbox may take, given how far behind the node is.
+
+use marrowgate_types::{BYTES_PER_UNIT, Params, Units};
+
+use crate::limits::blocks_in;
+use crate::pool::inbox::Class;
+
+/// The most that may await admission. What arrives beyond it is refused at once.
+pub(crate) const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// The pool takes ordinary transactions up to two blocks' weight: the block that is being
+/// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
+const POOL_BLOCKS: u64 = 2;
+/// A producer whose oldest transaction has waited this many slots for a batch takes no more.
+const CONGESTED_SLOTS: u64 = 2;
+/// A queue that the window has held up for this long is no mere burst. The node then takes only as
+/// much as its links drain in the second time, or for bulky transactions in the third.
+const BURST_MS: u64 = 150;
+const ORDINARY_QUEUE_MS: u64 = 400;
+const BULKY_QUEUE_MS: u64 = 2_000;
+/// It takes this much whatever the window, which is small until it has been used.
+const LEAST_QUEUE_BYTES: usize = 192 << 10;
+/// A node takes no call to a locked contract behind more than blocks will park in this time.
+const LINE_MS: u64 = 30_000;
+
+/// One queue of the outbox.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Backlog {
+    pub(crate) bytes: usize,
+    /// How long its oldest transaction has waited.
+    pub(crate) waited_ms: u64,
+    /// How many of its bytes the links drain in a second, if they have held it up for
+    /// [long](Self::is_lasting).
+    pub(crate) drained_per_s: Option<usize>,
+}
+
+impl Backlog {
+    /// Whether a queue that has been held up for this long is more than a burst.
+    pub(crate) fn is_lasting(held_up_ms: u64) -> bool {
+        held_up_ms >= BURST_MS
+    }
+
+    fn room_bytes(self, queue_ms: u64) -> usize {
+        self.drained_per_s.map_or(usize::MAX, |per_s| {
+            (per_s * queue_ms as usize / 1_000).max(LEAST_QUEUE_BYTES).saturating_sub(self.bytes)
+        })
+    }
+}
+
+/// What the node has measured of itself and of the chain.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Measures {
+    pub(crate) is_producer: bool,
+    /// The heaviest block that the producers can run in time.
+    pub(crate) capacity: Units,
+    /// The memory that the operator allows the pool.
+    pub(crate) pool_bytes: u64,
+    pub(crate) ordinary: Backlog,
+    pub(crate) bulky: Backlog,
+    /// How much more of calls to locked contracts keepers can be found for in time.
+    pub(crate) keepers_bytes: usize,
+    /// What a block takes of this node's calls to locked contracts.
+    pub(crate) line_bytes_per_block: u64,
+    /// The weight of the cancels in its outbox and its batches. A block may have a copy of some, so the pool lacks those.
+    pub(crate) own_cancels: Units,
+    /// The same in the other producers' batches.
+    pub(crate) other_cancels: Units,
+    /// Whether a node between this follower and the producers may soon have to drop a forwarded cancel.
+    pub(crate) upstream_refuses_cancels: bool,
+}
+
+/// How much the inbox may take of each class. It spends them as it admits.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Budgets {
+    /// The most that the pool's ordinary transactions may weigh.
+    pub(crate) ordinary_weight: Units,
+    /// What the links will soon have drained. A follower is not refused for these, but slowed.
+    pub(crate) ordinary_bytes: usize,
+    pub(crate) bulky_bytes: usize,
+    /// What keepers can be found for in time.
+    waiting_bytes: usize,
+    /// What blocks will take in good time of this node's calls to locked contracts.
+    pub(crate) line_bytes: u64,
+    /// These three are as measured.
+    pub(crate) own_cancels: Units,
+    pub(crate) other_cancels: Units,
+    pub(crate) upstream_refuses_cancels: bool,
+}
+
+impl Budgets {
+    pub(crate) fn of(params: &Params, measures: Measures) -> Self {
+        let Measures { ordinary, own_cancels, other_cancels, upstream_refuses_cancels, .. } =
+            measures;
+        let patience_ms = CONGESTED_SLOTS * params.block_time_ms.max(500);
+        let is_congested = measures.is_producer && ordinary.waited_ms > patience_ms;
+        let most =
+            (POOL_BLOCKS * measures.capacity.0).min(measures.pool_bytes / BYTES_PER_UNIT as u64);
+        Self {
+            ordinary_weight: Units(if is_congested { 0 } else { most }),
+            ordinary_bytes: ordinary.room_bytes(ORDINARY_QUEUE_MS),
+            bulky_bytes: measures.bulky.room_bytes(BULKY_QUEUE_MS),
+            waiting_bytes: measures.keepers_bytes,
+            line_bytes: blocks_in(params, LINE_MS, 4) * measures.line_bytes_per_block,
+            own_cancels,
+            other_cancels,
+            upstream_refuses_cancels,
+        }
+    }
+
+    /// What clients may still send of a class that the links bound.
+    pub(crate) fn bytes_for(&mut self, class: Class) -> Option<&mut usize> {
+        match class {
+            Class::Ordinary => Some(&mut self.ordinary_bytes),
+            Class::Bulky => Some(&mut self.bulky_bytes),
+            Class::Waiting => Some(&mut self.waiting_bytes),
+            Class::Reserved | Class::Cancels | Class::Urgent => None,
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Refusing whole requests before they have cost anything.
+//!
+//! The door refuses a share of all requests while the node is *late*. A *probe* measures that: the
+//! door asks its caller for one now and then, and the caller passes it through the same queues as a
+//! request. The door is also *shut* for a while after the inbox has had no room for an ordinary
+//! transaction. Only those with a share of their own then get in.
+
+use std::sync::Arc;
+
+use marrowgate_types::Action;
+use parking_lot::Mutex;
+
+use crate::Moment;
+
+/// While this many signatures await their check, requests are refused. It is 0.2 to 0.6 s of a core.
+const MAX_UNCHECKED: usize = 32_768;
+const PROBE_GAP_MS: u64 = 50;
+/// The share that is refused grows from none at the first lateness to all at the second.
+const LATE_MS: u64 = 200;
+const HOPELESS_MS: u64 = 800;
+/// A node that is late with fewer requests than this meanwhile is not late because of them.
+const CROWD: u32 = 32;
+/// A probe behind this many signatures shows how long each takes. The door then knows how late the
+/// node is from their number alone, without waiting for the next probe to be late.
+const MANY_UNCHECKED: usize = 256;
+/// Refusing a lone transaction costs most of what taking it would, so the refused must not all come
+/// straight back. Each is told to wait a millisecond for every refusal of the last second, within these.
+const LEAST_RETRY_MS: u64 = 100;
+const LONGEST_RETRY_MS: u64 = 4_000;
+const SECOND_MS: u64 = 1_000;
+
+/// A node's door for clients' transactions. Clones share it, so that any thread can ask.
+#[derive(Debug, Clone, Default)]
+pub struct Door(Arc<Mutex<State>>);
+
+/// What the door says to a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Passage {
+    /// What keeps it out, and in how many milliseconds to try again.
+    pub refusal: Option<(Shortage, u64)>,
+    /// Whether the caller is to send a probe, and to [say](Door::end_probe) when that is through.
+    pub starts_probe: bool,
+}
+
+/// What a node has too little of.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Shortage {
+    /// Time for signature checks. The whole request is refused.
+    Checks,
+    /// Time for requests. The whole request is refused.
+    Time,
+    /// Room in blocks or on the links. What [has a share of its own](Door::has_own_share) may go on.
+    Room,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// Until when it is shut, and the time to retry that the inbox gave.
+    shut: Option<(Moment, u64)>,
+    /// When the probe that is under way began, and how many requests have come since.
+    probe: Option<(Moment, u32)>,
+    /// The signatures that were ahead of it.
+    ahead: usize,
+    /// What the last probe took that had many ahead of it, and their number.
+    checking: Option<(u64, usize)>,
+    /// When the last one ended, and the lateness that it found.
+    found: Option<(Moment, u64)>,
+    /// Grows with each request by the share to refuse. A whole one is a refusal.
+    owed: u64,
+    /// When this second of counting began, its refusals, and those of the second before.
+    refusals: Option<(Moment, u64, u64)>,
+}
+
+impl Door {
+    /// Judges a request that comes while so many signatures are `unchecked`.
+    pub fn pass(&self, now: Moment, unchecked: usize) -> Passage {
+        let mut state = self.0.lock();
+        let starts_probe = state.start_probe(now);
+        if starts_probe {
+            state.ahead = unchecked;
+        }
+        let shortage = if unchecked >= MAX_UNCHECKED {
+            Some((Shortage::Checks, LEAST_RETRY_MS))
+        } else if state.is_turned_away(now, unchecked) {
+            Some((Shortage::Time, LEAST_RETRY_MS))
+        } else {
+            state.shut.filter(|&(until, _)| now < until).map(|(_, ms)| (Shortage::Room, ms))
+        };
+        let refusal = shortage.map(|(it, ms)| (it, ms.max(state.count_refusal(now))));
+        Passage { refusal, starts_probe }
+    }
+
+    /// Notes that the probe has come through.
+    pub fn end_probe(&self, now: Moment) {
+        let mut state = self.0.lock();
+        if let Some((began, _)) = state.probe.filter(|_| state.ahead >= MANY_UNCHECKED) {
+            state.checking = Some((now.ms_since(began), state.ahead));
+        }
+        (state.found, state.probe) = (Some((now, state.probed_ms(now))), None);
+    }
+
+    /// Whether a node that is full may still have room for it.
+    pub fn has_own_share(action: &Action) -> bool {
+        action.call().is_some()
+            || matches!(action, Action::Cancel { .. } | Action::TopUp { .. } | Action::Stop { .. })
+    }
+
+    /// Keeps ordinary transactions out for `ms`.
+    pub(crate) fn shut(&self, now: Moment, ms: u64) {
+        self.0.lock().shut = Some((now.after_ms(ms), ms));
+    }
+}
+
+impl State {
+    fn start_probe(&mut self, now: Moment) -> bool {
+        if let Some((_, requests)) = &mut self.probe {
+            *requests = requests.saturating_add(1);
+            return false;
+        }
+        let is_due = self.found.is_none_or(|(at, _)| now.ms_since(at) >= PROBE_GAP_MS);
+        self.probe = is_due.then_some((now, 1));
+        is_due
+    }
+
+    fn probed_ms(&self, now: Moment) -> u64 {
+        let crowded = self.probe.filter(|&(_, requests)| requests >= CROWD);
+        crowded.map_or(0, |(began, _)| now.ms_since(began))
+    }
+
+    fn is_turned_away(&mut self, now: Moment, unchecked: usize) -> bool {
+        const WHOLE: u64 = HOPELESS_MS - LATE_MS;
+        // What a probe found holds for as long as the queue that it found would take.
+        let found = self.found.filter(|&(at, ms)| now < at.after_ms(ms));
+        let late_ms = found.map_or(0, |(_, ms)| ms).max(self.probed_ms(now));
+        let checking = self.checking.filter(|_| unchecked >= MANY_UNCHECKED);
+        let late_ms = late_ms.max(checking.map_or(0, |(ms, of)| ms * unchecked as u64 / of as u64));
+        self.owed += late_ms.saturating_sub(LATE_MS).min(WHOLE);
+        let is_refused = self.owed >= WHOLE;
+        self.owed %= WHOLE;
+        is_refused
+    }
+
+    /// Gives the least time that the refused request is to wait.
+    fn count_refusal(&mut self, now: Moment) -> u64 {
+        let (began, count, before) = self.refusals.get_or_insert((now, 0, 0));
+        if now.ms_since(*began) >= SECOND_MS {
+            *before = if now.ms_since(*began) < 2 * SECOND_MS { *count } else { 0 };
+            (*began, *count) = (now, 0);
+        }
+        *count += 1;
+        (*count).max(*before).min(LONGEST_RETRY_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The times to retry among 1,000 requests, after a probe that took `ms` while `meanwhile` came.
+    fn refusals(ms: u64, meanwhile: u32) -> Vec<u64> {
+        let (door, began) = (Door::default(), Moment(0));
+        assert_eq!((0..meanwhile).filter(|_| door.pass(began, 0).starts_probe).count(), 1);
+        let ended = began.after_ms(ms);
+        door.end_probe(ended);
+        let refusals = (0..1_000).filter_map(|_| Some(door.pass(ended, 0).refusal?.1)).collect();
+        assert_eq!(door.pass(ended.after_ms(ms), 0).refusal, None, "it opens by itself");
+        refusals
+    }
+
+    #[test]
+    fn the_later_a_crowded_node_is_the_more_it_refuses() {
+        assert_eq!([150, 500, 2_000].map(|ms| refusals(ms, 100).len()), [0, 500, 1_000]);
+    }
+
+    #[test]
+    fn a_node_that_is_late_with_few_requests_refuses_none() {
+        assert_eq!(refusals(2_000, 5).len(), 0);
+    }
+
+    #[test]
+    fn the_more_are_refused_the_longer_they_are_told_to_wait() {
+        let waits_ms = refusals(2_000, 100);
+        assert_eq!((waits_ms[0], waits_ms[999]), (100, 1_000));
+    }
+
+    #[test]
+    fn a_few_large_requests_are_refused_by_the_time_that_their_checks_will_take() {
+        let door = Door::default();
+        assert!(door.pass(Moment(0), 1_000).starts_probe);
+        door.end_probe(Moment(250));
+        let is_refused = |unchecked| door.pass(Moment(300), unchecked).refusal.is_some();
+        assert_eq!([0, 800, 3_200, 800].map(is_refused), [false, false, true, false]);
+    }
+
+    #[test]
+    fn a_shut_door_opens_by_itself() {
+        let door = Door::default();
+        door.shut(Moment(0), 2_000);
+        let refusals = [1_999, 2_000].map(|ms| door.pass(Moment(ms), 0).refusal);
+        assert_eq!(refusals, [Some((Shortage::Room, 2_000)), None]);
+    }
+}
