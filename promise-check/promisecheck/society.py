@@ -151,7 +151,10 @@ class Society:
         other_terms = dividend | {"amount": dividend["amount"] + 1}
         proposed = [propose(first, order) for order in (dividend, grant, revoked, stranded)]
         amending = self.call(first, register, "propose", action=amendment)
-        await settle([*proposed, amending, propose(second, other_terms), propose(self.stranger, dividend)])
+        moved = next(change["Move"]["id"] for change in amendment["Amend"] if "Move" in change)
+        reshare = {"Amend": [{"SetShares": {"id": moved, "shares": 1}}]}
+        overtaken = self.call(first, register, "propose", action=reshare)
+        await settle([*proposed, amending, overtaken, propose(second, other_terms), propose(self.stranger, dividend)])
 
         revocation = self.call(first, fund, "revoke", proposal=await self.proposal(proposed[2]))
         await settle([revocation, propose(first, dividend), await approve(self.stranger, proposed[0])])
@@ -161,6 +164,7 @@ class Society:
 
         reuse = {"Amend": [{"Add": {"id": new_name(), "address": retired.address, "shares": 1}}]}
         late = [await approve(second, proposed[1]), await approve(third, proposed[0])]
+        late.append(await approve(second, overtaken, register))
         again = [propose(third, order) for order in (dividend, other_terms, revoked)]
         await settle([*late, *again, *self.enact(register, reuse)])
 

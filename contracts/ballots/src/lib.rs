@@ -102,7 +102,7 @@ mod methods {
         decide(action, None)
     }
 
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(action: BallotAction, basis: Basis) -> Decision<Ballot> {
         decide(action, Some(basis))
     }
@@ -123,7 +123,7 @@ mod methods {
         APPROVALS.revoke(proposal);
     }
 
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn revoke_all(proposal: ProposalId) -> bool {
         APPROVALS.revoke_all(proposal)
     }
@@ -247,6 +247,10 @@ mod methods {
     fn proposals(after: Option<ProposalId>) -> Vec<Proposal<BallotAction>> {
         APPROVALS.pending(after)
     }
+}
+
+fn officers_or_staff() {
+    REGISTER.require_officer_or_staff();
 }
 
 fn officers_only() {

@@ -70,24 +70,21 @@ mod methods {
         decide(order, None)
     }
 
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(order: Order, basis: Basis) -> Decision<Payment> {
         decide(order, Some(basis))
     }
 
-    /// The same with a title for people to read. Only that of the order's first approval is kept.
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    /// The same with a title for people to read. Only that of the call which proposes the order is kept.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_titled_on(order: Order, title: String, basis: Basis) -> Decision<Payment> {
         if let Err(why) = check_title(&title) {
             fail!("a title {why}");
         }
-        let (key, decision) = (hash_of(&order), decide(order, Some(basis)));
-        let is_first = match decision {
-            Decision::Pending { approvals, .. } => approvals == 1,
-            Decision::Done(_) => !TITLES.contains(&key),
-            Decision::AlreadyDone(_) => false,
-        };
-        if is_first {
+        let action = FundAction { order: order.clone(), revision: None };
+        let (key, is_first) = (hash_of(&order), !APPROVALS.is_pending(&action));
+        let decision = decide(order, Some(basis));
+        if is_first && !matches!(decision, Decision::AlreadyDone(_)) {
             TITLES.insert(&key, &title);
         }
         decision
@@ -109,20 +106,20 @@ mod methods {
         APPROVALS.revoke(proposal);
     }
 
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn revoke_all(proposal: ProposalId) -> bool {
         APPROVALS.revoke_all(proposal)
     }
 
     /// Begins the upload of a list, and keeps the present register as its record date.
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn begin_list(order: Order) {
         check_new_id(&order.id, true);
         lists::begin(order);
     }
 
     /// Loading a chunk again changes nothing, so a client can resend whatever it is unsure of.
-    #[call(guard = officers_only, max_input = MAX_CHUNK_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_CHUNK_BYTES)]
     fn load_list(order: Order, chunk: ListChunk) {
         lists::load(&order, &chunk);
     }
@@ -284,6 +281,10 @@ mod methods {
     fn proposals(after: Option<ProposalId>) -> Vec<Proposal<FundAction>> {
         APPROVALS.pending(after)
     }
+}
+
+fn officers_or_staff() {
+    REGISTER.require_officer_or_staff();
 }
 
 fn officers_only() {

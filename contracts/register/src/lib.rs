@@ -1,24 +1,26 @@
 //! The register: a treasury's members and officers.
 //!
-//! Every change is approved by enough officers, either whole or as the root of an import's chunks.
+//! Every change is approved by enough officers, or made by a registrar within the limits that they set.
+//! A large one is approved by its hash: a batch is then made at once, and an import chunk by chunk.
 //! From the approval of an import until its last chunk, the register is *half loaded*, and nothing
 //! can be paid or weighed by it. An import that cannot finish is replaced by approving another.
 
 #![no_std]
 
+mod daily;
 mod links;
 mod members;
 
 use marrowgate_sdk::is_contract;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Basis, Change, Chunk, Decision, Digest, Former, Identity, Import, LoadedChunk, MAX_AMENDMENTS,
-    MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page, Proposal, ProposalId,
-    Recovery, RegisterAction, Summary, Who,
+    Basis, Change, Chunk, Decision, Digest, Excerpt, Former, Identity, Import, LoadedChunk,
+    MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page, Piece,
+    Post, Proposal, ProposalId, Recovery, RegisterAction, ShareTransfer, Summary, Who, proposal_id,
 };
 use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::layout::{
-    BEFORE_RULES_4_MS, Departure, FORMER, RECOVERY, Register, TERM, TOTALS, Term,
+    BEFORE_RULES_4_MS, Departure, FORMER, RECOVERY, Register, STAFF, TERM, TOTALS, Term,
 };
 use treasury_core::{Added, page};
 
@@ -56,7 +58,7 @@ mod methods {
         decide(action, None)
     }
 
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(action: RegisterAction, basis: Basis) -> Decision<Summary> {
         decide(action, Some(basis))
     }
@@ -77,15 +79,31 @@ mod methods {
         APPROVALS.revoke(proposal);
     }
 
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn revoke_all(proposal: ProposalId) -> bool {
         APPROVALS.revoke_all(proposal)
     }
 
     /// Voids every approval that the caller has signed for the register and that has not run yet.
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn void_earlier() {
         APPROVALS.void_earlier();
+    }
+
+    /// Takes an action as a registrar, with no approval.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    fn enter_on(action: RegisterAction, basis: Basis) -> Decision<Summary> {
+        if is_done(&action) {
+            return Decision::AlreadyDone(REGISTER.summary());
+        }
+        TAKEN.insert(&APPROVALS.bypass(&action, basis), &());
+        Decision::Done(daily::enter(action, context().caller))
+    }
+
+    /// Stores a piece of a batch under its hash, until the batch is made.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    fn upload(piece: Piece) {
+        daily::upload(&piece);
     }
 
     /// Loading a chunk again changes nothing, so a client can resend whatever it is unsure of.
@@ -107,7 +125,7 @@ mod methods {
     }
 
     /// Shows the other officers a piece of the import with this root. An empty one is removed.
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn publish(root: Digest, index: u32, piece: Vec<u8>) {
         require!(piece.len() <= MAX_PIECE_BYTES, "a piece takes at most {MAX_PIECE_BYTES} bytes");
         if piece.is_empty() {
@@ -128,6 +146,46 @@ mod methods {
     fn published(root: Digest, from: u32) -> Vec<Vec<u8>> {
         let indexes = (from..=u32::MAX).take(PIECES_PER_PAGE);
         page(indexes.map_while(|index| PUBLISHED.get(&(root, index))))
+    }
+
+    /// A page of a batch's pieces, beginning with the one that has this hash. It ends at one that is missing.
+    #[view]
+    fn pieces(first: Digest) -> Vec<Piece> {
+        page(daily::pieces(first).take(PIECES_PER_PAGE))
+    }
+
+    /// What the register would be if `action` were taken now: by the board, or else by this `registrar`
+    /// alone. It fails as that would. A view keeps none of its writes.
+    #[view]
+    fn rehearse(action: RegisterAction, registrar: Option<Address>) -> Summary {
+        match registrar {
+            _ if is_done(&action) => REGISTER.summary(),
+            Some(registrar) => daily::enter(action, registrar),
+            None => take(action),
+        }
+    }
+
+    /// All that a plan of changes to these ids and addresses needs to know.
+    #[view]
+    fn excerpt(ids: Vec<String>, addresses: Vec<Address>) -> Excerpt {
+        daily::excerpt(&ids, addresses)
+    }
+
+    /// The transfer of shares that has this name, if one was made.
+    #[view]
+    fn share_transfer(id: String) -> Option<ShareTransfer> {
+        daily::transfer_named(&id)
+    }
+
+    /// Everyone who has a role.
+    #[view]
+    fn staff() -> Vec<(Address, Post)> {
+        page(STAFF.iter().filter(|(_, post)| post.role.is_some()))
+    }
+
+    #[view]
+    fn post(address: Address) -> Post {
+        REGISTER.post(&address)
     }
 
     #[view]
@@ -186,12 +244,7 @@ mod methods {
     /// The addresses that members have left, among them the retired ones.
     #[view]
     fn former(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
-        let former = |address, it: Departure| Former {
-            address,
-            cause: REGISTER.cause(&it),
-            id: it.id.into(),
-        };
-        REGISTER.page_of(FORMER, from, limit, former)
+        REGISTER.page_of(FORMER, from, limit, as_former)
     }
 
     /// The latest import's loaded chunks among the `MAX_PAGE` indexes that begin at `from`.
@@ -219,6 +272,10 @@ mod methods {
     }
 }
 
+fn officers_or_staff() {
+    REGISTER.require_officer_or_staff();
+}
+
 fn officers_only() {
     REGISTER.require_officer();
 }
@@ -240,13 +297,19 @@ fn check_officers(Officers { addresses, threshold }: &Officers) {
     }
 }
 
-fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
-    match &action {
+fn as_former(address: Address, last: Departure) -> Former {
+    Former { address, cause: REGISTER.cause(&last), id: last.id.into() }
+}
+
+/// Whether `action` has been taken, and is one that cannot be meant twice. Otherwise it fails the call
+/// if `action` is malformed.
+fn is_done(action: &RegisterAction) -> bool {
+    match action {
         RegisterAction::Import { revision, root, chunks } => {
             let summary = REGISTER.summary();
             let begun = summary.import.as_ref().map(|it| (&it.revision, &it.root, &it.chunks));
             if begun == Some((revision, root, chunks)) {
-                return Decision::AlreadyDone(summary);
+                return true;
             }
             require!(
                 *revision == summary.revision,
@@ -261,6 +324,26 @@ fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
         RegisterAction::Recover(Recovery { to, .. }) => {
             require!(*to != NOBODY && *to != context().contract, "the money would stay stranded");
         }
+        RegisterAction::Batch(batch) => {
+            if TAKEN.contains(&proposal_id(context().contract, REGISTER.term().number, action)) {
+                return true;
+            }
+            daily::check_batch(batch);
+        }
+        RegisterAction::MoveShares(transfer) => return daily::is_transferred(transfer),
+        RegisterAction::Appoint { address, .. } => {
+            require!(
+                *address != NOBODY && !is_contract(address),
+                "no key can sign for this address"
+            );
+        }
+    }
+    false
+}
+
+fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
+    if is_done(&action) {
+        return Decision::AlreadyDone(REGISTER.summary());
     }
     let decision = APPROVALS.decide(action, basis, |action, mandate| {
         TAKEN.insert(&mandate.proposal, &());
@@ -277,11 +360,18 @@ fn take(action: RegisterAction) -> Summary {
         RegisterAction::Import { revision, root, chunks } => {
             let mut edit = Edit::begin_approved();
             edit.summary.import = Some(Import { revision, root, chunks, loaded: 0 });
-            edit.apply(Vec::new())
+            edit.apply([])
         }
         RegisterAction::Amend(changes) => {
             REGISTER.settled();
             Edit::begin_approved().amend(changes)
+        }
+        RegisterAction::Batch(batch) => daily::make_batch(&batch, |_| ()),
+        RegisterAction::MoveShares(transfer) => daily::transfer_shares(&transfer),
+        RegisterAction::Appoint { address, role, .. } => {
+            let post = REGISTER.post(&address);
+            STAFF.insert(&address, &Post { role, appointments: post.appointments + 1, ..post });
+            REGISTER.summary()
         }
         RegisterAction::SetOfficers(officers) => {
             let since_ms = Added(Some(context().time_ms));

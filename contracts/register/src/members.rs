@@ -49,7 +49,7 @@ impl Edit {
     }
 
     /// Makes the changes in order, as one new revision.
-    pub(crate) fn apply(mut self, changes: Vec<Change>) -> Summary {
+    pub(crate) fn apply(mut self, changes: impl IntoIterator<Item = Change>) -> Summary {
         changes.into_iter().for_each(|change| self.make(change));
         self.summary.revision += 1;
         self.counts.changed_ms = self.time_ms;

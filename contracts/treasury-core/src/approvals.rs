@@ -15,7 +15,7 @@ use marrowgate_sdk::interface::Describe;
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BallotAction, Basis, Change, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
+    BallotAction, Basis, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
     NEEDS_CURRENT_BASIS, PaymentKind, Proposal, ProposalId, RegisterAction, proposal_id,
 };
 
@@ -80,22 +80,28 @@ impl Action for BallotAction {
 
 impl Action for RegisterAction {
     fn reads_members(&self) -> bool {
-        matches!(self, Self::Import { .. } | Self::Amend(_))
+        !matches!(self, Self::SetOfficers(_) | Self::Recover(_) | Self::Appoint { .. })
     }
 
     fn is_overtaken(&self, register: Register, since: u64, now: u64) -> bool {
-        let has_changed =
-            |change: &Change| change.member().is_none_or(|id| register.has_changed(id, since));
+        let has_changed = |id: &str| register.last_change(id) > since;
         match self {
             Self::Import { revision, .. } => *revision != now,
-            Self::Amend(changes) => since != now && changes.iter().any(has_changed),
+            // Only making a batch's changes shows whether their members have changed.
+            Self::Batch(batch) => batch.is_whole && batch.revision != now,
+            Self::Amend(changes) => {
+                since != now && changes.iter().any(|it| it.member().is_none_or(has_changed))
+            }
+            Self::MoveShares(transfer) => has_changed(&transfer.from) || has_changed(&transfer.to),
+            Self::Appoint { address, after, .. } => register.post(address).appointments != *after,
             Self::SetOfficers(_) | Self::Recover(_) => false,
         }
     }
 
-    /// Any one officer can cause a cancel, and must not be able to put off their own removal.
+    /// Any one officer can cause a cancel, and must not be able to put off their own removal. Nor may
+    /// the staff.
     fn lapses_on_cancel(&self) -> bool {
-        !matches!(self, Self::SetOfficers(_))
+        !matches!(self, Self::SetOfficers(_) | Self::Appoint { .. })
     }
 }
 
@@ -197,7 +203,7 @@ pub struct Mandate {
     pub record: Record,
 }
 
-/// One contract's pending proposals. Its methods must be guarded by [`Register::require_officer`].
+/// One contract's pending proposals. Only officers and the staff may reach its methods.
 pub struct Approvals<A> {
     register: Register,
     kept_by: KeptBy,
@@ -216,7 +222,7 @@ impl<A: Action> Approvals<A> {
     }
 
     /// Adds the caller's approval of `action` on the basis `given`, and takes the action if that
-    /// makes enough.
+    /// makes enough. A call by the staff only records the proposal.
     pub fn decide<T>(
         &self,
         action: A,
@@ -224,17 +230,7 @@ impl<A: Action> Approvals<A> {
         take: impl FnOnce(A, Mandate) -> T,
     ) -> Decision<T> {
         let (context, present) = (context(), Present::of(self.register));
-        let basis = given
-            .filter(|basis| basis.is_current())
-            .unwrap_or_else(|| waiting::basis_of(self.register, self.kept_by, &action, given));
-        if let Some(lapse) = present.lapse(&action, basis) {
-            lapse.fail();
-        }
-        let id = proposal_id(context.contract, present.term.number, &action);
-        let is_revoked = |id| REVOKED.get(&(id, context.caller)) > Some(basis.revocations);
-        if is_revoked(id) || is_revoked(EVERY_PROPOSAL) {
-            Lapse::Revoked.fail();
-        }
+        let (id, basis) = self.check(&present, &action, given);
         let key = (present.term.number, id);
         let known = self.proposals.get(&key);
         let was_known = known.is_some();
@@ -248,7 +244,8 @@ impl<A: Action> Approvals<A> {
             self.register.settled();
         }
         let mut approvers = standing.map_or(vec![], |(proposal, _)| proposal.approvers);
-        if !approvers.contains(&context.caller) {
+        let is_officer = present.term.officers.addresses.contains(&context.caller);
+        if is_officer && !approvers.contains(&context.caller) {
             approvers.push(context.caller);
         }
         let (approvals, threshold) = (approvers.len() as u8, present.term.officers.threshold);
@@ -268,6 +265,32 @@ impl<A: Action> Approvals<A> {
             self.remove(&key);
         }
         Decision::Done(take(action, Mandate { proposal: id, approvers, record }))
+    }
+
+    /// Fails the call if the caller's word on `action` has lapsed or was revoked. Gives its proposal and basis.
+    fn check(&self, present: &Present, action: &A, given: Option<Basis>) -> (ProposalId, Basis) {
+        let context = context();
+        let basis = given
+            .filter(|basis| basis.is_current())
+            .unwrap_or_else(|| waiting::basis_of(self.register, self.kept_by, action, given));
+        if let Some(lapse) = present.lapse(action, basis) {
+            lapse.fail();
+        }
+        let id = proposal_id(context.contract, present.term.number, action);
+        let is_revoked = |id| REVOKED.get(&(id, context.caller)) > Some(basis.revocations);
+        if is_revoked(id) || is_revoked(EVERY_PROPOSAL) {
+            Lapse::Revoked.fail();
+        }
+        (id, basis)
+    }
+
+    /// For an action that the caller may take alone: checks their call as an approval would be, and ends
+    /// any proposal of the same.
+    pub fn bypass(&self, action: &A, given: Basis) -> ProposalId {
+        let present = Present::of(self.register);
+        let (id, _) = self.check(&present, action, Some(given));
+        self.proposals.remove(&(present.term.number, id));
+        id
     }
 
     /// A snapshot that this call has opened stays readable.
@@ -329,11 +352,14 @@ impl<A: Action> Approvals<A> {
     }
 
     /// Takes back every approval of a proposal that the caller has signed so far, whether or not it
-    /// has arrived, and says whether one was recorded. A proposal that nobody approves is removed.
+    /// has arrived, and says whether one was recorded. A proposal that nobody approves is removed,
+    /// whoever made it.
     pub fn revoke_all(&self, id: ProposalId) -> bool {
         let (key, caller) = ((self.register.term().number, id), context().caller);
         count_revocation(id);
-        let recorded = self.proposals.get(&key).filter(|(it, _)| it.approvers.contains(&caller));
+        let is_theirs =
+            |it: &Proposal<A>| it.approvers.is_empty() || it.approvers.contains(&caller);
+        let recorded = self.proposals.get(&key).filter(|(it, _)| is_theirs(it));
         let Some((mut proposal, basis)) = recorded else { return false };
         proposal.approvers.retain(|approver| *approver != caller);
         if proposal.approvers.is_empty() {

@@ -7,7 +7,9 @@
 use marrowgate_sdk::Context;
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Cause, MAX_PAGE, Member, Officers, Page, Recovery, Summary, Who};
+use marrowgate_treasury_types::{
+    Cause, MAX_PAGE, Member, Officers, Page, Post, Recovery, Summary, Who,
+};
 
 use crate::{Added, Id};
 
@@ -62,6 +64,9 @@ pub const TOTALS: Map<u64, (u64, u128, u64)> = Map::new(b'S');
 /// The officers. The ledger reads them too, as the board of all three contracts.
 #[collection]
 pub const TERM: Value<Term> = Value::new(b'o');
+/// Everyone whom the board has appointed.
+#[collection]
+pub const STAFF: Map<Address, Post> = Map::new(b'9');
 /// The latest recovery that the officers have approved, and how many they have.
 #[collection]
 pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
@@ -236,8 +241,29 @@ impl Register {
 
     /// Fails the call unless an officer made it.
     pub fn require_officer(self) {
-        let is_officer = self.term().officers.addresses.contains(&context().caller);
-        require!(is_officer, "only an officer of the treasury may do this");
+        let is_staff = || self.post(&context().caller).role.is_some();
+        if !self.has_officer_calling() {
+            require!(
+                !is_staff(),
+                "only an officer of the treasury may do this: its staff can only propose"
+            );
+            fail!("only an officer of the treasury may do this");
+        }
+    }
+
+    /// Fails the call unless an officer or someone on the staff made it.
+    pub fn require_officer_or_staff(self) {
+        let may = self.has_officer_calling() || self.post(&context().caller).role.is_some();
+        require!(may, "only an officer of the treasury, or its staff, may do this");
+    }
+
+    fn has_officer_calling(self) -> bool {
+        self.term().officers.addresses.contains(&context().caller)
+    }
+
+    /// What the board has made of `address`.
+    pub fn post(self, address: &Address) -> Post {
+        STAFF.at(self.0).get(address).unwrap_or_default()
     }
 
     /// The register as a whole.
@@ -300,13 +326,13 @@ impl Register {
         Some((address, HOLDINGS.at(self.0).get(&address)?))
     }
 
-    /// Whether a later revision than `since` has changed, added or taken out the member with this id.
-    pub fn has_changed(self, id: &str, since: u64) -> bool {
-        let changed = match self.holding_of(id) {
+    /// The revision that last changed, added or took out the member with this id, or 0 if none is recorded.
+    pub fn last_change(self, id: impl AsRef<[u8]>) -> u64 {
+        let changed = match self.holding_of(&id) {
             Some((_, holding)) => holding.changed.0,
             None => TRACES.at(self.0).get(&key_of(id)).and_then(|trace| trace.changed.0),
         };
-        changed > Some(since)
+        changed.unwrap_or(0)
     }
 
     /// An item for each of up to `limit` members, beginning at the address `from`.

@@ -61,7 +61,7 @@ impl WaitArgs {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub(crate) struct CallArgs {
     /// The units to prepay. What is not used is refunded [default: the expected cost and a margin]
     #[arg(long, value_name = "UNITS")]

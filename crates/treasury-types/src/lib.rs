@@ -8,6 +8,7 @@
 
 mod approval;
 mod ballot;
+mod batch;
 mod import;
 mod list;
 mod name;
@@ -15,6 +16,7 @@ mod payment;
 mod payment_name;
 mod register;
 mod skeleton;
+mod staff;
 mod terms;
 
 pub use approval::{
@@ -25,6 +27,7 @@ pub use ballot::{
     Ballot, BallotAction, LastVote, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES,
     MAX_REPLACED, NO_UNPAID_RECOVERY, Question, Standing, Tally,
 };
+pub use batch::{Batch, Excerpt, MAX_BATCH_CHANGES, Piece, ShareTransfer};
 pub use import::{
     Chunk, Digest, Import, LoadedChunk, MAX_PIECE_BYTES, leaf_of, parent_of, proof_len, proves,
 };
@@ -40,6 +43,7 @@ pub use register::{
     Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Summary, Who,
 };
 pub use skeleton::{skeleton, spaced_skeleton};
+pub use staff::{BEYOND_REGISTRAR, Post, Quota, Role};
 pub use terms::{Portion, Terms};
 
 use marrowgate_sdk::prelude::*;

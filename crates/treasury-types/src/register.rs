@@ -2,7 +2,7 @@
 
 use marrowgate_sdk::prelude::*;
 
-use crate::{Digest, Import, Officers};
+use crate::{Batch, Digest, Import, Officers, Role, ShareTransfer};
 
 /// The most changes in one [`RegisterAction::Amend`]. More go in an import.
 pub const MAX_AMENDMENTS: usize = 32;
@@ -138,6 +138,19 @@ pub enum RegisterAction {
     SetOfficers(Officers),
     /// Pays out money that was sent to the register, and lets the ballots do likewise.
     Recover(Recovery),
+    /// Makes the changes that have been uploaded as pieces, all or none.
+    Batch(Batch),
+    /// Moves shares between two members.
+    MoveShares(ShareTransfer),
+    /// Puts someone on the staff, changes their role, or dismisses them.
+    Appoint {
+        /// Their key.
+        address: Address,
+        /// Their new role, if any.
+        role: Option<Role>,
+        /// Their count of appointments so far, so that a late copy cannot undo a later one.
+        after: u32,
+    },
 }
 
 /// Money that was sent to the register and the ballots by mistake, and where it goes.

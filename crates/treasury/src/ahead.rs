@@ -10,8 +10,8 @@ use marrowgate_treasury_types::{IS_REVOKED, proposal_id, skeleton};
 use marrowgate_types::{Action, Address, Amount, Body, Call, Height, Rules, TxId};
 
 use crate::{
-    Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Prospect, Reader,
-    units, without_basis,
+    Basis, Decision, Error, FundAction, Officers, Order, PaymentKind, Proposal, ProposalId,
+    Prospect, Reader, units, without_basis,
 };
 
 /// How many reads are under way at once, so that a long line takes few round trips.
@@ -35,7 +35,7 @@ pub struct Ahead {
     revocations: BTreeMap<(ProposalId, Address), TxId>,
     fund: Address,
     basis: Basis,
-    threshold: usize,
+    officers: Officers,
     members: u64,
     /// How many members each pending grant has on its record date.
     granted: BTreeMap<ProposalId, u64>,
@@ -85,7 +85,7 @@ impl Ahead {
             revocations: BTreeMap::new(),
             fund,
             basis: reader.basis(fund).await?,
-            threshold: officers.threshold.into(),
+            officers,
             members: reader.summary().await?.members,
             granted: BTreeMap::new(),
         };
@@ -207,7 +207,9 @@ impl Ahead {
     pub fn is_decided_by(&self, order: &Order, officer: Address) -> bool {
         let approvers =
             self.proposals.get(&self.proposal_of(order)).into_iter().flat_map(|it| &it.1);
-        approvers.filter(|&&other| other != officer).count() + 1 >= self.threshold
+        self.officers.addresses.contains(&officer)
+            && approvers.filter(|&&other| other != officer).count() + 1
+                >= self.officers.threshold.into()
     }
 
     /// The call in line that would void `officer`'s approval of `order`.
@@ -235,7 +237,7 @@ impl Ahead {
     /// Removes an approval, and returns whether there was one.
     fn take_back(&mut self, proposal: ProposalId, officer: Address) -> bool {
         let Some((_, approvers)) = self.proposals.get_mut(&proposal) else { return false };
-        let was_recorded = approvers.remove(&officer);
+        let was_recorded = approvers.is_empty() || approvers.remove(&officer);
         if approvers.is_empty() {
             self.proposals.remove(&proposal);
         }

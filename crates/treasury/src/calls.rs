@@ -9,7 +9,7 @@ use marrowgate_types::{Action, Address, Amount, Call, Hash, Units, encode};
 use crate::packing::chunk_units;
 use crate::{
     BallotAction, Change, Chunk, Digest, ImportPlan, ListChunk, Officers, Order, PaymentKind,
-    ProposalId, Question, Recovery, RegisterAction, Upload, units,
+    Piece, ProposalId, Question, Recovery, RegisterAction, Upload, units,
 };
 
 const REGISTER_CODE: &[u8] = include_bytes!("../wasm/register.wasm");
@@ -111,8 +111,22 @@ impl Treasury {
 
     /// Approves a few changes to the members.
     pub fn amend(&self, changes: &[Change]) -> Call {
-        let action = RegisterAction::Amend(changes.into());
-        call(self.register, "propose", &action, units::amendment(changes.len()))
+        self.propose_to_register(&RegisterAction::Amend(changes.into()))
+    }
+
+    /// Approves any action of the register.
+    pub fn propose_to_register(&self, action: &RegisterAction) -> Call {
+        call(self.register, "propose", action, units::register_action(action))
+    }
+
+    /// Takes an action as a registrar, with no approval. It needs a basis too.
+    pub fn enter(&self, action: &RegisterAction) -> Call {
+        call(self.register, "enter", action, units::register_action(action))
+    }
+
+    /// Uploads a piece of a batch.
+    pub fn upload(&self, piece: &Piece) -> Call {
+        call(self.register, "upload", piece, units::PROPOSAL)
     }
 
     /// Approves new officers.

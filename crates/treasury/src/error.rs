@@ -36,6 +36,10 @@ pub enum Error {
     UnderWay { id: String, call: TxId },
     #[error("{0:?} was already paid, with other rows or terms: use a new id")]
     PaidOtherwise(String),
+    #[error(
+        "the register is half loaded: finish that import first, by running it again with its sheet"
+    )]
+    HalfLoaded,
     #[error("only {0} may reserve")]
     NotSteward(Address),
     #[error("transaction {id} failed: {}", reason.escape_debug())]

@@ -9,6 +9,7 @@ mod accounts;
 mod ahead;
 mod attempt;
 mod basis;
+mod batch;
 mod calls;
 mod error;
 mod export;
@@ -32,6 +33,7 @@ pub use accounts::{NEW_ACCOUNT, UNSTATED, account_number, give_accounts};
 pub use ahead::{Ahead, RunningPayout, only_approves, sent};
 pub use attempt::{Attempt, approval_nonce, deciding_call, is_taken, next_attempt, paying_call};
 pub use basis::{on, without_basis};
+pub use batch::{BatchPlan, Proposed, plan_changes, proposed_batch};
 pub use calls::{Part, Treasury};
 pub use error::Error;
 pub use export::{Dividend, DividendRow};
@@ -42,11 +44,12 @@ pub use import::{
 };
 pub use list::{ListPlan, Listed};
 pub use marrowgate_treasury_types::{
-    BadName, Ballot, BallotAction, Basis, Cause, Change, Chunk, Decision, Digest, Former,
-    FundAction, Identity, Import, LastVote, List, ListChunk, ListRow, LoadedChunk, MAX_ID_BYTES,
-    MAX_NOTE_BYTES, MAX_PIECE_BYTES, Member, NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page,
-    Particulars, Payee, Payment, PaymentKind, Portion, Proposal, ProposalId, Prospect, Question,
-    RecordDate, Recovery, RegisterAction, Row, Standing, StatementLine, Summary, Tally, Terms,
+    BEYOND_REGISTRAR, BadName, Ballot, BallotAction, Basis, Batch, Cause, Change, Chunk, Decision,
+    Digest, Excerpt, Former, FundAction, Identity, Import, LastVote, List, ListChunk, ListRow,
+    LoadedChunk, MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES, MAX_PIECE_BYTES, Member,
+    NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page, Particulars, Payee, Payment, PaymentKind,
+    Piece, Portion, Post, Proposal, ProposalId, Prospect, Question, Quota, RecordDate, Recovery,
+    RegisterAction, Role, Row, ShareTransfer, Standing, StatementLine, Summary, Tally, Terms,
     Upload, Who, check_label, check_name, check_new_name, check_title, likeness, share_of,
     spaced_skeleton,
 };

@@ -49,7 +49,9 @@ impl Packing {
             let (mut chunk, mut units, mut bytes) = (Vec::new(), OVERHEAD, 0);
             for change in changes.by_ref() {
                 let is_cheap = matches!(change, Change::Add(_) | Change::SetShares { .. });
-                let mut is_full = chunk.len() + 1 >= if is_cheap { 5 } else { 3 };
+                // Five additions do not quite fit the least first run.
+                let cheap = if self == Self::Small { 5 } else { 4 };
+                let mut is_full = chunk.len() + 1 >= if is_cheap { cheap } else { 3 };
                 if let Self::Fitted { first_run, is_fresh } = self {
                     units += most_units(&change, is_fresh);
                     bytes += borsh::object_length(&change).expect("a change has a length");

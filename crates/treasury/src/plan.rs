@@ -17,7 +17,7 @@ use crate::packing::Packing;
 use crate::retirement::{Replaced, Retirements};
 use crate::{
     BadName, Change, Chunk, Former, Import, LoadedChunk, Member, NOBODY, RegisterAction, Review,
-    RowChange, check_name,
+    RowChange, Totals, check_name,
 };
 
 /// Why a list of members cannot be a register.
@@ -217,6 +217,21 @@ impl ImportPlan {
             return self;
         }
         Self { revision: import.revision, indexes, tree, is_resumed: true, ..self }
+    }
+
+    /// The same plan, if it was made from only some rows of a register that has these totals.
+    #[must_use]
+    pub(crate) fn within(mut self, whole: Totals) -> Self {
+        let Review { before, after, .. } = &mut self.review;
+        after.members = whole.members + after.members - before.members;
+        after.shares = whole.shares + after.shares - before.shares;
+        *before = whole;
+        self
+    }
+
+    /// The revision that it was planned from, and all its changes in order.
+    pub(crate) fn changes(&self) -> (u64, impl Iterator<Item = &Change>) {
+        (self.revision, self.removals.iter().chain(&self.additions).flatten())
     }
 
     /// What is left to change.

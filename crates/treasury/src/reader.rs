@@ -9,10 +9,10 @@ use marrowgate_types::{Address, Call, Height, encode};
 use crate::accounts::account_number;
 use crate::export::Gathered;
 use crate::{
-    Ballot, BallotAction, Basis, Digest, Dividend, Error, Former, FundAction, Identity, Import,
-    LastVote, LoadedChunk, Member, Officers, Order, Page, Particulars, Payee, Payment, Proposal,
-    ProposalId, Prospect, RecordDate, RegisterAction, Row, Standing, StatementLine, Summary,
-    Treasury, Upload, Who, on,
+    Ballot, BallotAction, Basis, Digest, Dividend, Error, Excerpt, Former, FundAction, Identity,
+    Import, LastVote, LoadedChunk, Member, Officers, Order, Page, Particulars, Payee, Payment,
+    Piece, Post, Proposal, ProposalId, Prospect, RecordDate, RegisterAction, Row, ShareTransfer,
+    Standing, StatementLine, Summary, Treasury, Upload, Who, on,
 };
 
 /// How often the register is read, when it changes in the middle of each reading.
@@ -86,6 +86,57 @@ impl Reader {
     /// The officers.
     pub async fn officers(&self) -> Result<Officers> {
         view(&self.client, self.treasury.register, "officers", &()).await
+    }
+
+    /// Everyone who has a role.
+    pub async fn staff(&self) -> Result<Vec<(Address, Post)>> {
+        view(&self.client, self.treasury.register, "staff", &()).await
+    }
+
+    /// What the board has made of `address`.
+    pub async fn post(&self, address: Address) -> Result<Post> {
+        view(&self.client, self.treasury.register, "post", &address).await
+    }
+
+    /// Why `action` would fail if it were taken now: by the board, or else by this `registrar` alone.
+    pub async fn obstacle(
+        &self,
+        action: &RegisterAction,
+        registrar: Option<Address>,
+    ) -> Result<Option<String>> {
+        match view::<Summary>(
+            &self.client,
+            self.treasury.register,
+            "rehearse",
+            &(action, registrar),
+        )
+        .await
+        {
+            Err(error) if error.is_failed_view() => Ok(Some(error.to_string())),
+            tried => tried.map(|_| None),
+        }
+    }
+
+    /// The transfer of shares that has this name, if one was made.
+    pub async fn share_transfer(&self, id: &str) -> Result<Option<ShareTransfer>> {
+        view(&self.client, self.treasury.register, "share_transfer", &id).await
+    }
+
+    /// The pieces of a batch from `first` on, as far as they have been uploaded.
+    pub(crate) async fn pieces(&self, first: Digest, most: usize) -> Result<Vec<Piece>> {
+        let (mut all, mut next) = (Vec::<Piece>::new(), Some(first));
+        while let Some(hash) = next.filter(|_| all.len() <= most) {
+            let page: Vec<Piece> =
+                view(&self.client, self.treasury.register, "pieces", &hash).await?;
+            next = page.last().and_then(|piece| piece.next);
+            all.extend(page);
+        }
+        Ok(all)
+    }
+
+    /// What the register holds on some ids and addresses.
+    pub(crate) async fn excerpt(&self, ids: &[&str], addresses: &[Address]) -> Result<Excerpt> {
+        view(&self.client, self.treasury.register, "excerpt", &(ids, addresses)).await
     }
 
     /// One member.

@@ -6,7 +6,7 @@
 
 use marrowgate_types::Units;
 
-use crate::{Order, PaymentKind, Prospect};
+use crate::{Order, PaymentKind, Prospect, RegisterAction};
 
 /// Enough to get past every check in a method, and too few to wait for a payout.
 pub const TRIAL: Units = Units(5_000);
@@ -19,13 +19,15 @@ pub(crate) const PROPOSAL: Units = Units(2_000);
 pub(crate) const OPENING: Units = Units(4_000);
 pub(crate) const VOTE: Units = Units(250);
 pub(crate) const PIECE: Units = Units(600);
-const PER_CHANGE: u64 = 100;
+const PER_CHANGE: u64 = 150;
+/// A batch also reads each change from its piece, and checks it against later changes and a registrar's limits.
+const PER_BATCHED_CHANGE: u64 = 180;
 /// It leaves room for the 1% by which the register may grow before the call begins.
-const PAYOUT_PER_HUNDRED: u64 = 780;
+const PAYOUT_PER_HUNDRED: u64 = 800;
 /// What rounding, a minimum and withholding add to a part that fits 64 bits, and to a larger one.
-const TERMS_PER_HUNDRED: [u64; 2] = [45, 250];
+const TERMS_PER_HUNDRED: [u64; 2] = [110, 320];
 /// To read a list's row with the longest note and amounts, and to pay it.
-const LIST_PER_HUNDRED: u64 = 850;
+const LIST_PER_HUNDRED: u64 = 880;
 /// To check and store such a row, if it is a leaver's.
 pub(crate) const PER_UPLOADED_ROW: u64 = 14;
 /// What a list's chunk takes beside its rows, in the deepest tree.
@@ -73,6 +75,17 @@ pub fn paying(paid: &Order, prospect: &Prospect) -> Units {
 /// The most that a tally among this many members takes.
 pub fn tally(members: u64) -> Units {
     PROPOSAL + Units(members.div_ceil(100) * TALLY_PER_HUNDRED)
+}
+
+/// The most that the approval which takes `action` takes, or a registrar's call.
+pub fn register_action(action: &RegisterAction) -> Units {
+    match action {
+        RegisterAction::Amend(changes) => amendment(changes.len()),
+        RegisterAction::Batch(batch) => {
+            PROPOSAL + Units(u64::from(batch.changes) * PER_BATCHED_CHANGE)
+        }
+        _ => PROPOSAL,
+    }
 }
 
 /// The most that an amendment of this many changes takes.

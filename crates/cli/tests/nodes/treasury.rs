@@ -2,6 +2,7 @@
 
 mod accounts;
 mod boards;
+mod daily;
 mod lists;
 mod reruns;
 mod safety;

@@ -152,6 +152,21 @@ pub enum Mistake {
          or pay them with `treasury withdraw`", quoted(.0)
     )]
     Untraced(String),
+    #[error(
+        "member {:?} has left. To bring them back, give their address {}. For a new member with this id, \
+         give another, or write `new`", .0.id, .0.address
+    )]
+    MayReturn(Former),
+    #[error("member {0:?} has this address too")]
+    TakenAddress(String),
+    #[error("shares {} may have a decimal mark or a separator of thousands: write them with digits only", quoted(.0))]
+    DoubtfulShares(String),
+    #[error("this may be a row of totals: remove it, or give the member's address")]
+    MayBeTotal,
+    #[error(
+        "a cell of several lines may be several rows between two stray quotation marks: remove the line breaks"
+    )]
+    MayJoinRows,
 }
 
 impl Mistake {

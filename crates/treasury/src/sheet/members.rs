@@ -357,7 +357,7 @@ impl Members<'_> {
 }
 
 /// Whether an address's cell asks for a new account.
-fn is_new(cell: &str) -> bool {
+pub(super) fn is_new(cell: &str) -> bool {
     cell.eq_ignore_ascii_case("new")
 }
 

@@ -30,6 +30,10 @@ pub enum TableError {
     RepeatedColumn { line: usize, column: &'static str },
     #[error("the column for {0} is also that of something else: give each its own")]
     SharedColumn(&'static str),
+    #[error(
+        "the worksheet {0:?} would not be read, and may hold changes too: name the one to read with --worksheet"
+    )]
+    UnreadWorksheet(String),
     #[error("the sheet is empty")]
     Empty,
 }

@@ -123,6 +123,20 @@ fn one_officers_calls_may_arrive_in_any_order() {
     }
 }
 
+#[test]
+fn the_staff_proposes_and_a_registrar_keeps_to_the_limits() {
+    let world = World::new(Contracts::Current);
+    let reached = tell_all(seeds(0..80), |seed| Ok(begin(&world, seed).with_staff())).reached;
+    for rule in [
+        Rule::StaffOnlyProposes,
+        Rule::RegistrarWithinLimits,
+        Rule::RegistrarBeyondLimits,
+        Rule::SharesMoveOnce,
+    ] {
+        assert!(reached.contains(&(rule, false)), "no call was decided by {rule:?}");
+    }
+}
+
 /// Takes up to 40 steps under the releases with these rules, and upgrades to the present one.
 fn upgraded(world: &World, seed: u64, later: &[Rules]) -> Result<Story, Fault> {
     let mut story = begin(world, seed);

@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_treasury::{LastVote, Member, Officers, Order, Part, PaymentKind, Terms};
+use marrowgate_treasury::{
+    LastVote, Member, NOBODY, Officers, Order, Part, PaymentKind, Quota, Role, ShareTransfer, Terms,
+};
 use marrowgate_types::{Address, Amount, Rules};
 
 use crate::register::{Person, Register};
@@ -80,6 +82,10 @@ pub(crate) struct Model {
     changed: BTreeMap<String, u64>,
     /// The time of the last block before rules 4, which is the end of time until they begin.
     pub(crate) upgraded_ms: u64,
+    /// Each role, with the count of appointments and what has been used. A story lasts under a day.
+    pub(crate) staff: BTreeMap<Address, (Option<Role>, u32, Quota)>,
+    /// The batches that have been made, with their terms of office, and the transfers.
+    made: Vec<(Act, u64)>,
     approvals: Approvals,
     pub(crate) fund: Fund,
     pub(crate) ballots: Ballots,
@@ -100,6 +106,11 @@ fn require(holds: bool, rule: Rule) -> Result<(), Rule> {
     holds.then_some(()).ok_or(rule)
 }
 
+/// [`NOBODY`] stands among the approvers of a proposal that the staff made, until an officer approves it.
+fn take_back(approvers: &mut BTreeSet<Address>, sender: Address) -> bool {
+    approvers.remove(&sender) || approvers.remove(&NOBODY)
+}
+
 impl Model {
     pub(crate) fn new(officer: Address, sheet: &[Member]) -> Self {
         let mut register = Register::default();
@@ -111,6 +122,8 @@ impl Model {
             term: 0,
             revision: 0,
             changed: BTreeMap::new(),
+            staff: BTreeMap::new(),
+            made: Vec::new(),
             upgraded_ms: u64::MAX,
             approvals: Approvals::default(),
             fund: Fund::default(),
@@ -220,24 +233,29 @@ impl Model {
 
     fn run(&mut self, request: &Request, at: Moment) -> Judged {
         let is_officer = require(self.officers.addresses.contains(&at.sender), Rule::OnlyOfficers);
+        let role = self.staff.get(&at.sender).and_then(|it| it.0);
+        let may_propose = is_officer.or(require(role.is_some(), Rule::OnlyOfficers));
         match request {
             Request::Approve { act, seen, joins } => {
-                is_officer.and_then(|()| self.approve(act, *seen, *joins, at))
+                if *joins || seen.is_old { is_officer } else { may_propose }?;
+                self.approve(act, *seen, *joins, at)
             }
+            Request::Enter(act, seen) => may_propose.and_then(|()| self.enter(act, *seen, at)),
             Request::Revoke(act) => {
                 // What it does shows in the next approval.
                 let (term, Approvals { all, revoked, .. }) =
                     (self.term, self.approvals(act.part()));
                 if let Some((_, seen, approvers)) = all.iter_mut().find(|(known, ..)| known == act)
                     && seen.term == term
-                    && approvers.remove(&at.sender)
+                    && is_officer.is_ok()
+                    && take_back(approvers, at.sender)
                 {
                     revoked.push((act.clone(), *seen, at.sender));
                 }
                 Ok((Verdict::Nothing, Rule::NeedsProposal))
             }
             Request::RevokeAll(act, seen) => {
-                is_officer?;
+                may_propose?;
                 let is_outdated = !Self::is_one_proposal(act, *seen, self.seen(act.part()));
                 let (term, Approvals { all, revoked, .. }) =
                     (self.term, self.approvals(act.part()));
@@ -245,7 +263,7 @@ impl Model {
                 let mut records = all.iter_mut().filter(|(known, then, _)| {
                     known == act && then.term == term && Self::is_one_proposal(act, *then, *seen)
                 });
-                Ok(match records.any(|(.., approvers)| approvers.remove(&at.sender)) {
+                Ok(match records.any(|(.., approvers)| take_back(approvers, at.sender)) {
                     found if is_outdated => (Verdict::Revoked(found), Rule::OldApprovalsLapsed),
                     true => (Verdict::Revoked(true), Rule::NeedsProposal),
                     false => (Verdict::Revoked(false), Rule::RevocationComesFirst),
@@ -280,12 +298,18 @@ impl Model {
         require(then.term == now.term, Rule::LapsesWithOfficers)?;
         let is_overtaken = match act {
             Act::Move { id, .. } if !then.is_old => self.changed.get(id) > Some(&then.revision),
-            Act::Pay(_) | Act::Open { .. } if !then.is_old => false,
+            Act::Pay(_) | Act::Open { .. } | Act::Batch { .. } if !then.is_old => false,
+            Act::MoveShares(it) => {
+                [&it.from, &it.to].iter().any(|&id| self.changed.get(id) > Some(&then.revision))
+            }
+            Act::Appoint { address, after, .. } => {
+                self.staff.get(address).map_or(0, |it| it.1) != *after
+            }
             _ => act.uses_members() && then.revision != now.revision,
         };
         require(!is_overtaken, Rule::LapsesWithRegister)?;
         require(
-            then.cancels == now.cancels || matches!(act, Act::SetOfficers(_)),
+            then.cancels == now.cancels || matches!(act, Act::SetOfficers(_) | Act::Appoint { .. }),
             Rule::LapsesWithCancel,
         )
     }
@@ -313,11 +337,8 @@ impl Model {
         let now = self.seen(act.part());
         self.still_holds(act, seen, now)?;
         let threshold = usize::from(self.officers.threshold);
-        let is_this = |(known, then, officer): &(Act, Seen, Address)| {
-            (known, *officer) == (act, at.sender) && Self::is_one_proposal(act, *then, seen)
-        };
-        let since = &self.approvals(act.part()).revoked[seen.revocations..];
-        require(!since.iter().any(is_this), Rule::RevokedStaysSo)?;
+        let is_officer = self.officers.addresses.contains(&at.sender);
+        self.is_not_revoked(act, seen, at)?;
         let (approvers, lapse) = self.approvers(act, seen.is_old);
         let rule = |otherwise| match lapse {
             Some(rule @ (Rule::LapsesWithCancel | Rule::LapsesWithUpgrade)) => rule,
@@ -326,14 +347,18 @@ impl Model {
         };
         require(!joins || !approvers.is_empty(), rule(Rule::NeedsProposal))?;
         let is_first = approvers.is_empty();
-        approvers.insert(at.sender);
+        approvers.remove(&NOBODY);
+        approvers.extend(is_officer.then_some(at.sender));
         let count = approvers.len();
+        approvers.extend((count == 0).then_some(NOBODY));
         if count >= threshold {
             approvers.clear();
         }
         let record = (!seen.is_old).then(|| self.record(act, is_first)).transpose()?.flatten();
         if count < threshold {
-            return Ok((Verdict::Pending(count), rule(Rule::EnoughApprovals)));
+            let otherwise =
+                if is_officer { Rule::EnoughApprovals } else { Rule::StaffOnlyProposes };
+            return Ok((Verdict::Pending(count), rule(otherwise)));
         }
         let has_moved =
             |(person, then): (&Person, &Member)| self.register.address_of(*person) != then.address;
@@ -351,6 +376,44 @@ impl Model {
         };
         self.take(act, record)?;
         Ok((Verdict::Done, rule))
+    }
+
+    fn is_not_revoked(&mut self, act: &Act, seen: Seen, at: Moment) -> Result<(), Rule> {
+        let is_this = |(known, then, officer): &(Act, Seen, Address)| {
+            (known, *officer) == (act, at.sender) && Self::is_one_proposal(act, *then, seen)
+        };
+        let since = &self.approvals(act.part()).revoked[seen.revocations..];
+        require(!since.iter().any(is_this), Rule::RevokedStaysSo)
+    }
+
+    fn enter(&mut self, act: &Act, seen: Seen, at: Moment) -> Judged {
+        self.may_propose(act, seen, at)?;
+        let now = self.seen(Part::Register);
+        self.still_holds(act, seen, now)?;
+        self.is_not_revoked(act, seen, at)?;
+        let Some(&(Some(Role::Registrar(most)), _, mut used)) = self.staff.get(&at.sender) else {
+            return Err(Rule::StaffOnlyProposes);
+        };
+        let moved = match act {
+            Act::MoveShares(transfer) => vec![transfer.shares],
+            Act::Batch { shares, .. } => {
+                let present = |id| {
+                    self.register.with_id(id).map_or(0, |it| self.register.members[&it].shares)
+                };
+                shares.iter().map(|(id, shares)| shares.abs_diff(present(id))).collect()
+            }
+            _ => return Err(Rule::RegistrarBeyondLimits),
+        };
+        used.changes += moved.len() as u64;
+        used.shares += u128::from(moved.iter().sum::<u64>());
+        require(
+            used.changes <= most.changes && used.shares <= most.shares,
+            Rule::RegistrarBeyondLimits,
+        )?;
+        self.staff.get_mut(&at.sender).unwrap().2 = used;
+        self.approvers(act, false).0.clear();
+        self.take(act, None)?;
+        Ok((Verdict::Done, Rule::RegistrarWithinLimits))
     }
 
     /// The members that a dividend, a grant or a ballot goes by: those of its first approval.
@@ -397,7 +460,14 @@ impl Model {
             Act::Import { revision, .. } => {
                 require(*revision == self.revision, Rule::LapsesWithRegister)
             }
-            Act::Move { .. } | Act::SetOfficers(_) => Ok(()),
+            Act::Batch { .. } => {
+                require(!self.made.contains(&(act.clone(), self.term)), Rule::SharesMoveOnce)
+            }
+            Act::MoveShares(transfer) => {
+                let has_name = |(made, _): &(Act, u64)| matches!(made, Act::MoveShares(it) if it.id == transfer.id);
+                require(!self.made.iter().any(has_name), Rule::SharesMoveOnce)
+            }
+            Act::Move { .. } | Act::SetOfficers(_) | Act::Appoint { .. } => Ok(()),
         }
     }
 
@@ -439,10 +509,37 @@ impl Model {
             Act::Import { .. } => {
                 (self.is_half_loaded, self.revision) = (true, self.revision + 1);
             }
+            Act::Batch { shares, revision } => {
+                let has_changed = |(id, _): &(String, u64)| self.changed.get(id) > Some(revision);
+                require(!shares.iter().any(has_changed), Rule::LapsesWithRegister)?;
+                self.set_shares(act, shares)?;
+            }
+            Act::MoveShares(ShareTransfer { from, to, shares, .. }) => {
+                let held = |id| Some(members[&self.register.with_id(id)?].shares);
+                let left = held(from).and_then(|it| it.checked_sub(*shares));
+                let (left, others) = left.zip(held(to)).ok_or(Rule::SharesMoveOnce)?;
+                self.set_shares(act, &[(from.clone(), left), (to.clone(), others + shares)])?;
+            }
+            Act::Appoint { address, role, .. } => {
+                let post = self.staff.entry(*address).or_default();
+                (post.0, post.1) = (*role, post.1 + 1);
+            }
             Act::SetOfficers(officers) => {
                 (self.officers, self.term) = (officers.clone(), self.term + 1)
             }
         }
+        Ok(())
+    }
+
+    fn set_shares(&mut self, act: &Act, shares: &[(String, u64)]) -> Result<(), Rule> {
+        require(!self.is_half_loaded, Rule::HalfLoaded)?;
+        for (id, shares) in shares {
+            let person = self.register.with_id(id).ok_or(Rule::LapsesWithRegister)?;
+            self.register.members.get_mut(&person).unwrap().shares = *shares;
+            self.note_change(id);
+        }
+        self.made.push((act.clone(), self.term));
+        self.revision += 1;
         Ok(())
     }
 

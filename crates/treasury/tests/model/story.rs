@@ -3,8 +3,8 @@
 //! Each story leaves out some kinds of step, so that the rest meet each other often.
 
 use marrowgate_treasury::{
-    Basis, Cause, Change, ImportPlan, ListPlan, ListRow, Listed, Member, Officers, Order, Part,
-    Payee, PaymentKind, Replaced, Terms,
+    Basis, BatchPlan, Cause, Change, ImportPlan, ListPlan, ListRow, Listed, Member, Officers,
+    Order, Part, Payee, PaymentKind, Quota, RegisterAction, Replaced, Role, ShareTransfer, Terms,
 };
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Rules, Units, encode};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -66,6 +66,75 @@ impl Story {
     pub(crate) fn with_second_thoughts(mut self) -> Self {
         self.steps.extend([Self::think_again as Step; 8]);
         self
+    }
+
+    /// A story in which a clerk proposes, and a registrar changes shares.
+    pub(crate) fn with_staff(mut self) -> Self {
+        let steps: [Step; 3] = [Self::appoint, Self::change_shares, Self::propose_as_staff];
+        self.steps
+            .extend([1, 6, 3].into_iter().zip(steps).flat_map(|(times, step)| vec![step; times]));
+        self.appoint().unwrap();
+        self
+    }
+
+    /// Someone who is or was on the staff, unless nobody ever was.
+    fn staffer(&mut self) -> Address {
+        self.world.model.staff.keys().copied().choose(&mut self.rng).unwrap_or(STAFF[3])
+    }
+
+    fn appoint(&mut self) -> Checked {
+        let address = *STAFF.choose(&mut self.rng).unwrap();
+        let quota =
+            Quota { changes: self.rng.random_range(1..9), shares: self.rng.random_range(1..900) };
+        let registrar = Some(Role::Registrar(quota));
+        let role = *[None, Some(Role::Clerk), registrar, registrar].choose(&mut self.rng).unwrap();
+        let after = self.world.model.staff.get(&address).map_or(0, |it| it.1);
+        let call = self.world.chain.treasury.propose_to_register(&RegisterAction::Appoint {
+            address,
+            role,
+            after,
+        });
+        self.propose(Act::Appoint { address, role, after }, call)
+    }
+
+    fn propose_as_staff(&mut self) -> Checked {
+        let Some((act, call)) = self.acts.last().cloned() else { return Ok(()) };
+        let staffer = self.staffer();
+        self.approve(staffer, &act, &call)
+    }
+
+    /// A batch or a transfer, by the board or by one of the staff alone.
+    fn change_shares(&mut self) -> Checked {
+        let (mut rows, treasury) = (self.rows(), self.world.chain.treasury);
+        rows.shuffle(&mut self.rng);
+        let [one, other, ..] = &rows[..] else { return Ok(()) };
+        let (act, action) = if self.chance(0.5) {
+            let (id, shares) =
+                (format!("s{}", self.rng.random_range(0..9)), self.rng.random_range(1..300));
+            let transfer = ShareTransfer { id, from: one.id.clone(), to: other.id.clone(), shares };
+            (Act::MoveShares(transfer.clone()), RegisterAction::MoveShares(transfer))
+        } else {
+            let shares = [one, other].map(|row| (row.id.clone(), self.rng.random_range(0..1_000)));
+            let changes = shares.clone().map(|(id, shares)| Change::SetShares { id, shares });
+            let plan =
+                BatchPlan::of_changes(changes.into(), self.world.chain.summary().revision, false)
+                    .unwrap();
+            for call in plan.calls(treasury) {
+                self.world.chain.send(self.world.model.officers.addresses[0], call);
+            }
+            self.world.block()?;
+            let revision = self.world.model.seen(Part::Register).revision;
+            (Act::Batch { shares: shares.into(), revision }, RegisterAction::Batch(plan.batch))
+        };
+        if self.chance(0.5) {
+            return self.propose(act, treasury.propose_to_register(&action));
+        }
+        let (staffer, (call, seen)) =
+            (self.staffer(), self.world.bound(treasury.enter(&action), Part::Register));
+        self.acts.push((act.clone(), treasury.propose_to_register(&action)));
+        let copies = self.rng.random_range(1..3);
+        self.in_the_post.extend(vec![(staffer, call, Request::Enter(act, seen)); copies]);
+        self.deliver()
     }
 
     pub(crate) fn step(&mut self) -> Checked {
@@ -429,9 +498,8 @@ impl Story {
         for chunk in chunks {
             self.world.chain.send(officer, chunk);
         }
-        self.world.block()?;
+        self.world.block_that_finishes(Some(sheet))?;
         self.world.log.push(format!("loaded {:?}", &sheet[BYSTANDERS..]));
-        self.world.model.finish_import(sheet);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The words in which calls are put to the model, and in which it answers.
 
-use marrowgate_treasury::{Officers, Order, Part, PaymentKind};
+use marrowgate_treasury::{Officers, Order, Part, PaymentKind, Role, ShareTransfer};
 use marrowgate_types::{Address, Hash};
 
 use crate::register::Person;
@@ -27,6 +27,17 @@ pub(crate) enum Act {
         revision: u64,
     },
     SetOfficers(Officers),
+    /// Gives members these shares, if none of them has changed since `revision`.
+    Batch {
+        shares: Vec<(String, u64)>,
+        revision: u64,
+    },
+    MoveShares(ShareTransfer),
+    Appoint {
+        address: Address,
+        role: Option<Role>,
+        after: u32,
+    },
 }
 
 impl Act {
@@ -34,15 +45,15 @@ impl Act {
         match self {
             Self::Pay(_) => Part::Fund,
             Self::Open { .. } | Self::Close { .. } => Part::Ballots,
-            Self::Move { .. } | Self::Import { .. } | Self::SetOfficers(_) => Part::Register,
+            _ => Part::Register,
         }
     }
 
     pub(crate) fn uses_members(&self) -> bool {
         match self {
             Self::Pay(order) => !matches!(order.kind, PaymentKind::Withdrawal { .. }),
-            Self::Open { .. } | Self::Move { .. } | Self::Import { .. } => true,
-            Self::Close { .. } | Self::SetOfficers(_) => false,
+            Self::Close { .. } | Self::SetOfficers(_) | Self::Appoint { .. } => false,
+            _ => true,
         }
     }
 }
@@ -66,6 +77,8 @@ pub(crate) enum Request {
         seen: Seen,
         joins: bool,
     },
+    /// By a registrar alone.
+    Enter(Act, Seen),
     Revoke(Act),
     /// Of the proposal that the act had when its officer saw this.
     RevokeAll(Act, Seen),
@@ -96,6 +109,7 @@ impl Request {
     pub(crate) fn part(&self) -> Part {
         match self {
             Self::Approve { act, .. } | Self::Revoke(act) | Self::RevokeAll(act, _) => act.part(),
+            Self::Enter(..) => Part::Register,
             Self::Vote { .. } | Self::Tally { .. } => Part::Ballots,
         }
     }
@@ -120,6 +134,10 @@ pub(crate) enum Rule {
     LapsesWithOfficers,
     LapsesWithRegister,
     LapsesWithCancel,
+    StaffOnlyProposes,
+    RegistrarWithinLimits,
+    RegistrarBeyondLimits,
+    SharesMoveOnce,
     KeepsRecordDate,
     PaysPresentAddress,
     ListIsPaid,

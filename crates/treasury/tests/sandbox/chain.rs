@@ -8,9 +8,9 @@ use marrowgate_ledger::{Receipt, Status};
 use marrowgate_state::Store;
 use marrowgate_treasury::sheet::SheetErrors;
 use marrowgate_treasury::{
-    Basis, Change, Chunk, Decision, ImportPlan, LastVote, ListPlan, ListRow, Listed, Member,
-    Officers, Order, Page, Payee, Question, Register, RegisterAction, Replaced, StatementLine,
-    Summary, Treasury, Who, units,
+    Basis, BatchPlan, Change, Chunk, Decision, ImportPlan, LastVote, ListPlan, ListRow, Listed,
+    Member, Officers, Order, Page, Payee, Question, Register, RegisterAction, Replaced,
+    StatementLine, Summary, Treasury, Who, units,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, Rules, TxId, encode};
@@ -166,6 +166,13 @@ impl Chain {
         self.run_all(plan.calls(self.treasury).map(|call| (ANN, call)))
     }
 
+    /// Has `sender` upload changes as a batch of the present revision, and returns its action.
+    pub(crate) fn batch(&mut self, sender: Address, changes: Vec<Change>) -> RegisterAction {
+        let plan = BatchPlan::of_changes(changes, self.summary().revision, false).unwrap();
+        self.run_all(plan.calls(self.treasury).map(|call| (sender, call)));
+        RegisterAction::Batch(plan.batch)
+    }
+
     /// An approval of `order` with the units that the commands prepay.
     pub(crate) fn paying(&self, order: &Order) -> Call {
         let prospect = self.view(self.treasury.fund, "prospect", order);
@@ -179,7 +186,7 @@ impl Chain {
 
     /// An approval that has no basis gets the present one, unless earlier rules still take it so.
     pub(crate) fn signable(&self, call: Call) -> Call {
-        let is_bare = ["propose", "propose_titled", "approve"].contains(&&*call.method);
+        let is_bare = ["propose", "propose_titled", "approve", "enter"].contains(&&*call.method);
         if is_bare && self.sandbox.rules() == Rules::CURRENT { self.bound(call) } else { call }
     }
 

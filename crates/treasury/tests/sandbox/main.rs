@@ -3,6 +3,7 @@
 mod approvals;
 mod ballots;
 mod chain;
+mod daily;
 mod dividends;
 mod full_size;
 mod guards;

@@ -1,14 +1,16 @@
 //! `officers`, `move` and `link`.
 
 use anyhow::{bail, ensure};
-use marrowgate_treasury::{Cause, Change, NEW_ACCOUNT, Officers, Who, account_number, strands};
+use marrowgate_treasury::{
+    Cause, Change, NEW_ACCOUNT, Officers, RegisterAction, Who, account_number, strands,
+};
 use marrowgate_types::Address;
 
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
 use super::old_keys::{Despite, OldKeys};
-use super::sheet;
 use super::undo::{Wish, check_own_approvals, void_earlier};
+use super::{changes, sheet};
 use crate::Global;
 
 #[derive(clap::Args)]
@@ -79,7 +81,7 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
 }
 
 /// Whether the register `is_so`, and still is once this officer's earlier calls can no longer change it.
-async fn stays(
+pub(super) async fn stays(
     desk: &Desk<'_>,
     is_so: impl AsyncFn() -> anyhow::Result<bool>,
 ) -> anyhow::Result<bool> {
@@ -91,7 +93,7 @@ async fn stays(
 }
 
 /// Says that the register is as it was asked to be. Doing it again would lapse other approvals.
-async fn report_unchanged(desk: &Desk<'_>, wish: Wish<'_>) -> anyhow::Result<()> {
+pub(super) async fn report_unchanged(desk: &Desk<'_>, wish: Wish<'_>) -> anyhow::Result<()> {
     check_own_approvals(&desk.books.reader, desk.session.signer.address(), wish).await?;
     desk.report_earlier(None, sheet::describe, desk.books.reader.summary().await?).await
 }
@@ -137,7 +139,7 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
         }
         _ => Change::Move { id, address },
     };
-    desk.decide(desk.treasury.amend(&[change]), sheet::describe).await?;
+    changes::put(&desk, &RegisterAction::Amend(vec![change]), |_| ()).await?;
     eprintln!("put the new address in your sheet too: `import` refuses the old one after a move");
     old_keys.check_again(&desk.books).await
 }
@@ -150,7 +152,7 @@ pub(super) async fn link(args: Link, global: &Global) -> anyhow::Result<()> {
         "nothing was sent: no dividend or ballot has a row for {old_id:?} at {old_address}"
     );
     let change = Change::Link { id: (!undo).then_some(member), old_id, old_address };
-    desk.decide(desk.treasury.amend(&[change]), sheet::describe).await
+    changes::put(&desk, &RegisterAction::Amend(vec![change]), |_| ()).await
 }
 
 /// Whether any dividend or ballot has a row with this id and address.

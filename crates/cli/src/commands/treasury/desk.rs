@@ -44,6 +44,11 @@ pub(super) struct Desk<'a> {
 }
 
 impl SendArgs {
+    /// For a command that has no options for its call.
+    pub(super) fn plain(treasury: Address, wait: WaitArgs) -> Self {
+        Self { treasury, call: CallArgs::default(), wait }
+    }
+
     pub(super) async fn open<'a>(&'a self, global: &'a Global) -> anyhow::Result<Desk<'a>> {
         let session = Session::open(global, &self.wait).await?;
         let books = Books::confirmed(&session.client, self.treasury).await?;

@@ -4,11 +4,11 @@ use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::Level;
 use marrowgate_treasury::{
-    Ballot, BallotAction, Change, Decision, FundAction, Officers, Order, Part, Proposal,
-    ProposalId, Reader, Recovery, RegisterAction, Replaced, RowChange, Summary, check_payable,
-    deciding_call, proposed_import,
+    Ballot, BallotAction, Batch, Change, Decision, FundAction, Officers, Order, Part, Proposal,
+    ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced, RowChange, ShareTransfer,
+    Summary, check_payable, deciding_call, proposed_batch, proposed_import, units,
 };
-use marrowgate_types::{Address, Hash, encode};
+use marrowgate_types::{Address, Call, Hash, encode};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
@@ -17,8 +17,9 @@ use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
 use super::pay::Asked;
 use super::review::{self, Consent, ROWS_SHOWN};
-use super::{amend, ballot, motions, pay, rescue, rows, sheet};
-use crate::{Global, show};
+use super::{amend, ballot, changes, motions, pay, rescue, rows, sheet, staff};
+use crate::Global;
+use crate::show::{self, Fields};
 
 const UNSEEN: &str = "the rows of this import are not published, or are not the ones that it loads. \
     Approve it by running `treasury import` with your own copy of the sheet";
@@ -69,7 +70,10 @@ struct Pending {
 enum Subject {
     Payment(Order),
     Import(RegisterAction),
+    Batch(Batch),
     Recovery(Recovery),
+    /// Any other action of the register.
+    Other(RegisterAction),
     Amendment(Vec<Change>),
     Officers(Officers),
     Ballot(BallotAction),
@@ -110,7 +114,10 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
         let mut facts = Notes::default();
         subject.add_context(&books, &mut facts).await?;
         notes.text.append(std::mem::take(&mut facts.text));
-        if let Subject::Import(action) = subject {
+        if let Subject::Batch(batch) = subject {
+            let (_, text) = describe_batch(&books, batch, ROWS_SHOWN, &mut facts).await?;
+            notes.text.append(text);
+        } else if let Subject::Import(action) = subject {
             match proposed_import(&books.reader, &action).await? {
                 Some(plan) => {
                     review::describe(plan.review(), ROWS_SHOWN, &mut notes.text);
@@ -186,6 +193,12 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             sheet::approve(&desk, call, &plan).await?;
             old_keys.check_again(&desk.books).await
         }
+        Subject::Batch(batch) if consent.dry_run => {
+            let (_, text) = describe_batch(&desk.books, batch, usize::MAX, &mut notes).await?;
+            notes.text.append(text);
+            notes.print(global)
+        }
+        Subject::Batch(batch) => approve_batch(&desk, (batch, call), (&consent, despite)).await,
         Subject::Payment(order) if consent.dry_run && order.kind.has_rows() => {
             rows::print_to_pay(&desk.books, &order, notes, global).await
         }
@@ -196,6 +209,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         Subject::Recovery(recovery) => rescue::approve_recovery(&desk, recovery, call).await,
         Subject::Amendment(changes) => {
             let old_keys = OldKeys::of_amendment(&desk.books, &changes, despite).await?;
+            changes::check(&desk.books, &RegisterAction::Amend(changes)).await?;
             desk.decide(call, sheet::describe).await?;
             old_keys.check_again(&desk.books).await
         }
@@ -203,8 +217,72 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             amend::check_board(&desk.books, &officers, desk.session.signer.address()).await?;
             desk.decide(call, sheet::describe).await
         }
+        Subject::Other(action) => {
+            changes::check(&desk.books, &action).await?;
+            desk.decide(call, sheet::describe).await
+        }
         Subject::Ballot(_) => desk.decide(call, ballot::describe).await,
     }
+}
+
+/// Notes a batch's facts for programs, and returns it with up to `most` of its rows in words.
+async fn describe_batch(
+    books: &Books,
+    batch: Batch,
+    most: usize,
+    facts: &mut Notes,
+) -> anyhow::Result<(Option<Proposed>, Fields)> {
+    let (proposed, mut text) = (proposed_batch(&books.reader, &batch).await?, Fields::default());
+    match &proposed {
+        Some(Proposed { plan: Some(plan), .. }) => {
+            review::describe(plan.review(), most, &mut text);
+            review::note(plan.difference(), plan.review(), facts);
+        }
+        // Nothing says which of these matter most, so all are shown.
+        Some(Proposed { changes, .. }) => {
+            _ = text.add_each("change", changes.iter().map(change_in_words))
+        }
+        None => {}
+    }
+    if let Some(why) = books.reader.obstacle(&RegisterAction::Batch(batch), None).await? {
+        text.add("  but", format_args!("it cannot be made: {why}"));
+        facts.json.insert("obstacle".into(), why.into());
+    }
+    Ok((proposed, text))
+}
+
+async fn approve_batch(
+    desk: &Desk<'_>,
+    (batch, call): (Batch, Call),
+    (consent, despite): (&Consent, Despite),
+) -> anyhow::Result<()> {
+    let (books, action) = (&desk.books, RegisterAction::Batch(batch));
+    changes::check(books, &action).await?;
+    let proposed = proposed_batch(&books.reader, &batch).await?;
+    let Proposed { changes, plan } =
+        proposed.context("nothing was sent: its rows are not all uploaded")?;
+    let added = changes
+        .iter()
+        .filter_map(|it| if let Change::Add(new) = it { Some(new.clone()) } else { None });
+    check_payable(&books.client, &Vec::from_iter(added)).await.context("nothing was sent")?;
+    let old_keys = match &plan {
+        Some(plan) => OldKeys::of_import(books, plan, despite).await?,
+        None => OldKeys::of_amendment(books, &changes, despite).await?,
+    };
+    match &plan {
+        Some(plan) => consent.ask(plan, Replaced::Refuse)?,
+        None => {
+            consent.confirm("these changes are not those of any sheet, so read each of them")?
+        }
+    }
+    let call = desk.on_basis(Call { max_units: units::register_action(&action), ..call }).await?;
+    let describe = desk.if_taken(sheet::describe);
+    desk.send(call, |decision, notes| {
+        plan.iter().for_each(|plan| review::note(plan.difference(), plan.review(), notes));
+        describe(decision, notes);
+    })
+    .await?;
+    old_keys.check_again(books).await
 }
 
 /// Gives the result of a proposal that is not pending, if its action is known to have been taken.
@@ -361,6 +439,18 @@ async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
         RegisterAction::SetOfficers(officers) => {
             let words = format!("new officers: {} of {:?}", officers.threshold, officers.addresses);
             (words, Subject::Officers(officers))
+        }
+        RegisterAction::Batch(batch) => {
+            let what =
+                if batch.is_whole { "import of a whole sheet" } else { "import of some rows" };
+            (format!("{what}, in {} changes", batch.changes), Subject::Batch(batch))
+        }
+        RegisterAction::MoveShares(ShareTransfer { ref id, ref from, ref to, shares }) => (
+            format!("transfer {id:?} of {shares} shares from {from:?} to {to:?}"),
+            Subject::Other(action),
+        ),
+        RegisterAction::Appoint { address, role, .. } => {
+            (staff::in_words(address, role), Subject::Other(action))
         }
         RegisterAction::Recover(recovery) => {
             (rescue::summarise(books, recovery), Subject::Recovery(recovery))

@@ -4,6 +4,7 @@ mod accounts;
 mod amend;
 mod ballot;
 mod books;
+mod changes;
 mod cost;
 mod desk;
 mod govern;
@@ -21,6 +22,7 @@ mod review;
 mod rows;
 mod sheet;
 mod sheet_file;
+mod staff;
 mod stream;
 mod trial;
 mod undo;
@@ -40,7 +42,7 @@ pub(crate) struct Args {
 enum Command {
     /// Deploy a treasury and load its members, with you as its officer
     Create(sheet::Create),
-    /// Make the register equal to a sheet, or resume an interrupted load
+    /// Make the register equal to a sheet, or change only the rows that it has
     Import(sheet::Import),
     /// Share an amount among the members by their shares
     Dividend(pay::Dividend),
@@ -66,6 +68,12 @@ enum Command {
     Officers(amend::SetOfficers),
     /// Move a member who lost a key to a new address
     Move(amend::Move),
+    /// Move shares from one member to another
+    MoveShares(changes::MoveShares),
+    /// Name a clerk, who can propose, or a registrar, who also makes the day's changes alone
+    Appoint(staff::Appoint),
+    /// Take a clerk or a registrar off the staff
+    Dismiss(staff::Dismiss),
     /// Say that dividends and ballots of 0.1.0, under an earlier id or address, are a member's
     Link(amend::Link),
     /// Print a link for each member who has no key, with which they claim their account
@@ -108,6 +116,9 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Revoke(args) => govern::revoke(args, global).await,
         Command::Officers(args) => amend::set_officers(args, global).await,
         Command::Move(args) => amend::move_member(args, global).await,
+        Command::MoveShares(args) => changes::move_shares(args, global).await,
+        Command::Appoint(args) => staff::appoint(args, global).await,
+        Command::Dismiss(args) => staff::dismiss(args, global).await,
         Command::Link(args) => amend::link(args, global).await,
         Command::Invite(args) => invite::invite(args, global).await,
         Command::Sponsor(args) => accounts::sponsor(args, global).await,

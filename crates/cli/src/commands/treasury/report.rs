@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::books::{Books, ReadArgs};
 use super::notes::Notes;
-use super::{ballot, pay, rescue, sheet};
+use super::{ballot, pay, rescue, sheet, staff};
 use crate::{Global, show};
 
 const NOT_FOLLOWED: &str = "0.1.0 did not record what became of this member. If they are in the \
@@ -47,6 +47,7 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
     sheet::describe(reader.summary().await?, &mut notes);
     notes.add("threshold", officers.threshold).text.add_each("officer", &officers.addresses);
     notes.json.insert("officers".into(), json!(officers.addresses));
+    staff::describe(&books, &mut notes).await?;
 
     let running = books.all_running().await?;
     for live in &running {

@@ -36,11 +36,19 @@ impl Consent {
         let large = plan.review().large().map(|large| large.to_string());
         let doubts = Vec::from_iter(restores.into_iter().chain(large));
         // An import that is being resumed was approved as a whole.
-        if doubts.is_empty() || self.yes || plan.is_resumed() {
-            return Ok(());
+        if doubts.is_empty() || plan.is_resumed() {
+            Ok(())
+        } else {
+            self.confirm(&doubts.join("; and "))
         }
-        let large = show::printable(&doubts.join("; and "));
-        if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
+    }
+
+    /// Stops unless this officer goes ahead with a change that is large for this reason.
+    pub(super) fn confirm(&self, reason: &str) -> anyhow::Result<()> {
+        let large = show::printable(reason);
+        if self.yes {
+            return Ok(());
+        } else if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
             bail!(
                 "nothing was sent, because this is a large change: {large}\n--dry-run shows every \
                  row, and --yes goes ahead"

@@ -2,13 +2,16 @@
 
 use anyhow::Context;
 use marrowgate_client::api::Level;
-use marrowgate_treasury::{self as treasury, BadMembers, Decision, Difference, ImportPlan};
+use marrowgate_treasury::{
+    self as treasury, BadMembers, BatchPlan, Decision, Difference, ImportPlan,
+};
 use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
 use super::books::Books;
-use super::desk::{Desk, await_what_was_read};
+use super::changes;
+use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
 use super::reserve::Reservation;
@@ -19,7 +22,7 @@ use crate::Global;
 use crate::progress::Progress;
 use crate::send::{Session, WaitArgs};
 
-const PUBLIC: &str =
+pub(super) const PUBLIC: &str =
     "note: each member's id, address and shares become public for good. No other column is sent";
 const CHUNKS: &str = "chunks of members";
 
@@ -34,18 +37,21 @@ pub(super) struct Create {
 #[derive(clap::Args)]
 pub(super) struct Import {
     /// The treasury's address
-    treasury: Address,
+    pub(super) treasury: Address,
     #[command(flatten)]
-    sheet: Sheet,
+    pub(super) sheet: Sheet,
+    /// The sheet has only the rows that change. `remove` as a row's shares removes its member
+    #[arg(long)]
+    changes: bool,
     #[command(flatten)]
-    consent: Consent,
+    pub(super) consent: Consent,
     /// Undo a mistaken import: accept addresses that an import replaced, though not those a move did
     #[arg(long)]
-    restore: bool,
+    pub(super) restore: bool,
     #[command(flatten)]
-    despite: Despite,
+    pub(super) despite: Despite,
     #[command(flatten)]
-    wait: WaitArgs,
+    pub(super) wait: WaitArgs,
 }
 
 pub(super) async fn create(
@@ -79,6 +85,9 @@ pub(super) async fn create(
 }
 
 pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<()> {
+    if args.changes {
+        return changes::import(args, global).await;
+    }
     let present = async || {
         let client = args.wait.connect(global).await?.at(Level::Confirmed);
         let members = Reader::open(&client, args.treasury).await?.members().await?;
@@ -122,9 +131,19 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
     args.consent.ask(&plan, replaced)?;
-    let session = Session::open(global, &args.wait).await?;
-    load(&session, reader.treasury(), &plan, &args.sheet, &mut notes).await?;
-    notes.print(global)?;
+    let send = SendArgs::plain(args.treasury, args.wait);
+    let desk = send.open(global).await?;
+    // A batch needs no loading after its last approval, so the others can give that in the console.
+    let board = reader.officers().await?;
+    let is_alone = board.threshold == 1 && board.addresses.contains(&desk.session.signer.address());
+    let is_settled = reader.summary().await?.unfinished_import().is_none();
+    match BatchPlan::of(&plan, true).filter(|_| is_settled && !is_alone) {
+        Some(batch) => changes::send_batch(&desk, &plan, &batch).await?,
+        None => {
+            load(&desk.session, reader.treasury(), &plan, &args.sheet, &mut notes).await?;
+            notes.print(global)?;
+        }
+    }
     old_keys.check_again(&books).await
 }
 

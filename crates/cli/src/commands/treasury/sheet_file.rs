@@ -5,13 +5,14 @@ use std::io::{self, BufRead, IsTerminal};
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use marrowgate_treasury::sheet::changes::{self, Wished};
 use marrowgate_treasury::sheet::{self, Options, SheetErrors, Stated};
-use marrowgate_treasury::{Former, Member};
+use marrowgate_treasury::{Former, Member, Totals};
 
 #[derive(clap::Args)]
 pub(super) struct Sheet {
-    /// ALL the members, as CSV or .xlsx with the columns member, shares and, if any have one, address
+    /// ALL the members, unless --changes is given, as CSV or .xlsx with the columns member, shares and, if any have one, address
     #[arg(value_name = "SHEET")]
     path: PathBuf,
     /// The heading of the column of ids, if it is not "member"
@@ -95,6 +96,23 @@ impl Sheet {
         self.named(sheet::read_with(&bytes, &self.options(), &[]))
     }
 
+    /// The rows of a sheet that has only changes.
+    pub(super) fn read_changes(&self) -> anyhow::Result<Vec<Wished>> {
+        self.named(changes::read(&self.bytes()?, &self.options()))
+    }
+
+    /// Fails unless the register would have the totals that were stated, once the changes are made.
+    pub(super) fn check_totals(&self, after: Totals) -> anyhow::Result<()> {
+        let Totals { members, shares } = after;
+        ensure!(
+            self.members.is_none_or(|it| it == members)
+                && self.total_shares.is_none_or(|it| it == shares),
+            "nothing was sent: you stated {}, but these changes would leave {members} members with {shares} shares",
+            self.options().stated
+        );
+        Ok(())
+    }
+
     /// Fails with the lines of the rows that have one of these addresses.
     pub(super) fn check_retired(&self, retired: &[Former]) -> anyhow::Result<()> {
         self.named(sheet::read_with(&self.bytes()?, &self.options(), retired)).map(drop)
@@ -127,8 +145,8 @@ impl Sheet {
         Options { columns: columns.map(Clone::clone), worksheet, stated, present }
     }
 
-    fn named(&self, members: Result<Vec<Member>, SheetErrors>) -> anyhow::Result<Vec<Member>> {
-        members.with_context(|| format!("nothing was sent, because of {}", self.path.display()))
+    pub(super) fn named<T>(&self, read: Result<T, SheetErrors>) -> anyhow::Result<T> {
+        read.with_context(|| format!("nothing was sent, because of {}", self.path.display()))
     }
 }
 

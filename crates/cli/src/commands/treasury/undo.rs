@@ -6,7 +6,7 @@
 use anyhow::{bail, ensure};
 use marrowgate_client::api::Level;
 use marrowgate_treasury::{
-    Change, Proposal, Reader, RegisterAction, RowChange, Treasury, proposed_import,
+    Change, Proposal, Reader, RegisterAction, RowChange, Treasury, proposed_batch, proposed_import,
 };
 use marrowgate_types::{Action, Address, Hash};
 
@@ -17,15 +17,18 @@ use crate::show;
 pub(super) async fn void_earlier(session: &Session<'_>, treasury: Treasury) -> anyhow::Result<()> {
     let reader = Reader::new(&session.client.at(Level::Confirmed), treasury);
     // A change of officers has voided a former officer's approvals.
-    let is_officer =
-        async || anyhow::Ok(reader.officers().await?.addresses.contains(&session.signer.address()));
-    if !is_officer().await? {
+    let (reader, signer) = (&reader, session.signer.address());
+    let may_propose = async || {
+        let is_on_board = reader.officers().await?.addresses.contains(&signer);
+        anyhow::Ok(is_on_board || reader.post(signer).await?.role.is_some())
+    };
+    if !may_propose().await? {
         return Ok(());
     }
     eprintln!("the register is as you ask: voiding any approval of yours that is still on its way");
     let voiding = session.signer.sign(Action::Call(treasury.void_earlier()))?;
     if let Some(failure) = session.send_until(voiding, Until::Confirmed).await?.failure
-        && is_officer().await?
+        && may_propose().await?
     {
         let why = show::printable(&failure.to_string());
         bail!("an earlier change of yours may still land, as it could not be voided: {why}");
@@ -42,19 +45,36 @@ pub(super) enum Wish<'a> {
     Members,
     /// The member with this id at their present address.
     AddressOf(&'a str),
+    /// The members with these ids as they are.
+    RowsOf(&'a [&'a str]),
+    /// The role that this key has, or lacks.
+    RoleOf(Address),
 }
 
 impl Wish<'_> {
     /// Whether `action` can undo it, whichever command has proposed that.
     async fn is_undone_by(self, action: &RegisterAction, reader: &Reader) -> anyhow::Result<bool> {
-        use RegisterAction::{Amend, Import, SetOfficers};
+        use RegisterAction::{Amend, Appoint, Batch, Import, MoveShares, SetOfficers};
+        let is_undone_by = |change: &Change| match self {
+            Self::AddressOf(whom) => {
+                change.member() == Some(whom) && !matches!(change, Change::SetShares { .. })
+            }
+            Self::RowsOf(ids) => change.member().is_some_and(|id| ids.contains(&id)),
+            _ => false,
+        };
         Ok(match (self, action) {
-            (Self::Officers, SetOfficers(_)) | (Self::Members, Import { .. } | Amend(_)) => true,
-            (Self::AddressOf(whom), Amend(changes)) => changes.iter().any(|change| {
-                use Change::{Leave, Move, MoveBack, Remove};
-                matches!(change,
-                    Move { id, .. } | MoveBack { id, .. } | Remove { id } | Leave { id } if id == whom)
-            }),
+            (Self::Officers, SetOfficers(_))
+            | (Self::Members, Import { .. } | Amend(_) | Batch(_) | MoveShares(_))
+            | (Self::RowsOf(_), Import { .. }) => true,
+            (Self::RoleOf(whom), Appoint { address, .. }) => whom == *address,
+            (Self::AddressOf(_) | Self::RowsOf(_), Amend(changes)) => {
+                changes.iter().any(is_undone_by)
+            }
+            (Self::AddressOf(_) | Self::RowsOf(_), Batch(batch)) => {
+                // Pieces that are missing can be uploaded by anyone on the staff.
+                let proposed = proposed_batch(reader, batch).await?;
+                proposed.is_none_or(|it| it.changes.iter().any(is_undone_by))
+            }
             (Self::AddressOf(whom), Import { .. }) => {
                 let unseats = |row: &RowChange| {
                     let old = row.before().filter(|old| old.id == whom);

@@ -1,0 +1,152 @@
+//! `import --changes` and `move-shares`, and how any change of the register is put to the board.
+
+use anyhow::{Context, bail};
+use marrowgate_treasury::{
+    BEYOND_REGISTRAR, BatchPlan, Difference, Error, ImportPlan, MAX_BATCH_CHANGES, Proposal,
+    RegisterAction, Replaced, Review, Role, ShareTransfer, Totals, plan_changes,
+};
+
+use super::books::Books;
+use super::desk::{Desk, SendArgs};
+use super::notes::Notes;
+use super::old_keys::OldKeys;
+use super::review;
+use super::sheet::{self, Import, PUBLIC, sender, with_progress};
+use super::undo::{Wish, check_own_approvals, void_earlier};
+use crate::{Global, show};
+
+#[derive(clap::Args)]
+pub(super) struct MoveShares {
+    #[command(flatten)]
+    send: SendArgs,
+    /// The id of the member who gives them up
+    from: String,
+    /// The id of the member who gets them
+    to: String,
+    /// How many shares
+    shares: u64,
+    /// A name for this transfer, such as the number of its form. No name is ever used twice
+    #[arg(long, value_name = "NAME")]
+    id: String,
+}
+
+pub(super) async fn move_shares(args: MoveShares, global: &Global) -> anyhow::Result<()> {
+    let MoveShares { send, from, to, shares, id } = args;
+    let action = RegisterAction::MoveShares(ShareTransfer { id, from, to, shares });
+    put(&send.open(global).await?, &action, |_| ()).await
+}
+
+pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> {
+    let (wished, send) = (args.sheet.read_changes()?, SendArgs::plain(args.treasury, args.wait));
+    let books = Books::confirmed(&send.wait.connect(global).await?, args.treasury).await?;
+    let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
+    let planning = async || match plan_changes(&books.reader, &wished, replaced).await {
+        Err(Error::Sheet(mistakes)) => args.sheet.named(Err(mistakes)),
+        planned => planned.context("nothing was sent"),
+    };
+    let (mut plan, summary) = (planning().await?, books.reader.summary().await?);
+    let totals = Totals { members: summary.members, shares: summary.total_shares };
+    let unchanged = Review { before: totals, after: totals, ..Review::default() };
+    let (difference, shown) = plan
+        .as_ref()
+        .map_or((Difference::default(), &unchanged), |it| (it.difference(), it.review()));
+    args.sheet.check_totals(shown.after)?;
+    if args.consent.dry_run {
+        let mut notes = Notes::default();
+        review::note(difference, shown, &mut notes);
+        review::describe(shown, usize::MAX, &mut notes.text);
+        return notes.print(global);
+    }
+    let desk = send.open(global).await?;
+    if plan.is_none() {
+        void_earlier(&desk.session, desk.treasury).await?;
+        plan = planning().await?;
+    }
+    let Some(plan) = plan else {
+        let ids = Vec::from_iter(wished.iter().map(|row| &*row.id));
+        check_own_approvals(&books.reader, desk.session.signer.address(), Wish::RowsOf(&ids))
+            .await?;
+        let describe = |summary, notes: &mut Notes| {
+            review::note(Difference::default(), &unchanged, notes);
+            sheet::describe(summary, notes);
+        };
+        return desk.report_earlier(None, describe, summary).await;
+    };
+    let batch = BatchPlan::of(&plan, false).with_context(|| {
+        format!(
+            "nothing was sent: that is over {MAX_BATCH_CHANGES} changes, counting three for a new \
+             address. Split the file, or import the whole sheet"
+        )
+    })?;
+    let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
+    eprintln!("{PUBLIC}");
+    args.consent.ask(&plan, replaced)?;
+    send_batch(&desk, &plan, &batch).await?;
+    old_keys.check_again(&books).await
+}
+
+/// Uploads the batch of `plan`, and makes or proposes it.
+pub(super) async fn send_batch(
+    desk: &Desk<'_>,
+    plan: &ImportPlan,
+    batch: &BatchPlan,
+) -> anyhow::Result<()> {
+    let (Desk { session, books: Books { reader, .. }, .. }, own) = (desk, batch.batch);
+    let any_piece = batch.calls(desk.treasury).next().context("a batch has a piece")?;
+    if let Some(why) = desk.refusal_of(any_piece).await? {
+        bail!("nothing was sent: {}", show::printable(&why));
+    }
+    let uploading = async |progress: &mut dyn FnMut(u64, u64)| {
+        batch.upload(sender(session), reader, progress).await
+    };
+    let uploaded = with_progress(session, "parts of the changes uploaded", uploading).await;
+    uploaded.context("nothing has changed, and the upload stopped: the same command resumes it")?;
+    let mut action = RegisterAction::Batch(own);
+    // Another officer may have proposed the same changes before some other member changed.
+    for Proposal { action: other, .. } in reader.proposals_of(desk.treasury.register).await? {
+        if matches!(other, RegisterAction::Batch(it) if (it.first, it.is_whole) == (own.first, own.is_whole))
+            && reader.obstacle(&other, None).await?.is_none()
+        {
+            action = other;
+        }
+    }
+    put(desk, &action, |notes| {
+        notes.add("treasury", desk.treasury.fund.to_string());
+        review::note(plan.difference(), plan.review(), notes);
+    })
+    .await
+}
+
+/// Takes `action` as a registrar if this key may, and otherwise proposes it, unless it could not be taken.
+pub(super) async fn put(
+    desk: &Desk<'_>,
+    action: &RegisterAction,
+    note: impl FnOnce(&mut Notes),
+) -> anyhow::Result<()> {
+    let (reader, signer) = (&desk.books.reader, desk.session.signer.address());
+    // Read first, so that the call lapses if its members change after the trial.
+    let basis = reader.basis(desk.treasury.register).await?;
+    check(&desk.books, action).await?;
+    let mut call = desk.treasury.propose_to_register(action);
+    if let Some(Role::Registrar(_)) = reader.post(signer).await?.role {
+        match reader.obstacle(action, Some(signer)).await? {
+            None => call = desk.treasury.enter(action),
+            Some(why) => {
+                let why = why.find(BEYOND_REGISTRAR).map_or(&*why, |at| &why[at..]);
+                eprintln!("{}", show::printable(why));
+            }
+        }
+    }
+    let describe = desk.if_taken(sheet::describe);
+    desk.send(marrowgate_treasury::on(call, basis), |decision, notes| {
+        note(notes);
+        describe(decision, notes);
+    })
+    .await
+}
+
+/// Stops if the board's last approval of `action` would fail.
+pub(super) async fn check(books: &Books, action: &RegisterAction) -> anyhow::Result<()> {
+    let obstacle = books.reader.obstacle(action, None).await?;
+    obstacle.map_or(Ok(()), |why| bail!("nothing was sent: {}", show::printable(&why)))
+}

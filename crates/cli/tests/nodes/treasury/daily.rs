@@ -1,0 +1,113 @@
+//! Each day's changes, by a registrar, a clerk and the board.
+
+use super::*;
+
+/// A board of Ann and Bob, and the key `member` with this role.
+fn office_with(role: &str, members: &[Member]) -> (Office, Address) {
+    let office = Office::open();
+    let (treasury, staff) = (office.create(members), office.address("member"));
+    office.run("ann", &format!("transfer {staff} 10"));
+    office.share_with_bob(treasury);
+    office.both_run(&format!("treasury appoint {treasury} {staff} {role}"));
+    (office, treasury)
+}
+
+fn totals(shown: &Value) -> (u64, &str) {
+    (shown["members"].as_u64().unwrap(), shown["total_shares"].as_str().unwrap())
+}
+
+#[test]
+fn a_registrar_makes_the_days_changes_and_the_board_approves_the_rest() {
+    let all = members(2_000);
+    let (office, treasury) = office_with("--registrar --changes-a-day 5 --shares-a-day 100", &all);
+    let pending = office.run("ann", &format!("treasury dividend {treasury} 1 --id q1"));
+    let import = format!("treasury import {treasury} day.csv --changes");
+    let own = office.address("bob");
+    office.write(
+        "day.csv",
+        &format!("member,shares,address\nm00000,remove,\nm00001,12,\nx1,5,\nx2,6,{own}\n"),
+    );
+    assert_eq!(office.run("member", &format!("{import} --dry-run"))["members_after"], 2_001);
+    let done = office.run("member", &import);
+    assert_eq!((&done["decision"], totals(&done)), (&json!("done"), (2_001, "2001020")));
+    assert_eq!(office.run("member", &import)["decision"], "already_done");
+    let joiner = office.run("ann", &format!("treasury statement {treasury} x1"));
+    assert!(joiner["address"].as_str().unwrap().parse::<Address>().unwrap().as_member().is_some());
+
+    let transfer = format!("treasury move-shares {treasury} m00009 x1 4 --id form-1");
+    assert_eq!(office.run("member", &transfer)["decision"], "done");
+    assert_eq!(office.run("member", &transfer)["decision"], "already_done");
+    assert_eq!(office.run("ann", &format!("treasury statement {treasury} x1"))["shares"], "9");
+
+    // That was the fifth change today, and a new address needs the board on any day.
+    office.write("day.csv", &format!("member,address,shares\nm00002,{},\n", office.address("ann")));
+    let proposed = office.run("member", &import);
+    assert_eq!((&proposed["decision"], &proposed["approvals"]), (&json!("pending"), &json!(0)));
+    let over =
+        office.run("member", &format!("treasury move-shares {treasury} m00009 x1 1 --id form-2"));
+    for proposal in [&over, &proposed, &pending].map(|it| it["proposal"].as_str().unwrap()) {
+        let approve = format!("treasury approve {treasury} {proposal}");
+        assert_eq!(office.both_run(&approve)["decision"], "done");
+    }
+    let shown = office.run("ann", &format!("treasury show {treasury}"));
+    assert_eq!(
+        (&shown["dividends"][0]["members"], &shown["staff"][0]["role"]),
+        (&json!(2_000), &json!("registrar"))
+    );
+    office.both_run(&format!("treasury dismiss {treasury} {}", office.address("member")));
+    office.write("day.csv", "member,shares\nm00005,1\n");
+    office.refuses("member", &import, "only an officer");
+}
+
+#[test]
+fn what_must_fail_is_refused_when_it_is_proposed() {
+    let all = members(5);
+    let (office, treasury) = office_with("--clerk", &all);
+    let import = format!("treasury import {treasury} day.csv --changes");
+    office.write("day.csv", "member,shares\nm00004,remove\n");
+    office.both_run(&import);
+    for (row, why) in [
+        ("nobody,,remove".into(), "line 2: member \"nobody\" is not in the register"),
+        (format!("x,{},1", all[1].address), "line 2: member \"m00001\" has this address too"),
+        ("m00004,,3".into(), "line 2: member \"m00004\" has left"),
+        ("m00001,,1\nm00001,,2".into(), "line 3: member \"m00001\" is already on line 2"),
+        ("m00001,,\"1,200\"".into(), "line 2: shares \"1,200\" may have"),
+        ("m00001,,1,200".into(), "line 2: the row has more cells"),
+        ("m00001,,7\nTotal,,7".into(), "line 3: this may be a row of totals"),
+    ] {
+        office.write("day.csv", &format!("member,address,shares\n{row}\n"));
+        office.refuses("member", &import, why);
+    }
+    for (words, why) in [
+        (format!("move {treasury} nobody {}", office.address("ann")), "is not in the register"),
+        (format!("move {treasury} m00000 {}", all[1].address), "the address of member m00001"),
+        (format!("move-shares {treasury} m00000 m00001 2 --id t"), "has only 1 shares"),
+    ] {
+        office.refuses("ann", &format!("treasury {words}"), why);
+    }
+    assert_eq!(
+        office.run("ann", &format!("treasury proposals {treasury}"))["proposals"],
+        json!([])
+    );
+}
+
+#[test]
+fn officers_with_the_same_changes_approve_one_proposal_though_another_member_changes_between() {
+    let (office, treasury) = office_with("--clerk", &members(5));
+    office.write("day.csv", "member,shares\nm00000,9\njoiner,1\n");
+    let import = format!("treasury import {treasury} day.csv --changes");
+    let proposal = office.run("member", &import)["proposal"].take();
+    office.refuses(
+        "member",
+        &format!("treasury approve {treasury} {}", proposal.as_str().unwrap()),
+        "can only propose",
+    );
+    assert_eq!(office.run("ann", &import)["proposal"], proposal);
+    office.both_run(&format!("treasury move-shares {treasury} m00003 m00002 1 --id t"));
+    let listed = office.run("bob", &format!("treasury proposals {treasury}"));
+    assert_eq!(
+        (&listed["proposals"][0]["added"], &listed["proposals"][0]["changed"]),
+        (&json!(1), &json!(1))
+    );
+    assert_eq!(totals(&office.run("bob", &import)), (6, "24"));
+}

@@ -1,0 +1,241 @@
+//! Plans changes to some members from their rows alone, and sends a plan as one batch.
+//!
+//! Nothing here reads the whole register, so its time does not depend on the register's size.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use futures_util::future::try_join_all;
+use marrowgate_treasury_types::MAX_PIECE_BYTES;
+use marrowgate_types::{Address, Call, Hash, encode};
+
+use crate::accounts::{give_accounts, lacks_address};
+use crate::reader::ATTEMPTS;
+use crate::sheet::changes::{RowWish, Wished};
+use crate::sheet::{BadRows, Mistake};
+use crate::{
+    BadMembers, Batch, Cause, Change, Difference, Digest, Error, Former, ImportPlan,
+    MAX_BATCH_CHANGES, Member, Piece, Reader, Register, Replaced, Sender, Totals, Treasury,
+    UNSTATED, check_payable,
+};
+
+/// How many ids, or addresses, one view looks up.
+const NAMES_PER_VIEW: usize = 500;
+
+/// An import's changes as the pieces of a batch.
+#[derive(Debug, Clone)]
+pub struct BatchPlan {
+    /// What the officers approve.
+    pub batch: Batch,
+    pieces: Vec<Piece>,
+}
+
+impl BatchPlan {
+    /// The batch of a plan, unless that has no changes or too many. It `is_whole` if the plan is of a whole sheet.
+    pub fn of(plan: &ImportPlan, is_whole: bool) -> Option<Self> {
+        let (revision, changes) = plan.changes();
+        let changes = Vec::from_iter(changes.take(MAX_BATCH_CHANGES + 1).cloned());
+        Self::of_changes(changes, revision, is_whole)
+    }
+
+    /// The same for changes that were worked out from this `revision`.
+    pub fn of_changes(changes: Vec<Change>, revision: u64, is_whole: bool) -> Option<Self> {
+        let count = Some(changes.len()).filter(|it| (1..=MAX_BATCH_CHANGES).contains(it))?;
+        let (mut pieces, mut bytes) = (Vec::<Piece>::new(), 0);
+        for change in changes {
+            let length = borsh::object_length(&change).expect("a change has a length");
+            match pieces.last_mut().filter(|_| bytes + length <= MAX_PIECE_BYTES) {
+                Some(piece) => piece.changes.push(change),
+                None => {
+                    pieces.push(Piece { changes: vec![change], next: None });
+                    bytes = 0;
+                }
+            }
+            bytes += length;
+        }
+        let link = |next, piece: &mut Piece| {
+            piece.next = next;
+            Some(hash_of(piece))
+        };
+        let first = pieces.iter_mut().rev().fold(None, link)?;
+        Some(Self { batch: Batch { first, changes: count as u32, revision, is_whole }, pieces })
+    }
+
+    /// The short calls that upload it. Any order will do, and so will repeats.
+    pub fn calls(&self, treasury: Treasury) -> impl ExactSizeIterator<Item = Call> {
+        self.pieces.iter().map(move |piece| treasury.upload(piece))
+    }
+
+    /// Uploads it, from the first piece that the register lacks. `progress` hears how many of how many are in.
+    pub async fn upload(
+        &self,
+        sender: Sender<'_>,
+        reader: &Reader,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<(), Error> {
+        let present = reader.pieces(self.batch.first, self.pieces.len()).await?.len();
+        let missing = self.calls(reader.treasury()).skip(present);
+        sender.in_passing().send_stages(&[missing.len()], missing, progress).await
+    }
+}
+
+fn hash_of(piece: &Piece) -> Digest {
+    Hash::of(&encode(piece)).0
+}
+
+/// What it takes to make the rows that are `wished` for, or nothing if they are so.
+pub async fn plan_changes(
+    reader: &Reader,
+    wished: &[Wished],
+    replaced: Replaced,
+) -> Result<Option<ImportPlan>, Error> {
+    let ids = Vec::from_iter(wished.iter().map(|row| &*row.id));
+    let addresses = Vec::from_iter(wished.iter().filter_map(Wished::address));
+    let (register, totals) = read_excerpt(reader, &ids, &addresses).await?;
+    let sheet = apply(&register, wished)?;
+    let Treasury { fund, register: guardian, .. } = reader.treasury();
+    let lowest = if sheet.iter().any(lacks_address) { reader.next_account().await? } else { 0 };
+    let sheet = give_accounts(guardian, &register, &sheet, lowest)?;
+    check_payable(reader.client(), &sheet).await?;
+    if let Some(Member { id, .. }) = sheet.iter().find(|row| row.address == fund) {
+        return Err(BadMembers::Strands { id: id.clone(), what: "the treasury's own" }.into());
+    }
+    match ImportPlan::between(&register, &sheet, replaced) {
+        Ok(plan) => {
+            Ok(Some(plan.within(totals)).filter(|it| it.difference() != Difference::default()))
+        }
+        Err(BadMembers::Retired(retired)) => {
+            let mut bad_rows = BadRows::default();
+            for former in &retired {
+                let rows = wished.iter().filter(|row| row.address() == Some(former.address));
+                rows.for_each(|row| {
+                    bad_rows.add(row.line, Mistake::RetiredAddress(former.clone()))
+                });
+            }
+            bad_rows.check()?;
+            Err(BadMembers::Retired(retired).into())
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// The rows of an excerpt of the register, once they are as `wished`.
+fn apply(register: &Register, wished: &[Wished]) -> Result<Vec<Member>, Error> {
+    let mut rows: BTreeMap<_, _> = register.members.iter().map(|it| (&it.id, it.clone())).collect();
+    let left = register.former.iter().filter(|it| matches!(it.cause, Cause::Left | Cause::Removed));
+    let (left, mut bad_rows) =
+        (HashMap::<_, _>::from_iter(left.map(|it| (&it.id, it))), BadRows::default());
+    for Wished { line, id, wish } in wished {
+        let old = rows.remove(id);
+        let mut refuse = |mistake| bad_rows.add(*line, mistake);
+        let &RowWish::Set { address, shares } = wish else {
+            if old.is_none() && !left.contains_key(id) {
+                refuse(Mistake::UnknownMember(id.clone()));
+            }
+            continue;
+        };
+        let Some(shares) = shares.or(old.as_ref().map(|old| old.shares)) else {
+            refuse(Mistake::Empty("shares"));
+            continue;
+        };
+        let address = address.or(old.map(|old| old.address)).unwrap_or(UNSTATED);
+        if let Some(&former) = left.get(id).filter(|_| address == UNSTATED) {
+            refuse(Mistake::MayReturn(former.clone()));
+        }
+        rows.insert(id, Member { id: id.clone(), address, shares });
+    }
+    let mut holders = HashMap::<_, Vec<_>>::new();
+    rows.values().for_each(|row| holders.entry(row.address).or_default().push(&row.id));
+    for row in wished {
+        let same = row.address().and_then(|address| holders.get(&address)).into_iter().flatten();
+        if let Some(&other) = same.into_iter().find(|&&other| *other != row.id) {
+            bad_rows.add(row.line, Mistake::TakenAddress(other.clone()));
+        }
+    }
+    bad_rows.check()?;
+    Ok(rows.into_values().collect())
+}
+
+/// What one revision of the register holds on these ids and addresses, and its totals.
+async fn read_excerpt(
+    reader: &Reader,
+    ids: &[&str],
+    addresses: &[Address],
+) -> Result<(Register, Totals), Error> {
+    for _ in 0..ATTEMPTS {
+        let summary = reader.summary().await?;
+        if summary.unfinished_import().is_some() {
+            return Err(Error::HalfLoaded);
+        }
+        let by_id = ids.chunks(NAMES_PER_VIEW).map(|ids| (ids, &[][..]));
+        let asked =
+            by_id.chain(addresses.chunks(NAMES_PER_VIEW).map(|addresses| (&[][..], addresses)));
+        let parts =
+            try_join_all(asked.map(|(ids, addresses)| reader.excerpt(ids, addresses))).await?;
+        if parts.iter().all(|part| part.revision == summary.revision) {
+            let (mut members, mut former) = (BTreeMap::new(), BTreeMap::new());
+            for part in parts {
+                members.extend(part.members.into_iter().map(|it: Member| (it.address, it)));
+                former.extend(part.former.into_iter().map(|it: Former| (it.address, it)));
+            }
+            let (members, former) =
+                (members.into_values().collect(), former.into_values().collect());
+            let totals = Totals { members: summary.members, shares: summary.total_shares };
+            return Ok((Register { revision: summary.revision, members, former }, totals));
+        }
+    }
+    Err(Error::KeepsChanging)
+}
+
+/// A batch that has been proposed.
+pub struct Proposed {
+    /// Its changes.
+    pub changes: Vec<Change>,
+    /// The import that has exactly those changes, if there is one now. A batch that was made by hand, or
+    /// whose members have changed, may have none.
+    pub plan: Option<ImportPlan>,
+}
+
+/// Reads a batch back, unless its pieces are not all there or do not have the stated count.
+pub async fn proposed_batch(reader: &Reader, batch: &Batch) -> Result<Option<Proposed>, Error> {
+    let (mut changes, mut next) = (Vec::new(), Some(batch.first));
+    for piece in reader.pieces(batch.first, MAX_BATCH_CHANGES).await? {
+        if next != Some(hash_of(&piece)) {
+            return Err(Error::BadReply("pieces".into()));
+        }
+        next = piece.next;
+        changes.extend(piece.changes);
+    }
+    if next.is_some() || changes.len() != batch.changes as usize {
+        return Ok(None);
+    }
+    let ids = BTreeSet::from_iter(changes.iter().filter_map(Change::member));
+    let address = |change: &Change| match *change {
+        Change::Add(Member { address, .. })
+        | Change::Retire { address }
+        | Change::Restore { address } => Some(address),
+        _ => None,
+    };
+    let addresses = Vec::from_iter(changes.iter().filter_map(address));
+    let plan = match read_excerpt(reader, &Vec::from_iter(ids), &addresses).await {
+        Ok((register, totals)) => replan(&register, &changes).map(|plan| plan.within(totals)),
+        Err(Error::HalfLoaded) => None,
+        Err(error) => return Err(error),
+    };
+    Ok(Some(Proposed { changes, plan }))
+}
+
+/// The plan that has exactly these `changes` of an excerpt of the register.
+fn replan(register: &Register, changes: &[Change]) -> Option<ImportPlan> {
+    let mut rows: BTreeMap<_, _> = register.members.iter().map(|it| (&it.id, it.clone())).collect();
+    for change in changes {
+        match change {
+            Change::Add(new) => _ = rows.insert(&new.id, new.clone()),
+            Change::Remove { id } | Change::Leave { id } => _ = rows.remove(id),
+            Change::SetShares { id, shares } => rows.get_mut(id)?.shares = *shares,
+            _ => {}
+        }
+    }
+    let plan =
+        ImportPlan::between(register, &Vec::from_iter(rows.into_values()), Replaced::Restore);
+    plan.ok().filter(|plan| plan.changes().1.eq(changes))
+}
