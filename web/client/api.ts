@@ -474,6 +474,8 @@ export interface ContractInfo {
     threshold: number;
     approvals: { member: Address; digest: Hex; until_ms: number }[];
   } | null;
+  /** Whether it has a reserved place among the long calls. */
+  reserved: boolean;
   reads: Address[];
   balance: Amount;
   locked: boolean;

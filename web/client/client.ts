@@ -139,6 +139,20 @@ export class Client {
     return this.#read("/v1/computations");
   }
 
+  /** The address of every contract. */
+  async contracts(): Promise<api.Address[]> {
+    const all: api.Address[] = [];
+    for (let after: api.Address | null | undefined; after !== null; ) {
+      const page: { addresses: api.Address[]; next: api.Address | null } = await this.#read(
+        "/v1/contracts",
+        after ? { after } : {},
+      );
+      all.push(...page.addresses);
+      after = page.next;
+    }
+    return all;
+  }
+
   /** A page of the contracts that have waiting calls. `after` is the `next` of the page before. */
   async lines(after?: api.Address): Promise<api.Lines> {
     return this.#read("/v1/lines", after ? { after: segment(after) } : {});

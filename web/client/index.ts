@@ -2,6 +2,8 @@ export { encodeInput, encodeValue, heldBy } from "./abi.ts";
 export { addressBytes, addressOf, contractAddress } from "./address.ts";
 export { formatCoins, parseCoins } from "./amount.ts";
 export type * from "./api.ts";
+export type * as board from "./board.ts";
+export { Board } from "./board.ts";
 export { Client, type ClientOptions } from "./client.ts";
 export { finalQuorum, verifyCertificate } from "./committee.ts";
 export { type CallOptions, Contract, type PreparedCall } from "./contract.ts";

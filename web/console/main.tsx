@@ -3,6 +3,7 @@
 import { Fragment, render } from "preact";
 import { useErrorBoundary } from "preact/hooks";
 import { messageOf } from "../client/index.ts";
+import { BoardPage, ProposalPage } from "./board/pages.tsx";
 import { useKey } from "./device.ts";
 import { shorten } from "./format.ts";
 import { Banner, useHealth } from "./health.tsx";
@@ -77,6 +78,17 @@ function Page({ hash, isMember }: { hash: string; isMember: boolean }) {
     case "treasury":
       return (
         <InTreasury fund={subject}>{(treasury) => <TreasuryPage treasury={treasury} />}</InTreasury>
+      );
+    case "board":
+      return (
+        <InTreasury fund={subject}>{(treasury) => <BoardPage treasury={treasury} />}</InTreasury>
+      );
+    case "proposal":
+      if (!/^[\da-f]{64}$/.test(id)) break;
+      return (
+        <InTreasury fund={subject}>
+          {(treasury) => <ProposalPage treasury={treasury} id={id} />}
+        </InTreasury>
       );
     case "dividend":
       return (

@@ -18,6 +18,8 @@ export const routes = {
   transaction: (id: string) => to("transaction", id),
   account: (address: string) => to("account", address),
   treasury: (fund: string) => to("treasury", fund),
+  board: (fund: string) => to("board", fund),
+  proposal: (fund: string, id: string) => to("proposal", fund, id),
   dividend: (fund: string, id: string) => to("dividend", fund, id),
   ballot: (fund: string, id: string) => to("ballot", fund, id),
 };

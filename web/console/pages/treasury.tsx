@@ -154,7 +154,14 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
               </Figure>
               <Figure label="Members">{count(summary.members)}</Figure>
               <Figure label="Shares">{count(summary.total_shares)}</Figure>
-              <Figure label="Officers" note={`${officers.threshold} must approve`}>
+              <Figure
+                label="Officers"
+                note={
+                  <>
+                    {officers.threshold} must approve <a href={routes.board(address)}>proposals</a>
+                  </>
+                }
+              >
                 {officers.addresses.length}
               </Figure>
             </div>

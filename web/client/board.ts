@@ -1,0 +1,309 @@
+// What a treasury's officers do: read what is proposed, and approve or revoke it.
+//
+// Everything is read from the confirmed state, on which an approval will run. An approval names the
+// proposal's id, which is the hash of the action that the contract would take.
+
+import type { Action, Address, Amount, Hex, Motion } from "./api.ts";
+import type { Client } from "./client.ts";
+import type { Contract } from "./contract.ts";
+import { Refused } from "./errors.ts";
+import { strandsMoney } from "./recipient.ts";
+import {
+  type Ballot,
+  listOf,
+  type Member,
+  type PaymentOrder,
+  type RegisterSummary,
+  type Row,
+  type Treasury,
+} from "./treasury.ts";
+
+export type Change =
+  | { Add: Member }
+  | { Remove: { id: string } }
+  | { Leave: { id: string } }
+  | { SetShares: { id: string; shares: string } }
+  | { Move: { id: string; address: Address } }
+  | { MoveBack: { id: string; from: Address; address: Address } }
+  | { Retire: { address: Address } }
+  | { Restore: { address: Address } }
+  | { Link: { id: string | null; old_id: string; old_address: Address } };
+
+export interface Batch {
+  first: Hex;
+  changes: number;
+  revision: string;
+  is_whole: boolean;
+}
+
+export type Role = "Clerk" | { Registrar: { changes: string; shares: string } };
+
+export type RegisterAction =
+  | { Import: { revision: string; root: Hex; chunks: number } }
+  | { Amend: Change[] }
+  | { SetOfficers: { addresses: Address[]; threshold: number } }
+  | { Recover: { to: Address; from_register: Amount; from_ballots: Amount } }
+  | { Batch: Batch }
+  | { MoveShares: { id: string; from: string; to: string; shares: string } }
+  | { Appoint: { address: Address; role: Role | null; after: number } };
+
+export type BallotAction =
+  { Open: { id: string; question: Ballot["question"] } } | { Close: { id: string } };
+
+/** Something that waits for more approvals. One that the staff made has no approver yet. */
+export type Proposal = { id: Hex; approvers: Address[] } & (
+  | { part: "fund"; action: { order: PaymentOrder } }
+  | { part: "register"; action: RegisterAction }
+  | { part: "ballots"; action: BallotAction }
+  | { part: "accounts"; action: Motion; revocations: [Address, number][] }
+);
+
+/** The moment whose members and shares a payment or a ballot goes by. */
+export interface RecordDate {
+  time_ms: string;
+  members: string;
+  total_shares: string;
+}
+
+interface Prospect {
+  record: RecordDate;
+  is_fixed: boolean;
+  moves: string;
+  later_moves: string;
+}
+
+/** A member's row before and after some changes. It is null where they are no member. */
+export interface RowChange {
+  id: string;
+  before: Member | null;
+  after: Member | null;
+}
+
+// What an approval prepays. These lie above the commands' closer figures, and the rest is refunded.
+const UNITS = { any: 7_000, row: 11, move: 6, laterMove: 30, change: 200 };
+/** A payout offers at most this many times the unit price as its tip. */
+const TIP_CAP = 10n;
+const IDS_PER_VIEW = 500;
+
+export class Board {
+  readonly #client: Client;
+
+  constructor(
+    client: Client,
+    readonly treasury: Treasury,
+  ) {
+    this.#client = client.at("confirmed");
+  }
+
+  officers(): Promise<{ addresses: Address[]; threshold: number }> {
+    return view(this.treasury.register, "officers");
+  }
+
+  /** Everything that is pending: in the three contracts, and about members' accounts. */
+  async proposals(): Promise<Proposal[]> {
+    const ofContract = async (part: "fund" | "register" | "ballots") => {
+      const all: Proposal[] = [];
+      for (;;) {
+        const after = all.at(-1)?.id ?? null;
+        const page = await view<Proposal[]>(this.#contract(part), "proposals", { after });
+        if (page.length === 0) return all;
+        all.push(...page.map((proposal) => ({ ...proposal, part }) as Proposal));
+      }
+    };
+    const [{ motions }, { addresses }, ...others] = await Promise.all([
+      this.#client.guardian(this.treasury.register.info.address),
+      this.officers(),
+      ofContract("fund"),
+      ofContract("register"),
+      ofContract("ballots"),
+    ]);
+    const ofAccounts = motions.flatMap(({ id, motion, revocations, ...open }): Proposal[] => {
+      const approvers = open.approvers.filter((approver) => addresses.includes(approver));
+      return approvers.length
+        ? [{ part: "accounts", id, action: motion, approvers, revocations }]
+        : [];
+    });
+    return [...others.flat(), ...ofAccounts];
+  }
+
+  /** What its proposer says that a payment is for. */
+  title(order: PaymentOrder): Promise<string | null> {
+    return view(this.treasury.fund, "title", { order });
+  }
+
+  async recordDate(proposal: Proposal): Promise<RecordDate | null> {
+    if (proposal.part === "ballots") {
+      return view(this.treasury.ballotBox, "record_date", { action: proposal.action });
+    }
+    const prospect = proposal.part === "fund" ? await this.#prospect(proposal.action.order) : null;
+    return prospect?.is_fixed ? prospect.record : null;
+  }
+
+  /** Up to `limit` of the rows that a dividend, a grant or a list would pay. `from` is an earlier `next`. */
+  rows(
+    order: PaymentOrder,
+    from: Address | null,
+    limit: number,
+  ): Promise<{ items: Row[]; next: Address | null }> {
+    return view(this.treasury.fund, "rows_to_pay", { order, from, limit });
+  }
+
+  /** The changes of an amendment or a batch, as far as they have been uploaded. */
+  async changes(action: RegisterAction): Promise<Change[]> {
+    if ("Amend" in action) return action.Amend;
+    const all: Change[] = [];
+    let first = "Batch" in action ? action.Batch.first : null;
+    while (first !== null) {
+      type Piece = { changes: Change[]; next: Hex | null };
+      const pieces: Piece[] = await view(this.treasury.register, "pieces", { first });
+      all.push(...pieces.flatMap(({ changes }) => changes));
+      first = pieces.at(-1)?.next ?? null;
+    }
+    return all;
+  }
+
+  /** What `changes` make of each member whom they name. */
+  async rowChanges(changes: Change[]): Promise<RowChange[]> {
+    const ids = [...new Set(changes.flatMap((change) => memberOf(change) ?? []))];
+    const before = new Map<string, Member>();
+    for (let start = 0; start < ids.length; start += IDS_PER_VIEW) {
+      const asked = { ids: ids.slice(start, start + IDS_PER_VIEW), addresses: [] };
+      const { members } = await view<{ members: Member[] }>(
+        this.treasury.register,
+        "excerpt",
+        asked,
+      );
+      for (const member of members) before.set(member.id, member);
+    }
+    const after = new Map(before);
+    for (const change of changes) {
+      const [id, fields] = [memberOf(change), Object.values(change)[0]];
+      if (id === null) continue;
+      if ("Remove" in change || "Leave" in change) after.delete(id);
+      else after.set(id, { ...after.get(id), ...fields });
+    }
+    return ids.map((id) => ({ id, before: before.get(id) ?? null, after: after.get(id) ?? null }));
+  }
+
+  /** What the register would be once `action` is taken. It throws `Refused` if that would fail. */
+  rehearse(action: RegisterAction): Promise<RegisterSummary> {
+    return view(this.treasury.register, "rehearse", { action, registrar: null });
+  }
+
+  /** Why `officer` should not approve this now: it would fail, or could lose money. */
+  async obstacle(proposal: Proposal, officer: Address): Promise<string | null> {
+    if (proposal.part === "fund") {
+      const { kind } = proposal.action.order;
+      const isWithdrawal = typeof kind === "object" && "Withdrawal" in kind;
+      return this.#strands(isWithdrawal ? [kind.Withdrawal.to] : []);
+    }
+    if (proposal.part !== "register") return null;
+    const { action } = proposal;
+    if ("Import" in action) {
+      return "this import is too large to be checked and loaded in a browser. Approve it with `marrowgate treasury approve`";
+    }
+    if ("Recover" in action) {
+      return "a recovery takes two calls. Approve it with `marrowgate treasury approve`";
+    }
+    try {
+      await this.rehearse(action);
+    } catch (error) {
+      if (error instanceof Refused && error.code === "call_failed") return error.message;
+      throw error;
+    }
+    if ("SetOfficers" in action) return this.#unproven(action.SetOfficers, officer);
+    const rows = await this.rowChanges(await this.changes(action));
+    const arriving = rows.filter(({ before, after }) => after && after.address !== before?.address);
+    if (
+      arriving.some(({ before }) => before) &&
+      (await this.#client.account(this.treasury.address)).locked
+    ) {
+      return "a payout is running, and would still pay the old addresses. Wait for it to end, or stop it if a key is lost";
+    }
+    return this.#strands(arriving.flatMap(({ after }) => after?.address ?? []));
+  }
+
+  /** What `officer` signs to approve. It lapses if what it depends on changes from now on. */
+  async approval(proposal: Proposal, officer: Address): Promise<Action> {
+    if (proposal.part === "accounts") {
+      const approval = proposal.revocations.find(([who]) => who === officer)?.[1] ?? 0;
+      return { type: "guard", motion: proposal.action, approval };
+    }
+    const contract = this.#contract(proposal.part);
+    const args = { proposal: proposal.id, basis: await view(contract, "basis") };
+    const work = await this.#work(proposal);
+    const tip = work > 0 && !contract.info.reserved ? await this.#leadingTip() : "0";
+    return contract.call("approve_on", args, UNITS.any + work, { tip });
+  }
+
+  /** What takes back the signer's approval, or removes a proposal that nobody approves. */
+  revocation(proposal: Proposal): Action {
+    if (proposal.part === "accounts")
+      return { type: "guard", motion: proposal.action, approval: null };
+    return this.#contract(proposal.part).call("revoke_all", { proposal: proposal.id }, UNITS.any);
+  }
+
+  /** The units of the loop that the last approval runs. */
+  async #work(proposal: Proposal): Promise<number> {
+    if (proposal.part === "register" && "Batch" in proposal.action) {
+      return proposal.action.Batch.changes * UNITS.change;
+    }
+    if (proposal.part !== "fund") return 0;
+    const { order } = proposal.action;
+    const { record, is_fixed, moves, later_moves } = await this.#prospect(order);
+    const rows = is_fixed ? Number(listOf(order)?.rows ?? record.members) : 0;
+    const atMost = (count: string) => Math.min(Number(count), rows);
+    return rows * UNITS.row + atMost(moves) * UNITS.move + atMost(later_moves) * UNITS.laterMove;
+  }
+
+  async #leadingTip(): Promise<Amount> {
+    const [{ leading_tip }, { params }] = await Promise.all([
+      this.#client.computations(),
+      this.#client.genesis(),
+    ]);
+    const [leading, cap] = [BigInt(leading_tip) || 1n, BigInt(params.unit_price) * TIP_CAP];
+    return String(leading < cap ? leading : cap);
+  }
+
+  async #unproven(
+    board: { addresses: Address[]; threshold: number },
+    officer: Address,
+  ): Promise<string | null> {
+    const isProven = async (address: Address) =>
+      address === officer || (await this.#client.account(address)).has_signed;
+    const proven = (await Promise.all(board.addresses.map(isProven))).filter(Boolean).length;
+    return proven < board.threshold
+      ? "this board could not act without a key that has never signed a transaction. Have each new officer send any transfer first"
+      : null;
+  }
+
+  async #strands(addresses: Address[]): Promise<string | null> {
+    const wanted = new Set(addresses);
+    // One list of the chain's contracts is shorter than a look-up for each of a thousand joiners.
+    const contracts = wanted.size > 1 ? await this.#client.contracts() : addresses;
+    for (const address of contracts.filter((contract) => wanted.has(contract))) {
+      const contract = await this.#client.contract(address);
+      const what = contract && strandsMoney(contract.info);
+      if (what) return `${address} is ${what}, and money that is paid to it is stranded`;
+    }
+    return null;
+  }
+
+  #prospect(order: PaymentOrder): Promise<Prospect> {
+    return view(this.treasury.fund, "prospect", { order });
+  }
+
+  #contract(part: "fund" | "register" | "ballots"): Contract {
+    return this.treasury[part === "ballots" ? "ballotBox" : part];
+  }
+}
+
+function view<T>(contract: Contract, method: string, args: object = {}): Promise<T> {
+  return contract.view(method, args, "confirmed");
+}
+
+/** The id of the member whose row a change writes, unless it concerns only an address or the past. */
+export function memberOf(change: Change): string | null {
+  if ("Retire" in change || "Restore" in change || "Link" in change) return null;
+  return Object.values(change)[0]?.id ?? null;
+}

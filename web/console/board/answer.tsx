@@ -1,0 +1,166 @@
+// An officer's answer to a proposal: approve or revoke it, and follow that until it is final.
+
+import { useState } from "preact/hooks";
+import type { Proposal } from "../../client/board.ts";
+import { type Action, type Address, type Board, maxFee, messageOf } from "../../client/index.ts";
+import { confirmed, SLOW, useChain, useLoad } from "../node.ts";
+import { Coins, Loaded, Notice, Text, TransactionLink } from "../parts/basics.tsx";
+import { Deliberate } from "../parts/deliberate.tsx";
+import { Place, Progress } from "../parts/progress.tsx";
+import { type Attempt, signAndSend } from "../sent.ts";
+
+/** What an attempt's `choice` stands for. */
+const [REVOCATION, APPROVAL] = [0, 1];
+
+export const isOver = ({ refusal, info }: Attempt) => refusal !== undefined || info?.final === true;
+
+export function Outcome({ attempt: { id, info, refusal, choice, sending } }: { attempt: Attempt }) {
+  const [yours, link] = [
+    choice === APPROVAL ? "Your approval" : "Your revocation",
+    <TransactionLink key={id} id={id} />,
+  ];
+  const trouble = refusal ?? info?.failure?.message;
+  if (trouble !== undefined) {
+    return (
+      <Notice tone="bad">
+        {yours} does not count: <Text>{trouble}</Text>. {info && link}
+      </Notice>
+    );
+  }
+  if (info?.final && info.result === false) {
+    return (
+      <Notice tone="warn">
+        {yours} found nothing to take back. The proposal may have been carried out first. {link}
+      </Notice>
+    );
+  }
+  if (info?.final) {
+    return (
+      <Notice tone="good">
+        {yours} is final: {link}
+      </Notice>
+    );
+  }
+  if (info?.progress) return <Progress live={info.progress} />;
+  if (info?.waiting) {
+    return (
+      <Notice tone="warn">
+        {yours} is waiting: {link}. <Place waiting={info.waiting} /> You can close this page.
+      </Notice>
+    );
+  }
+  return info === null && !sending ? (
+    <Notice tone="warn">
+      {yours} is unknown to this node, and may or may not count. Look up {link} later, or sign it
+      again.
+    </Notice>
+  ) : (
+    <Notice tone="plain">
+      {yours} is on its way: {link}. It is not final yet…
+    </Notice>
+  );
+}
+
+interface Props {
+  board: Board;
+  proposal: Proposal;
+  officer: Address;
+  threshold: number;
+  subject: string;
+  /** Whether an answer from this browser is on its way. */
+  busy: boolean;
+}
+
+export function Answer({ board, proposal, officer, threshold, subject, busy }: Props) {
+  const { genesis, moving } = useChain();
+  const [trouble, setTrouble] = useState<string | null>(null);
+  const [signing, setSigning] = useState(false);
+  const hasApproved = proposal.approvers.includes(officer);
+  // It is made ready before the press, so it names the treasury as this page has shown it.
+  const load = async () => {
+    const approval = await board.approval(proposal, officer);
+    const [obstacle, { balance }, { calls }] = await Promise.all([
+      hasApproved ? null : board.obstacle(proposal, officer),
+      confirmed.account(officer),
+      confirmed.openCalls(officer),
+    ]);
+    const hasOpenCall =
+      approval.type === "call" && calls.some(({ contract }) => contract === approval.contract);
+    return { approval, obstacle, balance, hasOpenCall };
+  };
+  const ready = useLoad(load, [officer, proposal.approvers.join()], SLOW);
+  const send = async (action: Action, choice: number) => {
+    setTrouble(null);
+    setSigning(true);
+    await signAndSend(officer, action, { subject, choice }).catch((error) =>
+      setTrouble(messageOf(error)),
+    );
+    setSigning(false);
+  };
+  const isIdle = moving && !busy && !signing;
+  const revoke = (
+    <Deliberate press={() => send(board.revocation(proposal), REVOCATION)} disabled={!isIdle}>
+      {hasApproved ? "Sign and revoke" : "Sign and reject"}
+    </Deliberate>
+  );
+  const approve = ({
+    approval,
+    obstacle,
+    balance,
+    hasOpenCall,
+  }: Awaited<ReturnType<typeof load>>) => {
+    // An order about members' accounts is no call, and pays only for its size.
+    const fee = approval.type === "call" ? maxFee(approval, genesis.params.unit_price) : null;
+    const isAffordable = BigInt(balance) >= BigInt(fee ?? 1);
+    return (
+      <>
+        {obstacle && (
+          <Notice tone="bad">
+            It cannot be approved here: <Text>{obstacle}</Text>.
+          </Notice>
+        )}
+        {!isAffordable && <Notice tone="warn">This key has too little for the fee.</Notice>}
+        {hasOpenCall && !busy && (
+          <Notice tone="warn">
+            Another call of yours runs or waits here. If it approves this, you need not sign again.
+          </Notice>
+        )}
+        {!obstacle && proposal.approvers.length + 1 >= threshold && (
+          <p>Yours would be the last approval, and would carry this out. That cannot be undone.</p>
+        )}
+        <div class="actions">
+          <Deliberate
+            primary
+            press={() => send(approval, APPROVAL)}
+            disabled={!isIdle || !isAffordable || obstacle !== null}
+          >
+            Sign and approve
+          </Deliberate>
+          {proposal.approvers.length === 0 && revoke}
+          {fee && (
+            <span class="soft">
+              Fee: at most <Coins amount={fee} />
+            </span>
+          )}
+        </div>
+      </>
+    );
+  };
+  return (
+    <div class="stack">
+      {hasApproved ? (
+        <>
+          <p>You have approved this.</p>
+          <div class="actions">{revoke}</div>
+        </>
+      ) : (
+        <Loaded from={ready}>{approve}</Loaded>
+      )}
+      {trouble && (
+        <Notice tone="bad">
+          Nothing was signed: <Text>{trouble}</Text>
+        </Notice>
+      )}
+    </div>
+  );
+}

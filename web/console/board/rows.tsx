@@ -1,0 +1,129 @@
+// The rows of a proposal: what a payment would pay each member, and what an import would make of each.
+
+import { useState } from "preact/hooks";
+import { memberOf, type RegisterAction, type RowChange } from "../../client/board.ts";
+import {
+  type Address,
+  type Board,
+  listOf,
+  type PaymentOrder,
+  type Row,
+} from "../../client/index.ts";
+import { count } from "../format.ts";
+import { SETTLED, useLoad } from "../node.ts";
+import { AccountLink, Badge, Card, Coins, Loaded, Notice, Text } from "../parts/basics.tsx";
+import { type Column, PagedTable, Pager, Table } from "../parts/table.tsx";
+import { change } from "./words.ts";
+
+const ROWS_PER_PAGE = 25;
+
+export function PaymentRows({
+  board,
+  order,
+  members,
+}: {
+  board: Board;
+  order: PaymentOrder;
+  members: string;
+}) {
+  // Where each page so far begins.
+  const [starts, setStarts] = useState<(Address | null)[]>([null]);
+  const from = starts.at(-1) ?? null;
+  const rows = useLoad(() => board.rows(order, from, ROWS_PER_PAGE), [from], SETTLED);
+  const turn = (page: number) =>
+    setStarts([...starts, rows.value?.next ?? null].slice(0, page + 1));
+  const list = listOf(order);
+  const money = (name: string, part: "withheld" | "retained" | "amount"): Column<Row> => ({
+    name,
+    kind: part === "amount" ? "number" : "number extra",
+    cell: (row) => <Coins amount={row[part]} bare />,
+  });
+  const columns: Column<Row>[] = [
+    { name: "Member", cell: ({ member }) => <Text>{member.id}</Text> },
+    list
+      ? { name: "Note", cell: ({ note }) => <Text>{note}</Text> }
+      : { name: "Shares", kind: "number", cell: ({ member }) => count(member.shares) },
+    money("Withheld", "withheld"),
+    ...(list ? [money("Retained", "retained")] : []),
+    money("Paid", "amount"),
+  ];
+  return (
+    <Card title="Rows" aside="in the order of addresses">
+      <Pager
+        page={starts.length - 1}
+        size={ROWS_PER_PAGE}
+        total={Number(list?.rows ?? members)}
+        turn={rows.value && turn}
+      />
+      <Loaded from={rows}>{({ items }) => <Table items={items} columns={columns} />}</Loaded>
+    </Card>
+  );
+}
+
+const isMoved = ({ before, after }: RowChange) =>
+  !!before && !!after && before.address !== after.address;
+
+/** The shares whose dividends it sends elsewhere. */
+function weight(row: RowChange): number {
+  const [before = 0, after = 0] = [row.before, row.after].map((it) => Number(it?.shares ?? 0));
+  return isMoved(row) ? Math.max(before, after) : Math.abs(after - before);
+}
+
+function What({ row }: { row: RowChange }) {
+  if (isMoved(row)) return <Badge tone="warn">new address</Badge>;
+  if (!row.after) return <Badge tone="bad">leaves</Badge>;
+  return row.before ? <Badge tone="plain">other shares</Badge> : <Badge tone="good">joins</Badge>;
+}
+
+export function ChangedRows({ board, action }: { board: Board; action: RegisterAction }) {
+  const load = async () => {
+    const changes = await board.changes(action);
+    const rows = await board.rowChanges(changes);
+    // New addresses come first, since they send a member's money elsewhere.
+    rows.sort(
+      (one, other) => Number(isMoved(other)) - Number(isMoved(one)) || weight(other) - weight(one),
+    );
+    const vacated = new Set(rows.filter(isMoved).map(({ before }) => before?.address));
+    const isPartOfMove = (it: (typeof changes)[number]) =>
+      "Retire" in it && vacated.has(it.Retire.address);
+    return { rows, others: changes.filter((it) => memberOf(it) === null && !isPartOfMove(it)) };
+  };
+  const shares = ({ before, after }: RowChange) =>
+    [before, after].flatMap((row) => (row ? [count(row.shares)] : [])).join(" → ");
+  return (
+    <Card title="Rows" aside="new addresses first, and then the most shares">
+      <Loaded from={useLoad(load, [], SETTLED)}>
+        {({ rows, others }) => (
+          <>
+            {others.length > 0 && (
+              <Notice tone="warn">
+                <Text>{others.map(change).join(" ")}</Text>
+              </Notice>
+            )}
+            <p>
+              Joining: {count(rows.filter((row) => !row.before).length)}. Leaving:{" "}
+              {count(rows.filter((row) => !row.after).length)}. New addresses:{" "}
+              {count(rows.filter(isMoved).length)}.
+            </p>
+            <PagedTable
+              items={rows}
+              size={ROWS_PER_PAGE}
+              empty="It changes no member's row."
+              columns={[
+                { name: "Member", cell: ({ id }) => <Text>{id}</Text> },
+                { name: "Change", cell: (row) => <What row={row} /> },
+                {
+                  name: "Address",
+                  cell: ({ before, after }) => (
+                    <AccountLink address={(after ?? before)?.address ?? ""} />
+                  ),
+                },
+                { name: "Shares", kind: "number", cell: shares },
+              ]}
+            />
+          </>
+        )}
+      </Loaded>
+    </Card>
+  );
+}

@@ -1,0 +1,132 @@
+// A proposal as a sentence. Each address and amount is whole, since an officer approves exactly that.
+
+import {
+  type Change,
+  memberOf,
+  type Proposal,
+  type RegisterAction,
+  type Role,
+} from "../../client/board.ts";
+import {
+  type Amount,
+  type Motion,
+  memberAddress,
+  type PaymentOrder,
+  type Terms,
+} from "../../client/index.ts";
+import { coins, count, counted, duration, moment } from "../format.ts";
+
+type Money = (amount: Amount) => string;
+
+const quoted = (text: string) => `“${text}”`;
+
+export function inWords(proposal: Proposal, decimals: number): string {
+  const money = (amount: Amount) => `${coins(amount, decimals)} coins`;
+  switch (proposal.part) {
+    case "fund":
+      return payment(proposal.action.order, money);
+    case "register":
+      return registerAction(proposal.action, money);
+    case "accounts":
+      return motion(proposal.action, money);
+    case "ballots": {
+      if ("Close" in proposal.action)
+        return `Close the ballot ${quoted(proposal.action.Close.id)}.`;
+      const { id, question } = proposal.action.Open;
+      const end = question.closes_ms === null ? "the board closes it" : moment(question.closes_ms);
+      return `Open the ballot ${quoted(id)} until ${end}: ${quoted(question.text)} The choices are ${question.choices.map(quoted).join(", ")}.`;
+    }
+  }
+}
+
+function payment({ id, kind, amount }: PaymentOrder, money: Money): string {
+  const [name, sum] = [quoted(id), money(amount)];
+  if (kind === "Grant") return `Give every member ${sum}, as the grant ${name}.`;
+  const dividend = `Share ${sum} among the members by their shares, as the dividend ${name}.`;
+  if (kind === "Dividend") return dividend;
+  if ("DividendWith" in kind) return [dividend, ...terms(kind.DividendWith, money)].join(" ");
+  if ("Withdrawal" in kind)
+    return `Pay ${sum} to ${kind.Withdrawal.to}, as the withdrawal ${name}.`;
+  const { rows, withheld, retained } = kind.List;
+  return `Pay the list ${name}: ${sum} in ${counted(rows, "row")}, of which ${money(withheld)} are withheld and ${money(retained)} retained.`;
+}
+
+function terms({ round_to, minimum, withheld_ppm }: Terms, money: Money): string[] {
+  return [
+    BigInt(round_to) > 1n && `Round each part down to ${money(round_to)}.`,
+    BigInt(minimum) > 0n && `Pay no part under ${money(minimum)}.`,
+    withheld_ppm > 0 && `Withhold ${withheld_ppm / 10_000}% of each.`,
+  ].filter((sentence) => sentence !== false);
+}
+
+function registerAction(action: RegisterAction, money: Money): string {
+  if ("Amend" in action) return action.Amend.map(change).join(" ");
+  if ("Import" in action) return "Make the register equal to a large sheet.";
+  if ("Batch" in action) {
+    const what = action.Batch.is_whole
+      ? "Make the register equal to a sheet"
+      : "Change some members";
+    return `${what}, in ${counted(action.Batch.changes, "step")}.`;
+  }
+  if ("SetOfficers" in action) {
+    const { addresses, threshold } = action.SetOfficers;
+    return `Replace the board by ${addresses.join(", ")}, of whom ${threshold} must approve.`;
+  }
+  if ("MoveShares" in action) {
+    const { id, from, to, shares } = action.MoveShares;
+    return `Move ${counted(shares, "share")} from member ${quoted(from)} to member ${quoted(to)}, as the transfer ${quoted(id)}.`;
+  }
+  if ("Appoint" in action) return appointment(action.Appoint.address, action.Appoint.role);
+  const { to, from_register, from_ballots } = action.Recover;
+  return `Move ${money(from_register)} from the register and ${money(from_ballots)} from the ballots to ${to}.`;
+}
+
+function appointment(address: string, role: Role | null): string {
+  if (role === null) return `Dismiss ${address} from the staff.`;
+  if (role === "Clerk") return `Appoint ${address} as a clerk, who can propose but not approve.`;
+  const { changes, shares } = role.Registrar;
+  return `Appoint ${address} as a registrar, who needs no approval for up to ${counted(changes, "change")} and ${counted(shares, "share")} a day.`;
+}
+
+export function change(it: Change): string {
+  const member = `member ${quoted(memberOf(it) ?? "")}`;
+  if ("Add" in it)
+    return `Add ${member} at ${it.Add.address}, with ${counted(it.Add.shares, "share")}.`;
+  if ("SetShares" in it) return `Give ${member} ${counted(it.SetShares.shares, "share")} in all.`;
+  if ("Move" in it) return `Move ${member} to ${it.Move.address}.`;
+  if ("MoveBack" in it) return `Move ${member} BACK to ${it.MoveBack.address}, which is retired.`;
+  if ("Retire" in it) return `Retire ${it.Retire.address}.`;
+  if ("Restore" in it) return `Bring BACK ${it.Restore.address}, which is retired.`;
+  if (!("Link" in it)) return `Remove ${member}.`;
+  const rows = `the rows that 0.1.0 kept for ${quoted(it.Link.old_id)} at ${it.Link.old_address}`;
+  return it.Link.id === null ? `Unlink ${rows}.` : `Link member ${quoted(it.Link.id)} to ${rows}.`;
+}
+
+/** A sentence names this many accounts, and counts the rest. */
+const NAMED_ACCOUNTS = 3;
+
+function motion({ guardian, order }: Motion, money: Money): string {
+  const accounts = (numbers: number[]) => {
+    const named = numbers.slice(0, NAMED_ACCOUNTS).map((number) => memberAddress(guardian, number));
+    const rest = numbers.length - named.length;
+    return named.join(", ") + (rest > 0 ? ` and ${count(rest)} more` : "");
+  };
+  switch (order.type) {
+    case "invite": {
+      const members = order.members.reduce((sum, [first, last]) => sum + last - first + 1, 0);
+      return `Invite up to ${counted(members, "member")} until ${moment(order.expires)}, with ${duration(order.delay_ms)} to object to a change of keys. Whoever holds the links of batch ${order.inviter} can claim those accounts.`;
+    }
+    case "void_batch":
+      return `Void the invitations of batch ${order.inviter}.`;
+    case "void_invitations":
+      return `Void the invitations to ${accounts(order.members)}.`;
+    case "replace_keys":
+      return `Make ${order.key} the only key of ${accounts([order.member])}, with all its money.`;
+    case "take_back":
+      return `Move the unclaimed money of ${accounts(order.members)} to ${order.to}.`;
+    case "set_allowance":
+      return `Sponsor up to ${money(order.amount)} of each member's fees in ${duration(order.period_ms)}.`;
+    case "empty_sponsor":
+      return `Move all of the sponsor's money to ${order.to}.`;
+  }
+}
