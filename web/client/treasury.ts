@@ -84,6 +84,8 @@ export interface Row {
   withheld: Amount;
   retained: Amount;
   note: string;
+  /** The member's number, which outlasts their id and address. */
+  number: string;
 }
 
 export interface StatementLine {

@@ -6,7 +6,7 @@ use marrowgate_treasury_types::{
     share_of,
 };
 use treasury_core::identity::{Claim, Person};
-use treasury_core::layout::{Register, member};
+use treasury_core::layout::{HOLDINGS, Register, Seat, member};
 use treasury_core::payees::{Forwarding, Unknown};
 
 use crate::payout::FORWARDED;
@@ -54,7 +54,9 @@ impl<'a> Rows<'a> {
     /// The rows in the order of the record date's addresses, which `from` is one of.
     pub(crate) fn page(mut self, from: Option<Address>, limit: Option<u32>) -> Page<Row> {
         let PaymentKind::List(list) = self.order.kind else {
-            return self.register.page(from, limit, |member| self.by_shares(member));
+            return self
+                .register
+                .page_of(HOLDINGS, from, limit, |address, it| self.by_shares((address, it)));
         };
         let limit = limit.unwrap_or(MAX_PAGE).min(LIST_ROWS_PER_PAGE) as usize;
         let mut page = Page { revision: list.revision, items: Vec::new(), next: None };
@@ -80,26 +82,27 @@ impl<'a> Rows<'a> {
         }
         match REGISTER.row_in(self.register, person) {
             Claim::Unknown => Err(Unknown),
-            claim => Ok(claim.seat().map(|seat| self.by_shares(member(seat)))),
+            claim => Ok(claim.seat().map(|seat| self.by_shares(seat))),
         }
     }
 
-    fn by_shares(&mut self, member: Member) -> Row {
+    fn by_shares(&mut self, seat: Seat) -> Row {
+        let (number, member) = (seat.1.number(), member(seat));
         let (amount, terms) = (self.order.amount, self.order.kind.terms());
         let share = terms.map_or(amount, |_| share_of(amount, member.shares, self.total_shares));
         let Portion { paid, withheld } = match terms {
             Some(terms) if terms != Terms::PLAIN => terms.portion(share),
             _ => Portion { paid: share, withheld: Amount::ZERO },
         };
-        Row { withheld, ..Row::plain(self.as_paid(member), paid) }
+        Row { withheld, ..Row::plain(number, self.as_paid(member), paid) }
     }
 
     fn listed(&mut self, row: &ListRow<'_>) -> Row {
         let checked = self.register.owner_of(&row.address).zip(row.paid());
-        let ((_, member), amount) = checked.expect("each row was checked as it was loaded");
+        let ((number, member), amount) = checked.expect("each row was checked as it was loaded");
         let note = str::from_utf8(row.note).unwrap_or_default().into();
         let ListRow { withheld, retained, .. } = *row;
-        Row { member: self.as_paid(member), amount, withheld, retained, note }
+        Row { member: self.as_paid(member), amount, withheld, retained, note, number }
     }
 
     fn as_paid(&mut self, member: Member) -> Member {

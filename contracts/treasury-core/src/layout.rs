@@ -340,7 +340,7 @@ impl Register {
         self,
         from: Option<Address>,
         limit: Option<u32>,
-        mut item: impl FnMut(Member) -> T,
+        item: impl Fn(Member) -> T,
     ) -> Page<T> {
         self.page_of(HOLDINGS, from, limit, |address, holding| item(member((address, holding))))
     }

@@ -28,6 +28,9 @@ pub(crate) struct Global {
     /// The client from which this command shows things, if that accepts stale answers.
     #[arg(skip)]
     pub(crate) may_be_stale: OnceLock<Client>,
+    /// Whether a treasury's command speaks of units, tips and blocks too.
+    #[arg(skip)]
+    pub(crate) is_verbose: OnceLock<bool>,
     /// The notes of the payment whose outcome the command is about to print.
     #[arg(skip)]
     notes: Mutex<Vec<Note>>,

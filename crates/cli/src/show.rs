@@ -118,6 +118,23 @@ fn stop(StopCount { computation, approvals, threshold }: &StopCount) -> String {
 
 const UNVERIFIED: &str = "this receipt is unverified, so its status and fee may be wrong";
 
+/// What became of a transaction and what it cost, without its units or blocks once it has ended.
+pub(crate) fn outcome(info: &TransactionInfo, decimals: u8) -> Fields {
+    let status = match info.ended_height {
+        Some(_) if info.r#final => format!("{}, which is final", info.status),
+        Some(_) => format!("{}, which is confirmed but not final yet", info.status),
+        None => standing(info),
+    };
+    let mut fields = Fields::default();
+    fields
+        .add("id", info.id)
+        .add("status", status)
+        .add_each("fee", info.ended_height.map(|_| info.fee.to_coins(decimals)))
+        .add_each("warning", info.unverified.then_some(UNVERIFIED))
+        .add_effects(None, (&[], 0), info.failure.as_ref());
+    fields
+}
+
 /// A transaction's whole status.
 pub(crate) fn transaction(info: &TransactionInfo, decimals: u8) -> Fields {
     let refund = (info.refund > Amount::ZERO).then(|| info.refund.to_coins(decimals));

@@ -139,12 +139,15 @@ pub struct Row {
     pub retained: Amount,
     /// A list's note.
     pub note: String,
+    /// The member's number, which outlasts their id and address.
+    pub number: u64,
 }
 
 impl Row {
     /// A row of which nothing is held back.
-    pub fn plain(member: Member, amount: Amount) -> Self {
-        Self { member, amount, withheld: Amount::ZERO, retained: Amount::ZERO, note: String::new() }
+    pub fn plain(number: u64, member: Member, amount: Amount) -> Self {
+        let (withheld, retained, note) = (Amount::ZERO, Amount::ZERO, String::new());
+        Self { member, amount, withheld, retained, note, number }
     }
 
     /// Their part before anything is withheld or retained.

@@ -40,6 +40,10 @@ pub enum Error {
         "the register is half loaded: finish that import first, by running it again with its sheet"
     )]
     HalfLoaded,
+    #[error(
+        "this node's history does not add up to the treasury's balance and payments: try another archive"
+    )]
+    BooksDoNotAddUp,
     #[error("only {0} may reserve")]
     NotSteward(Address),
     #[error("transaction {id} failed: {}", reason.escape_debug())]

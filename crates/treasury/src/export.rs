@@ -185,7 +185,7 @@ mod tests {
 
     fn row(id: &str, shares: u64, amount: u128) -> Row {
         let member = Member { id: id.into(), address: Address([shares as u8; 32]), shares };
-        Row::plain(member, Amount(amount))
+        Row::plain(0, member, Amount(amount))
     }
 
     #[test]

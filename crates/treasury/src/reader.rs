@@ -7,6 +7,7 @@ use marrowgate_treasury_types::{MAX_PAGE, Recovery, proposal_id};
 use marrowgate_types::{Address, Call, Height, encode};
 
 use crate::accounts::account_number;
+use crate::books::Booked;
 use crate::export::Gathered;
 use crate::{
     Ballot, BallotAction, Basis, Digest, Dividend, Error, Excerpt, Former, FundAction, Identity,
@@ -238,6 +239,12 @@ impl Reader {
     /// What the fund records of a payment beside it, unless an earlier release made it.
     pub async fn particulars(&self, id: &str) -> Result<Option<Particulars>> {
         view(&self.client, self.treasury.fund, "particulars", &id).await
+    }
+
+    /// Every payment, in the order of the ids.
+    pub async fn payments(&self) -> Result<Vec<Booked>> {
+        let id = |booked: &Booked| booked.payment.order.id.clone();
+        self.following(self.treasury.fund, "payments", &(), id).await
     }
 
     /// What `order` would go by if it were paid now.

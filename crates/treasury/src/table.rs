@@ -23,6 +23,12 @@ pub use self::text::escape;
 pub(crate) use self::text::{DELIMITERS, unescape};
 use self::workbook::Workbook;
 
+/// The cells of each row of a CSV file that a command has printed, the header first.
+pub fn printed_rows(text: &str) -> impl Iterator<Item = Vec<String>> {
+    text::rows(text, b',')
+        .map(|row| row.cells.iter().map(|cell| unescape(cell).to_owned()).collect())
+}
+
 /// How many rows of title and notes may stand above the header.
 const MAX_TITLE_ROWS: usize = 100;
 

@@ -515,7 +515,7 @@ fn what_export_writes_is_read_back_unchanged() {
         let decimals = [0, 2, 3, 6, 18][random.random_range(0..5)];
         let price = random.random_range(1..300) * 10u128.pow(decimals.into());
         let amount = Amount(total * price + random.random_range(0..3));
-        let row = |it: &Member| Row::plain(it.clone(), share_of(amount, it.shares, total));
+        let row = |it: &Member| Row::plain(0, it.clone(), share_of(amount, it.shares, total));
         let Ok(dividend) = Dividend::of_rows(amount, members.iter().map(row).collect()) else {
             continue;
         };

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_testkit::audit::{self, Dividend, Report};
+use marrowgate_testkit::audit::{self, Accounts, Dividend, Report};
 
 use crate::Global;
 use crate::progress::Progress;
@@ -18,10 +18,21 @@ pub(crate) struct Args {
     /// Where to keep the replayed state meanwhile [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
+    /// Also check a file that `treasury books` printed
+    #[arg(long, value_name = "FILE")]
+    books: Option<PathBuf>,
+    /// Also check a file that `treasury totals` printed for the same treasury and dates
+    #[arg(long, value_name = "FILE", requires = "books")]
+    totals: Option<PathBuf>,
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let trusted = args.genesis.as_deref().map(marrowgate_node::read_genesis).transpose()?;
+    let read = |path: &PathBuf| {
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let books = args.books.as_ref().map(read).transpose()?;
+    let totals = args.totals.as_ref().map(read).transpose()?;
     // A signal must unwind, so that the folder is removed.
     let stopped = marrowgate_node::stop_signal()?;
     let parent = args.scratch.unwrap_or_else(std::env::temp_dir);
@@ -31,14 +42,27 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let show = move |done, total| progress.count("blocks replayed", done, total);
     let auditing = async {
         let client = connect_to_show(global).await?;
-        let report = audit::run(&client, trusted.as_ref(), scratch.path(), show).await?;
-        anyhow::Ok((report, client.genesis().await?.params.decimals))
+        let decimals = client.genesis().await?.params.decimals;
+        let parse = |books: String| {
+            Accounts::parse(&books, totals, decimals).context(
+                "--books takes the CSV file as `treasury books` printed it, and not one that a spreadsheet has saved again",
+            )
+        };
+        let accounts = books.map(parse).transpose()?;
+        let report =
+            audit::run_with(&client, trusted.as_ref(), scratch.path(), accounts, show).await?;
+        anyhow::Ok((report, decimals))
     };
     let (report, decimals) = tokio::select! {
         audited = auditing => audited?,
         () = stopped => bail!("interrupted"),
     };
-    global.print(&report, describe(&report, trusted.is_some(), decimals))?;
+    let mut text = describe(&report, trusted.is_some(), decimals);
+    let agrees = report.complete && report.violations == 0;
+    for file in [&args.books, &args.totals].into_iter().flatten().filter(|_| agrees) {
+        text.add("checked", format_args!("{} agrees with the chain", file.display()));
+    }
+    global.print(&report, text)?;
     ensure!(report.violations == 0, "{} checks failed", report.violations);
     Ok(())
 }

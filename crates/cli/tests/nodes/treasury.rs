@@ -6,6 +6,7 @@ mod daily;
 mod lists;
 mod reruns;
 mod safety;
+mod year;
 
 use std::fmt::Write;
 use std::io::{BufRead, BufReader};
@@ -182,7 +183,7 @@ fn a_treasurer_pays_a_dividend_once_and_exports_it_after_the_register_has_change
 
     let (planned, notes) = office.text(&format!("treasury dividend {treasury} 777.5 --dry-run"));
     assert_eq!(planned, csv);
-    assert!(notes.contains("fee") && notes.contains("blocks"), "{notes}");
+    assert!(notes.contains("fee") && !notes.contains("blocks"), "{notes}");
     let dividend = format!("treasury dividend {treasury} 777.5 --id q1");
     office.refuses("bob", &dividend, "only an officer");
     office.refuses(

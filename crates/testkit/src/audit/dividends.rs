@@ -268,7 +268,7 @@ fn add_parts(
     }
 }
 
-fn view<T: BorshDeserialize>(
+pub(super) fn view<T: BorshDeserialize>(
     state: &State,
     contract: Address,
     method: &str,

@@ -4,6 +4,7 @@
 //! does not grow with the chain's length: the state lies on disk, and the checks keep only the
 //! calls that are open.
 
+mod books;
 mod dividends;
 mod keys;
 mod lines;
@@ -15,6 +16,7 @@ mod rerun;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use books::Accounts;
 pub use dividends::Dividend;
 use futures_util::{StreamExt, stream};
 use marrowgate_client::Client;
@@ -61,6 +63,17 @@ pub async fn run(
     client: &Client,
     trusted: Option<&Genesis>,
     scratch: &Path,
+    progress: impl FnMut(u64, u64),
+) -> Result<Report, Error> {
+    run_with(client, trusted, scratch, None, progress).await
+}
+
+/// The same, and checks a treasury's `accounts` against the replay.
+pub async fn run_with(
+    client: &Client,
+    trusted: Option<&Genesis>,
+    scratch: &Path,
+    accounts: Option<Accounts>,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Report, Error> {
     // A chain that has stopped has no ready node. Whether a stale one will do is the client's to say.
@@ -74,6 +87,7 @@ pub async fn run(
     }
     let store = Store::new(Arc::new(FsDisk::new(scratch)?), Options::default())?;
     let mut replay = Replay::new(genesis, store, MAX_DIRTY_BYTES)?;
+    replay.check_accounts(accounts);
     // Only the latest final block is sure to have a certificate of its own, which a proof carries.
     let certificate = match status.final_height {
         Height::ZERO => None,

@@ -14,7 +14,7 @@ use super::dividends::{Dividend, Dividends};
 use super::lines::{Boards, Lines};
 use super::report::Findings;
 use super::rerun::Reruns;
-use super::{Check, Violation};
+use super::{Accounts, Check, Violation};
 
 /// The locks and lines that the receipts so far imply.
 #[derive(Debug)]
@@ -26,13 +26,14 @@ pub struct Promises {
     lines: Lines,
     reruns: Reruns,
     dividends: Dividends,
+    pub(super) accounts: Option<Accounts>,
 }
 
 impl Promises {
     /// A checker for a chain that has `supply` in all, and no open call yet.
     pub fn new(supply: Amount) -> Self {
         let (locks, paid, lines, reruns, dividends) = Default::default();
-        Self { supply, locks, paid, lines, reruns, dividends }
+        Self { supply, locks, paid, lines, reruns, dividends, accounts: None }
     }
 
     /// Takes the next block, whose `transactions` led from `before` to `after` with `outcome`.
@@ -84,6 +85,9 @@ impl Promises {
             }
         }
         self.reruns.follow(before, transactions, outcome, &landed, after, &mut found)?;
+        if let Some(accounts) = &mut self.accounts {
+            accounts.follow([before, after], transactions, outcome, &mut found)?;
+        }
         self.dividends.follow([before, after], transactions, outcome, &mut found)?;
         Ok(found.list)
     }

@@ -19,7 +19,7 @@ use marrowgate_types::{
 use rayon::prelude::*;
 
 use super::report::Findings;
-use super::{Check, Error, Promises, Report};
+use super::{Accounts, Check, Error, Promises, Report};
 use crate::steps::{StepViolation, Steps};
 
 /// Counting the money reads every account, so it is done this seldom, and at the end.
@@ -79,6 +79,11 @@ impl Replay {
         })
     }
 
+    /// Also checks these, from the first block on.
+    pub fn check_accounts(&mut self, accounts: Option<Accounts>) {
+        self.promises.accounts = accounts;
+    }
+
     /// Checks the next block, and says whether the replay can go on.
     pub fn apply(
         &mut self,
@@ -113,6 +118,9 @@ impl Replay {
             }
         }
         found.list.extend(self.promises.count_money(&self.state)?);
+        if let Some(accounts) = self.promises.accounts.take() {
+            accounts.finish(&self.state, &mut found);
+        }
         self.report.add(found);
         let (computations, computations_rerun) = self.promises.computations();
         let longest_step_gap = self.steps.longest_gap();

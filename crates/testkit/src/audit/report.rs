@@ -37,6 +37,8 @@ pub enum Check {
     P7,
     /// A dividend pays each member their part, once.
     Dividend,
+    /// A treasury's books and its members' totals, which the auditor has brought, are those of the replay.
+    Books,
 }
 
 /// One thing that is wrong.

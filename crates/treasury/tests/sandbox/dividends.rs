@@ -227,7 +227,8 @@ fn a_statement_follows_a_member_to_a_new_address() {
     for (number, line) in lines.into_iter().enumerate() {
         let address = if number < 5 { member.address } else { new };
         assert_eq!(line.dividend.order.id, format!("d{number}"));
-        assert_eq!(line.row, Some(Row::plain(Member { address, ..member.clone() }, part)));
+        let row = line.row.unwrap();
+        assert_eq!(row, Row::plain(row.number, Member { address, ..member.clone() }, part));
     }
     assert_eq!(chain.sandbox.balance(new), Amount(15 * part.0));
 }

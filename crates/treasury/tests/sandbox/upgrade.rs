@@ -34,7 +34,7 @@ pub(crate) fn assert_is_007(chain: &mut Chain, key: Address) {
     chain.done::<Ballot>(ANN, chain.treasury.close_ballot("b"));
     assert_eq!(chain.run::<Tally>(ANN, chain.treasury.tally("b", 2)).shares, [10, 90]);
     let rows: Vec<Row> = chain.pages(chain.treasury.fund, "rows", "d");
-    assert_eq!(rows[0], Row::plain(member("007", OLD, 90), Amount(90)));
+    assert_eq!(rows[0], Row::plain(rows[0].number, member("007", OLD, 90), Amount(90)));
 }
 
 /// The officers' word that the member `id` is the one who was paid `d` as 007.

@@ -5,8 +5,8 @@ use marrowgate_ledger::NONCE_WORD_UNITS;
 use marrowgate_types::{Amount, Call, Nonce, Units};
 
 use super::books::Books;
-use super::notes::Notes;
-use crate::show;
+use super::notes::{Notes, is_verbose};
+use crate::{Global, show};
 
 /// The default tip is at most this many times the unit price.
 const TIP_CAP: Units = Units(10);
@@ -74,14 +74,16 @@ impl Cost {
         Ok(Self { units, tip, cap, place, fee, blocks })
     }
 
-    pub(super) fn notes(&self, books: &Books) -> Notes {
+    pub(super) fn notes(&self, books: &Books, global: &Global) -> Notes {
         let Self { units, blocks, .. } = self;
         let (tip, cap, fee) = (books.coins(self.tip), books.coins(self.cap), books.coins(self.fee));
         let time_ms = blocks.saturating_mul(books.params.block_time_ms);
         let time = show::duration(time_ms);
+        let in_blocks =
+            if is_verbose(global) { format!(" ({blocks} blocks)") } else { String::new() };
         let time = match self.place {
-            Place::Reserved | Place::Leading => format!("about {time} ({blocks} blocks)"),
-            _ => format!("up to {time} ({blocks} blocks), and less if those ahead end"),
+            Place::Reserved | Place::Leading => format!("about {time}{in_blocks}"),
+            _ => format!("up to {time}{in_blocks}, and less if those ahead end"),
         };
         let place = match self.place {
             Place::Reserved => "is enough in the treasury's reserved place".into(),
@@ -90,17 +92,16 @@ impl Cost {
             Place::Below(tip) => format!("is below the {} that would lead", books.coins(tip)),
         };
         let mut notes = Notes::default();
-        notes
-            .text
-            .add(
+        // A tip that is too low to lead is why it may take so long.
+        if is_verbose(global) || matches!(self.place, Place::Below(_)) {
+            notes.text.add(
                 "tip",
                 format_args!("{tip} a unit, which {place} (the default is capped at {cap})"),
-            )
-            .add(
-                "fee",
-                format_args!("at most {fee}, with {units} units prepaid; unused ones are refunded"),
-            )
-            .add("time", time);
+            );
+        }
+        let prepaid = format!(", with {units} units prepaid; unused ones are refunded");
+        let prepaid = if is_verbose(global) { &prepaid } else { "" };
+        notes.text.add("fee", format_args!("at most {fee}{prepaid}")).add("time", time);
         notes.json.extend([
             ("tip".into(), self.tip.to_string().into()),
             ("max_fee".into(), self.fee.to_string().into()),

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::books::Books;
 use super::cost::Cost;
-use super::notes::Notes;
+use super::notes::{Notes, is_verbose};
 use super::pay;
 use super::trial::Trial;
 use crate::send::{CallArgs, Session, Unnamed, Until, WaitArgs};
@@ -272,7 +272,8 @@ impl Desk<'_> {
     ) -> anyhow::Result<()> {
         // The contract's own words hold base units, so people get `describe`'s instead.
         let plain = TransactionInfo { output: None, events: Vec::new(), ..info.clone() };
-        let text = show::transaction(&plain, self.books.params.decimals);
+        let show = if is_verbose(self.global) { show::transaction } else { show::outcome };
+        let text = show(&plain, self.books.params.decimals);
         let mut notes = Notes { text, json: Map::new() };
         if let Some(output) = info.output.as_ref().filter(|_| info.failure.is_none()) {
             let output =
@@ -293,7 +294,7 @@ impl Desk<'_> {
         call.tip = tip.unwrap_or_default();
         if is_long {
             let cost = Cost::now(&self.books, &call, tip).await?;
-            eprintln!("{}", cost.notes(&self.books).text);
+            eprintln!("{}", cost.notes(&self.books, self.global).text);
             call.tip = cost.tip;
         }
         Ok(call)

@@ -26,6 +26,7 @@ mod staff;
 mod stream;
 mod trial;
 mod undo;
+mod year;
 
 use anyhow::Context;
 
@@ -36,6 +37,9 @@ use crate::{Global, show};
 pub(crate) struct Args {
     #[command(subcommand)]
     command: Command,
+    /// Also print units, tips and blocks. JSON always has them
+    #[arg(long, global = true)]
+    verbose: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -56,6 +60,10 @@ enum Command {
     Withdraw(pay::Withdraw),
     /// Print every row of a dividend or a list as CSV
     Export(rows::Export),
+    /// Print every deposit and payment as CSV, with names, approvers and balances. It needs an archive
+    Books(year::Args),
+    /// Print what each member got from dividends and lists as CSV, for tax slips
+    Totals(year::Args),
     /// Open a ballot, vote in it, close it and tally it
     Ballot(ballot::Args),
     /// List what waits for more approvals
@@ -101,6 +109,7 @@ enum Command {
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    global.is_verbose.get_or_init(|| args.verbose);
     let ran = match args.command {
         Command::Create(args) => sheet::create(args, global).await,
         Command::Import(args) => sheet::import(args, global).await,
@@ -110,6 +119,8 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Grant(args) => pay::grant(args, global).await,
         Command::Withdraw(args) => pay::withdraw(args, global).await,
         Command::Export(args) => rows::export(args, global).await,
+        Command::Books(args) => year::books(args, global).await,
+        Command::Totals(args) => year::totals(args, global).await,
         Command::Ballot(args) => ballot::run(args, global).await,
         Command::Proposals(args) => govern::proposals(args, global).await,
         Command::Approve(args) => govern::approve(args, global).await,

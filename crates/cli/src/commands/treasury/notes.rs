@@ -77,3 +77,8 @@ impl Notes {
         global.print(&self.json, &self.text)
     }
 }
+
+/// Whether to speak of units, tips and blocks too.
+pub(super) fn is_verbose(global: &Global) -> bool {
+    global.is_verbose.get() == Some(&true)
+}

@@ -4,7 +4,7 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::{
     Cause, Former, Identity, Member, Payment, Reader, Row, Standing, StatementLine, Who,
 };
-use marrowgate_types::Amount;
+use marrowgate_types::{Amount, Timestamp};
 use serde_json::{Value, json};
 
 use super::books::{Books, ReadArgs};
@@ -64,9 +64,10 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
     let is_dividend = |payment: &Payment| payment.order.kind.terms().is_some();
     let (dividends, lists): (Vec<_>, _) =
         reader.dividends().await?.into_iter().partition(is_dividend);
-    for Payment { order, paid, members, height, .. } in &dividends {
+    for Payment { order, paid, members, time_ms, .. } in &dividends {
         let (id, amount, paid) = (&order.id, books.coins(order.amount), books.coins(*paid));
-        let line = format!("{id}: {paid} of {amount} to the {members} members of block {height}");
+        let time = show::time(Timestamp(*time_ms));
+        let line = format!("{id}: {paid} of {amount} to {members} members, begun at {time}");
         notes.text.add("dividend", line);
     }
     notes.json.insert("dividends".into(), dividends.iter().map(dividend_json).collect());
@@ -179,8 +180,14 @@ async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::R
     for StatementLine { dividend, row, is_unknown } in books.reader.statement(who).await? {
         unknown.extend(is_unknown.then(|| dividend.order.id.clone()));
         let Some(row) = row else { continue };
-        let Row { member: Member { address, shares, .. }, amount: paid, withheld, retained, note } =
-            &row;
+        let Row {
+            member: Member { address, shares, .. },
+            amount: paid,
+            withheld,
+            retained,
+            note,
+            ..
+        } = &row;
         let (id, part) = (&dividend.order.id, books.coins(row.gross()));
         let mut rest = String::new();
         for (held, what) in [(withheld, "withheld"), (retained, "retained")] {

@@ -3,7 +3,8 @@
 use std::io::{self, BufWriter, ErrorKind, StdoutLock, Write};
 
 use anyhow::Context;
-use marrowgate_treasury::escape_cell;
+use marrowgate_client::api::Change;
+use marrowgate_treasury::{books, escape_cell};
 use marrowgate_types::Amount;
 use serde_json::json;
 
@@ -15,6 +16,18 @@ pub(super) enum Cell<'a> {
     Text(&'a str),
     /// Coins in CSV, and base units in JSON.
     Money(Amount),
+    /// The same, for money that went out.
+    Debit(Amount),
+}
+
+impl<'a> From<&'a books::Cell> for Cell<'a> {
+    fn from(cell: &'a books::Cell) -> Self {
+        match cell {
+            books::Cell::Text(text) => Self::Text(text),
+            books::Cell::Money(Change::In(amount)) => Self::Money(*amount),
+            books::Cell::Money(Change::Out(amount)) => Self::Debit(*amount),
+        }
+    }
 }
 
 /// In JSON the rows come first, as `rows`, and the notes after them. If reading fails midway, an
@@ -57,15 +70,16 @@ impl<'a> Stream<'a> {
         self.rows += 1;
         for (at, (cell, heading)) in cells.iter().zip(self.headings).enumerate() {
             out.write_all(if at == 0 { b"" } else { b"," })?;
+            let sign = if matches!(cell, Cell::Debit(_)) { "-" } else { "" };
             match (cell, *is_json) {
                 (Cell::Text(text), true) => write!(out, "\"{heading}\":{}", json!(text))?,
                 (Cell::Text(""), false) => {}
                 (Cell::Text(text), false) => out.write_all(escape_cell(text).as_bytes())?,
-                (Cell::Money(it), true) => {
-                    write!(out, "\"{heading}\":\"{}\"", it.0)?;
+                (Cell::Money(it) | Cell::Debit(it), true) => {
+                    write!(out, "\"{heading}\":\"{sign}{}\"", it.0)?;
                 }
-                (Cell::Money(it), false) => {
-                    write!(out, "{}", it.to_coins(*decimals))?;
+                (Cell::Money(it) | Cell::Debit(it), false) => {
+                    write!(out, "{sign}{}", it.to_coins(*decimals))?;
                 }
             }
         }

@@ -85,7 +85,7 @@ impl DryRun {
                 obstacles.push(format!("{sender} has too few coins ({coins}) to prepay {fee}"));
             }
         }
-        Ok(Self { notes: cost.notes(books), obstacles })
+        Ok(Self { notes: cost.notes(books, global), obstacles })
     }
 
     /// Has `print` print the notes, and then fails if anything would stop the call.

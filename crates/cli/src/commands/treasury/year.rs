@@ -1,0 +1,94 @@
+//! `books` and `totals`: what a treasurer needs to close a year.
+
+use anyhow::ensure;
+use marrowgate_client::api::{Change, Level};
+use marrowgate_treasury::PaymentKind;
+use marrowgate_treasury::books::{self, Period};
+use marrowgate_treasury::totals::{self, MemberTotals};
+use marrowgate_types::{Address, Amount};
+
+use super::books::Books;
+use super::notes::Notes;
+use super::stream::{Cell, Stream};
+use crate::Global;
+use crate::commands::entries::Dates;
+use crate::progress::Progress;
+use crate::send::connect;
+
+#[derive(clap::Args)]
+pub(super) struct Args {
+    /// The treasury's address
+    treasury: Address,
+    #[command(flatten)]
+    dates: Dates,
+}
+
+impl Args {
+    async fn open(&self, global: &Global) -> anyhow::Result<(Books, Period)> {
+        let period = Period { from: self.dates.from, to: self.dates.to };
+        ensure!(!period.range().is_empty(), "--from is after --to");
+        Ok((Books::open(connect(global).await?.at(Level::Final), self.treasury).await?, period))
+    }
+}
+
+pub(super) async fn books(args: Args, global: &Global) -> anyhow::Result<()> {
+    let (Books { reader, params, .. }, period) = args.open(global).await?;
+    let (books, mut notes) = (books::Books::read(&reader, period).await?, Notes::default());
+    let sum = |is_counted: fn(&Change) -> bool| -> Amount {
+        books.lines.iter().map(|line| line.entry.amount).filter(is_counted).map(Change::size).sum()
+    };
+    let particulars =
+        || books.lines.iter().filter_map(|line| line.booked.as_ref()?.particulars.as_ref());
+    for (name, amount) in [
+        ("opening", books.opening),
+        ("in", sum(|it| matches!(it, Change::In(_)))),
+        ("out", sum(|it| matches!(it, Change::Out(_)))),
+        ("closing", books.closing()),
+        ("withheld", particulars().map(|it| it.withheld).sum()),
+        ("retained", particulars().map(|it| it.retained).sum()),
+    ] {
+        notes.add_money(name, amount, params.decimals);
+    }
+    notes.json.insert("height".into(), books.height.0.into());
+    let mut table = Stream::new(&books::HEADINGS, params.decimals, global);
+    let printed = books.rows().try_for_each(|row| table.add(&row.each_ref().map(Cell::from)));
+    table.finish(printed.map(|()| notes), global)
+}
+
+pub(super) async fn totals(args: Args, global: &Global) -> anyhow::Result<()> {
+    let (Books { reader, params, .. }, period) = args.open(global).await?;
+    let payments = totals::counted(reader.payments().await?, period);
+    let row_counts = payments.iter().map(|it| match it.payment.order.kind {
+        PaymentKind::List(list) => list.rows,
+        _ => it.payment.members,
+    });
+    let (mut totals, mut progress, mut read, all) =
+        (MemberTotals::default(), Progress::new(), 0, row_counts.sum());
+    for booked in &payments {
+        let add = |row| {
+            read += 1;
+            if read % 10_000 == 0 {
+                progress.count("rows read", read.min(all), all);
+            }
+            anyhow::Ok(totals.add(booked, &row)?)
+        };
+        reader.each_row(&booked.payment.order, true, add).await?;
+        totals.check(booked)?;
+    }
+    drop(progress);
+    let (mut table, mut notes, mut members) =
+        (Stream::new(&totals::HEADINGS, params.decimals, global), Notes::default(), 0u64);
+    let printed = totals
+        .rows()
+        .inspect(|_| members += 1)
+        .try_for_each(|row| table.add(&row.each_ref().map(Cell::from)));
+    let names = Vec::from_iter(payments.iter().map(|it| &*it.payment.order.id));
+    notes.text.add("payments", names.join(", "));
+    notes.json.insert("payments".into(), names.into());
+    notes.add("members", members).add_money(
+        "paid",
+        payments.iter().map(|it| it.payment.paid).sum(),
+        params.decimals,
+    );
+    table.finish(printed.map(|()| notes), global)
+}

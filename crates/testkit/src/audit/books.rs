@@ -1,0 +1,262 @@
+//! Checks the files that `treasury books` and `treasury totals` printed, against the replay.
+//!
+//! Each deposit by a transfer and each payment must be there with every detail. A contract's receipt names
+//! no recipient, so of other money that came in only the sum in each block is checked.
+
+use std::collections::BTreeMap;
+
+use marrowgate_client::api::{AccountEntry, Change, Reason};
+use marrowgate_ledger::{Outcome, Receipt, Result, State, Status};
+use marrowgate_treasury::books::{
+    Booked, CLOSING, Cell, HEADINGS, Line, OPENING, Period, RECEIVED,
+};
+use marrowgate_treasury::totals::{self, MemberTotals};
+use marrowgate_treasury::{Page, Payment, Row, printed_rows};
+use marrowgate_types::{Address, Amount, Height, Timestamp, Transaction};
+
+use super::Check;
+use super::dividends::view;
+use super::report::Findings;
+
+/// A treasury's books, and perhaps its members' totals for the same period, as they were printed.
+#[derive(Debug)]
+pub struct Accounts {
+    fund: Address,
+    period: Period,
+    /// The last block that the books cover.
+    height: Height,
+    decimals: u8,
+    /// The opening and closing balances by the books, and by the replay so far.
+    stated: [Amount; 2],
+    replayed: [Amount; 2],
+    /// The rows that no block has been checked against yet, each with its line and amount.
+    rows: BTreeMap<Height, Vec<(usize, i128, Vec<String>)>>,
+    /// The first line whose balance does not follow from the line before.
+    miscounted: Option<usize>,
+    totals: Option<String>,
+}
+
+fn cell<'a>(row: &'a [String], heading: &str) -> &'a str {
+    let at = HEADINGS.iter().position(|it| *it == heading).expect("it is a heading");
+    row.get(at).map_or("", String::as_str)
+}
+
+fn signed(change: Change) -> i128 {
+    let size = change.size().0.cast_signed();
+    if matches!(change, Change::Out(_)) { size.wrapping_neg() } else { size }
+}
+
+impl Accounts {
+    /// Reads the two files, unless the first is not what `treasury books` prints.
+    pub fn parse(books: &str, totals: Option<String>, decimals: u8) -> Option<Self> {
+        let all = Vec::from_iter(printed_rows(books));
+        let [header, opening, lines @ .., closing] = &all[..] else { return None };
+        (*header == HEADINGS
+            && cell(opening, "kind") == OPENING
+            && cell(closing, "kind") == CLOSING)
+            .then_some(())?;
+        let time = |row| match cell(row, "time") {
+            "" => Some(None),
+            text => {
+                let since =
+                    humantime::parse_rfc3339(text).ok()?.duration_since(std::time::UNIX_EPOCH);
+                Some(Some(Timestamp(since.ok()?.as_millis() as u64)))
+            }
+        };
+        let coins = |text| Amount::from_coins(text, decimals).ok();
+        let height = |row| cell(row, "height").parse().ok().map(Height);
+        let stated = [coins(cell(opening, "balance"))?, coins(cell(closing, "balance"))?];
+        let (mut rows, mut miscounted, mut balance) =
+            (BTreeMap::<_, Vec<_>>::new(), None, stated[0]);
+        for (line, row) in (3..).zip(lines.iter().chain([closing])) {
+            let amount = cell(row, "amount");
+            let amount = signed(match amount.strip_prefix('-') {
+                Some(size) => Change::Out(coins(size)?),
+                None => Change::In(coins(amount)?),
+            });
+            let before = std::mem::replace(&mut balance, coins(cell(row, "balance"))?);
+            miscounted =
+                miscounted.or((before.0.wrapping_add_signed(amount) != balance.0).then_some(line));
+            if line < all.len() {
+                rows.entry(height(row)?).or_default().push((line, amount, row.clone()));
+            }
+        }
+        Some(Self {
+            fund: cell(opening, "counterparty").parse().ok()?,
+            period: Period { from: time(opening)?, to: time(closing)? },
+            height: height(closing)?,
+            decimals,
+            stated,
+            replayed: [Amount::ZERO; 2],
+            rows,
+            miscounted,
+            totals,
+        })
+    }
+
+    pub(super) fn follow(
+        &mut self,
+        [before, after]: [&State; 2],
+        transactions: &[&Transaction],
+        outcome: &Outcome,
+        found: &mut Findings,
+    ) -> Result<()> {
+        let (range, balance) = (self.period.range(), after.balance(self.fund)?);
+        if after.time() < *range.start() {
+            self.replayed = [balance; 2];
+        }
+        if !range.contains(&after.time()) || after.height() > self.height {
+            return Ok(());
+        }
+        self.replayed[1] = balance;
+        let mut unexplained = balance.0.wrapping_sub(before.balance(self.fund)?.0).cast_signed();
+        let mut rows = self.rows.remove(&after.height()).unwrap_or_default();
+        let to_fund =
+            |it: &&&Transaction| it.body().action.payment().is_some_and(|it| it.0 == self.fund);
+        let deposits =
+            BTreeMap::from_iter(transactions.iter().filter(to_fund).map(|it| (it.id(), *it)));
+        for receipt in outcome.receipts.iter().filter(|it| it.status == Status::Succeeded) {
+            let Some(line) = self.line_of(receipt, deposits.get(&receipt.id).copied(), after)
+            else {
+                continue;
+            };
+            unexplained = unexplained.wrapping_sub(signed(line.entry.amount));
+            let cells = line.cells().map(|cell| cell.to_text(self.decimals));
+            let is_it = |row: &Vec<String>| {
+                HEADINGS.iter().all(|&it| it == "balance" || cell(row, it) == cell(&cells, it))
+            };
+            match rows.iter().position(|(.., row)| is_it(row)) {
+                Some(at) => _ = rows.remove(at),
+                None => {
+                    let [kind, amount] = ["kind", "amount"].map(|it| cell(&cells, it));
+                    let id = receipt.id;
+                    found.add(
+                        Check::Books,
+                        format_args!("the books lack or misstate the {kind} of {amount} in {id}"),
+                    );
+                }
+            }
+        }
+        for (line, amount, row) in rows {
+            if found.require(
+                cell(&row, "kind") == RECEIVED && amount > 0,
+                Check::Books,
+                format_args!("line {line} is not in this block"),
+            ) {
+                unexplained = unexplained.wrapping_sub(amount);
+            }
+        }
+        found.require(unexplained == 0, Check::Books, "the books misstate what else came in");
+        Ok(())
+    }
+
+    /// The line of a payment that the fund made, or of a `deposit`, if money moved.
+    fn line_of(
+        &self,
+        receipt: &Receipt,
+        deposit: Option<&Transaction>,
+        after: &State,
+    ) -> Option<Line> {
+        let (reason, amount, memo, booked) = match deposit.map(|it| &it.body().action) {
+            Some(action) => (
+                Reason::Transfer,
+                Change::In(action.payment()?.1),
+                action.memo().map(Into::into),
+                None,
+            ),
+            None => {
+                let call = receipt.call().filter(|call| call.contract == self.fund)?;
+                let paid = call.events.iter().find(|event| event.name == "Paid")?;
+                let payment: Payment = borsh::from_slice(&paid.data).ok()?;
+                let particulars =
+                    view::<Option<_>>(after, self.fund, "particulars", &payment.order.id).flatten();
+                let title = view::<Option<_>>(after, self.fund, "title", &payment.order).flatten();
+                (
+                    Reason::Payment,
+                    Change::Out(payment.paid),
+                    None,
+                    Some(Booked { payment, particulars, title }),
+                )
+            }
+        };
+        let (height, time, transaction, counterparty) =
+            (after.height(), after.time(), Some(receipt.id), Some(receipt.sender));
+        let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
+        (amount.size() > Amount::ZERO).then_some(Line { entry, booked, balance: Amount::ZERO })
+    }
+
+    /// Checks what is left, once the replay has reached `last`.
+    pub(super) fn finish(self, last: &State, found: &mut Findings) {
+        found.require(
+            self.height <= last.height(),
+            Check::Books,
+            "the books go on past the replay's last block",
+        );
+        for ((stated, replayed), which) in
+            self.stated.iter().zip(self.replayed).zip([OPENING, CLOSING])
+        {
+            let right = replayed.to_coins(self.decimals);
+            found.require(
+                *stated == replayed,
+                Check::Books,
+                format_args!("the {which} balance is {right}"),
+            );
+        }
+        for (line, ..) in self.rows.values().flatten() {
+            found.add(Check::Books, format_args!("line {line} is in no block of the period"));
+        }
+        if let Some(line) = self.miscounted {
+            found.add(
+                Check::Books,
+                format_args!("the balance on line {line} does not follow from the last"),
+            );
+        }
+        let Some(printed) = &self.totals else { return };
+        let Some(totals) = self.totals_in(last) else {
+            return found
+                .add(Check::Books, "the members' totals cannot be worked out from the replay");
+        };
+        let as_text = |row: [Cell; 6]| Vec::from(row.map(|cell| cell.to_text(self.decimals)));
+        let mut right = [totals::HEADINGS.map(String::from).into()]
+            .into_iter()
+            .chain(totals.rows().map(as_text));
+        let mut printed = printed_rows(printed);
+        let mut pairs = std::iter::from_fn(|| {
+            Some((printed.next(), right.next())).filter(|it| *it != (None, None))
+        });
+        if let Some((line, (_, right))) =
+            (1..).zip(&mut pairs).find(|(_, (printed, right))| printed != right)
+        {
+            let right =
+                right.map_or("not be there".into(), |cells| format!("be {}", cells.join(",")));
+            found.add(Check::Books, format_args!("line {line} of the totals should {right}"));
+        }
+    }
+
+    fn totals_in(&self, state: &State) -> Option<MemberTotals> {
+        let (mut payments, mut totals) = (Vec::<Booked>::new(), MemberTotals::default());
+        loop {
+            let after = payments.last().map(|it| &it.payment.order.id);
+            let page: Vec<Booked> = view(state, self.fund, "payments", &after)?;
+            if page.is_empty() {
+                break;
+            }
+            payments.extend(page);
+        }
+        for booked in totals::counted(payments, self.period) {
+            let mut from = Some(None::<Address>);
+            while let Some(first) = from {
+                let page: Page<Row> = view(
+                    state,
+                    self.fund,
+                    "rows",
+                    &(&booked.payment.order.id, first, None::<u32>),
+                )?;
+                page.items.iter().try_for_each(|row| totals.add(&booked, row).ok())?;
+                from = page.next.map(Some);
+            }
+            totals.check(&booked).ok()?;
+        }
+        Some(totals)
+    }
+}
