@@ -154,7 +154,9 @@ class Society:
         moved = next(change["Move"]["id"] for change in amendment["Amend"] if "Move" in change)
         reshare = {"Amend": [{"SetShares": {"id": moved, "shares": 1}}]}
         overtaken = self.call(first, register, "propose", action=reshare)
-        await settle([*proposed, amending, overtaken, propose(second, other_terms), propose(self.stranger, dividend)])
+        await settle(
+            [*proposed, amending, overtaken, propose(second, other_terms), propose(self.stranger, dividend)]
+        )
 
         revocation = self.call(first, fund, "revoke", proposal=await self.proposal(proposed[2]))
         await settle([revocation, propose(first, dividend), await approve(self.stranger, proposed[0])])

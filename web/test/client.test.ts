@@ -178,7 +178,7 @@ test("a member's proven balance is nothing or the whole share, all through a pay
   const landing = Number((await paying).ended_height);
   for (const { height, balance } of seen) assert.equal(balance, height < landing ? "0" : share);
   const [line] = await treasury.statement({ Id: first.id });
-  assert.deepEqual(line?.row, { member: first, amount: share });
+  assert.deepEqual([line?.row?.member, line?.row?.amount], [first, share]);
   await assert.rejects(treasury.prepareVote(first.address, "none", 0), mg.WouldFail);
 });
 

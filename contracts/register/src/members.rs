@@ -1,6 +1,8 @@
 //! The only code that writes members. It keeps ids, addresses and numbers unique, and the summary exact.
 //!
 //! No member has a retired address, so no later payment can go to a key that was given up.
+//!
+//! The module is built for size. What an addition runs is inlined all the same, since 0.1.0's chunks prepay few units.
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
@@ -90,6 +92,7 @@ impl Edit {
         }
     }
 
+    #[inline(always)]
     fn add(&mut self, Member { id, address, shares }: Member) {
         let key = key_of(&id);
         require!(!ADDRESSES.contains(&key), "member {id} is already in the register");
@@ -114,12 +117,14 @@ impl Edit {
     }
 
     /// The revision that this call makes. Nothing was approved before the first import, so its rows need none.
+    #[inline(always)]
     fn stamp(&self) -> Added<u64> {
         let is_first = self.summary.unfinished_import().is_some_and(|it| it.revision == 0);
         Added((!is_first).then_some(self.summary.revision + 1))
     }
 
     /// Lets a payment with an earlier record date follow the member with `number` to another address.
+    #[inline(always)]
     fn note_move(&mut self, number: u64, from: Address, to: Address) {
         // An import from before rules 4 is older than any record date, and prepaid no units for this.
         let (Some(moves), revision) = (self.counts.moves.0, self.summary.revision) else { return };
@@ -132,6 +137,7 @@ impl Edit {
     }
 
     /// The member whom this spell took out under an id. They have then not left after all.
+    #[inline(always)]
     fn awaited(&mut self, trace: &Trace, id: &Id, address: Address) -> Option<u64> {
         trace.awaited_in.filter(|&spell| spell == self.counts.spell)?;
         if is_back(trace, id) {
@@ -209,6 +215,7 @@ impl Edit {
     }
 
     /// Fails the call unless member `id` may have `address`. Returns who had it last.
+    #[inline(always)]
     fn vacancy(&self, id: &str, address: &Address) -> Option<Departure> {
         let strands = *address == NOBODY || *address == self.own_address;
         require!(!strands, "member {id} cannot have an address that money could never leave");
@@ -224,6 +231,7 @@ impl Edit {
     }
 
     /// The `came_ms` of the member with `number` at an address that `last` left.
+    #[inline(always)]
     fn arrival(&self, number: u64, last: Option<Departure>) -> Added<u64> {
         Added(last.filter(|last| last.number() != number).map(|_| self.time_ms))
     }

@@ -49,12 +49,14 @@ impl fmt::Display for Id {
 }
 
 impl BorshSerialize for Id {
+    #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         self.as_ref().serialize(writer)
     }
 }
 
 impl BorshDeserialize for Id {
+    #[inline]
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         let (len, mut bytes) = (u32::deserialize_reader(reader)?, [0; MAX_ID_BYTES]);
         reader.read_exact(bytes.get_mut(..len as usize).ok_or(ErrorKind::InvalidData)?)?;

@@ -12,6 +12,8 @@ use crate::Change;
 
 /// An import of no more changes is cut as the first release cut it. It loads in a block either way.
 const FEW_CHANGES: usize = 2_000;
+/// What the first release prepaid for each of its chunks.
+const SMALL_CHUNK: Units = Units(400);
 /// What a chunk takes beside its changes, in the deepest tree.
 const OVERHEAD: Units = Units(200);
 /// The most that one change takes.
@@ -36,7 +38,8 @@ pub(crate) enum Packing {
 impl Packing {
     /// How a new import of so many `changes` is cut, on a chain whose first runs have this many units.
     pub(crate) fn of_new(changes: usize, first_run: Units, is_fresh: bool) -> Self {
-        if changes > FEW_CHANGES { Self::Fitted { first_run, is_fresh } } else { Self::Small }
+        let is_small = changes <= FEW_CHANGES && first_run >= SMALL_CHUNK;
+        if is_small { Self::Small } else { Self::Fitted { first_run, is_fresh } }
     }
 
     /// `changes` must not mix those that write the record of a former address with the others.

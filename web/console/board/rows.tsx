@@ -115,7 +115,7 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
                 {
                   name: "Address",
                   cell: ({ before, after }) => (
-                    <AccountLink address={(after ?? before)?.address ?? ""} />
+                    <AccountLink address={(after ?? before)?.address ?? ""} whole />
                   ),
                 },
                 { name: "Shares", kind: "number", cell: shares },

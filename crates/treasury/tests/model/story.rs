@@ -484,8 +484,10 @@ impl Story {
         let is_vote = |request: &Request| matches!(request, Request::Vote { .. });
         // The docs leave open whom a key stands for while its row is on its way.
         let no_vote_waits = !self.world.open.values().any(|open| is_vote(&open.request));
-        let only_removes = plan.difference().restored == 0 && plan.removals().len() > 0;
-        if no_vote_waits && only_removes && self.is_later() && self.chance(0.2) {
+        // The removals must leave a chunk, or they would finish the import.
+        let can_stop =
+            plan.difference().restored == 0 && (1..chunks.len()).contains(&plan.removals().len());
+        if no_vote_waits && can_stop && self.is_later() && self.chance(0.2) {
             return self.abandon(officer, plan);
         } else if no_vote_waits && self.chance(0.3) {
             let last = chunks.split_off(chunks.len() - 1);
@@ -498,8 +500,9 @@ impl Story {
         for chunk in chunks {
             self.world.chain.send(officer, chunk);
         }
-        self.world.block_that_finishes(Some(sheet))?;
+        self.world.block()?;
         self.world.log.push(format!("loaded {:?}", &sheet[BYSTANDERS..]));
+        self.world.model.finish_import(sheet);
         Ok(())
     }
 

@@ -245,16 +245,7 @@ impl World {
 
     /// Makes a block, and takes the model through it.
     pub(crate) fn block(&mut self) -> Checked {
-        self.block_that_finishes(None)
-    }
-
-    /// The same, if the block's last call to the register may finish the import of a `sheet`.
-    pub(crate) fn block_that_finishes(&mut self, sheet: Option<&[Member]>) -> Checked {
-        let (receipts, register) =
-            (self.chain.sandbox.block().receipts.clone(), self.chain.treasury.register);
-        let last =
-            receipts.iter().rposition(|it| it.call().is_some_and(|call| call.contract == register));
-        for (at, receipt) in receipts.into_iter().enumerate() {
+        for receipt in self.chain.sandbox.block().receipts.clone() {
             if let Some(money) = self.own_money.get_mut(&receipt.sender).filter(|_| receipt.ended())
             {
                 *money -= receipt.fee;
@@ -266,13 +257,6 @@ impl World {
                     self.fault(Rule::RegisterEqualsSheet, format_args!("a chunk: {failure}"))
                 );
             }
-            // A call that is let out of its line later in the block finds the register whole.
-            if let Some(sheet) = sheet.filter(|_| Some(at) == last) {
-                self.model.finish_import(sheet);
-            }
-        }
-        if let Some(sheet) = sheet.filter(|_| last.is_none()) {
-            self.model.finish_import(sheet);
         }
         let paid: Amount = self.model.fund.credits.values().copied().sum();
         let balance = self.chain.sandbox.balance(self.chain.treasury.fund);

@@ -269,8 +269,9 @@ fn ids_that_extend_one_another_load_in_short_calls() {
         member.id = format!("{}{index:04}", "x".repeat(index % 60));
     }
     let mut chain = Chain::with(&members[..1_900]);
-    let (treasury, plan) = (chain.treasury, chain.plan(&members));
+    let least = Params::default().step_units;
+    let (treasury, plan) = (chain.treasury, chain.plan(&members).fitted(least));
     chain.call(ANN, treasury.begin_import(&plan));
     let units = chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));
-    assert!(units <= Params::default().step_units.0, "{units}");
+    assert!(units <= least.0, "{units}");
 }

@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
-use marrowgate_treasury::{Change, MAX_PIECE_BYTES};
+use marrowgate_treasury::{Change, MAX_PIECE_BYTES, RegisterAction};
 use marrowgate_types::{Call, Transaction};
 
 use super::*;
