@@ -62,7 +62,7 @@ pub(crate) struct Restart {
     committee: Arc<Committee>,
     /// Those in each of which it needs witnesses, the earlier first.
     active: Vec<Arc<Committee>>,
-    /// Whether it had enough answers in an earlier committee.
+    /// Whether it has had enough answers, in this committee or an earlier one.
     has_begun: bool,
 }
 
@@ -139,10 +139,13 @@ impl Restart {
     /// while the other recovers would otherwise wait for it for ever, and be waited for in turn.
     /// Even then they must overlap every majority, or it cannot know how far the chain has come.
     fn has_enough_answers(&self) -> bool {
+        if self.has_begun {
+            return true;
+        }
         let committee = &self.committee;
         let all_replied = self.with_itself(&self.replied) == committee.size();
         let needed = if all_replied { witnesses(committee) } else { committee.majority() };
-        self.has_begun || self.with_itself(&self.greeted) >= needed
+        self.with_itself(&self.greeted) >= needed
     }
 
     /// How many witnesses have answered and how many must, in a committee that has too few.
@@ -166,6 +169,7 @@ impl Restart {
     pub(crate) fn excuse(&mut self, peer: ProducerId, challenge: [u8; 32]) {
         if challenge == self.challenge {
             self.replied.insert(peer);
+            self.has_begun = self.has_enough_answers();
         }
     }
 
@@ -253,6 +257,7 @@ impl Restart {
         self.answered.extend(reach.filter(|_| wanted).map(|_| from));
         self.greeted.insert(from);
         self.replied.insert(from);
+        self.has_begun = self.has_enough_answers();
         for lock in answer.soft_lock.iter().chain(&answer.hard_lock) {
             raise(&mut record.soft_lock, lock);
         }

@@ -78,13 +78,14 @@ impl Consensus {
     pub(super) fn challenge(&mut self) {
         let challenging = self.standing() == Standing::Challenging;
         let wanted: Vec<_> = (self.peers.all())
-            .filter(|(id, peer)| self.restart.counts(*id) && (challenging || !peer.silent))
+            .filter(|(_, peer)| challenging || !peer.silent)
             .map(|(id, _)| id)
             .filter(|&id| {
-                let has_retired = self.committee().has_retired(id);
-                let voted = || if has_retired { NEVER_AGAIN } else { self.last_voted(id) };
+                let has_retired = || self.committee().has_retired(id);
+                let voted = || if has_retired() { NEVER_AGAIN } else { self.last_voted(id) };
                 self.restart.wants_answer(id, voted) || self.restart.awaits(id, &self.record)
             })
+            .filter(|&id| self.restart.counts(id))
             .collect();
         self.due.challenges *= u32::from(!wanted.is_empty());
         if !wanted.is_empty() && self.reached(self.due.challenge) {
