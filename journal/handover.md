@@ -55,6 +55,10 @@ The model check runs the real state machine. These searches found no fork and no
 search only checks that a retired producer casts no vote. One that could show the fork did not finish, and neither did those with a liar among five.
 No search has both a wiped disk and blocks in both epochs. Random runs in virtual time and the simulator's seeds do.
 
+Seeds 3,000,000 to 3,006,499 pass. Of them, 430 reached rival changes in confirmed blocks, 1,912 a bare majority across a change, 1,006 a liar, 1,091 a wiped
+disk, and 1,229 a node that slept through two changes. Seed 3,001,520 first forked a final block, because its run went on removing seats beside a twin until three
+were left. That is outside the fault model, so the run now stops at four. Of the seeds that had run by then, only that one's 500 were run again.
+
 `scenarios/changes` ran once in each mode on real nodes: 7 producers on a busy machine, 2 s blocks, and 500 transactions a second through one follower.
 
 | In mid-payout | Slots lost | p99 of the worst 10 s | Violations |
