@@ -49,3 +49,16 @@ The trial is in `experiments/near-pieces`.
 
 It was not built. A leader that has only a piece knows neither the batch's weight nor which cancels must go with it, and [naming what voters had not checked](bug-leader-names-unchecked-batches.md) has lost rounds before.
 Its gain would be a later last batch. Sealing later without it raised the p99 by 46 to 82 ms.
+
+## Votes checked together
+
+A signature costs 16 µs alone and about 9 in a group of 20. Waiting for a group would cost each of three phases a millisecond or two, to save about one in a block. So the trial groups only the votes that are ready at the same moment.
+These are 30 real idle producers at 300 ms blocks, over loopback on a busy machine, in turn:
+
+| µs of processor time for a vote, three runs | The thread for votes, which also writes and reads them | The whole node |
+| --- | --- | --- |
+| each alone | 126, 133, 123 | 252, 276, 247 |
+| together | 119, 120, 115 | 252, 257, 244 |
+
+It gains about 7% of that thread, and the whole node's ranges overlap. Real links spread the votes out more, so groups would probably be smaller there. The target of 45 µs needs another transport.
+It is in `experiments/votes-together`, and is worth trying again with datagrams, where one call reads many votes.
