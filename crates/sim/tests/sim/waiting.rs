@@ -40,5 +40,7 @@ fn fifty_thousand_waiting_calls_survive_power_cuts_and_an_empty_disk_and_run_onc
     run.await_that("some have run", |run| run.cluster.audit.open_calls() < CALLS as usize).unwrap();
     assert!(run.cluster.audit.open_calls() > 0);
     black_out(&mut run);
-    assert_eq!(run.heal().unwrap().counts[Seen::StateSync], 1);
+    run.await_that("all have run", |run| run.cluster.audit.open_calls() == 0).unwrap();
+    assert_eq!(run.cluster.audit.counts[Seen::StateSync], 1);
+    run.heal().unwrap();
 }
