@@ -39,8 +39,8 @@ An appointment names how many that key has had. Otherwise a late copy of one cou
 A clerk can make a long call and cancel it, which lapses pending proposals as an officer's cancel does. Appointments and changes of officers do not lapse so, and the board can always dismiss them.
 
 **The register and the fund are built for size.** These actions took the register from 164 to 219 KB, and the fund stood at 252 KB of the
-256 KiB that a module may have. With `opt-level = "s"` they are about 185 and 235 KB. With `treasury-core` built so too they were 172 and 227 KB, but a dividend took 7.68 units a member in place of 7.52,
-and the dearest chunk of 0.1.0 took 407 of the 400 units that it prepays.
+256 KiB that a module may have. With `opt-level = "s"` they are 185 and 235 KB, and a dividend takes 7.68 units a member in place of 7.52. With `treasury-core` built so too they were
+172 and 227 KB, but the dearest chunk of 0.1.0 took 407 of the 400 units that it prepays. It now takes exactly 400.
 My first overrides lost `strip`, which left 25 KB of names in each module.
 
 I had guessed that the size alone made `create` crawl on a chain with 250-unit blocks. It did not: a chunk of five additions still took 473 units in all, against 461 before, and
