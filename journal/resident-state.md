@@ -73,7 +73,38 @@ A first version let a listing keep every branch that it passed. A branch with it
 At 400,000 a transfer in a block of 4,000 went from 6.9 to 4.5 µs, and in one of 100,000 from 1.0 to 0.9. A lone producer ran the first 150 s of dividend day three times with each store. It took 698, 697 and 648 MB
 before and 656, 604 and 625 after, on 0.3 cores. The waits of those runs were ruled by the machine's load, and say nothing.
 
+## At 25 million
+
+`state_bench transfers --accounts 25000000` on two cores of a Zen 3, three runs each. All ran at once, beside two nodes that were loading members, and the first run of each kind was the slowest.
+
+| | µs | Bytes written | Peak GB | Packs, GB |
+| --- | --- | --- | --- | --- |
+| a transfer, release 0.3.0's store with a node's settings, 10 blocks | 40.0; 28.6; 27.9 | 2,362 | 0.8 | 4.6 |
+| a transfer now, with `--cache-mib 3072`, 40 blocks | **12.1; 7.6; 7.6** | 414 | 4.2 | 4.8 |
+| a token's transfer now, in 64 blocks of 20,000 | 29.2; 20.9; 23.6 | 965 | 3.2 | 4.2 |
+| a credit in order, before | 0.89; 0.71; 0.66 | 63 | | |
+| now | 0.54; 0.48; 0.43 | 66 | | |
+
+The store opens in 0.5 to 0.8 s, and has read and checked all 25 million balances after 5 to 6 s. With the same room for everything, the old store took 9.5 to 12.2 µs on such a machine with nothing else running. So most of the gain
+is the room, and the cells are what lets one setting give it.
+
+## What the tests were shown to catch
+
+Six bugs were planted one at a time. A cell saved before its chunk was readable, totals skipped although they had changed, and a cache that did not give up lent room each failed a test. A cache that never noted a use passed, and so
+did chunks that were read together and not compared with their hashes. Each now has a test that fails on it. The sixth, changing a saved branch in place, cannot show: the clock's weak pointer already prevents it.
+
 ## The misses
+
+**The aims of 3 and 9 µs are missed,** by 2.5 times each on the Zen 3. Checkpoints and pruning are 1.2 µs of a transfer's 7.6, since chunks are still written whole. A token's transfer follows two paths by itself, one miss at a time.
+
+**A restart can take longer than it did,** since a checkpoint is no longer forced by memory that has borrowed the cache's room. One node of each kind was stopped after 450 s of `scenarios/uniform.toml`, cut to 10 million, and started on 2 cores.
+The new one was healthy after 11.0 s and the old one after 3.2. Where each stood between its checkpoints is not known, and the worst case was not timed. Long work that runs without extensions is bounded only by the period of 64 blocks.
+A log of rows would make frequent checkpoints cheap, and was not built.
+
+**No whole node was measured at 25 million.** The peak above is the store's alone, and 1 GB over its cache. Rows grow when their accounts first send, so buckets move to larger size classes and leave the allocator's pages part empty. That this is
+the cause was only reasoned.
+
+**A state that does not fit is no faster.** With 192 MiB at 10 million, a transfer took 20.1 µs against the old store's 17.3 in the same minute, and 20.0 by itself once cold chunks were hashed together. A cold branch now makes 16 cells.
 
 **A transfer takes about three times the arena's time.** On the busy machine the arena took 1.3 µs at 10 million, and this store 4.2 without checkpoints. No function is over 8% of the profile.
 

@@ -9,6 +9,8 @@ stayed in memory, and neither crashes nor sweeping beside writes had been tried.
 
 Figures are from `state_bench` on 2 cores of a shared AMD EPYC, where a dependent cache miss took 243 ns and repeats differ by up to 2×.
 
+The cache that this entry describes has since been replaced: see [resident-state.md](resident-state.md).
+
 ## Buckets split by weight as well as by count
 
 With 32 entries a bucket and contract values of 8 KiB, one write could rehash 256 KiB for the price of one. So an entry weighs its

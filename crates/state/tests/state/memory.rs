@@ -91,6 +91,9 @@ fn a_state_that_outgrows_the_cache_leaves_its_busy_chunks_there() {
     let tree = accounts(&store);
     store.checkpoint(&[&tree]).unwrap();
     let get = |n: u32| tree.get(&n.to_be_bytes());
+    // Its bucket is the first in the pack, and can now be had only from the cache.
+    get(7).unwrap();
+    disk.fail_reads("state-00000000.pack", 20..100);
     for n in 0..50_000 {
         get(7).unwrap().unwrap();
         get(n * 7_919 % 50_000).unwrap().unwrap();

@@ -170,3 +170,27 @@ fn chunks_whose_hashes_start_alike_are_told_apart() {
         assert_eq!(value.blob(0).unwrap().read().unwrap()[..], n.to_le_bytes());
     }
 }
+
+#[test]
+fn a_lost_bucket_is_not_mistaken_for_one_whose_hash_starts_alike() {
+    let holder = |store: &Store, n: u32| {
+        let mut tree = store.tree();
+        tree.insert(&[0], n.to_le_bytes().to_vec()).unwrap();
+        tree
+    };
+    let (scratch, mut seen) = (Store::in_memory(), BTreeMap::new());
+    let tag = |n| holder(&scratch, n).root().0.first_chunk::<5>().copied();
+    let (lost, alike) = (0..).find_map(|n| Some((seen.insert(tag(n), n)?, n))).unwrap();
+
+    let disk = MemDisk::new();
+    let store = open(&disk);
+    let mut tree = holder(&store, lost);
+    tree.insert(&[0x10], vec![0; 4096]).unwrap();
+    store.checkpoint(&[&tree, &holder(&store, alike)]).unwrap();
+    let tree = store.open(tree.root()).unwrap();
+    disk.spoil("state-00000000.pack", 30);
+    // The first read takes the damaged bucket out of the index, which leaves only the other.
+    for _ in 0..2 {
+        assert!(matches!(tree.get_many(&[[0]]), Err(marrowgate_state::StateError::Damaged(_))));
+    }
+}
