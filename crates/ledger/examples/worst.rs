@@ -3,7 +3,7 @@
 //! `cargo run --release -p marrowgate-ledger --example worst [PART OF A NAME] [large]`
 //!
 //! Each case fills `ordinary_units` block after block, so lines build up and are released too. The
-//! state has 400,000 accounts and is on disk, behind a node's cache. A time covers the whole block,
+//! state has 400,000 accounts and is on disk, behind a small cache. A time covers the whole block,
 //! steps and hashing included, and should stay within nine tenths of the slot: 1,800 ms.
 
 #![allow(clippy::disallowed_types, reason = "a benchmark reads the clock")]

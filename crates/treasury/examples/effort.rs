@@ -1,6 +1,6 @@
 //! Holds the count of effort against a clock, for the work of a large day: how much of each kind a
 //! block runs without extensions, and how long that takes. The ledger's `worst` example does the same
-//! for the slowest work. The state is on disk behind a node's cache, with the large profile's budgets.
+//! for the slowest work. The state is on disk behind a cache that it outgrows, with the large profile's budgets.
 //!
 //! `cargo run --release -p marrowgate-treasury --example effort -- MEMBERS [own|numbered]`
 //!

@@ -146,13 +146,14 @@ impl Accounts {
 
     /// Moves about `count` published credits into the bases.
     pub(crate) fn fold(&mut self, count: u64) -> Result<Folded> {
-        let (credits, namesakes) = (self.layers.sweep(count)?, self.rows.namesakes_written);
+        let (mut credits, namesakes) = (self.layers.sweep(count)?, self.rows.namesakes_written);
         let ends = credits.first().zip(credits.last());
         let span = ends.map_or(Ok(0), |(first, last)| self.rows.count_between(first.0, last.0))?;
-        for slice in credits.chunks(SLICE_CREDITS) {
-            self.credit_all(slice)?;
-            self.rows.commit()?;
-        }
+        // An account's credits from several layers lie side by side.
+        credits.dedup_by(|(to, amount), (earlier, sum)| {
+            (to == earlier).then(|| *sum += *amount).is_some()
+        });
+        credits.chunks(SLICE_CREDITS).try_for_each(|slice| self.rows.merge(slice))?;
         let namesakes = self.rows.namesakes_written - namesakes;
         Ok(Folded { span, namesakes, has_come_round: self.layers.is_at_start() })
     }

@@ -37,19 +37,22 @@ pub(crate) fn among<T: Copy>(accounts: &Tree, new: &[(Address, T)]) -> Result<Ve
     Ok(namesakes)
 }
 
-/// Leaves out members' accounts, except any that earlier rules put among the `namesakes`.
-pub(crate) fn without_members<T: Copy>(
+type Rows<T> = Vec<(Address, T)>;
+
+/// Of `new` accounts, those that are not members', and the members' that earlier rules put among the `namesakes`.
+pub(crate) fn apart_from_members<T: Copy>(
     namesakes: &Tree,
-    found: Vec<(Address, T)>,
-) -> Result<Vec<(Address, T)>> {
-    let mut rest = Vec::new();
-    for siblings in found.chunk_by(|one, other| one.0.sponsor() == other.0.sponsor()) {
-        let are_members = siblings[0].0.as_member().is_some();
-        for &sibling in siblings {
-            if !are_members || !namesakes.is_empty() && namesakes.get(&key(sibling.0))?.is_some() {
-                rest.push(sibling);
+    new: &[(Address, T)],
+) -> Result<(Rows<T>, Rows<T>)> {
+    let (mut others, mut set_aside) = (Vec::new(), Vec::new());
+    for siblings in new.chunk_by(|one, other| one.0.sponsor() == other.0.sponsor()) {
+        if siblings[0].0.as_member().is_none() {
+            others.extend(siblings);
+        } else if !namesakes.is_empty() {
+            for &sibling in siblings {
+                set_aside.extend(namesakes.get(&key(sibling.0))?.map(|_| sibling));
             }
         }
     }
-    Ok(rest)
+    Ok((others, set_aside))
 }

@@ -227,33 +227,63 @@ impl Rows {
         let changed = self.sorted((0..self.slots.len()).filter(|&at| self.slots[at].is_changed));
         let changed = Vec::from_iter(changed.into_iter().map(|at| self.slots[at].clone()));
         (self.slots, self.index) = Default::default();
-        if changed.is_empty() {
-            return Ok(&self.tree);
+        self.write(&changed, |slot| &slot.address, Slot::write)?;
+        Ok(&self.tree)
+    }
+
+    /// Adds credits to their rows in one pass, with no table between. Their addresses strictly ascend.
+    pub(crate) fn merge(&mut self, credits: &[(Address, Amount)]) -> Result<()> {
+        if !self.slots.is_empty() {
+            // Which of two new accounts is the namesake depends on their being written together.
+            credits.iter().for_each(|&(to, amount)| self.credit(to, amount));
+            return self.commit().map(drop);
+        }
+        self.write(
+            credits,
+            |(to, _)| to,
+            |&(_, amount), stored, out| {
+                let row = stored.map_or(Ok(AccountRow::default()), decode).ok()?;
+                row.credited(amount).serialize(out).ok()
+            },
+        )
+    }
+
+    /// Makes `changes`, whose addresses ascend. `make` gives a row's new bytes from those that are stored.
+    fn write<T: Sync>(
+        &mut self,
+        changes: &[T],
+        address: impl Fn(&T) -> &Address,
+        make: impl Fn(&T, Option<&[u8]>, &mut Vec<u8>) -> Option<()> + Sync,
+    ) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
         }
         // A credit does not know where its row lies. So all go into the first tree, and the
         // namesakes among those that it lacked then come out again.
-        let lacked = Vec::from_iter(changed.iter().map(|_| AtomicBool::new(false)));
-        self.tree.rewrite(changed.iter().map(|it| &it.address.0[..]), &|number, stored, out| {
-            lacked[number].store(stored.is_none(), Relaxed);
-            changed[number].write(stored, out)
-        })?;
-        if let Some(tree) = &mut self.namesakes {
-            let new = changed.iter().zip(lacked).filter(|(_, lacked)| lacked.load(Relaxed));
-            let new = Vec::from_iter(new.map(|(slot, _)| (slot.address, slot)));
-            let mut found = namesakes::among(&self.tree, &new)?;
-            if self.keeps_members_together {
-                found = namesakes::without_members(tree, found)?;
-            }
-            self.tree.update(found.iter().map(|(address, _)| (address.0, None)))?;
-            let mut found =
-                Vec::from_iter(found.iter().map(|&(it, slot)| (namesakes::key(it), slot)));
-            found.sort_unstable_by_key(|&(key, _)| key);
-            self.namesakes_written += found.len() as u64;
-            tree.rewrite(found.iter().map(|(key, _)| &key[..]), &|number, stored, out| {
-                found[number].1.write(stored, out)
-            })?;
+        let lacked = Vec::from_iter(changes.iter().map(|_| AtomicBool::new(false)));
+        self.tree.rewrite(
+            changes.iter().map(|it| &address(it).0[..]),
+            &|number, stored, out| {
+                lacked[number].store(stored.is_none(), Relaxed);
+                make(&changes[number], stored, out)
+            },
+        )?;
+        let Some(tree) = &mut self.namesakes else { return Ok(()) };
+        let new = changes.iter().zip(lacked).filter(|(_, lacked)| lacked.load(Relaxed));
+        let mut new = Vec::from_iter(new.map(|(change, _)| (*address(change), change)));
+        let mut found = Vec::new();
+        if self.keeps_members_together {
+            (new, found) = namesakes::apart_from_members(tree, &new)?;
         }
-        Ok(&self.tree)
+        found.extend(namesakes::among(&self.tree, &new)?);
+        self.tree.update(found.iter().map(|(address, _)| (address.0, None)))?;
+        let mut found =
+            Vec::from_iter(found.iter().map(|&(it, change)| (namesakes::key(it), change)));
+        found.sort_unstable_by_key(|&(key, _)| key);
+        self.namesakes_written += found.len() as u64;
+        Ok(tree.rewrite(found.iter().map(|(key, _)| &key[..]), &|number, stored, out| {
+            make(found[number].1, stored, out)
+        })?)
     }
 
     /// How many rows of the first tree are not before `first` and are before `last`, as of the last commit.
