@@ -35,7 +35,7 @@ The gains are counts, so they are the same on every machine. They follow from th
 | Cause | Now | Shown by |
 | --- | --- | --- |
 | The sweep passed over as many credits as the last block had staged, so the block after a landing folded a whole step's. | Only credits that were staged while others waited to be folded bring more effort. That is all that the rule was for: it keeps a constant payer from outrunning the sweep. | `folding.rs`: with the fast profile's budgets no block folds over 29,000, where rules 3 folded more than twice that |
-| Up to 4,096 waiting calls ran between the proposal and the vote. | Lines have all their six tenths ahead of the slot. A call that a cancel frees therefore runs one block later. | `waiting.rs` |
+| Up to 4,096 waiting calls ran between the proposal and the vote. | Lines have all their six tenths ahead of the slot. Only after a cancel or a stop do up to 64 run there. | `waiting.rs` |
 | A leader named what it had finished within 55% of a slot, however late it had begun, so a slower voter could not follow. | It names what ended within half of the time from its start to the slot. That also replaces the switch that turned extensions off above 58,000 transfers a second. | only reasoned |
 
 The waits at those three moments were not measured again on machines of unlike speed.
@@ -77,4 +77,5 @@ In the large profile, a block that is full of calls parks 200,000 of them, which
   That also took loading a member from 9.5 µs to 14.5. Now a chunk that is passed again counts a sixteenth, and new ones are found in a hash set.
 - **"A step that tips can have a smaller floor, since it gets extensions."** Under a late leader a tipped step was then slower than an untipped one. The steps' share now shrinks only with the chain's scale.
 - **"The shares can follow `ordinary_units` for each second of the slot."** Every chain with short slots and the default's units then changed its behaviour. They follow the units alone.
+- **"No waiting call needs to run after the transactions."** Then a stop was final while the approvals behind it still waited, which a treasurer sees. A few now run at once.
 - **"A block can have its whole slot."** That is a tenth more of the slowest code than before, for no need. It stays at nine tenths, so beside a full line new calls have three tenths, where they had five.

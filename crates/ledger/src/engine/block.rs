@@ -62,6 +62,8 @@ pub(crate) struct Block {
     pub(crate) ahead_on_bytes: u64,
     /// How many calls may be released after the new transactions, up to rules 3.
     pub(crate) owed_releases: u64,
+    /// Whether a cancel or a stop has ended a computation.
+    pub(crate) has_cancelled_a_lock: bool,
     /// The most effort for each unit that a new call has had beyond all estimate.
     pub(crate) dearest_unit: u64,
     pub(crate) code: HeldCode,
@@ -98,6 +100,7 @@ impl Block {
             lines_had: 0,
             ahead_on_bytes: 0,
             owed_releases: OWED_RELEASES,
+            has_cancelled_a_lock: false,
             dearest_unit: 0,
             code: HeldCode::default(),
         })

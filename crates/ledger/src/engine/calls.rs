@@ -191,6 +191,7 @@ impl Block {
                     self.world.contract_mut(contract)?.traits.approvals.clear();
                 }
                 self.unlock(&live)?;
+                self.has_cancelled_a_lock = true;
                 (live.call, live.progress, frozen_effects(&live.frozen)?.layer)
             }
         };

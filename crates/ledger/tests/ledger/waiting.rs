@@ -132,14 +132,14 @@ fn a_line_keeps_moving_when_every_block_is_full_of_new_calls_for_it() {
 }
 
 #[test]
-fn a_long_line_of_light_calls_runs_only_ahead_of_the_slot() {
+fn a_long_line_of_light_calls_runs_ahead_of_the_slot_but_for_a_few_that_its_cancel_frees() {
     let (mut chain, contract) = one_puppet(0);
     let holder = lock(&mut chain, contract);
     let join = |chain: &mut Sandbox| send(chain, bob(), capped(script().on(contract), 50));
     (0..120_000).for_each(|_| _ = join(&mut chain));
     chain.block();
     cancel(&mut chain, holder);
-    chain.block();
+    assert_eq!(chain.block().included().count(), 1 + 64);
     for joining in [0, 100] {
         (0..joining).for_each(|_| _ = join(&mut chain));
         let marker = chain.send(alice(), Action::Transfer { to: bob(), amount: Amount(1) });

@@ -7,7 +7,7 @@ use marrowgate_ledger::{Cause, Kind, Outcome, State, Status};
 use marrowgate_testkit::audit::{Check, Promises};
 use marrowgate_treasury::{Basis, ImportPlan, Member, Officers, Treasury, on};
 use marrowgate_types::{
-    Action, Address, Amount, Call, Hash, Nonce, Params, Rules, Transaction, Units, encode,
+    Action, Address, Amount, Call, Hash, Nonce, Params, Transaction, Units, encode,
 };
 
 /// `run` loops for 30,000 units, and returns whether its input is a contract, and its origin.
@@ -74,21 +74,13 @@ fn a_large_loser_pays_once_and_a_copy_of_it_or_of_the_winner_never() {
     }
 }
 
-/// Up to rules 3, a call could leave its line after a cancel or a stop of the same block.
-fn under_rules_3() -> Sandbox {
-    let mut sandbox = Sandbox::under_first_rules(Params::default());
-    sandbox.go_on_under(Rules::THIRD);
-    sandbox.block();
-    sandbox
-}
-
 fn deploy_witness() -> Action {
     Action::Deploy { code: wat::parse_str(WITNESS).unwrap(), reads: Vec::new() }
 }
 
 /// A chain with a witness, and a call that asks it about the contract that the next nonce would deploy.
-fn witness(sandbox: Sandbox) -> (Audited, Action) {
-    let mut audited = Audited::of(sandbox);
+fn witness() -> (Audited, Action) {
+    let mut audited = Audited::of(Sandbox::new());
     audited.block(vec![deploy_witness()], |_, _| ());
     let [contract, next] = [0, 2].map(|nonce| Address::of_contract(FAUCET, Nonce(nonce)));
     (audited, Action::Call(sandbox::call(contract, "run", next.0.into())))
@@ -111,7 +103,7 @@ fn until_the_end(audited: &mut Audited, plant: fn(&mut [u8])) -> Vec<Check> {
 fn a_call_does_not_see_a_later_deployment_of_its_block_and_is_caught_if_it_does() {
     let plants: [fn(&mut [u8]); 2] = [|_| (), |output| output[0] = 1];
     let found = plants.map(|plant| {
-        let (mut audited, call) = witness(Sandbox::new());
+        let (mut audited, call) = witness();
         assert_eq!(audited.block(vec![call, deploy_witness()], |_, _| ()), []);
         until_the_end(&mut audited, plant)
     });
@@ -120,7 +112,7 @@ fn a_call_does_not_see_a_later_deployment_of_its_block_and_is_caught_if_it_does(
 
 #[test]
 fn a_call_may_wait_through_a_cancel_and_start_in_one_block() {
-    let (mut audited, call) = witness(under_rules_3());
+    let (mut audited, call) = witness();
     assert_eq!(audited.block(vec![call.clone()], |_, _| ()), []);
     assert_eq!(audited.block(vec![call, Action::Cancel { nonce: Nonce(1) }], |_, _| ()), []);
     assert_eq!(audited.sandbox.state().computations().unwrap().len(), 1);
@@ -131,7 +123,7 @@ fn a_call_may_wait_through_a_cancel_and_start_in_one_block() {
 fn and_be_topped_up_meanwhile() {
     let plants: [fn(&mut [u8]); 2] = [|_| (), |output| output[0] = 1];
     let found = plants.map(|plant| {
-        let (mut audited, call) = witness(under_rules_3());
+        let (mut audited, call) = witness();
         let Action::Call(whole) = call.clone() else { unreachable!() };
         let too_few = Action::Call(Call { max_units: Units(5_000), ..whole.clone() });
         let failing = Action::Call(Call { method: "absent".into(), ..whole.clone() });
@@ -187,7 +179,7 @@ const SEATED: &str = r#"(module
 #[test]
 fn a_board_may_last_less_than_a_block_and_nobody_goes_first_without_one() {
     let found = [false, true].map(|hides_the_naming| {
-        let (mut audited, stranger) = (Audited::of(under_rules_3()), Sandbox::user(0));
+        let (mut audited, stranger) = (Audited::of(Sandbox::new()), Sandbox::user(0));
         let deploy = Action::Deploy { code: wat::parse_str(SEATED).unwrap(), reads: Vec::new() };
         let funding = Action::Transfer { to: stranger, amount: Amount(1 << 60) };
         audited.block(vec![deploy, funding], |_, _| ());

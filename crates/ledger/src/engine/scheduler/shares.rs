@@ -3,7 +3,7 @@
 //! A block has nine tenths of its slot. What needs only the parent's state runs ahead of the slot: folding,
 //! and then the steps and the lines, in *helpings*. Every block has one helping, and then the
 //! extensions that its leader had time for. New transactions have what folding and the first helping
-//! leave. Nothing else runs between a proposal and its votes.
+//! leave. Nothing else runs between a proposal and its votes, but for a few calls that a cancel frees.
 
 use marrowgate_types::{Params, Transaction, Units};
 
@@ -20,6 +20,9 @@ const PER_ORDINARY_UNIT: u64 = 400;
 const SURE_UNITS: Units = Units(10_000);
 /// Credits are staged and folded this many at a time, between two looks at the effort.
 pub(crate) const CREDITS_AT_ONCE: usize = 2_048;
+/// So many waiting calls may run after a cancel or a stop in its own block. A short line is then gone
+/// when that is final, and a long one does not make the block late.
+const FREED_AT_ONCE: u64 = 64;
 
 /// The effort of each part of a block. Three of them follow a chain's [`Scale`].
 pub(crate) struct Shares {
@@ -139,5 +142,10 @@ pub(crate) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Res
     let share = shares.new.min(shares.block.saturating_sub(ahead));
     block.effort.spend_on_handling(transactions);
     block.effort.offer(share.saturating_sub(block.effort.spent() - ahead).max(shares.new_calls));
-    block.apply_all(transactions)
+    block.apply_all(transactions)?;
+    if block.has_cancelled_a_lock {
+        block.effort.offer(block.effort.left().min(shares.new_calls));
+        release(block, FREED_AT_ONCE)?;
+    }
+    Ok(())
 }
