@@ -53,3 +53,37 @@ A call runs on one core, and nodes must keep time for other work, so long work c
 They lie in the same tree as all others, under addresses that end in the member's number. A tree of their own, keyed by the number alone, would halve a row, from 56 bytes to 28. But a verifier that follows
 the released steps would then find no row in the first tree, and a lying node could prove to it a balance of 0. That was only reasoned.
 
+## Measured
+
+One producer, pinned to 2 cores of a 32-core AMD EPYC that was running three to four times as many threads as it has cores, with the large profile's budgets. Each figure is one run, so times are rough. Neither run had a violation.
+The later commit has [the new count](truer-effort.md), and still the store of 0.3.0. Its home was in memory, and its members had numbered accounts. Those of 0.3.0 had addresses, and its home was on disk.
+
+| | 0.3.0, 10 million members | `cfa4c2ab`, 25 million | Aim at 25 million |
+| --- | --- | --- | --- |
+| loading | 855 s | **890 s** | 300 s, and at most 1,200 |
+| a grant on an idle chain: it lands; it is folded | 32 s; 248 more | 80 s; 61 more | |
+| a dividend under load: it lands; it is folded | 39 s; 237 more | 81 s; **92** more | 90 s; 60 more |
+| that load, with uniform keys and a tenth of it token calls and votes | 20,000 a second for 400 s | 2,000 a second for 190 s, and a fifth of it claims | |
+| its p50; p99, ms | 2,400; 20,378 | 1,268; 3,321 | |
+| the node's most memory; disk | 1.8 GB; 8.6 GB at the end | 1.5 GB; 15 GB at most | 5 GB; 20 GB |
+| from a start to ready | | 3 s | 15 s |
+| the bench's own memory, while it loads the members | 5.7 GB | 2.7 GB | |
+
+Loading took 25 µs of the node's processor for each member, of which the ledger alone takes about 11. The rest was not profiled. Folding a paid account counts 1 µs, so three tenths of each slot need 83 s.
+The aim of 40,000 to 80,000 uniform transactions a second during a payout was not measured at 25 million, nor were the audit and `scenarios/dividend-day-large.toml`.
+
+### Folding as a merge
+
+Folding put each credit into the block's table of rows, which then sorted them again, and looked for namesakes among members' accounts before it left those out. It now writes the credits as they come.
+With a million new accounts that took 0.62 to 0.89 µs of processor for each, against 0.88 to 0.95, in three pairs of runs on the busy machine. Where the accounts existed, the noise hid any gain: 0.90 to 1.12 against 0.92 to 1.00.
+The rest of the profile is flat, and lies in the store: reading, checking and hashing chunks.
+
+### Memory of the commands
+
+| Command | Held for each member | Holds |
+| --- | --- | --- |
+| `treasury create` | the row five times or more, with a review that nobody reads, and four hash tables | the row, and 8 bytes. A test holds it to the same import, so `import` can resume it |
+| `export` and `--dry-run` | the whole row, and in JSON its text too | 48 bytes and the id. The amounts are worked out again, and a running hash compares them with the node's |
+| `audit` | a part, and entries in two ordered maps | one entry of 48 bytes |
+
+`treasury import` of a whole sheet still compares it with the whole register in memory, and so does resuming an interrupted `create`.

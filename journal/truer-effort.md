@@ -71,10 +71,12 @@ The ledger's `worst` example, in ms for a whole block: the median of five blocks
 
 In the large profile, a block that is full of calls parks 200,000 of them, which alone takes a second. With the slowest code its worst block took 2.0 to 2.5 s under either count, so such a flood can cost a slot there.
 
+In slots of 100 ms, loading the fund's module counts more than the steps have beside a ready line, so a payout there depends on extensions. Giving the steps 45 ms in any case left the lines of a very small chain too little: a short call waited more than a block. That was not kept.
+
 ## Wrong guesses
 
 - **"A chunk that is in the cache costs nothing."** The two rows in bold took more than they counted as. Passing five cached chunks takes over a microsecond, and the count itself kept the keys in an ordered set, to find each one's neighbours.
-  That also took loading a member from 9.5 µs to 14.5. Now a chunk that is passed again counts a sixteenth, and new ones are found in a hash set.
+  That also took loading a member from 9.5 µs to 14.5. Now a chunk that is passed again counts a sixteenth, and new ones are found in a hash set. That version was not timed on a quiet machine.
 - **"A step that tips can have a smaller floor, since it gets extensions."** Under a late leader a tipped step was then slower than an untipped one. The steps' share now shrinks only with the chain's scale.
 - **"The shares can follow `ordinary_units` for each second of the slot."** Every chain with short slots and the default's units then changed its behaviour. They follow the units alone.
 - **"No waiting call needs to run after the transactions."** Then a stop was final while the approvals behind it still waited, which a treasurer sees. A few now run at once.
