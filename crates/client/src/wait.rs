@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::submit::chunks;
 use crate::{Client, Error, Events, Result};
 
+/// How long a node with a gap in its history may not know an id, before waiting is given up.
+const UNKNOWN_TIME: Duration = Duration::from_secs(30);
 /// How long a node may hold a look at a pending transaction. That covers a slot and its votes.
 const HOLD: Duration = Duration::from_secs(3);
 /// Looks begin at least this share of the wait apart, within these bounds. A call that waits or runs
@@ -170,7 +172,7 @@ impl Client {
                 Some(info) if info.outcome().has_ended_at(level) => return Ok(info),
                 Some(info) => progress(&info),
                 None if !resend.is_empty() => self.submit_chunk(resend, vec![0], true).await?,
-                None if last_known.elapsed() > self.patience.max(HOLD) => {
+                None if last_known.elapsed() > UNKNOWN_TIME => {
                     self.require_whole_history(id).await?;
                 }
                 None => {}
