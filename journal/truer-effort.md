@@ -71,7 +71,7 @@ The ledger's `worst` example, in ms for a whole block: the median of five blocks
 
 In the large profile, a block that is full of calls parks 200,000 of them, which alone takes a second. With the slowest code its worst block took 2.0 to 2.5 s under either count, so such a flood can cost a slot there.
 
-In slots of 100 ms, loading the fund's module counts more than the steps have beside a ready line, so a payout there depends on extensions. Giving the steps 45 ms in any case left the lines of a very small chain too little: a short call waited more than a block. That was not kept.
+In slots of 100 ms, loading the fund's module counts more than the steps had beside a ready line, so a payout there depended on extensions. Giving the steps 45 ms in any case left the lines of a very small chain too little: a short call waited more than a block. So only a step that tips or is reserved has them.
 
 ## Wrong guesses
 

@@ -11,7 +11,7 @@
 use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
 use crate::engine::block::{Block, Unfinished};
-use crate::engine::scheduler::shares::CREDITS_AT_ONCE;
+use crate::engine::scheduler::shares::{CREDITS_AT_ONCE, sure};
 use crate::runtime::execution::{Ending, Execution};
 use crate::world::prepaid::Progress;
 use crate::world::schedule::Live;
@@ -44,6 +44,9 @@ impl Block {
         let is_favoured = queue.first().map_or(Ok(false), |first| self.is_favoured(first))?;
         if !is_favoured {
             self.effort.offer(self.effort.left() / members.max(1));
+        } else if self.world.rulebook.counts_chunks {
+            // In a short slot, loading a large module could take all that ready calls leave to steps.
+            self.effort.offer(self.effort.left().max(sure(&self.world)));
         }
         let params = self.world.charter.params.clone();
         let mut pooled_bytes: u64 = queue.iter().map(|it| it.call.pooled_bytes(&params)).sum();

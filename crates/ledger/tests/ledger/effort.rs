@@ -235,6 +235,21 @@ fn at_scale_new_calls_have_what_the_rest_of_the_block_leaves() {
 }
 
 #[test]
+fn in_a_short_slot_a_ready_line_leaves_a_tipped_step_time_beyond_loading_its_module() {
+    let mut chain = Sandbox::with_params(Params { block_time_ms: 100, ..Params::default() });
+    let busy = puppets(&mut chain, 1, 0)[0];
+    let looping = chain.deploy(bob(), &large(0, "(loop (br 0))"), &[]);
+    send(&mut chain, bob(), tipped(sandbox::call(looping, "run", Vec::new()), 1));
+    send_many(&mut chain, 1_000, &burning(busy));
+    chain.block();
+    let used = |chain: &Sandbox| chain.state().computations().unwrap()[0].used.0;
+    let before = used(&chain);
+    chain.block();
+    // Loading counts 25 ms, and the other 20 cover 4,400 units of the slowest code.
+    assert!(used(&chain) - before >= 4_400, "{}", used(&chain) - before);
+}
+
+#[test]
 fn deployments_and_cancels_weigh_more_than_their_size_and_each_fits_any_block() {
     let (mut chain, usual) = (Sandbox::new(), Params::default());
     let least = Params { ordinary_units: usual.least_ordinary_units(), ..Params::default() };

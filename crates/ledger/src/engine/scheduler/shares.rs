@@ -47,10 +47,12 @@ pub(crate) fn slot(params: &Params) -> u64 {
     (1_000_000 * params.block_time_ms).min(PER_ORDINARY_UNIT * params.ordinary_units.0)
 }
 
+pub(crate) fn sure(world: &World) -> u64 {
+    world.rulebook.rates.instruction * world.charter.params.block_units.min(SURE_UNITS).to_fuel().0
+}
+
 pub(crate) fn tenth(world: &World) -> u64 {
-    let (rates, params) = (&world.rulebook.rates, &world.charter.params);
-    let sure = rates.instruction * params.block_units.min(SURE_UNITS).to_fuel().0;
-    (slot(params) / 10).max(sure / 4)
+    (slot(&world.charter.params) / 10).max(sure(world) / 4)
 }
 
 impl Shares {
