@@ -86,4 +86,6 @@ The rest of the profile is flat, and lies in the store: reading, checking and ha
 | `export` and `--dry-run` | the whole row, and in JSON its text too | 48 bytes and the id. The amounts are worked out again, and a running hash compares them with the node's |
 | `audit` | a part, and entries in two ordered maps | one entry of 48 bytes |
 
+At 25 million, an export took 307 s and a dry run in JSON 317 s, side by side on one node with default settings. Each took 1.4 GB.
+
 `treasury import` of a whole sheet still compares it with the whole register in memory, and so does resuming an interrupted `create`.
