@@ -41,6 +41,7 @@ One run each, on a machine with a load of about 100 on 32 cores. Each row is a t
 | Test | Aim | Seen |
 | --- | --- | --- |
 | `surge`: 7 producers on one core, three times the peak for 40 s, a leader killed, requests of 50 | 90% of the peak, and every balance right | 10,668 a second, and about 9,100 in the drain, where the peak was about 9,000 |
+| the same for 20 s, after the last changes | the same | 9,295, and 6,210 in the drain's worst 10 s. Status, health and metrics took **up to 453 ms**, with a p99 of 196 |
 | the same, lone requests for 30 s | 90% of the peak of 6,000 | 6,835 in the surge, and **about 4,900** in the drain; 4,761 before the controller |
 | the waits afterwards | usual within 10 s | a p99 of 2.2 to 2.3 s in the next 10 s, as before |
 | status, health and metrics meanwhile | 250 ms | **up to 718 ms, and 2,256 ms** with lone requests. Each node had a seventh of a core, and the bench had too few |
