@@ -143,7 +143,7 @@ fn behind_a_balancer_every_transfer_that_lands_succeeds() {
     let nginx = Nginx::start(&net, "", "location / { proxy_pass http://both; }");
     for turn in 1..=8 {
         let wait = if turn % 4 == 0 { "final" } else { "none" };
-        net.json(&format!("transfer {to} 1 --wait {wait} --api {}", nginx.url()));
+        net.json(&format!("transfer {to} 1 --id turn-{turn} --wait {wait} --api {}", nginx.url()));
     }
     let balance = || net.json(&format!("balance {to} --api {}", nginx.url()))["balance"].take();
     until("all to land", || (balance() == "8000000").then_some(()));
