@@ -9,6 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Landing, Ledger, Outcome, State};
 use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
@@ -43,8 +44,10 @@ fn prepare(
 ) -> Result<Option<Prepared>, IndexError> {
     let Lookup::Found(block) = blocks.block(height)? else { return Ok(None) };
     let changed = changes(&block, state);
-    let mut keys: Vec<_> = changed.map(|(at, address, _)| (Key::Account(address), at)).collect();
-    keys.dedup();
+    // One transaction may change a balance many times. Its place must be entered once, because the
+    // index counts entries to fill a page.
+    let places = changed.map(|(at, address, _)| (address, at)).unique();
+    let keys = places.map(|(address, at)| (Key::Account(address), at)).collect();
     Ok(Some((block, keys)))
 }
 

@@ -193,6 +193,8 @@ fn thousands_are_invited_in_pages_and_their_money_is_taken_back_in_several_order
         (&taken["accounts"], &taken["taken_back"]),
         (&json!(2_099), &json!(Amount(2_109 * COIN)))
     );
+    let (history, _) = coop.office.text(&format!("history {}", coop.treasury));
+    assert_eq!(history.matches("taken_back").count(), 2_099);
 }
 
 #[test]
