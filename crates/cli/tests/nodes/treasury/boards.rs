@@ -47,6 +47,15 @@ fn a_board_changes_the_shares_of_fifteen_thousand_members_whatever_one_officer_p
 
     let action = block_on(reader.proposals()).unwrap().register.remove(0).action;
     let RegisterAction::Import { root, .. } = action else { panic!("{action:?}") };
+    // A proposer who publishes harmless rows in place of the true ones gets no approval.
+    let lie = parts.publish(root, 0, &encode(&([&all[0].id].as_slice(), &all[..0])));
+    office.run(
+        "ann",
+        &format!("contract call {} publish --input {}", lie.contract, hex::encode(lie.input)),
+    );
+    office.refuses("bob", &approve, "not the ones that it loads");
+    office.run("ann", &import);
+
     send_as_bob(
         &office,
         treasury,
@@ -63,6 +72,7 @@ fn a_board_changes_the_shares_of_fifteen_thousand_members_whatever_one_officer_p
     );
     let done = office.run("bob", &import);
     assert_eq!((&done["total_shares"], &done["half_loaded"]), (&json!("105000"), &json!(false)));
+    assert!(block_on(reader.published(root)).unwrap().is_empty());
 }
 
 #[test]
