@@ -135,10 +135,7 @@ impl Office {
     #[track_caller]
     fn assert_nothing_is_paid(&self, treasury: Address) {
         let client = self.network.client(0);
-        // What waited behind a cancelled call runs in the next block.
-        support::until("the lines to empty", || {
-            block_on(client.lines()).unwrap().lines.is_empty().then_some(())
-        });
+        assert!(block_on(client.lines()).unwrap().lines.is_empty());
         assert!(block_on(client.computations()).unwrap().computations.is_empty());
         assert_eq!(self.balance(treasury), Amount(1_000_000_000));
     }
