@@ -41,6 +41,8 @@ pub struct Report {
     pub trace: u32,
     /// The time from healing until every node had made a new transaction final.
     pub healing_ms: u64,
+    /// How many state syncs there were before the closing overload.
+    pub syncs_before_overload: u64,
 }
 
 /// A cluster with clients, and with someone to restart the nodes that stop.
@@ -273,13 +275,15 @@ impl Run {
         honest.iter().try_for_each(|&at| cluster.audit.read_back(at, cluster.replica(at)))?;
         self.check_history(&honest, height)?;
         self.demand_throughput(&honest)?;
+        let syncs_before_overload = self.cluster.audit.counts[Seen::StateSync];
         self.demand_recovery(&honest)?;
         let cluster = &mut self.cluster;
         cluster.audit.count_forks();
         cluster.audit.counts[Seen::ReadError] =
             cluster.nodes.iter().map(|node| node.disk.failed_reads()).sum();
         let (counts, trace) = (cluster.audit.counts.clone(), cluster.trace());
-        Ok(Report { producers: cluster.setup.producers, counts, trace, healing_ms })
+        let producers = cluster.setup.producers;
+        Ok(Report { producers, counts, trace, healing_ms, syncs_before_overload })
     }
 
     /// Waits until nothing is owed or open, and then until every node has the block that was last final.

@@ -40,7 +40,5 @@ fn fifty_thousand_waiting_calls_survive_power_cuts_and_an_empty_disk_and_run_onc
     run.await_that("some have run", |run| run.cluster.audit.open_calls() < CALLS as usize).unwrap();
     assert!(run.cluster.audit.open_calls() > 0);
     black_out(&mut run);
-    run.await_that("all have run", |run| run.cluster.audit.open_calls() == 0).unwrap();
-    assert_eq!(run.cluster.audit.counts[Seen::StateSync], 1);
-    run.heal().unwrap();
+    assert_eq!(run.heal().unwrap().syncs_before_overload, 1);
 }
