@@ -268,10 +268,14 @@ fn ids_that_extend_one_another_load_in_short_calls() {
     for (index, member) in members.iter_mut().enumerate() {
         member.id = format!("{}{index:04}", "x".repeat(index % 60));
     }
-    let mut chain = Chain::with(&members[..1_900]);
+    let chain = Chain::with(&members[..1_900]);
     let least = Params::default().step_units;
-    let (treasury, plan) = (chain.treasury, chain.plan(&members).fitted(least));
-    chain.call(ANN, treasury.begin_import(&plan));
-    let units = chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));
-    assert!(units <= least.0, "{units}");
+    let (treasury, small) = (chain.treasury, chain.plan(&members));
+    // A small chunk must fit the 400 units that the first release prepaid for it.
+    for (plan, most) in [(small.clone().fitted(least), least.0), (small, 400)] {
+        let mut chain = chain.clone();
+        chain.call(ANN, treasury.begin_import(&plan));
+        let units = chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));
+        assert!(units <= most, "{units} against {most}");
+    }
 }
