@@ -68,7 +68,8 @@ fn released_and_new_calls_share_one_bound_and_neither_shuts_the_other_out() {
     let (run, units) = calls_run(&mut chain);
     assert!(units <= MOST_IN_ALL);
     for sent in [old, new] {
-        assert!(run.iter().filter(|id| sent.contains(id)).count() > run.len() / 4);
+        let count = run.iter().filter(|id| sent.contains(id)).count();
+        assert!(10 * count > 3 * run.len(), "{count} of {}", run.len());
     }
 }
 
@@ -169,7 +170,10 @@ fn each_chunk_counts_as_if_it_missed_the_cache_unless_the_block_has_taken_it() {
     let [scattered, repeated] = [|index| 80 * index, |_| 0].map(reads_in_a_block);
     // A new bucket counts 4 µs, beside about 5 for the read's fuel and the puppet's own work.
     assert!((1_000_000 / 11..1_000_000 / 6).contains(&scattered), "{scattered}");
-    assert!(repeated > 2 * scattered, "{repeated} against {scattered}");
+    assert!(2 * repeated > 5 * scattered, "{repeated} against {scattered}");
+    // New calls have a second, and a bucket that was taken before counts a sixteenth of its 4 µs.
+    let [dear, cheap] = [scattered, repeated].map(|reads| 1_000_000_000 / reads);
+    assert!(dear >= cheap + 4_000 - 4_000 / 16, "{dear} ns against {cheap}");
 }
 
 #[test]
