@@ -473,6 +473,12 @@ fn a_spreadsheets_error_is_no_id() {
 }
 
 #[test]
+fn a_spreadsheets_error_is_no_number_of_shares() {
+    let text = sheet("member;address;shares\na;@1;#REF!\n");
+    assert_eq!(mistakes(text.as_bytes()), [(2, Mistake::Flawed("shares", Flaw::Error))]);
+}
+
+#[test]
 fn what_export_writes_is_read_back_unchanged() {
     const PARTS: [&str; 21] = [
         "+1555",

@@ -75,6 +75,14 @@ fn removing_a_range_reads_only_its_ends() {
     tree.remove_range(&[], None).unwrap();
     assert_eq!(store.stats().cached_bytes, 0, "what is removed leaves the cache");
 
+    let shared = Store::new(Arc::new(MemDisk::new()), Options::default()).unwrap();
+    let original = accounts(&shared);
+    shared.checkpoint(&[&original]).unwrap();
+    let mut copy = original.clone();
+    copy.remove_range(&[], None).unwrap();
+    drop(original);
+    assert_eq!(shared.stats().cached_bytes, 0, "so does what was shared, once nobody has it");
+
     let store = Store::new(Arc::new(disk.crash(0)), Options::default()).unwrap();
     let mut tree = store.open(root).unwrap();
     tree.remove_range(&5u32.to_be_bytes(), Some(&49_990u32.to_be_bytes())).unwrap();

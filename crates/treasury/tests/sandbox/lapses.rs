@@ -37,11 +37,17 @@ fn newcomer() -> Change {
 fn a_waiting_dividend_goes_by_the_register_of_its_start_unless_that_has_outgrown_its_units() {
     let (mut chain, _) = busy();
     let dividend = chain.bound(chain.treasury.dividend("d", AMOUNT, COUNT));
+    let payee = Address([77; 32]);
+    let withdrawal = chain.bound(chain.treasury.withdraw("w", payee, Amount(5)));
     let [_, last] = [ANN, BOB].map(|officer| chain.send(officer, dividend.clone()));
+    let [_, withdrawn] = [ANN, BOB].map(|officer| chain.send(officer, withdrawal.clone()));
     chain.sandbox.block();
     amend_by_two(&mut chain, newcomer());
     let Decision::<Payment>::Done(paid) = output(&chain.sandbox.wait(last)) else { panic!() };
     assert_eq!(paid.members, COUNT + 1);
+    // A withdrawal that waits outlasts the change too.
+    chain.sandbox.wait(withdrawn);
+    assert_eq!(chain.sandbox.balance(payee), Amount(5));
 
     for (joiners, is_paid) in [(130, true), (131, false)] {
         let all = members(3_000 + joiners, 64);
@@ -51,7 +57,11 @@ fn a_waiting_dividend_goes_by_the_register_of_its_start_unless_that_has_outgrown
         if is_paid {
             chain.done::<Payment>(ANN, late);
         } else {
-            chain.refuses(ANN, late, "has grown by over 1%");
+            let late = chain.send(ANN, late);
+            let receipt = chain.fails(late, "has grown by over 1%");
+            let call = receipt.call().unwrap();
+            assert_eq!(call.steps, 0, "it took the lock before it failed");
+            assert!(call.used.0 < 200, "{}", call.used.0);
         }
     }
 }
