@@ -362,7 +362,8 @@ impl Story {
         for (who, row) in people.collect::<Vec<_>>() {
             let (_, found): (u64, Vec<Payee>) =
                 self.world.chain.view(treasury.fund, "payees", (None::<Order>, vec![&row.id]));
-            let is_in_doubt = found[0] != Payee::At(row.address) && self.world.may_lose_leaver(who);
+            let is_in_doubt = matches!(found[0], Payee::Unknown | Payee::Untraced)
+                && self.world.may_lose_leaver(who);
             if is_in_doubt || self.chance(0.2) {
                 continue;
             }

@@ -87,6 +87,8 @@ pub(crate) struct World {
     own_money: BTreeMap<Address, Amount>,
     /// The members when the first release ended, unless the third followed it at once.
     handed_on: Option<BTreeMap<Person, Member>>,
+    /// Those who had left by the move to the present rules.
+    early_leavers: BTreeSet<Person>,
     /// How many calls an earlier release ended wrongly, and how many answers were unknown.
     pub(crate) followed: usize,
     pub(crate) unknown: usize,
@@ -156,6 +158,7 @@ impl World {
             log,
             own_money,
             handed_on,
+            early_leavers: BTreeSet::new(),
             followed,
             unknown,
         }
@@ -186,6 +189,9 @@ impl World {
         }
         if let (Rules::SECOND, Some(rows)) = (ended, &self.handed_on) {
             self.model.register.doubt_those_overwritten(rows);
+        }
+        if rules == Rules::CURRENT {
+            self.early_leavers = self.model.register.leavers.keys().copied().collect();
         }
         let last_ms = if rules == Rules::CURRENT { self.next_ms() - SLOT_MS } else { u64::MAX };
         let judged = self.open.values_mut().filter_map(|open| open.judged.as_mut());
@@ -413,7 +419,9 @@ impl World {
 
     /// Whether `person` has left, and an earlier release may have recorded too little of that.
     pub(crate) fn may_lose_leaver(&self, person: Person) -> bool {
-        self.handed_on.is_some() && self.model.register.leavers.contains_key(&person)
+        self.handed_on.is_some()
+            && self.early_leavers.contains(&person)
+            && self.model.register.leavers.contains_key(&person)
     }
 
     /// A statement's lines, each with whether it is unknown. The first release's did not say that.
