@@ -43,4 +43,4 @@ The first version read a leaver's id as text and the register's summary for each
 ## Reading the file
 
 A list always has a stated count and total, so it needs none of a sheet's doubts. It is read with a point as its decimal mark, and again with a comma if that fails or could differ.
-The total covers only `amount`. Two slips could change a deduction unseen, so both are refused: a heading that looks like a deduction's and is not read, and `1,200` without quotes in a file whose rows differ in length.
+The total covers only `amount`. Two slips could change a deduction unseen, so both are refused: a column of numbers that is neither read nor named with `--ignore-column`, and `1,200` without quotes in a file whose rows differ in length.

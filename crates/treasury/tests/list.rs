@@ -45,7 +45,8 @@ fn every_locale_gives_the_same_rows() {
             "Refunds\n\nmember;amount;withheld;retained;note\n007;1 234,5;300;0;fuel, 2027\nZoë;5;0;1\nTotal;1 239,50;300;1\n;1239,5\nPrinted today\n",
         ),
     ] {
-        assert_eq!(read(text.as_bytes(), &stated(2, 123_950)), Ok(clean(first_line)), "{text}");
+        let options = ListOptions { ignored: vec!["Purchases".into()], ..stated(2, 123_950) };
+        assert_eq!(read(text.as_bytes(), &options), Ok(clean(first_line)), "{text}");
     }
 }
 
@@ -98,13 +99,33 @@ fn each_mistake_is_named_with_its_line() {
 
 #[test]
 fn a_column_that_may_be_a_deduction_is_not_ignored() {
-    for heading in ["Tax", "witheld", "Retained 2027"] {
+    for heading in ["Tax", "witheld", "Retained 2027", "Withheld (25%)", "Steuer", "税"] {
         let text = format!("member,amount,{heading}\na,5,1\n");
         assert!(refusal(&text, &stated(1, 500)).contains("is not read"), "{heading}");
         let mut options = stated(1, 500);
         options.columns[2] = Some(heading.into());
         assert!(read(text.as_bytes(), &options).is_ok());
     }
+}
+
+#[test]
+fn numbers_are_left_unread_only_when_that_is_asked_for() {
+    let text =
+        "member,amount,withheld,retained,name,Tax,KESt\na,5,0,0,Ann,,\nb,5,0,0,Bo,1 EUR,2%\n";
+    let words = refusal(text, &stated(2, 1_000));
+    assert!(
+        words.contains(": \"Tax\", \"KESt\". ") && words.contains("--ignore-column"),
+        "{words}"
+    );
+    assert!(refusal("member,,amount\na,1,5\n", &stated(1, 500)).contains("column 2 (give it"));
+    assert!(refusal("member,amount,paid\na,5,4\n", &stated(1, 500)).contains(": \"paid\". "));
+    let ignoring = |all: &[&str]| ListOptions {
+        ignored: all.iter().map(|&it| it.into()).collect(),
+        ..stated(2, 1_000)
+    };
+    assert!(refusal(text, &ignoring(&["tax"])).contains(": \"KESt\". "));
+    assert!(refusal(text, &ignoring(&["withheld"])).contains("cannot be ignored"));
+    assert!(read(text.as_bytes(), &ignoring(&["tax", "KESt"])).is_ok());
 }
 
 proptest! {

@@ -47,10 +47,13 @@ pub enum SheetErrors {
     )]
     UndecidedMark,
     #[error(
-        "the column {} is not read, so nothing would be held back by it: name it with --withheld-column \
-         or --retained-column, or remove it", quoted(.0)
+        "a column that holds numbers is not read, so nothing would be held back by it: {}. Name a \
+         deduction with --withheld-column or --retained-column, and any other column with --ignore-column",
+        headings(.0)
     )]
-    UnreadDeduction(String),
+    UnreadNumbers(Vec<(usize, String)>),
+    #[error("the column {} is read, so it cannot be ignored: rename it or remove it", quoted(.0))]
+    IgnoredButRead(String),
 }
 
 /// The first mistakes of a file, which may have millions.
@@ -178,6 +181,14 @@ impl Mistake {
             _ => discriminant(self) == discriminant(other),
         }
     }
+}
+
+fn headings(columns: &[(usize, String)]) -> String {
+    let name = |(number, heading): &(usize, String)| match &**heading {
+        "" => format!("column {number} (give it a heading first)"),
+        _ => quoted(heading).to_string(),
+    };
+    Vec::from_iter(columns.iter().map(name)).join(", ")
 }
 
 fn undoing(cause: Cause) -> &'static str {

@@ -2,12 +2,17 @@
 //!
 //! Its count and total are always stated, and they settle what a file leaves open: which mark is the
 //! decimal one, and whether a row is a payment, a total or a remark.
+//!
+//! They cannot show a deduction that was left unread. So each column with a digit in a payment's row
+//! must be read, or else be named as one to ignore, whatever its heading.
 
-use marrowgate_types::Amount;
+use std::collections::BTreeSet;
+
+use marrowgate_types::{Address, Amount};
 
 use super::{BadNumber, BadRows, COLUMNS, Mistake, SheetErrors, id};
 use crate::table::number::{self, DECIMAL_MARKS};
-use crate::table::{ABSENT, Column, Flaw, Header, Row, Table, TableError, unescape};
+use crate::table::{Column, Flaw, Header, Row, Table, unescape};
 use crate::{ListRow, Listed, MAX_NOTE_BYTES, NOBODY};
 
 /// The usual headings, and others that can only mean the same. The first two columns must be there.
@@ -18,8 +23,6 @@ const LIST_COLUMNS: [(&str, &[&str]); 5] = [
     ("retained", &["retention", "retainedequity"]),
     ("note", &["notes", "memo"]),
 ];
-/// Parts of a heading that suggest a deduction. Ignoring such a column would pay too much.
-const DEDUCTIONS: [&str; 5] = ["withh", "withel", "retain", "retention", "deduct"];
 /// How many lines that were not taken for payments an error names.
 const LINES_SHOWN: usize = 10;
 
@@ -28,6 +31,8 @@ const LINES_SHOWN: usize = 10;
 pub struct ListOptions {
     /// The headings for the member, the amount, what is withheld, what is retained and the note, if not the usual.
     pub columns: [Option<String>; 5],
+    /// The headings of columns that hold numbers, and have no bearing on what is paid.
+    pub ignored: Vec<String>,
     /// The one worksheet of a workbook to read.
     pub worksheet: Option<String>,
     /// How many rows there are.
@@ -45,8 +50,8 @@ pub fn read(bytes: &[u8], options: &ListOptions) -> Result<Listed, SheetErrors> 
         Column { name, also, chosen: options.columns[at].as_deref(), is_optional: at >= 2 }
     });
     let mut table = Table::open(bytes, &columns, options.worksheet.as_deref())?;
-    check_deductions_are_read(&table.header)?;
-    let mut read = |mark, skips_totals| -> Result<_, TableError> {
+    let settled = settled_columns(&table.header, &options.ignored)?;
+    let mut read = |mark, skips_totals| -> Result<_, SheetErrors> {
         let mut rows = Rows {
             options,
             header: table.header.clone(),
@@ -60,9 +65,11 @@ pub fn read(bytes: &[u8], options: &ListOptions) -> Result<Listed, SheetErrors> 
             has_doubtful_mark: false,
             has_unlike_lengths: false,
             split: None,
+            settled: &settled,
+            unread: BTreeSet::new(),
         };
         table.visit_rows(|row| rows.add(&row))?;
-        Ok(rows.finish())
+        rows.finish()
     };
     let (mut chosen, mut closest) = (None::<Listed>, None::<Rows<'_>>);
     for mark in DECIMAL_MARKS {
@@ -83,19 +90,19 @@ pub fn read(bytes: &[u8], options: &ListOptions) -> Result<Listed, SheetErrors> 
     chosen.ok_or_else(|| closest.expect("each mark gave a reading").error())
 }
 
-fn check_deductions_are_read(Header { row, positions }: &Header<5>) -> Result<(), SheetErrors> {
-    let is_deduction = |heading: &&str| {
-        let heading = heading.to_lowercase();
-        let is_rate = heading.contains('%') || heading.contains("rate");
-        let has_word = !is_rate && DEDUCTIONS.iter().any(|part| heading.contains(part));
-        (heading == "tax" && positions[2] == ABSENT)
-            || (has_word && positions[2..4].contains(&ABSENT))
+/// The columns that are read, and those that are to be ignored.
+fn settled_columns(
+    Header { row, positions }: &Header<5>,
+    ignored: &[String],
+) -> Result<Vec<usize>, SheetErrors> {
+    let is_ignored = |at: &usize| {
+        ignored.iter().any(|it| it.trim().to_lowercase() == row.value(*at).to_lowercase())
     };
-    let unread = (0..row.cells.len()).filter(|at| !positions.contains(at));
-    match unread.map(|at| row.value(at)).find(is_deduction) {
-        Some(heading) => Err(SheetErrors::UnreadDeduction(heading.into())),
-        None => Ok(()),
+    if let Some(at) = (0..row.cells.len()).filter(is_ignored).find(|at| positions.contains(at)) {
+        return Err(SheetErrors::IgnoredButRead(row.value(at).into()));
     }
+    let named = (0..row.cells.len()).filter(|&at| !row.value(at).is_empty());
+    Ok(named.filter(is_ignored).chain(*positions).collect())
 }
 
 /// One reading of the whole file.
@@ -119,6 +126,10 @@ struct Rows<'a> {
     has_unlike_lengths: bool,
     /// The first deduction that a comma may have cut in two, with its line. No total would show that.
     split: Option<(usize, String)>,
+    /// The columns that are read or ignored.
+    settled: &'a [usize],
+    /// The other columns in which a payment has a number.
+    unread: BTreeSet<usize>,
 }
 
 impl Rows<'_> {
@@ -158,7 +169,7 @@ impl Rows<'_> {
         }
         let payment =
             ListRow { address: NOBODY, amount, withheld, retained, note: note.as_bytes() };
-        payment.paid().ok_or(Mistake::HoldsBackTooMuch)?;
+        self.note_unread(row, payment.paid().ok_or(Mistake::HoldsBackTooMuch)?);
         let too_large = || Mistake::Money("amount", amount.to_string(), BadNumber::TooLarge);
         self.listed.total().checked_add(amount).ok_or_else(too_large)?;
         if self.delimiter == Some(',') && self.split.is_none() {
@@ -166,6 +177,24 @@ impl Rows<'_> {
         }
         self.listed.push(u32::try_from(row.line).unwrap_or(u32::MAX), &id, payment);
         Ok(())
+    }
+
+    /// An export's own columns hide nothing: an address, and a `paid` that is what the row pays.
+    fn note_unread(&mut self, row: &Row, paid: Amount) {
+        let is_unread = |&at: &usize| {
+            let cell = row.value(at);
+            let is_paid = || {
+                self.header.row.value(at).eq_ignore_ascii_case("paid")
+                    && number::parse_money(cell, self.mark, self.options.decimals) == Ok(paid.0)
+            };
+            !self.settled.contains(&at)
+                && cell.contains(char::is_numeric)
+                && !is_paid()
+                && cell.parse::<Address>().is_err()
+        };
+        let uncomputed = row.flaws.iter().filter(|it| it.1 == Flaw::Uncomputed).map(|it| it.0);
+        self.unread.extend(uncomputed.filter(|at| !self.settled.contains(at)));
+        self.unread.extend((0..row.cells.len()).filter(is_unread));
     }
 
     /// A deduction of at most `amount` that goes on in the next cell, as `1,200` does.
@@ -202,11 +231,15 @@ impl Rows<'_> {
         Ok(Amount(value))
     }
 
-    fn finish(mut self) -> Self {
+    fn finish(mut self) -> Result<Self, SheetErrors> {
+        if !self.unread.is_empty() {
+            let columns = self.unread.iter().map(|&at| (at + 1, self.header.row.value(at).into()));
+            return Err(SheetErrors::UnreadNumbers(columns.collect()));
+        }
         if let Some((line, number)) = self.split.take().filter(|_| self.has_unlike_lengths) {
             self.bad_rows.add(line, Mistake::SplitMoney(number));
         }
-        self
+        Ok(self)
     }
 
     fn matches(&self) -> bool {

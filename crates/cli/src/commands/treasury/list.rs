@@ -58,6 +58,9 @@ struct ListFile {
     /// The heading of the column of notes, if it is not "note". Notes are public
     #[arg(long, value_name = "HEADING")]
     note_column: Option<String>,
+    /// The heading of a column that holds numbers and is no deduction. Repeat it for each such column
+    #[arg(long, value_name = "HEADING")]
+    ignore_column: Vec<String>,
     /// The worksheet to read, if several have the columns
     #[arg(long, value_name = "NAME")]
     worksheet: Option<String>,
@@ -83,6 +86,7 @@ impl ListFile {
         ];
         let options = ListOptions {
             columns: columns.map(Clone::clone),
+            ignored: self.ignore_column.clone(),
             worksheet: self.worksheet.clone(),
             rows: self.rows,
             total: parse_coins(&self.total, &books.params)?,
