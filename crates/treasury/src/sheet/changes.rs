@@ -139,6 +139,9 @@ fn wished(row: &Row, positions: [usize; 3]) -> Result<Wished, Mistake> {
         _ if shares.eq_ignore_ascii_case(REMOVE) => RowWish::Remove,
         "" if address.is_none() => return Err(Mistake::Empty("shares")),
         "" => RowWish::Set { address, shares: None },
+        _ if shares.starts_with(['+', '\u{ff0b}']) => {
+            return Err(Mistake::SignedShares(shares.into()));
+        }
         _ => {
             match number::parse(shares, None).map_err(|why| Mistake::Shares(shares.into(), why))? {
                 number if number.doubtful_mark.is_some() => {

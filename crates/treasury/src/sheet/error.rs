@@ -164,6 +164,8 @@ pub enum Mistake {
     TakenAddress(String),
     #[error("shares {} may have a decimal mark or a separator of thousands: write them with digits only", quoted(.0))]
     DoubtfulShares(String),
+    #[error("shares {} look like a change: write how many the member holds in all, with no sign", quoted(.0))]
+    SignedShares(String),
     #[error("this may be a row of totals: remove it, or give the member's address")]
     MayBeTotal,
     #[error(

@@ -72,6 +72,7 @@ fn what_must_fail_is_refused_when_it_is_proposed() {
         ("m00004,,3".into(), "line 2: member \"m00004\" has left"),
         ("m00001,,1\nm00001,,2".into(), "line 3: member \"m00001\" is already on line 2"),
         ("m00001,,\"1,200\"".into(), "line 2: shares \"1,200\" may have"),
+        ("m00001,,+5".into(), "line 2: shares \"+5\" look like a change"),
         ("m00001,,1,200".into(), "line 2: the row has more cells"),
         ("m00001,,7\nTotal,,7".into(), "line 3: this may be a row of totals"),
     ] {
