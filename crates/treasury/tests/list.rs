@@ -63,6 +63,20 @@ fn so_does_a_workbook() {
 }
 
 #[test]
+fn a_percentage_in_a_workbook_is_no_amount() {
+    let built_in = Format::new().set_num_format_index(9);
+    for (value, format) in [(0.25, built_in), (1.0, Format::new().set_num_format("0.0 %"))] {
+        let mut workbook = Workbook::new();
+        let sheet = workbook.add_worksheet();
+        sheet.write_row(0, 0, ["member", "amount", "withheld"]).unwrap();
+        sheet.write_row(1, 0, [7.0, 84.2]).unwrap();
+        sheet.write_with_format(1, 2, value, &format).unwrap();
+        let refusal = read(&workbook.save_to_buffer().unwrap(), &stated(1, 8_420)).unwrap_err();
+        assert!(refusal.to_string().contains("line 2: the withheld cell holds a percentage"));
+    }
+}
+
+#[test]
 fn the_stated_totals_settle_a_mark_and_a_member_called_total() {
     let total = |text: &str, options| read(text.as_bytes(), &options).map(|it| it.total().0);
     assert_eq!(total("member;amount\na;1.200\n", stated(1, 120)), Ok(120));

@@ -40,6 +40,8 @@ pub enum Flaw {
     Uncomputed,
     #[error("holds a number that its format shows as something else: enter it as text")]
     Formatted,
+    #[error("holds a percentage: enter the amount itself, in a format for plain numbers")]
+    Percentage,
 }
 
 impl Row {

@@ -183,6 +183,9 @@ fn shown_number(number: f64, format: &str) -> (String, Option<Flaw>) {
     let width = least_digits(format);
     let flaw = if number.abs() >= EXACT_BELOW {
         Some(Flaw::Rounded)
+    } else if format.replace("_%", "").contains('%') {
+        // `_%` is only a gap of that width.
+        Some(Flaw::Percentage)
     } else if number.fract() != 0.0 {
         Some(Flaw::Fraction)
     } else {
