@@ -159,7 +159,7 @@ impl Period {
 pub struct Books {
     /// The treasury.
     pub fund: Address,
-    /// The period.
+    /// The period, which ends with the last final block if it was not over by then.
     pub period: Period,
     /// The last final block when they were read.
     pub height: Height,
@@ -196,6 +196,8 @@ impl Books {
         if height < held.height || balance_then != held.balance {
             return Err(Error::BooksDoNotAddUp);
         }
+        let now = client.block(height).await?.time;
+        books.period.to = Some(period.to.map_or(now, |to| to.min(now)));
         books.name_payments(&reader).await?;
         Ok(books)
     }

@@ -1,9 +1,11 @@
 //! `marrowgate audit`.
 
 use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_testkit::audit::{self, Accounts, Dividend, Report};
+use marrowgate_testkit::audit::{self, Accounts, Dividend, Report, Span};
+use marrowgate_types::Timestamp;
 
 use crate::Global;
 use crate::progress::Progress;
@@ -59,12 +61,25 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     };
     let mut text = describe(&report, trusted.is_some(), decimals);
     let agrees = report.complete && report.violations == 0;
-    for file in [&args.books, &args.totals].into_iter().flatten().filter(|_| agrees) {
-        text.add("checked", format_args!("{} agrees with the chain", file.display()));
+    if let Some(span) = report.books.as_ref().filter(|_| agrees) {
+        for file in [&args.books, &args.totals].into_iter().flatten() {
+            text.add(
+                "checked",
+                format_args!("{} agrees with the chain {}", file.display(), in_words(span)),
+            );
+        }
     }
     global.print(&report, text)?;
     ensure!(report.violations == 0, "{} checks failed", report.violations);
     Ok(())
+}
+
+fn in_words(Span { treasury, from, to }: &Span) -> String {
+    let time = |it: Timestamp| {
+        humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(it.0)).to_string()
+    };
+    let from = from.map_or("the genesis".into(), time);
+    format!("from {from} to {}, and says nothing of later times (treasury {treasury})", time(*to))
 }
 
 fn describe(report: &Report, own_genesis: bool, decimals: u8) -> Fields {

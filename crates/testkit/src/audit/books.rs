@@ -2,6 +2,9 @@
 //!
 //! Each deposit by a transfer and each payment must be there with every detail. A contract's receipt names
 //! no recipient, so of other money that came in only the sum in each block is checked.
+//!
+//! The times on the first and last lines say what must be there. The closing height excuses only the rest
+//! of its own second, which is where books end that were printed before their period was over.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +16,7 @@ use marrowgate_treasury::books::{
 use marrowgate_treasury::totals::{self, MemberTotals};
 use marrowgate_treasury::{Page, Payment, Row, printed_rows};
 use marrowgate_types::{Address, Amount, Height, Timestamp, Transaction};
+use serde::Serialize;
 
 use super::Check;
 use super::dividends::view;
@@ -34,6 +38,21 @@ pub struct Accounts {
     /// The first line whose balance does not follow from the line before.
     miscounted: Option<usize>,
     totals: Option<String>,
+    /// The fund's payments as of `height`.
+    payments: Option<Vec<Booked>>,
+    /// The time of the block at `height`, if that lies in the period's last second.
+    cut_at: Option<Timestamp>,
+}
+
+/// What the books, and the totals with them, were checked for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Span {
+    /// The treasury.
+    pub treasury: Address,
+    /// The first millisecond, unless they begin at the genesis.
+    pub from: Option<Timestamp>,
+    /// The last millisecond.
+    pub to: Timestamp,
 }
 
 fn cell<'a>(row: &'a [String], heading: &str) -> &'a str {
@@ -91,6 +110,8 @@ impl Accounts {
             rows,
             miscounted,
             totals,
+            payments: None,
+            cut_at: None,
         })
     }
 
@@ -102,10 +123,19 @@ impl Accounts {
         found: &mut Findings,
     ) -> Result<()> {
         let (range, balance) = (self.period.range(), after.balance(self.fund)?);
-        if after.time() < *range.start() {
+        if after.height() == self.height {
+            self.payments = self.totals.as_ref().and_then(|_| self.payments_in(after));
+            let last_second = Period { from: self.period.to, ..self.period }.range();
+            self.cut_at =
+                self.period.to.and(Some(after.time())).filter(|it| last_second.contains(it));
+        }
+        if after.time() < *range.start()
+            && self.cut_at.is_none_or(|_| after.height() == self.height)
+        {
             self.replayed = [balance; 2];
         }
-        if !range.contains(&after.time()) || after.height() > self.height {
+        if !range.contains(&after.time()) || (after.height() > self.height && self.cut_at.is_some())
+        {
             return Ok(());
         }
         self.replayed[1] = balance;
@@ -186,7 +216,14 @@ impl Accounts {
     }
 
     /// Checks what is left, once the replay has reached `last`.
-    pub(super) fn finish(self, last: &State, found: &mut Findings) {
+    pub(super) fn finish(self, last: &State, found: &mut Findings) -> Span {
+        self.check_balances(last, found);
+        self.check_totals(last, found);
+        let (from, end) = (self.period.from, last.time().min(*self.period.range().end()));
+        Span { treasury: self.fund, from, to: self.cut_at.unwrap_or(end) }
+    }
+
+    fn check_balances(&self, last: &State, found: &mut Findings) {
         found.require(
             self.height <= last.height(),
             Check::Books,
@@ -211,6 +248,9 @@ impl Accounts {
                 format_args!("the balance on line {line} does not follow from the last"),
             );
         }
+    }
+
+    fn check_totals(&self, last: &State, found: &mut Findings) {
         let Some(printed) = &self.totals else { return };
         let Some(totals) = self.totals_in(last) else {
             return found
@@ -229,20 +269,31 @@ impl Accounts {
         {
             let right =
                 right.map_or("not be there".into(), |cells| format!("be {}", cells.join(",")));
-            found.add(Check::Books, format_args!("line {line} of the totals should {right}"));
+            found.add(
+                Check::Books,
+                format_args!(
+                    "line {line} of the totals should {right}, for the span that the books cover"
+                ),
+            );
         }
     }
 
-    fn totals_in(&self, state: &State) -> Option<MemberTotals> {
-        let (mut payments, mut totals) = (Vec::<Booked>::new(), MemberTotals::default());
+    fn payments_in(&self, state: &State) -> Option<Vec<Booked>> {
+        let mut payments = Vec::<Booked>::new();
         loop {
             let after = payments.last().map(|it| &it.payment.order.id);
             let page: Vec<Booked> = view(state, self.fund, "payments", &after)?;
             if page.is_empty() {
-                break;
+                return Some(payments);
             }
             payments.extend(page);
         }
+    }
+
+    fn totals_in(&self, state: &State) -> Option<MemberTotals> {
+        let payments =
+            if self.cut_at.is_some() { self.payments.clone()? } else { self.payments_in(state)? };
+        let mut totals = MemberTotals::default();
         for booked in totals::counted(payments, self.period) {
             let mut from = Some(None::<Address>);
             while let Some(first) = from {

@@ -16,7 +16,7 @@ mod rerun;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use books::Accounts;
+pub use books::{Accounts, Span};
 pub use dividends::Dividend;
 use futures_util::{StreamExt, stream};
 use marrowgate_client::Client;

@@ -119,7 +119,7 @@ impl Replay {
         }
         found.list.extend(self.promises.count_money(&self.state)?);
         if let Some(accounts) = self.promises.accounts.take() {
-            accounts.finish(&self.state, &mut found);
+            self.report.books = Some(accounts.finish(&self.state, &mut found));
         }
         self.report.add(found);
         let (computations, computations_rerun) = self.promises.computations();

@@ -5,7 +5,7 @@ use std::fmt;
 use marrowgate_types::{BlockHash, Hash, Height};
 use serde::Serialize;
 
-use super::Dividend;
+use super::{Dividend, Span};
 
 /// A report names this many violations, and only counts the rest.
 const MAX_FINDINGS: usize = 1_000;
@@ -81,6 +81,9 @@ pub struct Report {
     pub computations_rerun: u64,
     /// Every dividend of every treasury, oldest first.
     pub dividends: Vec<Dividend>,
+    /// What the books were checked for, if the auditor brought any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub books: Option<Span>,
     /// How many things are wrong.
     pub violations: u64,
     /// The first thousand of them.
@@ -100,6 +103,7 @@ impl Report {
             computations: 0,
             computations_rerun: 0,
             dividends: Vec::new(),
+            books: None,
             violations: 0,
             findings: Vec::new(),
         }

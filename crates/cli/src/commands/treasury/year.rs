@@ -49,6 +49,12 @@ pub(super) async fn books(args: Args, global: &Global) -> anyhow::Result<()> {
     ] {
         notes.add_money(name, amount, params.decimals);
     }
+    if period.to.is_some() && books.period.to != period.to {
+        notes.add(
+            "unfinished",
+            "the period is not over, so the books close at the latest final block",
+        );
+    }
     notes.json.insert("height".into(), books.height.0.into());
     let mut table = Stream::new(&books::HEADINGS, params.decimals, global);
     let printed = books.rows().try_for_each(|row| table.add(&row.each_ref().map(Cell::from)));

@@ -103,3 +103,44 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
         );
     }
 }
+
+#[test]
+fn books_must_be_whole_up_to_their_closing_time_and_may_be_printed_early() {
+    let office = Office::on(Network::launch(1, 0, |plan| plan.settings.chain.archive = Some(true)));
+    let treasury = office.create(&members(4));
+    office.run("ann", &format!("treasury dividend {treasury} 100 --id q1"));
+    let print = |what, to: &str| office.text(&format!("treasury {what} {treasury} --to {to}")).0;
+    let early = ["books", "totals"].map(|what| print(what, "2999-12-31"));
+    office.run("ann", &format!("treasury dividend {treasury} 50 --id q2"));
+    let to = next_second(&office);
+    let [books, totals] = ["books", "totals"].map(|what| print(what, &to));
+    let audit =
+        format!("audit --api {} --books books.csv --totals totals.csv", office.network.api(0));
+    let audit = |books: &str, totals: &str| {
+        office.write("books.csv", books);
+        office.write("totals.csv", totals);
+        Ran::of(&mut command(office.dir(), &audit)).out
+    };
+
+    // The last payment is deleted, and the closing line takes the balance and height of the one before.
+    let mut rows = Vec::from_iter(marrowgate_treasury::printed_rows(&books));
+    let closing = rows.len() - 2;
+    rows.remove(closing);
+    for column in [4, 12] {
+        rows[closing][column] = rows[closing - 1][column].clone();
+    }
+    let cut = String::from_iter(rows.iter().map(|row| row.join(",") + "\n"));
+    let out = audit(&cut, &totals);
+    assert!(
+        out.contains("lack or misstate the dividend of -50") && !out.contains("agrees"),
+        "{out}"
+    );
+
+    let closed = marrowgate_treasury::printed_rows(&early[0]).last().unwrap().remove(0);
+    for (books, totals, end) in [(&books, &totals, &to), (&early[0], &early[1], &closed)] {
+        let (out, end) = (audit(books, totals), end.trim_end_matches('Z'));
+        let span = format!("totals.csv agrees with the chain from the genesis to {end}.");
+        assert!(out.contains(&span), "{out}");
+    }
+    assert!(audit(&books, &early[1]).contains("line 2 of the totals should be"));
+}
