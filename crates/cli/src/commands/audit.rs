@@ -86,6 +86,9 @@ fn describe(report: &Report, own_genesis: bool, decimals: u8) -> Fields {
     let Report { genesis, height, continuations, longest_step_gap, computations, .. } = report;
     let source = if own_genesis { "yours" } else { "the node's; give --genesis FILE to check it" };
     let rest = if report.complete { "all that were final" } else { "the next cannot be replayed" };
+    let of_kind = |kind| {
+        report.dividends.iter().filter(move |it| it.kind == kind).map(|it| dividend(it, decimals))
+    };
     let mut fields = Fields::default();
     fields
         .add("genesis", format_args!("{genesis} ({source})"))
@@ -97,7 +100,8 @@ fn describe(report: &Report, own_genesis: bool, decimals: u8) -> Fields {
             "computations",
             format_args!("{computations}, {} run again", report.computations_rerun),
         )
-        .add_each("dividend", report.dividends.iter().map(|it| dividend(it, decimals)))
+        .add_each("dividend", of_kind("dividend"))
+        .add_each("list", of_kind("list"))
         .add("violations", report.violations)
         .add_each("found", &report.findings);
     fields
@@ -106,7 +110,11 @@ fn describe(report: &Report, own_genesis: bool, decimals: u8) -> Fields {
 fn dividend(dividend: &Dividend, decimals: u8) -> String {
     let Dividend { treasury, id, height, members, .. } = dividend;
     let [amount, paid] = [dividend.amount, dividend.paid].map(|it| it.to_coins(decimals));
-    let verdict = if dividend.each_paid_once { "every member was paid once" } else { "WRONG" };
+    let verdict = match dividend.kind {
+        _ if !dividend.each_paid_once => "WRONG",
+        "list" => "every listed member was paid once",
+        _ => "every member was paid once",
+    };
     format!(
         "{id:?} of {treasury}, block {height}: {paid} of {amount} to {members} members; {verdict}"
     )

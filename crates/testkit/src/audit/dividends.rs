@@ -25,6 +25,8 @@ const VIEW_UNITS: Units = Units(10_000_000);
 pub struct Dividend {
     /// The treasury's address.
     pub treasury: Address,
+    /// Whether it is a `dividend` or a `list`.
+    pub kind: &'static str,
     /// Its name.
     pub id: String,
     /// The block in which it landed.
@@ -152,8 +154,21 @@ impl Dividends {
                     Check::Dividend,
                     format_args!("the rows of {id:?} are not what {treasury} paid"),
                 );
-        let (height, paid, members) = (after.height(), payment.paid, payment.members);
-        self.list.push(Dividend { treasury, id, height, amount, paid, members, each_paid_once });
+        let (kind, members) = match payment.order.kind {
+            PaymentKind::List(list) => ("list", list.rows),
+            _ => ("dividend", payment.members),
+        };
+        let (height, paid) = (after.height(), payment.paid);
+        self.list.push(Dividend {
+            treasury,
+            kind,
+            id,
+            height,
+            amount,
+            paid,
+            members,
+            each_paid_once,
+        });
     }
 
     /// A call's value leaves its sender when a block first holds it, and arrives when it ends.

@@ -83,7 +83,10 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
         office.write("totals.csv", totals);
         Ran::of(&mut command(office.dir(), &audit))
     };
-    assert!(audit(&books, &totals).out.contains("totals.csv agrees with the chain"));
+    let out = audit(&books, &totals).out;
+    assert!(out.contains("totals.csv agrees with the chain"));
+    let list = out.lines().find(|line| line.contains("\"refund\"")).unwrap();
+    assert!(list.starts_with("list") && list.contains("to 2 members; every listed"), "{list}");
     let without =
         |kind| String::from_iter(books.split_inclusive('\n').filter(|line| !line.contains(kind)));
     for (books, totals, why) in [
