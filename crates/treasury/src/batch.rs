@@ -92,6 +92,7 @@ pub async fn plan_changes(
     let addresses = Vec::from_iter(wished.iter().filter_map(Wished::address));
     let (register, totals) = read_excerpt(reader, &ids, &addresses).await?;
     let sheet = apply(&register, wished)?;
+    check_joiners(reader, &register, wished).await?;
     let Treasury { fund, register: guardian, .. } = reader.treasury();
     let lowest = if sheet.iter().any(lacks_address) { reader.next_account().await? } else { 0 };
     let sheet = give_accounts(guardian, &register, &sheet, lowest)?;
@@ -116,6 +117,31 @@ pub async fn plan_changes(
         }
         Err(error) => Err(error.into()),
     }
+}
+
+/// Refuses a joiner with no address whose id is a member's number written another way, as `1207.0` is.
+async fn check_joiners(
+    reader: &Reader,
+    register: &Register,
+    wished: &[Wished],
+) -> Result<(), Error> {
+    let present = BTreeSet::from_iter(register.members.iter().map(|it| &it.id));
+    let is_joiner = |row: &&Wished| {
+        matches!(row.wish, RowWish::Set { address: None, .. }) && !present.contains(&row.id)
+    };
+    let twins = wished
+        .iter()
+        .filter(is_joiner)
+        .flat_map(|row| row.same_numbers().into_iter().map(move |id| (id, row)));
+    let (twins, mut bad_rows) = (Vec::from_iter(twins), BadRows::default());
+    for twins in twins.chunks(NAMES_PER_VIEW) {
+        let ids = Vec::from_iter(twins.iter().map(|(id, _)| &**id));
+        let members = reader.excerpt(&ids, &[]).await?.members;
+        for (twin, row) in twins.iter().filter(|(id, _)| members.iter().any(|it| it.id == *id)) {
+            bad_rows.add(row.line, Mistake::SameNumber { id: row.id.clone(), twin: twin.clone() });
+        }
+    }
+    Ok(bad_rows.check()?)
 }
 
 /// The rows of an excerpt of the register, once they are as `wished`.

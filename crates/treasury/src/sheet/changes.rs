@@ -15,6 +15,9 @@ use crate::table::{Column, Flaw, Row, Table, TableError, number, shape};
 /// What the column of shares has for a member who leaves.
 const REMOVE: &str = "remove";
 
+/// Up to how many digits an id is looked for with leading zeros.
+const MAX_PADDED_DIGITS: usize = 10;
+
 /// One row.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Wished {
@@ -37,6 +40,13 @@ pub enum RowWish {
 }
 
 impl Wished {
+    /// The ids that a spreadsheet may have turned into this one: its number, with any leading zeros.
+    pub(crate) fn same_numbers(&self) -> Vec<String> {
+        let Ok(number) = number::parse(&self.id, None) else { return Vec::new() };
+        let widths = number.value.to_string().len()..=MAX_PADDED_DIGITS.max(self.id.len());
+        widths.map(|width| format!("{:0width$}", number.value)).collect()
+    }
+
     /// The address that the row gives them.
     pub fn address(&self) -> Option<Address> {
         if let RowWish::Set { address, .. } = self.wish {

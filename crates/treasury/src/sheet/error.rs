@@ -160,6 +160,11 @@ pub enum Mistake {
          give another, or write `new`", .0.id, .0.address
     )]
     MayReturn(Former),
+    #[error(
+        "member {id:?} is not in the register, but {twin:?} is: write the id as it is there. For a new \
+         member with this id, give an address, or write `new` as their address"
+    )]
+    SameNumber { id: String, twin: String },
     #[error("member {0:?} has this address too")]
     TakenAddress(String),
     #[error("shares {} may have a decimal mark or a separator of thousands: write them with digits only", quoted(.0))]

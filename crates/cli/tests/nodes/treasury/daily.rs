@@ -112,3 +112,17 @@ fn officers_with_the_same_changes_approve_one_proposal_though_another_member_cha
     );
     assert_eq!(totals(&office.run("bob", &import)), (6, "24"));
 }
+
+#[test]
+fn a_members_number_in_another_form_makes_no_new_member() {
+    let mut all = members(2);
+    (all[0].id, all[1].id) = ("1207".into(), "0042".into());
+    let office = Office::open();
+    let import = format!("treasury import {} day.csv --changes", office.create(&all));
+    for (id, twin) in [("1207.0", "1207"), ("01207", "1207"), ("1.207", "1207"), ("42", "0042")] {
+        office.write("day.csv", &format!("member,shares\n{id},30\n"));
+        office.refuses("ann", &import, &format!("but {twin:?} is"));
+    }
+    office.write("day.csv", "member,shares,address\n1207,30,\n1208,1,\n42,1,new\n");
+    assert_eq!(office.run("ann", &format!("{import} --yes"))["members"], 4);
+}
