@@ -44,3 +44,26 @@ The first version read a leaver's id as text and the register's summary for each
 
 A list always has a stated count and total, so it needs none of a sheet's doubts. It is read with a point as its decimal mark, and again with a comma if that fails or could differ.
 The total covers only `amount`. Two slips could change a deduction unseen, so both are refused: a column of numbers that is neither read nor named with `--ignore-column`, and `1,200` without quotes in a file whose rows differ in length.
+
+## A trial of the year
+
+A trial followed docs/year.md with 12,000 members, using only the docs and the program. Every row of a dividend and of the totals was worked out separately, and none differed.
+97 variants of a list gave no misread amount. It did find these faults:
+
+| Found | Cause | Now |
+| --- | --- | --- |
+| F472: `Withheld (25%)` and `Steuer` were ignored, so 500 was paid for 375 | Deductions were recognised by English headings, and one with `%` was taken for a rate. | A digit in an unread column refuses the list, unless `--ignore-column` names it. |
+| F473: `+5` set a member's shares to 5 | Changes shared the whole sheet's reading of numbers. | It is refused. |
+| F474: a workbook's `25%` withheld 0.25 coins | Every number format was allowed for money. | A percentage is refused. |
+| F475: books passed with their last payment deleted | The audit stopped at the height that the file gave. | It goes on to the closing time, and prints the span. |
+| F476: right totals that were printed early failed | They were compared with the chain's end. | They have the same span as the books. |
+| F477: a list of one row was a "dividend to 11999 members" | The count was the register's. | It is a list, with its own count. |
+| F478: `1207.0` joined beside `1207` | Any new id was a joiner. | A joiner's number is looked up, also with leading zeros up to ten digits. The cost was not measured. |
+| F479: the docs dated a record date from the first approval | A clerk proposes without approving. | The docs say so. |
+
+Guessing from headings was the wrong design, since no list of words covers every language. Any digit counts as a number, because `125 EUR` must. The price is that a column of dates or streets has to be named too.
+
+Books that were printed early used to close with the day that was asked for, and so looked just like books with their last rows cut off. No audit could pass one and fail the other.
+So `books` now closes at the time of the latest final block, and the audit holds every file to its closing time.
+
+The smaller finds are among the README's known issues. The trial did not cover the console, ballots, node failures or files saved by Excel itself.
