@@ -28,7 +28,44 @@ A producer that waits repeats its status and votes to all, and each repeat had i
 
 The simulator found this once every seed ended with an overload. A node whose checks are behind lacks a proposal's batches, and asks its peers. Each answer joined the same queue and was checked again, so the node fell further behind, and asked again. About 22 of 235 seeds took 40 to 145 s to recover. A batch is now checked once, and a copy waits for that check. Seeds 0 to 599 then passed. A follower's repeats of a transaction back off for the same reason.
 
-The demand adds about a fifth to a seed's time. Its first bound was 28 slots, the time to check the load twice. Two of about 1,300 seeds then took 30 and 32. In one, starved followers kept changing their upstream, and forwarded all their transactions again each time. That drains, but is not cured, and the bound is now 52 slots. Runs of sixty producers skip the demand. One that takes 13 s without it had not ended after six minutes with it. **That was not diagnosed**, and may be a failure to recover.
+The demand adds about a fifth to a seed's time. Its first bound was 28 slots, the time to check the load twice. Two of about 1,300 seeds then took 30 and 32, and the bound was widened to 52. Runs of over 16 producers skip the demand, since one of sixty had not ended after six minutes. The next two sections give the causes. **Neither is mended yet.**
+
+## Seals are charged as transactions (F660)
+
+The run of sixty is not merely slow to simulate. With the skip lifted, seed 0 fails `Progress` 490 virtual seconds after the load, which takes about four minutes. The final height went from 17 to 213 meanwhile, but stood still for 20 s or more at a time. The longest queue of checks grew from 144 signatures to over 4,300, and six nodes were left behind.
+
+Counting the queued signatures by message showed that 96% belonged to neither transactions nor batches. They are the answers to the archive's polls. Each producer asks every other for its signature on each segment, and a seed's segments have 2, 4 or 8 blocks. Sixty producers with segments of 2 therefore need about 30 checks a slot when idle, and the slow processor manages 10. So that overload never ends. The price of a vote is scaled to the number of producers, but the price of these answers is not.
+
+**The fault is mainly the simulator's.** A real segment has 64 blocks, which makes under one such check a slot. A real node also checks an answer on its link's own task, and not in the queue of batches. Two experiments each removed one difference. The figures are the seconds to recover, one run each, where the first bound allows 58.
+
+| Run | As it is | Answers priced as votes during the overload, outside the queue | Segments of 64 blocks |
+| --- | --- | --- | --- |
+| seed 0, 20 producers | 64.5 | 23 | 22.5 |
+| seed 0, 30 producers | 104.5 | 24.5 | 26 |
+| seed 0, 60 producers, 19 of them liars | never | 26 | 26.5 |
+| seed 1750074, 14 producers, on the draft that missed the bound | 60 | 20 | not run |
+| seed 1263, 16 producers, where the bound is excused | 76.5 | 22.5 | not run |
+
+**Remedy.** In `Cluster::check`, price the archive's signatures as those of certificates are, and delete `MOST_PRODUCERS`. Sixty producers then take about half a minute to simulate. Seeds 0 to 299 passed with that pricing.
+
+The node has a small part in it, found by reading. A poll whose answers are over 2 s late is repeated, and every answer is checked, even a late or repeated one. Remembering them, as votes are remembered, would end that. Its gain was not measured.
+
+## Followers leave a busy upstream (F661)
+
+Seed 2095 shows a fault of the system, so **the first bound was right, and widening it hid the fault**. Two producers were behind with their checks, and confirmed nothing for about 28 s. A follower's word of the chain is only as fresh as its upstream's knowledge. After three slots without fresh word it takes its upstream for faulty, and leaves it, though no other is better. It then forwards its whole pool again, and the new upstream checks all that it does not hold. That keeps the producers behind.
+
+| Seed 2095, on the draft that missed the bound | Upstreams left | Forwarded signatures checked | Seconds to recover |
+| --- | --- | --- | --- |
+| as it is | 7 | 554 | 64.5 |
+| the clock for word switched off during the overload | 0 | 171 | 18.5 |
+
+Later changes moved both seeds' schedules, and they now take 19.5 and 41.5 s. The fault remains. Of about 2,450 seeds from 0 on, two that are held to the bound miss the first one. Seed 607 is cured by the pricing above. **Seed 461** is not: it takes 33.5 s where 30 were allowed, with 15 upstreams left and 722 forwarded signatures checked. With that pricing, one of seeds 0 to 299 also missed the first bound, by 1.5 s, and was not examined.
+
+**Remedy, only reasoned.** The clock cannot simply go, since it is what frees a follower from an upstream that withholds word. A follower should leave for want of word at once only if a spare shows that the chain has moved on. Otherwise it should double its patience with each change that brought no word. After a change it should forward its oldest transactions first, and the rest as blocks take those. This alters the defence against lying upstreams, so it needs their tests. The bound should then return to 28 slots.
+
+## A pool that drains too slowly (F662)
+
+The same sweep found that **seed 1881 fails** `Progress`, before its overload begins. After the faults, a producer's pool of 395 transactions drained at two a block. A follower's pool of 234 drained at under one a block, and held 51 when the 490 s were up. Blocks were final throughout, and that follower left its upstream about every 48 s. The pace suggests written-off transactions, which get only a block's unpaid share. That was not confirmed.
 
 ## Upkeep
 
