@@ -1,0 +1,33 @@
+# CI in 15 minutes
+
+## The problem
+
+`.ci/run` took 42 minutes on 32 cores, and most cores were idle. Its steps ran in turn, `cargo test` ran 57 test programs in turn, and the web tests ran in turn too.
+Meanwhile 278 of the 332 fixed cases of known bugs never ran there. A run that long was skipped on final commits more than once.
+
+## What was chosen
+
+| Change | Why | Gain by itself |
+| --- | --- | --- |
+| Steps that only compute run at once, on all cores | They cannot disturb each other's results | Their times add up to over 26 minutes, and they end after 5:31 |
+| Steps with real nodes run side by side, each pinned to its own cores | A test of a 100 ms slot fails if a compiler or a flood takes its core | Their times add up to 23 minutes, and they end after 7:19 |
+| cargo-nextest, with no retries | It runs the tests of all programs together, and lets a test claim several cores | Not measured alone |
+| The simulator's sweeps claim two slots, and not all | They use two threads, so each had left 11 of 13 cores idle | The Rust tests went from 11:26 to 7:19, for the same 57 minutes of processor time. The slower run also had one test that hung for two minutes |
+| 164 more cases of known bugs | They mostly wait: 4,800 s of their time is only 760 s of processor | They cost nothing, since their step ends at 4:20, before the Rust tests |
+
+The sums are of times measured side by side, so they overstate what the steps would take alone.
+The whole took **13:39** in a fresh clone, with no cache but the downloaded crates, and with some other work on the machine.
+
+Running everything at once on all cores was rejected without a trial. With other work on the machine, a case that bounds a block's time failed, and took 4.2 s for a 2 s slot.
+
+## Which cases moved into CI
+
+A case moved if it ended alike in three runs, at loads of one to five times the machine's cores, and never took over 120 s, or 25 s of processor.
+That is fewer runs than the five that a new case needs, under harsher conditions. Races, mounts and cases that take gigabytes or build with Cargo stay in `.ci/run before-release`. CI now has 230 of 400 fixed cases.
+
+The first full run of the table showed why they belong in CI: seven cases had been broken by redesigns, and nobody had noticed.
+
+## What is left
+
+The limit is now processor time: about 140 minutes of compiling and 95 of tests, or 7.5 minutes on 32 cores. Building the three released binaries is 55 of those, and a cache would remove it.
+The Rust tests keep their 13 cores only 60% busy. Why was not looked into.
