@@ -28,7 +28,7 @@ A producer that waits repeats its status and votes to all, and each repeat had i
 
 The simulator found this once every seed ended with an overload. A node whose checks are behind lacks a proposal's batches, and asks its peers. Each answer joined the same queue and was checked again, so the node fell further behind, and asked again. About 22 of 235 seeds took 40 to 145 s to recover. A batch is now checked once, and a copy waits for that check. Seeds 0 to 599 then passed. A follower's repeats of a transaction back off for the same reason.
 
-The demand adds about a fifth to a seed's time. Its first bound was 28 slots, the time to check the load twice. Two of about 1,300 seeds then took 30 and 32, and the bound was widened to 52. Runs of over 16 producers skip the demand, since one of sixty had not ended after six minutes. The next two sections give the causes. **Neither is mended yet.**
+The demand adds about a fifth to a seed's time. Its first bound was 28 slots, the time to check the load twice. Two of about 1,300 seeds then took 30 and 32, and the bound was widened to 52. Runs of over 16 producers skipped the demand, since one of sixty had not ended after six minutes. That was wrong, since it hid the two causes below. Both are mended, the bound is 28 again, and no run skips it.
 
 ## Seals are charged as transactions (F660)
 
@@ -46,7 +46,7 @@ Counting the queued signatures by message showed that 96% belonged to neither tr
 | seed 1750074, 14 producers, on the draft that missed the bound | 60 | 20 | not run |
 | seed 1263, 16 producers, where the bound is excused | 76.5 | 22.5 | not run |
 
-**Remedy.** In `Cluster::check`, price the archive's signatures as those of certificates are, and delete `MOST_PRODUCERS`. Sixty producers then take about half a minute to simulate. Seeds 0 to 299 passed with that pricing.
+**Fix.** The simulator prices the archive's signatures as it does those of certificates. Sixty producers then take about half a minute to simulate. Seeds 0 to 299 passed with that pricing.
 
 The node has a small part in it, found by reading. A poll whose answers are over 2 s late is repeated, and every answer is checked, even a late or repeated one. Remembering them, as votes are remembered, would end that. Its gain was not measured.
 
@@ -59,13 +59,26 @@ Seed 2095 shows a fault of the system, so **the first bound was right, and widen
 | as it is | 7 | 554 | 64.5 |
 | the clock for word switched off during the overload | 0 | 171 | 18.5 |
 
-Later changes moved both seeds' schedules, and they now take 19.5 and 41.5 s. The fault remains. Of about 2,450 seeds from 0 on, two that are held to the bound miss the first one. Seed 607 is cured by the pricing above. **Seed 461** is not: it takes 33.5 s where 30 were allowed, with 15 upstreams left and 722 forwarded signatures checked. With that pricing, one of seeds 0 to 299 also missed the first bound, by 1.5 s, and was not examined.
+Later changes moved both seeds' schedules, and they now take 19.5 and 41.5 s. The fault remained. Of about 2,450 seeds from 0 on, two that are held to the bound miss the first one. Seed 607 is cured by the pricing above. **Seed 461** is not: it takes 33.5 s where 30 were allowed, with 15 upstreams left and 722 forwarded signatures checked. With that pricing, one of seeds 0 to 299 also missed the first bound, by 1.5 s, and was not examined.
 
-**Remedy, only reasoned.** The clock cannot simply go, since it is what frees a follower from an upstream that withholds word. A follower should leave for want of word at once only if a spare shows that the chain has moved on. Otherwise it should double its patience with each change that brought no word. After a change it should forward its oldest transactions first, and the rest as blocks take those. This alters the defence against lying upstreams, so it needs their tests. The bound should then return to 28 slots.
+**Fix.** The clock cannot simply go, since it is what frees a follower from an upstream that withholds word. So each move that brings no word doubles the patience with the next upstream, up to eight times, and word resets it.
+
+| Seed | Seconds to recover, before | After | Upstreams left, after |
+| --- | --- | --- | --- |
+| 220 | 31.5 | 27 | 10 |
+| 461 | 33.5 | 23 | 6 |
+
+None of seeds 0 to 4,999 then missed the bound, nor did 1,000 from three later ranges and four with 60 producers. The two slowest that are held to it took 25 and 23.5 slots, so the margin is small. The cost, only reasoned: a follower that meets several withholding upstreams in a row stays up to 24 slots with each, where it stayed 3.
+
+Two more steps were considered, and not built since this one sufficed: leaving only when a spare shows that the chain has moved on, and forwarding only the oldest transactions after a move.
 
 ## A pool that drains too slowly (F662)
 
-The same sweep found that **seed 1881 fails** `Progress`, before its overload begins. After the faults, a producer's pool of 395 transactions drained at two a block. A follower's pool of 234 drained at under one a block, and held 51 when the 490 s were up. Blocks were final throughout, and that follower left its upstream about every 48 s. The pace suggests written-off transactions, which get only a block's unpaid share. That was not confirmed.
+The same sweep found that **seed 1881 failed** `Progress`, before its overload begins. After the faults, a producer's pool of 395 transactions drained at two a block. A follower's pool of 234 drained at under one a block, and held 51 when the 490 s were up. Blocks were final throughout, and that follower left its upstream about every 48 s.
+
+**Cause.** The transactions were written off: a state sync had passed over their blocks. An upstream takes only a block's unpaid share of those, and drops the rest. The follower sent them all at once and relied on its repeats, which F559's fix had just made back off to one in 24 blocks. So it got one block's share in every 24.
+
+**Fix.** A follower now queues them as a producer does, and sends one share with each block. That removed the special case. The seed passes, but its schedule changed too, so the proof is `a_follower_that_had_backed_off_still_fills_each_block_s_unpaid_share`, which fails without the fix.
 
 ## Upkeep
 

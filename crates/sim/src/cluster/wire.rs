@@ -323,9 +323,11 @@ impl Cluster {
         if node.processor == Processor::default() {
             return self.deliver(to, delivery);
         }
-        let is_certificate = matches!(
+        // Producers' signatures are checked on their link's own task, and not in the queue of batches.
+        let is_by_producers = matches!(
             *delivery.message,
             Message::Certified { .. }
+                | Message::Archive(_)
                 | Message::Reply {
                     response: Response::Blocks(_) | Response::Checkpoint { .. },
                     ..
@@ -336,7 +338,7 @@ impl Cluster {
         verifier.note_verified(&delivery.message, &claims);
         let mut checked_ms = match claims.len() as u64 {
             0 => self.now_ms,
-            votes if is_certificate && node.processor.vote_ns > 0 => {
+            votes if is_by_producers && node.processor.vote_ns > 0 => {
                 self.now_ms + votes * node.processor.vote_ns / 1_000_000
             }
             _ => node.checks.queue(node.processor, claims.len(), self.now_ms),

@@ -12,13 +12,10 @@ use crate::{Checked, Processor, Run, Seen};
 const CAPACITY: u64 = 10;
 const OFFERED: u64 = 3 * CAPACITY;
 const SURGE_SLOTS: u64 = 4;
-/// No seed draws more. Among sixty, the surge takes minutes to simulate.
-const MOST_PRODUCERS: usize = 16;
 /// Afterwards every node must make a new transaction final within this time and so many slots. Those
-/// are what it takes to check all that was offered four times, and then a usual wait. Copies come from
-/// followers that change their upstream, and in the batches of other producers.
+/// are what it takes to check all that was offered twice, and then a usual wait.
 const RECOVERY_MS: u64 = 2_000;
-const RECOVERY_SLOTS: u64 = 4 * SURGE_SLOTS * OFFERED / CAPACITY + 4;
+const RECOVERY_SLOTS: u64 = 2 * SURGE_SLOTS * OFFERED / CAPACITY + 4;
 
 impl Run {
     fn slow_processor(&self) -> Processor {
@@ -80,9 +77,6 @@ impl Run {
     /// stop the processors stay slow, and every node must soon be as good as before. If a node lies
     /// or damage stops one, it has the usual time for healing.
     pub(crate) fn demand_recovery(&mut self, honest: &[usize]) -> Checked {
-        if self.cluster.setup.producers > MOST_PRODUCERS {
-            return Ok(());
-        }
         let (slow, slot_ms) = (self.slow_processor(), self.cluster.slot_ms());
         self.cluster.nodes.iter_mut().for_each(|node| node.processor = slow);
         let stops = |run: &Self| run.cluster.audit.counts[Seen::MetDamage];
@@ -101,7 +95,7 @@ impl Run {
         let ended_ms = self.cluster.now_ms();
         self.pay_through_each(honest)?;
         let took_ms = self.cluster.now_ms() - ended_ms;
-        tracing::info!(took_ms, "recovered");
+        tracing::info!(took_ms, slot_ms, "recovered");
         if honest.len() == self.size() && stops(self) == stops_before {
             demand!(
                 took_ms <= RECOVERY_MS + RECOVERY_SLOTS * slot_ms,

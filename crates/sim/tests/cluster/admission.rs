@@ -93,6 +93,28 @@ fn a_full_pool_that_a_state_sync_has_passed_over_keeps_no_client_out() {
 }
 
 #[test]
+fn a_follower_that_had_backed_off_still_fills_each_block_s_unpaid_share() {
+    let mut net = Net::with(4, 1, |params, settings| {
+        (params.ordinary_units, settings.sync_gap_blocks) = (Units(70_000), 20);
+    });
+    net.tamper = Some(Box::new(|from, _, message| {
+        let forwards = matches!(message, Message::Transactions(_) | Message::Mempool(_));
+        (from != 4 || !forwards).then_some(message)
+    }));
+    // That share holds 25 transfers, so these need 40 blocks.
+    let transfers = net.transfers(ALICE, 1_000);
+    assert!(net.submit(4, transfers.clone()).iter().all(Result::is_ok));
+    net.run_slots(200);
+    net.partition([4]);
+    assert!(net.submit(0, transfers).iter().all(Result::is_ok));
+    net.run_slots(80);
+    net.tamper = None;
+    net.partition([]);
+    net.until("it has jumped", 20 * SLOT_MS, |net| net.view(4).counters.state_syncs == 1);
+    net.until("it owes nothing", 100 * SLOT_MS, |net| net.view(4).counters.pool_transactions == 0);
+}
+
+#[test]
 fn an_acknowledged_transaction_that_loses_its_nonce_still_reaches_a_block() {
     let mut net = Net::new(4, 1);
     let winner = net.transfers(ALICE, 1).remove(0);

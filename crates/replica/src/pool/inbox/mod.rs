@@ -70,7 +70,7 @@ pub(crate) struct Inbox {
     overdue: Option<BTreeMap<Height, Vec<TxId>>>,
     /// What stands by, by the height at which to send it on.
     standby: BTreeMap<Height, Vec<TxId>>,
-    /// What a producer has written off and has yet to send, the oldest first.
+    /// What is written off and waits for its turn to be sent, the oldest first.
     written_off: VecDeque<TxId>,
     /// Every node holds the transactions of an undone block, so they take turns to send them on. This
     /// one lets so many blocks pass.
@@ -238,7 +238,7 @@ impl Inbox {
         }
         self.send_due(state.height(), &mut report);
         if is_ready {
-            self.send_written_off(&mut report);
+            self.send_written_off(state.height(), &mut report);
         }
         Ok(self.finish(report))
     }
@@ -268,12 +268,13 @@ impl Inbox {
     }
 
     /// Sends what one block's unpaid share holds of what is written off, and at least one.
-    fn send_written_off(&mut self, report: &mut Report) {
-        let (mut room, pool) = (unpaid_weight(&self.epoch.params).max(Units(1)), self.pool.lock());
+    /// A follower's upstream would drop any more.
+    fn send_written_off(&mut self, height: Height, report: &mut Report) {
+        let mut room = unpaid_weight(&self.epoch.params).max(Units(1));
         while let Some(id) = self.written_off.pop_front_if(|_| room > Units::ZERO) {
-            if let Some(pending) = pool.get(id) {
-                room = room.saturating_sub(report.send.push_mut(pending.clone()).weight);
-            }
+            let Some(pending) = self.pool.lock().get(id).cloned() else { continue };
+            room = room.saturating_sub(pending.weight);
+            self.send(pending, height, report);
         }
     }
 
@@ -318,10 +319,7 @@ impl Inbox {
         });
         let is_unsent = self.pool.lock().get(id).is_some_and(|it| it.standing == Standing::Standby);
         match held {
-            // A follower is held to the unpaid share by its upstream.
-            _ if nonce_used && is_unsent && self.overdue.is_none() => {
-                self.written_off.push_back(id)
-            }
+            _ if nonce_used && is_unsent => self.written_off.push_back(id),
             Held::Kept if may_stand_by(transaction) => self.stand_by(id, state.height(), self.turn),
             Held::Kept | Held::Acknowledged => self.activate(id, state.height(), report),
         }
@@ -349,6 +347,8 @@ impl Inbox {
             if pending.record.is_none() {
                 let relayed = pending.transaction.clone();
                 pool.remove(std::slice::from_ref(&relayed));
+            } else if pending.standing == Standing::WrittenOff {
+                self.written_off.push_back(id);
             } else if room > Units::ZERO {
                 room = room.saturating_sub(pending.weight);
                 send.extend(pool.update(id, |it| it.resends = it.resends.saturating_add(1)));
