@@ -105,6 +105,15 @@ fn the_index_by_account_survives_restarts_and_is_made_again_if_damaged() {
     node.restart().unwrap();
     assert_eq!(history(&network, 0, sender, 7), entries);
     assert!(!node.log().contains("WARN"), "{}", node.log());
+    let fee_account = block_on(network.client(0).genesis()).unwrap().fee_account;
+    let income = history(&network, 0, fee_account, 7);
+    let node = network.devnet.node(0);
+    node.kill().unwrap();
+    std::fs::remove_dir_all(node.home().join("data/accounts/lines")).unwrap();
+    node.start().unwrap();
+    assert_eq!(history(&network, 0, sender, 7), entries);
+    assert_eq!(history(&network, 0, fee_account, 7), income);
+    let node = network.devnet.node(0);
     node.kill().unwrap();
     let run = node.home().join("data/accounts/index/run-0000000000");
     std::fs::write(&run, vec![7; std::fs::read(&run).unwrap().len()]).unwrap();

@@ -3,19 +3,23 @@
 //! A transaction counts in the block in which it ends. So an account's entries add up to its balance
 //! and to what its open calls have set aside. The fee account's income counts as it arrives.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
+use itertools::Itertools;
 use marrowgate_api::{AccountEntry, Change, Reason};
-use marrowgate_ledger::{CallReceipt, Kind, Landing, Payments, Receipt, State, Status};
-use marrowgate_replica::LoggedBlock;
+use marrowgate_disk::Disk;
+use marrowgate_ledger::{Landing, Payments, Receipt, State};
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Amount, Height, Timestamp, Transaction};
+use marrowgate_types::{Address, Amount, Height, Timestamp};
 
+use super::lines::{Effect, Line, LineReader, Recall, lines_of};
 use crate::index::{Hints, Key, Location};
 use crate::{BlockReader, IndexError};
 
-/// A page reads this many blocks at most, so it may end before its limit.
+/// A page reads at most this many blocks whose lines are no longer kept, so it may end before its limit.
 const PAGE_BLOCKS: usize = 64;
 
 /// A change of one balance, and who is at its other end.
@@ -23,64 +27,6 @@ pub(super) type Moved = (Reason, Change, Option<Address>);
 
 pub(super) fn payment_key(address: Address, place: Location) -> Vec<u8> {
     [&address.0[..], &place.pack().to_be_bytes()].concat()
-}
-
-/// What reached the fee account in a block. A call pays for its size when a block first holds it,
-/// and for the rest when it ends.
-fn income(block: &LoggedBlock, unit_price: Amount) -> Amount {
-    let for_size = |receipt: &Receipt, call: &CallReceipt| {
-        unit_price.checked_times(receipt.units - call.used).expect("it has been paid")
-    };
-    let (mut income, mut calls) = (Amount::ZERO, HashMap::new());
-    for receipt in &block.outcome.receipts {
-        let call = receipt.call();
-        if receipt.ended() {
-            let is_old = |call: &&CallReceipt| call.held < block.reference.height;
-            income +=
-                receipt.fee - call.filter(is_old).map_or(Amount::ZERO, |it| for_size(receipt, it));
-            call.and_then(|_| calls.remove(&receipt.id));
-        } else if let Some(call) = call.filter(|call| call.held == block.reference.height) {
-            calls.insert(receipt.id, for_size(receipt, call));
-        }
-    }
-    income + calls.into_values().sum()
-}
-
-/// What the block itself shows: fees and transfers, each with the position of its receipt. The fee
-/// account's income follows the last receipt. Its amount is right if `state` is no older than the
-/// block's parent.
-pub(super) fn changes(
-    block: &LoggedBlock,
-    state: &State,
-) -> impl Iterator<Item = (usize, Address, Moved)> {
-    let transfer = |it: &Transaction| Some((it.id(), it.body().action.payment()?));
-    let transfers: HashMap<_, _> = block.transactions().filter_map(transfer).collect();
-    let receipts = &block.outcome.receipts;
-    let ended = || receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
-    let unit_price = state.epochs().at(block.reference.height).params.unit_price;
-    let fee_account = state.ledger().genesis().fee_account;
-    let fees = (Reason::Fees, Change::In(income(block, unit_price)), None);
-    let of_receipt = move |(ordinal, receipt): (usize, &Receipt)| {
-        let Receipt { id, sender, fee, .. } = *receipt;
-        let is_paid = receipt.kind == Kind::Transfer && receipt.status == Status::Succeeded;
-        let ends = transfers.get(&id).filter(|_| is_paid).map(|&(to, amount)| {
-            [(sender, Change::Out(amount), to), (to, Change::In(amount), sender)]
-        });
-        let ends = ends
-            .into_iter()
-            .flatten()
-            .map(|(at, it, other)| (at, (Reason::Transfer, it, Some(other))));
-        let taken = receipt.taken_back().iter().flat_map(|&(from, to, amount)| {
-            [(from, Change::Out(amount), to), (to, Change::In(amount), from)]
-        });
-        let taken = taken.map(|(at, it, other)| (at, (Reason::TakenBack, it, Some(other))));
-        let ends = ends.chain(Vec::from_iter(taken));
-        let all =
-            [(receipt.payer(), (Reason::Fee, Change::Out(fee), None))].into_iter().chain(ends);
-        all.map(move |(address, moved)| (ordinal, address, moved))
-    };
-    let all = ended().flat_map(of_receipt).chain([(receipts.len(), fee_account, fees)]);
-    all.filter(|(_, _, moved)| moved.1.size() > Amount::ZERO)
 }
 
 /// What a call moved as it landed. An other end that is the contract is left out, since a payout has
@@ -132,6 +78,9 @@ pub struct Statements {
     pub(super) state: State,
     pub(super) payments: Tree,
     pub(super) hints: Hints,
+    pub(super) lines: Arc<dyn Disk>,
+    /// The first block whose lines are kept there.
+    pub(super) lines_from: Height,
 }
 
 impl Statements {
@@ -148,7 +97,7 @@ impl Statements {
     }
 
     /// The cursor from which one page holds an account's latest entries `before` another, and whether
-    /// it has any earlier ones. The index reads only forwards, so the place is found by halving.
+    /// it has any earlier ones. `limit` is at least 1. The index reads only forwards, so the place is found by halving.
     pub fn start_of_latest(
         &self,
         address: Address,
@@ -156,12 +105,31 @@ impl Statements {
         limit: usize,
     ) -> Result<(u64, bool), IndexError> {
         let end = self.end(before);
-        let start = first_of(0..end.pack(), |from| {
-            let (places, _) = self.places(address, Location::unpack(from)..end, limit)?;
-            let heights = BTreeSet::from_iter(places.iter().map(|place| place.height));
-            Ok(places.len() <= limit && heights.len() <= PAGE_BLOCKS)
-        })?;
-        Ok((start, start > 0))
+        let since = |from| self.places(address, Location::unpack(from)..end, limit).map(|it| it.0);
+        let against_a_page = |places: &BTreeSet<_>| {
+            places.len().cmp(&limit).max(self.old_blocks(places).count().cmp(&PAGE_BLOCKS))
+        };
+        if against_a_page(&since(0)?).is_le() {
+            return Ok((0, false));
+        }
+        // Too many places follow `low`, and too few follow `high`.
+        let (mut low, mut high) = (0, end.pack());
+        while low + 1 < high {
+            let middle = u64::midpoint(low, high);
+            let places = since(middle)?;
+            match (against_a_page(&places), places.first()) {
+                (Ordering::Equal, Some(first)) => return Ok((first.pack(), true)),
+                (Ordering::Greater, Some(first)) => low = first.pack(),
+                _ => high = middle,
+            }
+        }
+        Ok((high, true))
+    }
+
+    /// The first of the `places` in each block that would have to be read.
+    fn old_blocks(&self, places: &BTreeSet<Location>) -> impl Iterator<Item = Location> {
+        let old = places.iter().copied().take_while(|place| place.height < self.lines_from);
+        old.dedup_by(|one, next| one.height == next.height)
     }
 
     fn end(&self, before: u64) -> Location {
@@ -198,56 +166,56 @@ impl Statements {
         &self,
         reader: &BlockReader,
         address: Address,
+        cursors: Range<u64>,
+        limit: usize,
+    ) -> Result<(Vec<AccountEntry>, u64, bool), IndexError> {
+        let recall = |height| {
+            let block = reader.block(height)?.ok_or(IndexError::Fetching(height))?;
+            let mut lines = lines_of(&block);
+            lines.extend(Line::income(&block, &self.state));
+            Ok((block.block.time, lines))
+        };
+        self.page_with(&recall, address, cursors, limit)
+    }
+
+    pub(super) fn page_with(
+        &self,
+        recall: Recall<'_>,
+        address: Address,
         Range { start: from, end }: Range<u64>,
         limit: usize,
     ) -> Result<(Vec<AccountEntry>, u64, bool), IndexError> {
         let end = self.end(end);
-        let (mut places, mut paid) = self.places(address, Location::unpack(from)..end, limit)?;
-        let heights: BTreeSet<_> = places.iter().take(limit).map(|place| place.height).collect();
-        let cut = heights.iter().nth(PAGE_BLOCKS).map(|&height| Location { height, ordinal: 0 });
-        let rest = cut.or(places.iter().nth(limit).copied());
-        places.retain(|&place| rest.is_none_or(|rest| place < rest));
-
+        let (places, mut paid) = self.places(address, Location::unpack(from)..end, limit)?;
         let mut entries = if from == 0 { self.allocations(address) } else { Vec::new() };
-        for &height in heights.iter().take(PAGE_BLOCKS) {
-            let block = reader.block(height)?.ok_or(IndexError::Fetching(height))?;
-            let mut found = BTreeMap::<_, Vec<_>>::new();
-            for (ordinal, owner, moved) in changes(&block, &self.state) {
-                if owner == address {
-                    found.entry(ordinal).or_default().push(moved);
-                }
-            }
-            let concerns = |it: &&Transaction| {
-                let (body, payment) = (it.body(), it.body().action.payment());
-                body.sender == address || payment.is_some_and(|(to, _)| to == address)
+        let mut lines = LineReader::new(&*self.lines, &self.payments, recall);
+        let cuts = [places.iter().nth(limit).copied(), self.old_blocks(&places).nth(PAGE_BLOCKS)];
+        let rest = cuts.into_iter().flatten().min();
+        for &place in places.range(..rest.unwrap_or(end)) {
+            let Some((time, line)) = lines.at(place)? else { continue };
+            let (transaction, memo) = match line {
+                Line::Ended { id, memo, .. } => (Some(*id), memo.as_ref()),
+                _ => (None, None),
             };
-            let with_memo = block.transactions().filter(|it| it.body().action.memo().is_some());
-            let with_memo: HashMap<_, _> =
-                with_memo.filter(concerns).map(|it| (it.id(), it)).collect();
-            for place in places.iter().filter(|place| place.height == height) {
-                let receipt = block.outcome.receipts.get(place.ordinal);
-                let contract = receipt.and_then(Receipt::call).map(|call| call.contract);
-                let landed =
-                    paid.remove(place).into_iter().flatten().map(|(reason, change, other)| {
-                        let is_payout =
-                            matches!((reason, change), (Reason::Payment, Change::Out(_)));
-                        (reason, change, other.or(contract.filter(|_| !is_payout)))
-                    });
-                let all = found.remove(&place.ordinal).into_iter().flatten().chain(landed);
-                let memo = match receipt.and_then(Receipt::call) {
-                    Some(call) => call.memo(),
-                    None => receipt.and_then(|it| with_memo.get(&it.id)?.body().action.memo()),
-                };
-                entries.extend(all.map(|(reason, amount, counterparty)| AccountEntry {
-                    height,
-                    time: block.block.time,
-                    transaction: receipt.map(|receipt| receipt.id),
-                    reason,
-                    amount,
-                    counterparty,
-                    memo: memo.filter(|_| reason != Reason::Fee).map(str::to_owned),
-                }));
-            }
+            let contract = match *line {
+                Line::Ended { effect: Effect::Call { contract }, .. } => Some(contract),
+                _ => None,
+            };
+            let landed =
+                paid.remove(&place).into_iter().flatten().map(|(reason, change, other)| {
+                    let is_payout = matches!((reason, change), (Reason::Payment, Change::Out(_)));
+                    (reason, change, other.or(contract.filter(|_| !is_payout)))
+                });
+            let own = line.changes().into_iter().filter(|it| it.0 == address).map(|it| it.1);
+            entries.extend(own.chain(landed).map(|(reason, amount, counterparty)| AccountEntry {
+                height: place.height,
+                time,
+                transaction,
+                reason,
+                amount,
+                counterparty,
+                memo: memo.filter(|_| reason != Reason::Fee).cloned(),
+            }));
         }
         Ok((entries, rest.unwrap_or(end).pack().max(from), rest.is_some()))
     }

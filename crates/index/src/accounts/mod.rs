@@ -6,6 +6,7 @@
 
 mod entries;
 mod events;
+mod lines;
 mod replay;
 
 use std::path::{Path, PathBuf};
@@ -161,5 +162,5 @@ fn open(folder: &Path, genesis: &Genesis, afresh: bool) -> Result<Replayer, Inde
         if_found(std::fs::remove_dir_all(folder)).map_err(DiskError::io(&name))?;
     }
     let disk = |part| FsDisk::new(folder.join(part)).map(Arc::new).map_err(DiskError::io(&name));
-    Replayer::open(disk("state")?, disk("index")?, genesis)
+    Replayer::open(disk("state")?, disk("index")?, disk("lines")?, genesis)
 }

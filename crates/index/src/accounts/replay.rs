@@ -1,8 +1,11 @@
 //! Running final blocks again, and noting whose balances each one changed.
 //!
-//! What a transaction did to its sender and its recipient can be read from its block, so the index
-//! keeps only a hint of the place. What a call moved besides is kept in the tree of *payments*. The
-//! hints are made durable before the state and that tree, so a restart may repeat but never skips.
+//! What a transaction did to its sender and its recipient is in its [line](super::lines), and each of
+//! them has a hint of the place. What a call moved besides is kept in the tree of *payments*. The lines
+//! and hints are made durable before the state and that tree, so a restart may repeat but never skips.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
@@ -14,17 +17,18 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::{Landing, Ledger, Outcome, State};
 use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
 use marrowgate_state::{Options, Store, Tree, Value};
-use marrowgate_types::{BlockRef, Genesis, Height, Ranges, encode};
+use marrowgate_types::{BlockRef, Genesis, Height, Ranges, Timestamp, encode};
 use parking_lot::Mutex;
 
-use super::entries::{Statements, changes, landed, payment_key};
+use super::entries::{Statements, landed, payment_key};
 use super::events;
+use super::lines::{Line, LineWriter, lines_of};
 use crate::IndexError;
 use crate::index::{Index, Key, Location};
 
 /// The key in the tree of payments under which the last block is. No account's key is so short. It
 /// changes with what the books hold, so that an earlier release's are made again.
-const TIP: &[u8] = b"tip 3";
+const TIP: &[u8] = b"tip 4";
 const CACHE_BYTES: u64 = 64 << 20;
 /// The books are saved when this much has changed, or after this many blocks.
 const DIRTY_BYTES: u64 = 96 << 20;
@@ -34,21 +38,24 @@ const MAX_ADVANCE_TIME: Duration = Duration::from_millis(200);
 /// Past this many blocks to run, another thread reads the next meanwhile.
 const FEW_BLOCKS: u64 = 4;
 
-/// A block, and the accounts that it shows to have changed.
-type Prepared = (LoggedBlock, Vec<(Key, usize)>);
+/// A block, its lines, and the accounts that those show to have changed.
+type Prepared = (LoggedBlock, Vec<Line>, Vec<(Key, usize)>);
 
-fn prepare(
-    blocks: &BlockStore,
-    height: Height,
-    state: &State,
-) -> Result<Option<Prepared>, IndexError> {
+fn prepare(blocks: &BlockStore, height: Height) -> Result<Option<Prepared>, IndexError> {
     let Lookup::Found(block) = blocks.block(height)? else { return Ok(None) };
-    let changed = changes(&block, state);
-    // One transaction may change a balance many times. Its place must be entered once, because the
-    // index counts entries to fill a page.
-    let places = changed.map(|(at, address, _)| (address, at)).unique();
-    let keys = places.map(|(address, at)| (Key::Account(address), at)).collect();
-    Ok(Some((block, keys)))
+    let lines = lines_of(&block);
+    let keys = keys_of(&lines);
+    Ok(Some((block, lines, keys)))
+}
+
+fn keys_of(lines: &[Line]) -> Vec<(Key, usize)> {
+    let of_line = |(ordinal, line): (usize, &Line)| {
+        // One transaction may change a balance many times. Its place must be entered once, because the
+        // index counts entries to fill a page.
+        let accounts = line.changes().into_iter().map(|it| it.0).sorted_unstable().dedup();
+        accounts.map(move |address| (Key::Account(address), ordinal))
+    };
+    lines.iter().enumerate().flat_map(of_line).collect()
 }
 
 pub(super) struct Replayer {
@@ -61,12 +68,14 @@ pub(super) struct Replayer {
     state: State,
     payments: Tree,
     index: Index,
+    lines: LineWriter,
 }
 
 impl Replayer {
     pub(super) fn open(
         states: Arc<dyn Disk>,
         hints: Arc<dyn Disk>,
+        lines: Arc<dyn Disk>,
         genesis: &Genesis,
     ) -> Result<Self, IndexError> {
         let store = Store::new(states, Options { cache_bytes: CACHE_BYTES, ..Options::default() })?;
@@ -96,6 +105,7 @@ impl Replayer {
             state,
             payments,
             index,
+            lines: LineWriter::open(lines, tip.height)?,
         })
     }
 
@@ -107,11 +117,10 @@ impl Replayer {
     ) -> Result<bool, IndexError> {
         self.check(blocks, target)?;
         let (start, from) = (Instant::now(), self.tip);
-        let state = self.state.clone();
         let heights =
             (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < MAX_ADVANCE_TIME);
         let mut prepared =
-            heights.map_while(move |height| prepare(blocks, Height(height), &state).transpose());
+            heights.map_while(move |height| prepare(blocks, Height(height)).transpose());
         if target.0 <= from.height.0 + FEW_BLOCKS {
             prepared.try_for_each(|it| self.enter(it?))?;
         } else {
@@ -144,10 +153,11 @@ impl Replayer {
     pub(super) fn statements(&self) -> Option<Statements> {
         let (payments, hints) = (self.payments.clone(), self.index.snapshot());
         let (height, state) = (self.tip.height, self.state.clone());
-        self.is_checked.then_some(Statements { height, state, payments, hints })
+        let (lines, lines_from) = (self.lines.disk.clone(), self.lines.kept_from());
+        self.is_checked.then_some(Statements { height, state, payments, hints, lines, lines_from })
     }
 
-    fn enter(&mut self, (logged, keys): Prepared) -> Result<(), IndexError> {
+    fn enter(&mut self, (logged, mut lines, mut keys): Prepared) -> Result<(), IndexError> {
         let height = logged.reference.height;
         if logged.block.parent != self.tip.hash {
             return Err(IndexError::Diverged(height));
@@ -158,8 +168,25 @@ impl Replayer {
             return Err(IndexError::Diverged(height));
         }
         self.note_payments(height, &outcome)?;
-        self.index.add_block(height, keys);
+        // An earlier state, such as one from before the block was prepared, may not know its price.
+        if let Some(line) = Line::income(&logged, &state) {
+            keys.push((Key::Account(self.ledger.genesis().fee_account), lines.len()));
+            lines.push(line);
+        }
         (self.tip, self.state, self.is_checked) = (logged.reference, state, true);
+        self.note_lines(logged.block.time, &lines, keys)
+    }
+
+    /// Ends the indexing of the tip.
+    fn note_lines(
+        &mut self,
+        time: Timestamp,
+        lines: &[Line],
+        keys: Vec<(Key, usize)>,
+    ) -> Result<(), IndexError> {
+        let height = self.tip.height;
+        self.lines.append((height, time), lines, &mut self.payments)?;
+        self.index.add_block(height, keys);
         self.index.maintain(height, &Ranges::default(), Height(1))?;
         if self.ledger.store().dirty_bytes() >= DIRTY_BYTES || height.0.is_multiple_of(SAVE_BLOCKS)
         {
@@ -185,6 +212,7 @@ impl Replayer {
     }
 
     fn save(&mut self) -> Result<(), IndexError> {
+        self.lines.save()?;
         self.index.flush(self.tip.height)?;
         self.payments.insert(TIP, encode(&self.tip))?;
         let store = self.ledger.store();

@@ -1,0 +1,304 @@
+//! What a history says of each receipt, kept so that a page need not read whole blocks.
+//!
+//! A block has one *line* for each receipt, and a last one for the fee account's income. Lines are
+//! appended in the order of the chain, in small groups, so indexing a transfer costs no scattered
+//! write. The tree of payments says where each group lies. A file holds the groups between two saves
+//! of that tree, and is synced before it, so the saved tree never names a group that is lost.
+//!
+//! Lines are as large as the blocks themselves, so only the latest files are kept. Older lines are
+//! made again from their blocks when a page needs them.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_api::{Change, Reason};
+use marrowgate_disk::{
+    Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter,
+};
+use marrowgate_ledger::{CallReceipt, Kind, Receipt, State, Status};
+use marrowgate_replica::LoggedBlock;
+use marrowgate_state::{Tree, Value};
+use marrowgate_types::{Action, Address, Amount, Height, Timestamp, TxId, encode};
+
+use super::entries::Moved;
+use crate::IndexError;
+use crate::index::Location;
+
+const FORMAT: Format = Format { magic: *b"mgil", version: 1 };
+/// A group of transfers is under 7 KB, which one read gives.
+const GROUP_LINES: usize = 64;
+
+/// This holds the lines of about 120 million transfers.
+const KEPT_BYTES: u64 = 12 << 30;
+
+/// Some consecutive lines of a block, and its time.
+pub(super) type Lines = (Timestamp, Vec<Line>);
+/// Makes all of a block's lines again.
+pub(super) type Recall<'a> = &'a dyn Fn(Height) -> Result<Lines, IndexError>;
+
+/// An amount that is stored without its leading zeros.
+#[derive(Clone, Copy)]
+pub(super) struct Short(pub(super) Amount);
+
+impl BorshSerialize for Short {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let length = 16 - self.0.0.leading_zeros() as u8 / 8;
+        length.serialize(writer)?;
+        writer.write_all(&self.0.0.to_le_bytes()[..length.into()])
+    }
+}
+
+impl BorshDeserialize for Short {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (length, mut bytes) = (u8::deserialize_reader(reader)?, [0; 16]);
+        reader.read_exact(bytes.get_mut(..length.into()).ok_or(io::ErrorKind::InvalidData)?)?;
+        Ok(Self(Amount(u128::from_le_bytes(bytes))))
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Line {
+    /// The transaction has not ended yet.
+    Open,
+    Ended {
+        id: TxId,
+        payer: Address,
+        fee: Short,
+        effect: Effect,
+        memo: Option<String>,
+    },
+    /// What reached the fee account in the block.
+    Income {
+        account: Address,
+        amount: Short,
+    },
+}
+
+/// What a transaction did to balances, besides its fee.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Effect {
+    /// `from` is left out if it paid the fee.
+    Transfer { from: Option<Address>, to: Address, amount: Short },
+    /// What a call moved is in the tree of payments.
+    Call { contract: Address },
+    /// Only a board's order moves anything: from whom, to whom and how much.
+    Other { taken_back: Vec<(Address, Address, Amount)> },
+}
+
+impl Line {
+    fn of(receipt: &Receipt, actions: &HashMap<TxId, &Action>) -> Self {
+        if !receipt.ended() {
+            return Self::Open;
+        }
+        let (id, payer) = (receipt.id, receipt.payer());
+        let is_paid = receipt.kind == Kind::Transfer && receipt.status == Status::Succeeded;
+        let transfer = actions.get(&id).filter(|_| is_paid);
+        let (effect, memo) = match (receipt.call(), transfer.and_then(|it| it.payment())) {
+            (Some(call), _) => (Effect::Call { contract: call.contract }, call.memo()),
+            (None, Some((to, amount))) => {
+                let (from, amount) =
+                    (Some(receipt.sender).filter(|&it| it != payer), Short(amount));
+                (Effect::Transfer { from, to, amount }, transfer.and_then(|it| it.memo()))
+            }
+            (None, None) => (Effect::Other { taken_back: receipt.taken_back().to_vec() }, None),
+        };
+        Self::Ended { id, payer, fee: Short(receipt.fee), effect, memo: memo.map(str::to_owned) }
+    }
+
+    /// A block's last line, if it paid any fees. `state` is no older than the block.
+    pub(super) fn income(block: &LoggedBlock, state: &State) -> Option<Self> {
+        let amount = income(block, state.epochs().at(block.reference.height).params.unit_price);
+        let account = state.ledger().genesis().fee_account;
+        (amount > Amount::ZERO).then_some(Self::Income { account, amount: Short(amount) })
+    }
+
+    /// The balances that it shows to have changed.
+    pub(super) fn changes(&self) -> Vec<(Address, Moved)> {
+        let mut changes = Vec::with_capacity(3);
+        let ends = |reason, from, to, amount| {
+            [
+                (from, (reason, Change::Out(amount), Some(to))),
+                (to, (reason, Change::In(amount), Some(from))),
+            ]
+        };
+        match *self {
+            Self::Open => {}
+            Self::Income { account, amount } => {
+                changes.push((account, (Reason::Fees, Change::In(amount.0), None)));
+            }
+            Self::Ended { payer, fee, ref effect, .. } => {
+                changes.push((payer, (Reason::Fee, Change::Out(fee.0), None)));
+                match *effect {
+                    Effect::Transfer { from, to, amount } => {
+                        changes.extend(ends(Reason::Transfer, from.unwrap_or(payer), to, amount.0));
+                    }
+                    Effect::Call { .. } => {}
+                    Effect::Other { ref taken_back } => {
+                        for &(from, to, amount) in taken_back {
+                            changes.extend(ends(Reason::TakenBack, from, to, amount));
+                        }
+                    }
+                }
+            }
+        }
+        changes.retain(|(_, moved)| moved.1.size() > Amount::ZERO);
+        changes
+    }
+}
+
+/// What reached the fee account in a block. A call pays for its size when a block first holds it,
+/// and for the rest when it ends.
+fn income(block: &LoggedBlock, unit_price: Amount) -> Amount {
+    let for_size = |receipt: &Receipt, call: &CallReceipt| {
+        unit_price.checked_times(receipt.units - call.used).expect("it has been paid")
+    };
+    let (mut income, mut calls) = (Amount::ZERO, HashMap::new());
+    for receipt in &block.outcome.receipts {
+        let call = receipt.call();
+        if receipt.ended() {
+            let is_old = |call: &&CallReceipt| call.held < block.reference.height;
+            income +=
+                receipt.fee - call.filter(is_old).map_or(Amount::ZERO, |it| for_size(receipt, it));
+            call.and_then(|_| calls.remove(&receipt.id));
+        } else if let Some(call) = call.filter(|call| call.held == block.reference.height) {
+            calls.insert(receipt.id, for_size(receipt, call));
+        }
+    }
+    income + calls.into_values().sum()
+}
+
+/// The lines of a block's receipts.
+pub(super) fn lines_of(block: &LoggedBlock) -> Vec<Line> {
+    let actions = block.transactions().map(|it| (it.id(), &it.body().action)).collect();
+    block.outcome.receipts.iter().map(|it| Line::of(it, &actions)).collect()
+}
+
+/// The key, in the tree of payments, of the group that holds `place`. No account's key is so short.
+fn group_key(place: Location) -> Vec<u8> {
+    let group = Location { ordinal: place.ordinal / GROUP_LINES, ..place };
+    [&b"lines"[..], &group.pack().to_be_bytes()].concat()
+}
+
+/// A file is named after its first block.
+fn file_name(first: Height) -> String {
+    format!("from-{:012}", first.0)
+}
+
+pub(super) struct LineWriter {
+    pub(super) disk: Arc<dyn Disk>,
+    /// The file of the blocks since the last save, once one of them has had a line.
+    file: Option<(Height, RecordWriter)>,
+    /// The sizes of the other files, by their first blocks.
+    saved: BTreeMap<Height, u64>,
+    pub(super) kept_bytes: u64,
+}
+
+impl LineWriter {
+    /// Drops the lines of the blocks after `tip`, which will be written again.
+    pub(super) fn open(disk: Arc<dyn Disk>, tip: Height) -> Result<Self, DiskError> {
+        let mut saved = BTreeMap::new();
+        for name in disk.list().map_err(DiskError::io("lines"))? {
+            match name.strip_prefix("from-").and_then(|it| it.parse().ok()).map(Height) {
+                Some(first) if first <= tip => {
+                    saved.insert(first, RecordReader::open(&*disk, &name, FORMAT)?.size()?);
+                }
+                _ => disk.remove(&name).map_err(DiskError::io(&name))?,
+            }
+        }
+        Ok(Self { disk, file: None, saved, kept_bytes: KEPT_BYTES })
+    }
+
+    /// The first block whose lines are kept.
+    pub(super) fn kept_from(&self) -> Height {
+        self.saved.keys().next().copied().unwrap_or(Height::ZERO)
+    }
+
+    /// Appends a block's lines, and notes in `payments` where they are.
+    pub(super) fn append(
+        &mut self,
+        (height, time): (Height, Timestamp),
+        lines: &[Line],
+        payments: &mut Tree,
+    ) -> Result<(), IndexError> {
+        if lines.is_empty() {
+            return Ok(());
+        }
+        let (first, file) = match &mut self.file {
+            Some(open) => open,
+            none => none.insert((
+                height,
+                RecordWriter::open(&*self.disk, &file_name(height), FORMAT, |_| {})?,
+            )),
+        };
+        let before = file.size();
+        let groups = (0..).step_by(GROUP_LINES).zip(lines.chunks(GROUP_LINES));
+        payments.update(groups.map(|(ordinal, group)| {
+            let at = file.append(&encode(&(time, group)));
+            (group_key(Location { height, ordinal }), Some(Value::new(encode(&(*first, at)))))
+        }))?;
+        // One large sync at the save would hold up the chain's own, which share the disk.
+        let is_due = before / PACED_SYNC_BYTES != file.size() / PACED_SYNC_BYTES;
+        Ok(if is_due { file.sync() } else { file.flush() }?)
+    }
+
+    /// Makes every line durable, and deletes the oldest files that do not fit.
+    pub(super) fn save(&mut self) -> Result<(), DiskError> {
+        let Some((first, mut file)) = self.file.take() else { return Ok(()) };
+        file.sync()?;
+        while self.saved.values().sum::<u64>() + file.size() > self.kept_bytes
+            && let Some((oldest, _)) = self.saved.pop_first()
+        {
+            let name = file_name(oldest);
+            self.disk.remove(&name).map_err(DiskError::io(&name))?;
+        }
+        self.saved.insert(first, file.size());
+        Ok(())
+    }
+}
+
+/// Reads lines. It keeps the last that it read, since an account's next line is often among them.
+pub(super) struct LineReader<'a> {
+    disk: &'a dyn Disk,
+    payments: &'a Tree,
+    recall: Recall<'a>,
+    /// Those lines, and the place of the first.
+    last: Option<(Location, Lines)>,
+}
+
+impl<'a> LineReader<'a> {
+    pub(super) fn new(disk: &'a dyn Disk, payments: &'a Tree, recall: Recall<'a>) -> Self {
+        Self { disk, payments, recall, last: None }
+    }
+
+    /// The line at `place` and its block's time. A hint may name a place that has none.
+    pub(super) fn at(&mut self, place: Location) -> Result<Option<(Timestamp, &Line)>, IndexError> {
+        if self.among_last(place).is_none() {
+            self.last = Some(match self.group(place)? {
+                Some(group) => (
+                    Location { ordinal: place.ordinal / GROUP_LINES * GROUP_LINES, ..place },
+                    group,
+                ),
+                None => (Location { ordinal: 0, ..place }, (self.recall)(place.height)?),
+            });
+        }
+        Ok(self.among_last(place))
+    }
+
+    fn among_last(&self, place: Location) -> Option<(Timestamp, &Line)> {
+        let (first, (time, lines)) = self.last.as_ref().filter(|it| it.0.height == place.height)?;
+        Some((*time, lines.get(place.ordinal.checked_sub(first.ordinal)?)?))
+    }
+
+    /// The group that holds `place`, if it is kept.
+    fn group(&self, place: Location) -> Result<Option<Lines>, IndexError> {
+        let Some(row) = self.payments.get(&group_key(place))? else { return Ok(None) };
+        let broken = |_| IndexError::Diverged(place.height);
+        let (first, at): (_, Position) = borsh::from_slice(&row.bytes).map_err(broken)?;
+        let Some(file) = RecordReader::find(self.disk, &file_name(first), FORMAT)? else {
+            return Ok(None);
+        };
+        borsh::from_slice(&file.read(at)?).map(Some).map_err(broken)
+    }
+}

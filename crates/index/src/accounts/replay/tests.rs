@@ -1,0 +1,173 @@
+//! The index by account, fed with the lines of made-up transfers, so that no chain has to run.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+
+use marrowgate_api::{Change, Reason};
+use marrowgate_disk::FsDisk;
+use marrowgate_types::{Address, Amount, Hash, Params, TxId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::accounts::lines::{Effect, Lines, Short};
+
+const ACCOUNTS: f64 = 400_000.0;
+
+struct Rig {
+    folder: tempfile::TempDir,
+    replayer: Replayer,
+    block_size: usize,
+    /// The latest transfers of some accounts, from the busiest to the idlest.
+    expected: BTreeMap<u32, VecDeque<(TxId, Change)>>,
+}
+
+fn account(rank: u32) -> Address {
+    Address(Hash::of(&rank.to_le_bytes()).0)
+}
+
+fn open(folder: &tempfile::TempDir) -> Replayer {
+    let genesis = Genesis {
+        name: "lines".into(),
+        time: Timestamp(0),
+        params: Params::default(),
+        fee_account: account(0),
+        producers: Vec::new(),
+        allocations: Vec::new(),
+    };
+    crate::accounts::open(folder.path(), &genesis, false).unwrap()
+}
+
+type Transfer = (TxId, u32, u32, Amount);
+
+/// A block's transfers. The account of rank n is 1/n as busy as the first.
+fn transfers(height: Height, count: usize) -> Vec<Transfer> {
+    let mut rng = ChaCha8Rng::seed_from_u64(height.0);
+    let all = std::iter::repeat_with(|| {
+        let [from, to] = [(); 2].map(|()| ACCOUNTS.powf(rng.random()) as u32);
+        (TxId(rng.random()), from, to, Amount(rng.random_range(1..1 << 32)))
+    });
+    all.filter(|it| it.1 != it.2).take(count).collect()
+}
+
+fn lines(transfers: Vec<Transfer>) -> Lines {
+    let line = |(id, from, to, amount)| {
+        let effect = Effect::Transfer { from: None, to: account(to), amount: Short(amount) };
+        Line::Ended { id, payer: account(from), fee: Short(Amount(43)), effect, memo: None }
+    };
+    (Timestamp(1), transfers.into_iter().map(line).collect())
+}
+
+impl Rig {
+    fn new(block_size: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let watched =
+            (0..100).map(|it| (ACCOUNTS.powf(f64::from(it) / 100.0) as u32, VecDeque::new()));
+        Self { replayer: open(&folder), folder, block_size, expected: watched.collect() }
+    }
+
+    fn block(&mut self) {
+        self.replayer.tip.height = self.replayer.tip.height.next();
+        let transfers = transfers(self.replayer.tip.height, self.block_size);
+        for &(id, from, to, amount) in &transfers {
+            for (rank, change) in [(from, Change::Out(amount)), (to, Change::In(amount))] {
+                if let Some(latest) = self.expected.get_mut(&rank) {
+                    latest.push_back((id, change));
+                    latest.drain(..latest.len().saturating_sub(100));
+                }
+            }
+        }
+        let (time, lines) = lines(transfers);
+        self.replayer.note_lines(time, &lines, keys_of(&lines)).unwrap();
+    }
+
+    /// An account's latest 100 transfers, and how many pages they took.
+    fn latest(&self, rank: u32) -> (Vec<(TxId, Change)>, usize) {
+        let (statements, address) = (self.replayer.statements().unwrap(), account(rank));
+        let (mut found, mut before, mut pages) = (Vec::new(), Some(u64::MAX), 0);
+        while let Some(end) = before.filter(|_| found.len() < 100) {
+            let (limit, read) = (100 - found.len(), Cell::new(0));
+            let recall = |height| {
+                assert!(height < statements.lines_from && read.replace(read.get() + 1) < 64);
+                Ok(lines(transfers(height, self.block_size)))
+            };
+            let (from, has_earlier) = statements.start_of_latest(address, end, limit).unwrap();
+            let (entries, _, more) =
+                statements.page_with(&recall, address, from..end, limit).unwrap();
+            assert!(!more);
+            let entries = entries.iter().filter(|it| it.reason == Reason::Transfer);
+            found.splice(..0, entries.map(|it| (it.transaction.unwrap(), it.amount)));
+            (before, pages) = (has_earlier.then_some(from), pages + 1);
+        }
+        (found, pages)
+    }
+
+    /// Gives how long each watched account's page took, the quickest first.
+    fn check(&self) -> Vec<Duration> {
+        let times = self.expected.iter().map(|(&rank, expected)| {
+            let start = Instant::now();
+            let ((found, _), time) = (self.latest(rank), start.elapsed());
+            assert_eq!(*expected, found, "the account of rank {rank}");
+            time
+        });
+        times.sorted().collect()
+    }
+
+    fn disk(&self, part: &str) -> FsDisk {
+        FsDisk::new(self.folder.path().join(part)).unwrap()
+    }
+}
+
+#[test]
+fn one_page_has_the_latest_100_however_many_blocks_they_are_in_and_a_restart_keeps_what_was_saved()
+{
+    let mut rig = Rig::new(150);
+    (0..300).for_each(|_| rig.block());
+    rig.replayer.save().unwrap();
+    let expected = rig.expected.clone();
+    (0..20).for_each(|_| rig.block());
+    rig.check();
+
+    drop(rig.replayer);
+    let mut rig = Rig { replayer: open(&rig.folder), expected, ..rig };
+    rig.replayer.is_checked = true;
+    rig.check();
+    (0..30).for_each(|_| rig.block());
+    rig.check();
+    assert!(rig.expected.keys().all(|&rank| rig.latest(rank).1 == 1));
+}
+
+#[test]
+fn lines_that_no_longer_fit_are_deleted_and_then_come_from_a_bounded_number_of_blocks() {
+    let mut rig = Rig::new(150);
+    rig.replayer.lines.kept_bytes = 2 << 20;
+    for _ in 0..16 {
+        (0..50).for_each(|_| rig.block());
+        rig.replayer.save().unwrap();
+    }
+    assert_eq!(rig.disk("lines").list().unwrap().len(), 2);
+    rig.check();
+    assert!(rig.expected.keys().any(|&rank| rig.latest(rank).1 == 2));
+}
+
+#[test]
+#[ignore = "a measurement, which writes 120 MB for each of $MILLIONS of transfers"]
+fn time_the_latest_100_entries() {
+    let millions: usize = std::env::var("MILLIONS").map_or(1, |it| it.parse().unwrap());
+    let (mut rig, start) = (Rig::new(4_000), Instant::now());
+    (0..millions * 250).for_each(|_| rig.block());
+    println!("made and indexed in {:?}", start.elapsed());
+    rig.replayer.lines.save().unwrap();
+    for is_cold in [true, false, true, false, true, false] {
+        for part in ["lines", "index", "state"].into_iter().filter(|_| is_cold) {
+            let (disk, mut bytes) = (rig.disk(part), 0);
+            for file in disk.list().unwrap().iter().filter_map(|it| disk.find(it).unwrap()) {
+                file.forget(0..file.size().unwrap());
+                bytes += file.size().unwrap();
+            }
+            print!("{part}: {bytes} bytes. ");
+        }
+        let times = rig.check();
+        println!("cold: {is_cold}, median {:?}, worst {:?}", times[times.len() / 2], times.last());
+    }
+}
