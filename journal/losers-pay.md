@@ -33,15 +33,36 @@ Three places took a receipt to mean "used its nonce": the index by nonce, the au
 
 ## What is left
 
-**A sender who has nothing pays nothing.** A node acknowledges on the balance that it sees. A transfer through another node can empty the key first, and the block must still hold what was acknowledged.
-`known-bugs/run core/emptied_key` shows it. It needs no rival and no cancel, and was there before.
+**A sender who has nothing pays nothing.** A node acknowledges on the balance that it sees, and a block must then hold what it acknowledged. No fix keeps all three of these, which every release has promised:
 
-| Idea | Why it was not taken |
-| --- | --- |
-| charge all sizes at the start of a block | the sender aims the transfer at the block before |
-| record a debt | the sender abandons the key |
-| the leader leaves out what cannot pay | blocks name whole batches, and it ends the promise that an acknowledged transaction reaches a block |
-| a large transaction needs a deposit that takes some blocks to withdraw | this works, but every deployment and import would need a step before it. It fits best with sponsors, whose money is set aside anyway |
+1. Any current node acknowledges a transaction that the sender's balance covers. The sender takes no step beforehand, and the node asks no other.
+2. What a node has acknowledged reaches a block, even if its sender has since run out of money.
+3. Only the sender, or their sponsor, pays for a transaction.
+
+Take a key that holds the fee of one transaction, and send a different transaction to each of two nodes at the same moment. Each node sees just what it would see if the other transaction did not exist,
+so by (1) both acknowledge. By (2) blocks hold both. By (3) there is one fee to pay for the two. The argument uses no rule of the ledger, so no order of charging, no debt and no record in the state can change it.
+With *n* nodes the sender pays for one part in *n*.
+
+If one of the two moves the key's money away, the sender pays almost nothing. A rule of the ledger could stop that only by holding back or undoing a transfer that, in its own block, looks like any honest one.
+
+| Case | Blocks carried | It paid |
+| --- | --- | --- |
+| `core/one_balance_at_every_node`: 30 calls of 64 KiB at each of four producers, and no money moved | 1,972,200 units | 493,200, which is a quarter |
+| the same with `--small`, for plain transfers | 5,160 units | 1,290, which is a quarter |
+| `core/emptied_key_fills_blocks` | 3 MB | 57 |
+
+So a fix must give up one of the three. None of these was built, and their costs are only reasoned.
+
+| Design | Gives up | Cost, or what it leaves open |
+| --- | --- | --- |
+| Charge all sizes at the start of a block, and count other nodes' batches at admission | nothing | It would pass the last case as that is written, and fix nothing. The sender gives the transfer to the leader just before a block, and the calls to another node. The first two cases stay as they are. |
+| Record a debt | nothing | The sender abandons the key. |
+| A deposit that takes some blocks to withdraw | (1) | It stops the emptying, but every node still counts the same deposit. It was first thought to be a whole fix. If only large transactions need it, small ones take the room. |
+| A deposit that names the one node that may count it | (1) | This works while that node gets its transactions into blocks before a withdrawal ends. But every sender needs a step beforehand, and cannot move to another node when theirs fails. |
+| Acknowledge only once a block has set the fee aside | (1) | Every submission takes a block longer, and none is taken in a halt. The requests to set fees aside take room themselves. |
+| Ration the keys that a node has never seen pay | (1) | It bounds the free room, but a stranger can then use the ration up for nothing, and keep newcomers out. |
+| The leader leaves out what cannot pay, and nodes drop it | (2) | This works, and is what most chains do. Blocks name whole batches and are run after they are proposed, so both would change. A dropped transaction never ends, and can still be paid when money arrives. |
+| Take the fee from whoever was paid by the key, or from the producer | (3) | A final payment could shrink, or a stranger could drain a producer. |
 
 Small losers and copies are free too, within the bounds that [the limits](../docs/limits.md#what-has-no-bound) give.
 
@@ -62,4 +83,4 @@ It compared each status on all five nodes, and the fees with the change in the b
 
 The account's history added up to its balance, and the audit found no violation. Floods of cancels were not tried.
 
-It agrees that a cut-off cancel cannot be made to win (F280). It does not count the emptied key among what no design can fix, since the deposit above would. That loses no data and gives no wrong answer, and stays a known issue.
+It agrees that a cut-off cancel cannot be made to win (F280). It did not count the emptied key among what no design can fix, since a deposit would stop that. It had not seen the argument above, which nobody but its author has checked yet. Free room loses no data and gives no wrong answer, and stays a known issue.
