@@ -58,6 +58,11 @@ impl Bill {
                 units = if world.is_free(body.sender, step)? { Units::ZERO } else { units };
                 Some(Amount::ZERO)
             }
+            // The board decides what the sponsor pays, so it could otherwise silence a member with no coins.
+            Action::Keys(KeyChange::Object) if world.faces_replacement(body.sender, now)? => {
+                units = Units::ZERO;
+                Some(Amount::ZERO)
+            }
             // These make a row.
             Action::Keys(KeyChange::Claim { .. } | KeyChange::Add { .. })
             | Action::Guard { .. } => {

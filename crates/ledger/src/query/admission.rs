@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use marrowgate_types::{
-    Action, Address, Amount, BadChange, ChainId, MAX_CODE_BYTES, Nonce, Timestamp, Transaction,
+    Action, Address, Amount, BadChange, ChainId, KeyChange, MAX_CODE_BYTES, Nonce, Timestamp,
+    Transaction, Units,
 };
 
 use crate::engine::bill::Bill;
@@ -176,6 +177,11 @@ impl Admission {
                 Ok(_) if reserved >= MAX_PENDING_STEPS => Err(Refusal::StepsPending),
                 Ok(_) => Ok(Amount(1)),
             });
+        }
+        if matches!(body.action, Action::Keys(KeyChange::Object)) && bill.units == Units::ZERO {
+            // Only one objection is free, so no balance stands behind a second.
+            let is_alone = reserved == Amount::ZERO;
+            return Ok(is_alone.then_some(Amount(1)).ok_or(Refusal::StepsPending));
         }
         let Some(mut debits) = bill.debits else { return Ok(Err(Refusal::AmountOverflow)) };
         if gets_no_refund {

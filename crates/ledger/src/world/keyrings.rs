@@ -108,6 +108,12 @@ impl World {
         Ok(self.keyrings.slot(account.0)?.get_or_insert_default())
     }
 
+    /// Whether the board's replacement of the account's keys is waiting at `now`.
+    pub(crate) fn faces_replacement(&mut self, account: Address, now: Timestamp) -> Result<bool> {
+        let ring = self.keyring(account, now)?;
+        Ok(ring.is_some_and(|ring| ring.waiting.iter().any(|it| it.dropped_by.is_none())))
+    }
+
     /// The most that an account's sponsor would pay for it at `now`.
     pub(crate) fn sponsorship(&mut self, account: Address, now: Timestamp) -> Result<Amount> {
         let allowance = self.guardians.allowance(account, &self.charter.params)?.amount;

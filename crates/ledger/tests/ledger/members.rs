@@ -275,6 +275,25 @@ fn the_board_replaces_a_lost_key_after_the_delay_unless_the_member_objects() {
 }
 
 #[test]
+fn a_member_with_no_coins_and_no_sponsor_objects_once_for_nothing() {
+    let mut coop = Coop::new();
+    coop.claim(1, key(1));
+    succeeded(&coop.order(Order::EmptySponsor { to: bob() }));
+    succeeded(&coop.order(Order::ReplaceKeys { member: 1, key: key(5) }));
+    let object = Action::Keys(KeyChange::Object);
+    let body = coop.chain.transaction(coop.account(1), object.clone()).body().clone();
+    let one = Transaction::new(Body { key: Some(key(1)), ..body }, Signature::ZERO).unwrap();
+    let mut admission = Admission::new(coop.chain.state());
+    let reserved = admission.admit(&one, coop.later(0), Amount::ZERO).unwrap().unwrap();
+    assert!(admission.admit(&one, coop.later(0), reserved).unwrap().is_err());
+
+    succeeded(&coop.act(1, key(1), object.clone()));
+    assert!(matches!(cause(&coop.act(1, key(1), object)), Cause::CannotPay { .. }));
+    coop.pass(1);
+    assert_eq!(coop.keys(1), [key(1)]);
+}
+
+#[test]
 fn a_halt_does_not_use_up_the_time_for_objecting() {
     let mut coop = Coop::new();
     coop.claim(1, key(1));
