@@ -90,8 +90,34 @@ A payment's nonce is a hash of the terms in its link. So pressing twice, reloadi
 
 The two rows end at different moments, so the gain is less than they suggest. Chromium's throttle does not delay the handshakes, which a real link would add: about 0.3 s.
 
-## A miss: the latest entries
+## What a trial from the docs changed
 
-The index by account keeps only where each entry is, and reads the block for the rest. Halving finds the latest 100 in about 5 ms, but each block of 4,000 transactions then costs 2.5 ms.
-100 entries in 32 to 40 such blocks took 75 to 132 ms among 500,000 transactions, where the target was 50 ms among 100 million. The profile is flat: unpacking, hashing ids, and a map of the block's transfers.
-Reading one batch would help only while the block is in the log. Keeping whole entries in the index would meet the target, at two scattered writes for each transfer. Neither was built.
+| Found | Now | Why this way |
+| --- | --- | --- |
+| Two joiners who awaited approval together got one account | The planner skips the accounts of pending proposals, and gives an id its pending account again | Skipping alone would give a second officer, who runs the same command, another proposal. A proposal that lapses leaves a gap in the numbers. |
+| The board could silence a member with no coins, by stopping the sponsor | An objection is free while the board's replacement waits | The board has paid for each replacement, and an objection ends it. A node takes one such objection at a time from an account. |
+| `transfer --id` printed one of its two fees | It prints both, and a member's account pays only one | The second transaction exists for the commands of earlier releases, which cannot sign for such an account. |
+
+## The latest entries
+
+The target is an account's latest 100 entries in 50 ms, among 100 million transactions. The index by account kept only where each entry is, and read the block for the rest.
+Each block of 4,000 transactions cost 2.5 ms, so 100 entries in 32 to 40 blocks took 75 to 132 ms among 500,000 transactions. The profile was flat: unpacking, hashing ids, and a map of the block's transfers.
+
+| Option | Outcome |
+| --- | --- |
+| Read one batch of the block | Not built. It helps only while the block is in the log. |
+| Keep whole entries under each account | Not built. A page is one short read, but each transfer is two scattered writes and is stored twice. |
+| Append one *line* for each receipt, in groups of 64, and let the hints point at those | Built first, and measured below. A line takes 107 bytes, of which 96 are an id and two addresses. So an archive would grow by 37 GB a day at 2,000 transactions a second, against an aim of 20. |
+| **The same, keeping only the latest 12 GiB** | Chosen. Older lines are made again from their blocks, by the same function. What grows for good is the rows that locate the groups, at 0.7 bytes a transaction. |
+
+The halving that finds the start of a page now stops as soon as exactly one page follows, where it used to run through every bit of the cursor. Its gain was not measured by itself.
+
+`MILLIONS=100 cargo test -p marrowgate-index time_the_latest -- --ignored --nocapture` feeds the index 100 million made-up transfers among 400,000 accounts, whose activity follows Zipf's law, in blocks of 4,000.
+It then reads and checks the pages of accounts from the busiest to the idlest. No ledger and no HTTP are in that time. Making and indexing them took 92 s, and left 10.7 GB of lines and 0.85 GB of hints.
+
+| Three passes, on the busy machine | Median, ms | Worst, ms |
+| --- | --- | --- |
+| in the page cache | 5.0; 7.6; 5.0 | 13.6; 15.1; 11.9 |
+| after the files were dropped from it, though the virtual disk's host may have had them | 25.0; 24.0; 22.1 | 42.7; 43.9; 40.6 |
+
+A cold page makes 100 reads one after another, so a disk that takes over 0.4 ms for each would miss the target.

@@ -13,8 +13,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use marrowgate_client::api::{Bytes, CallRequest, ErrorCode, Level, TransactionInfo, TxStatus};
-use marrowgate_client::{Client, Error, Signer, Wait, with_margin};
-use marrowgate_types::{Action, Amount, Call, Height, Params, Transaction, TxId, Units};
+use marrowgate_client::{Client, Error, Signer, Wait, most_fees, with_margin};
+use marrowgate_types::{
+    Action, Amount, Call, Height, NONCE_WORD_UNITS, Params, Transaction, TxId, Units,
+};
 use serde_json::Value;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
@@ -209,7 +211,9 @@ impl<'a> Session<'a> {
                 if balance == Amount::ZERO && self.global.account.is_none() {
                     eprintln!("if this key is one of a member's account, name that with --account");
                 }
-                Err(error).context(format!("{address} has too few coins ({coins}) to pay for this"))
+                let why = self.why_unsponsored(&transaction).await.unwrap_or_default();
+                Err(error)
+                    .context(format!("{why}{address} has too few coins ({coins}) to pay for this"))
             }
             Err(error @ Error::OutcomeUnknown { .. }) => {
                 // Cancelling a cancel would let its target through.
@@ -225,6 +229,30 @@ impl<'a> Session<'a> {
             }
             followed => Ok(followed?),
         }
+    }
+
+    /// The start of a sentence on why a member's sponsor does not pay this transaction's fees.
+    async fn why_unsponsored(&self, transaction: &Transaction) -> Option<String> {
+        let (client, account) = (self.client.at(Level::Confirmed), self.signer.address());
+        account.as_member()?;
+        let keys = client.account_keys(account, None).await.ok()?;
+        let fees = most_fees(transaction, self.params.unit_price, NONCE_WORD_UNITS)?;
+        let guardian =
+            client.guardian(keys.guardian.filter(|_| fees > keys.sponsorship)?).await.ok()?;
+        let held = client.account(guardian.sponsor).await.ok()?.balance;
+        let coins = |amount: Amount| amount.to_coins(self.params.decimals);
+        let period = humantime::format_duration(Duration::from_millis(guardian.period_ms));
+        Some(match held == keys.sponsorship {
+            true => format!(
+                "the cooperative's sponsor has only {} left for fees, so ask the board to add to it. Without it, ",
+                coins(held)
+            ),
+            false => format!(
+                "only {} is left of this member's allowance for fees, which is {} in {period}. Without it, ",
+                coins(keys.sponsorship),
+                coins(guardian.allowance)
+            ),
+        })
     }
 
     /// Follows a transaction that a block already holds, as far as `--wait` says.

@@ -23,21 +23,32 @@ fn cost(
     nonce_units: Units,
     sponsorship: Amount,
 ) -> Option<Amount> {
-    let body = transaction.body();
-    let prepaid = match body.action.call() {
+    let fees =
+        Some(most_fees(transaction, unit_price, nonce_units)?).filter(|&fees| fees > sponsorship);
+    fees.unwrap_or_default().checked_add(transaction.body().action.value())
+}
+
+/// A transaction's fees, a call's prepaid units included, if its nonce costs `nonce_units`.
+pub fn most_fees(
+    transaction: &Transaction,
+    unit_price: Amount,
+    nonce_units: Units,
+) -> Option<Amount> {
+    let prepaid = match transaction.body().action.call() {
         Some(call) => unit_price.checked_add(call.tip)?.checked_times(call.max_units)?,
         None => Amount::ZERO,
     };
-    let for_size = unit_price.checked_times(transaction.size_units() + nonce_units)?;
-    let fees = Some(for_size.checked_add(prepaid)?).filter(|&fees| fees > sponsorship);
-    fees.unwrap_or_default().checked_add(body.action.value())
+    unit_price.checked_times(transaction.size_units() + nonce_units)?.checked_add(prepaid)
 }
 
 impl Client {
     /// Why `transaction` need not be sent, if a current node shows that its sender is short.
     pub(crate) async fn shortage(&self, transaction: &Transaction) -> Option<Problem> {
-        // A cancel may be paid from what it frees, and a step towards a change is free.
-        if matches!(transaction.body().action, Action::Cancel { .. } | Action::Change(_)) {
+        // A cancel may be paid from what it frees, a step towards a change is free, and an objection may be.
+        if matches!(
+            transaction.body().action,
+            Action::Cancel { .. } | Action::Change(_) | Action::Keys(KeyChange::Object)
+        ) {
             return None;
         }
         let once = self.at(Level::Confirmed).allow_stale().with_patience(Duration::ZERO);

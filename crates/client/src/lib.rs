@@ -34,6 +34,7 @@ mod wait;
 pub use client::Client;
 pub use error::{Error, Result};
 pub use events::Events;
+pub use funds::most_fees;
 pub use marrowgate_api as api;
 pub use members::{BadLink, Invitation};
 pub use proof::{VerifiedBalance, verify_balance};

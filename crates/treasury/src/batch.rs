@@ -8,18 +8,18 @@ use futures_util::future::try_join_all;
 use marrowgate_treasury_types::MAX_PIECE_BYTES;
 use marrowgate_types::{Address, Call, Hash, encode};
 
-use crate::accounts::{give_accounts, lacks_address};
+use crate::accounts::lacks_address;
 use crate::reader::ATTEMPTS;
 use crate::sheet::changes::{RowWish, Wished};
 use crate::sheet::{BadRows, Mistake};
 use crate::{
     BadMembers, Batch, Cause, Change, Difference, Digest, Error, Former, ImportPlan,
-    MAX_BATCH_CHANGES, Member, Piece, Reader, Register, Replaced, Sender, Totals, Treasury,
-    UNSTATED, check_payable,
+    MAX_BATCH_CHANGES, Member, NewAccounts, Piece, Reader, Register, Replaced, Sender, Totals,
+    Treasury, UNSTATED, check_payable,
 };
 
 /// How many ids, or addresses, one view looks up.
-const NAMES_PER_VIEW: usize = 500;
+pub(crate) const NAMES_PER_VIEW: usize = 500;
 
 /// An import's changes as the pieces of a batch.
 #[derive(Debug, Clone)]
@@ -93,9 +93,11 @@ pub async fn plan_changes(
     let (register, totals) = read_excerpt(reader, &ids, &addresses).await?;
     let sheet = apply(&register, wished)?;
     check_joiners(reader, &register, wished).await?;
-    let Treasury { fund, register: guardian, .. } = reader.treasury();
-    let lowest = if sheet.iter().any(lacks_address) { reader.next_account().await? } else { 0 };
-    let sheet = give_accounts(guardian, &register, &sheet, lowest)?;
+    let fund = reader.treasury().fund;
+    let sheet = match sheet.iter().any(lacks_address) {
+        true => NewAccounts::read(reader).await?.give(&register, &sheet)?,
+        false => sheet,
+    };
     check_payable(reader.client(), &sheet).await?;
     if let Some(Member { id, .. }) = sheet.iter().find(|row| row.address == fund) {
         return Err(BadMembers::Strands { id: id.clone(), what: "the treasury's own" }.into());
@@ -182,7 +184,7 @@ fn apply(register: &Register, wished: &[Wished]) -> Result<Vec<Member>, Error> {
 }
 
 /// What one revision of the register holds on these ids and addresses, and its totals.
-async fn read_excerpt(
+pub(crate) async fn read_excerpt(
     reader: &Reader,
     ids: &[&str],
     addresses: &[Address],

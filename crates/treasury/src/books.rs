@@ -13,6 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::api::{AccountEntry, Change, Level, Reason};
 use marrowgate_types::{Address, Amount, Height, Timestamp, TxId};
 
+use crate::batch::NAMES_PER_VIEW;
 use crate::{Error, Particulars, Payment, PaymentKind, Reader};
 
 /// The columns, as [`Line::cells`] fills them.
@@ -199,7 +200,27 @@ impl Books {
         let now = client.block(height).await?.time;
         books.period.to = Some(period.to.map_or(now, |to| to.min(now)));
         books.name_payments(&reader).await?;
+        books.name_taken_back(&reader).await?;
         Ok(books)
+    }
+
+    /// Gives money that came from an unclaimed account the id of its member as a reference.
+    async fn name_taken_back(&mut self, reader: &Reader) -> Result<(), Error> {
+        let entries = self.lines.iter_mut().map(|line| &mut line.entry);
+        let mut entries = Vec::from_iter(entries.filter(|it| it.reason == Reason::TakenBack));
+        for entries in entries.chunks_mut(NAMES_PER_VIEW) {
+            let accounts = Vec::from_iter(entries.iter().filter_map(|it| it.counterparty));
+            let known = reader.excerpt(&[], &accounts).await?;
+            let former = known.former.into_iter().map(|it| (it.address, it.id));
+            let ids: HashMap<_, _> =
+                former.chain(known.members.into_iter().map(|it| (it.address, it.id))).collect();
+            for entry in entries {
+                let id = entry.counterparty.and_then(|it| ids.get(&it));
+                entry.memo =
+                    Some(id.map_or("taken back".into(), |id| format!("taken back from {id}")));
+            }
+        }
+        Ok(())
     }
 
     async fn name_payments(&mut self, reader: &Reader) -> Result<(), Error> {

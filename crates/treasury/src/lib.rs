@@ -19,6 +19,7 @@ mod import;
 mod list;
 pub mod load;
 mod merkle;
+mod new_accounts;
 mod packing;
 mod plan;
 mod reader;
@@ -55,6 +56,7 @@ pub use marrowgate_treasury_types::{
     Upload, Who, check_label, check_name, check_new_name, check_title, likeness, share_of,
     spaced_skeleton,
 };
+pub use new_accounts::NewAccounts;
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
 pub use retirement::Replaced;

@@ -166,6 +166,7 @@ impl Session<'_> {
 
     /// A transfer leaves its mark to a stub if it can. It is then the very transaction that every
     /// release signs for this name, and one that is not upgraded yet does not call it another's.
+    /// No such release signs for a member's account, which is therefore spared the stub's fee.
     async fn sign_named(
         &self,
         name: &str,
@@ -173,7 +174,9 @@ impl Session<'_> {
         action: Action,
     ) -> anyhow::Result<Transaction> {
         let mark = mark_of(name);
-        if let Action::Transfer { amount, .. } = action {
+        if let Action::Transfer { amount, .. } = action
+            && self.signer.address().as_member().is_none()
+        {
             let plain = self.signer.sign_with(nonce, action.clone())?;
             let stub = self.signer.sign_until(beside(nonce), Some(mark), self.stub_action())?;
             if !self.lacks(amount, plain.size_units() + stub.size_units()).await
@@ -309,6 +312,22 @@ impl Session<'_> {
         let used = self.client.nonce_use(self.signer.address(), beside(nonce)).await?;
         let NonceUse::By(user) = used else { return Ok(None) };
         Ok(self.message_in(&self.body_of(name, &user).await?))
+    }
+
+    /// What the stub beside a named payment has cost, if it has one that a node shows to have ended.
+    pub(super) async fn fee_of_stub(
+        &self,
+        name: &str,
+        payment: &TransactionInfo,
+    ) -> Option<Amount> {
+        let mark = Some(mark_of(name));
+        let id = self.signer.sign_until(beside(payment.nonce), mark, self.stub_action()).ok()?.id();
+        let client = self.client.at(Level::Confirmed).allow_stale();
+        let mut stub = timeout(MARK_TIME, client.transaction(id)).await.ok()?.ok()??;
+        if !stub.status.has_ended() {
+            stub = timeout(MARK_TIME, self.follow(id, None, Until::Confirmed)).await.ok()?.ok()?;
+        }
+        Some(stub.fee)
     }
 
     fn stub_action(&self) -> Action {

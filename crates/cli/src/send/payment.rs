@@ -87,6 +87,7 @@ impl Session<'_> {
         terms: Action,
         complete: impl AsyncFnOnce(Action) -> anyhow::Result<Action>,
     ) -> anyhow::Result<()> {
+        let may_have_stub = id.is_some() && matches!(terms, Action::Transfer { .. });
         let (name, (info, sent_before)) = match id {
             Some(name) => {
                 self.take_over_note(words, &name).await?;
@@ -101,11 +102,19 @@ impl Session<'_> {
             }
         };
         let mut text = show::transaction(&info, self.params.decimals);
+        let name_fee = match may_have_stub && info.status.has_ended() {
+            true => self.fee_of_stub(&name, &info).await,
+            false => None,
+        };
+        if let Some(fee) = name_fee {
+            let [fee, total] = [fee, fee + info.fee].map(|it| it.to_coins(self.params.decimals));
+            text.add("name's fee", format_args!("{fee} to record the name, so {total} in all"));
+        }
         text.add("name", &name).add_each("title", &title).add_each(
             "sent before",
             sent_before.then_some("this is an earlier command's payment, and no new one was made"),
         );
-        let extra = json!({ "name": name, "title": title, "sent_before": sent_before });
+        let extra = json!({ "name": name, "name_fee": name_fee, "title": title, "sent_before": sent_before });
         self.report_as(&info, extra, text)
     }
 

@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_treasury::{Ballot, Dividend, Payment, Tally, load};
-use marrowgate_types::{Action, Amount, encode};
+use marrowgate_types::{Action, Address, Amount, encode};
 
 use crate::chain::*;
 
@@ -50,6 +50,23 @@ fn four_hundred_thousand_members_are_paid_at_once_and_their_votes_tallied() {
     let receipt = chain.call(ANN, treasury.tally("b", COUNT));
     assert_eq!(output::<Tally>(&receipt), expected);
     assert!(receipt.call().unwrap().steps > 100);
+}
+
+#[test]
+fn a_dividend_to_four_hundred_thousand_members_with_no_keys_costs_as_much() {
+    let mut members = members(COUNT, 8);
+    let sponsor = Address::of_member(Address([9; 32]), 0);
+    members.iter_mut().zip(1..).for_each(|(it, number)| it.address = sponsor.with_number(number));
+    let (mut chain, amount) = (Chain::with(&members), Amount(10u128.pow(30)));
+    let receipt = chain.call(ANN, chain.treasury.dividend("d", amount, COUNT));
+    let (units, total) = (receipt.call().unwrap().used.0, total_shares(&members));
+    assert!((2_700_000..=3_300_000).contains(&units), "{units} units");
+    for member in &members {
+        assert_eq!(
+            chain.sandbox.balance(member.address),
+            exact_share(amount, member.shares, total)
+        );
+    }
 }
 
 #[test]

@@ -193,7 +193,17 @@ pub(super) async fn take_back(args: TakeBack, global: &Global) -> anyhow::Result
             _ if claimed.binary_search(&number).is_ok() => "has been claimed".into(),
             None => "has had no invitation that could expire: invite them first".into(),
             Some(last) if last.expires >= board.now => {
-                format!("has an invitation that works until {}", show::time(last.expires))
+                let (account, end) =
+                    (Address::of_member(register, number), show::time(last.expires));
+                match args.all
+                    || client.account_keys(account, Some(last.inviter)).await?.denial.is_none()
+                {
+                    true => format!("has an invitation that works until {end}"),
+                    false => format!(
+                        "had an invitation that was voided. The member still has until {end}, when \
+                         it would have expired, to ask for another"
+                    ),
+                }
             }
             Some(last) => {
                 due.push((last.inviter, number));

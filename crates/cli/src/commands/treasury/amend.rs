@@ -2,7 +2,7 @@
 
 use anyhow::{bail, ensure};
 use marrowgate_treasury::{
-    Cause, Change, NEW_ACCOUNT, Officers, RegisterAction, Who, account_number, strands,
+    Cause, Change, NEW_ACCOUNT, NewAccounts, Officers, RegisterAction, Who, account_number, strands,
 };
 use marrowgate_types::Address;
 
@@ -106,9 +106,16 @@ async fn new_account(desk: &Desk<'_>, id: &str) -> anyhow::Result<Address> {
         && account_number(register, member.address).is_some()
         && desk.books.client.account_keys(member.address, None).await?.keys.is_empty()
     {
+        eprintln!(
+            "this member keeps their account, {}, because it has never been claimed. Any links to \
+             it still work: `marrowgate treasury void` stops them, and `invite` makes a new one",
+            member.address
+        );
         return Ok(member.address);
     }
-    Ok(Address::of_member(register, reader.next_account().await?))
+    let address = NewAccounts::read(reader).await?.for_member(id);
+    eprintln!("the new account is {address}. `marrowgate treasury invite` makes its link");
+    Ok(address)
 }
 
 pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
@@ -116,7 +123,6 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
     let (reader, id, mut address) = (&desk.books.reader, args.member, args.address);
     if address == NEW_ACCOUNT {
         address = new_account(&desk, &id).await?;
-        eprintln!("the new account is {address}. `marrowgate treasury invite` makes its link");
     }
     if let Some(what) = strands(&desk.books.client, address).await? {
         bail!("nothing was sent: {address} is {what}, and money that is paid to it is stranded");
@@ -140,7 +146,9 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
         _ => Change::Move { id, address },
     };
     changes::put(&desk, &RegisterAction::Amend(vec![change]), |_| ()).await?;
-    eprintln!("put the new address in your sheet too: `import` refuses the old one after a move");
+    eprintln!(
+        "put the new address in your sheet too, if that has the old one: `import` refuses the old one after a move"
+    );
     old_keys.check_again(&desk.books).await
 }
 

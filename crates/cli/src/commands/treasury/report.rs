@@ -1,10 +1,12 @@
 //! `show` and `statement`: a treasury as an officer sees it, and as a member does.
 
 use anyhow::{Context, bail, ensure};
+use marrowgate_client::api::{Change, Reason};
 use marrowgate_treasury::{
     Cause, Former, Identity, Member, Payment, Reader, Row, Standing, StatementLine, Who,
+    account_number,
 };
-use marrowgate_types::{Amount, Timestamp};
+use marrowgate_types::{Address, Amount, Timestamp};
 use serde_json::{Value, json};
 
 use super::books::{Books, ReadArgs};
@@ -118,6 +120,9 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         notes.add("total_shares", books.reader.summary().await?.total_shares.to_string());
     }
     let (dividends, unknown_dividends) = add_dividends(&books, &who, &mut notes).await?;
+    if let Some(member) = member {
+        add_taken_back(&books, member.address, &mut notes).await?;
+    }
     let (ballots, unknown_ballots) = add_ballots(&books, &who, &mut notes).await?;
     let unknown = unknown_dividends.len() + unknown_ballots.len();
     if unknown > 0 {
@@ -221,6 +226,39 @@ async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::R
     let count = dividends.len() + lists.len();
     notes.json.extend([("dividends".into(), dividends.into()), ("lists".into(), lists.into())]);
     Ok((count, unknown))
+}
+
+/// What the board has taken back from an account while it was unclaimed. Only an archive knows that.
+async fn add_taken_back(books: &Books, account: Address, notes: &mut Notes) -> anyhow::Result<()> {
+    let (client, register) = (&books.client, books.reader.treasury().register);
+    let Some(number) = account_number(register, account) else { return Ok(()) };
+    let now = client.guardian(register).await?.time;
+    if !client.invitations(register).await?.iter().any(|it| it.covers(number) && it.expires < now) {
+        return Ok(());
+    }
+    let entries = match client.entries_between(account, Timestamp(0)..=now).await {
+        Ok((entries, _)) => entries,
+        Err(error) => {
+            notes
+                .text
+                .add("taken back", format_args!("it is unknown whether anything was: {error}"));
+            notes.json.insert("taken_back".into(), Value::Null);
+            return Ok(());
+        }
+    };
+    let mut lines = Vec::new();
+    for entry in entries.iter().filter(|it| it.reason == Reason::TakenBack) {
+        let Change::Out(amount) = entry.amount else { continue };
+        let (coins, time) = (books.coins(amount), show::time(entry.time));
+        notes
+            .text
+            .add("taken back", format_args!("{coins} at {time}, as the account was not claimed"));
+        lines.push(
+            json!({ "amount": amount, "time": entry.time, "transaction": entry.transaction }),
+        );
+    }
+    notes.json.insert("taken_back".into(), lines.into());
+    Ok(())
 }
 
 async fn add_ballots(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Result<Parts> {

@@ -151,6 +151,7 @@ fn a_board_of_two_invites_voids_and_takes_back_only_what_was_never_claimed() {
     office.refuses("member", &coop.words("void", "004"), "only an officer");
     assert_eq!(second()["decision"], "done");
     office.run("phone", &claim(&links, "003"));
+    office.refuses("ann", &coop.words("take-back", "004"), "works until");
     let void = coop.board("void", "004");
     coop.board("revoke", void["proposal"].as_str().unwrap());
     assert_eq!(office.run("bob", &coop.words("void", "004"))["decision"], "pending");
@@ -161,11 +162,13 @@ fn a_board_of_two_invites_voids_and_takes_back_only_what_was_never_claimed() {
     office.refuses("tablet", &claim(&lapsing, "001"), "has expired");
 
     office.refuses("ann", &coop.words("take-back", "003"), "has been claimed");
-    office.refuses("ann", &coop.words("take-back", "004"), "works until");
+    office.refuses("ann", &coop.words("take-back", "004"), "was voided");
     assert_eq!(coop.board("take-back", "--all")["accounts"], 2);
     assert_eq!(second()["taken_back"], json!(Amount(3 * COIN)));
     assert_eq!(office.balance(coop.treasury.parse().unwrap()), Amount(3 * COIN));
     assert_eq!(coop.history(&coop.account("002").to_string())[1], "-2 ");
+    assert_eq!(coop.board("statement", "002")["taken_back"][0]["amount"], json!(Amount(2 * COIN)));
+    assert!(office.text(&coop.words("books", "")).0.contains("taken back from 002"));
     assert_eq!(coop.board("accounts", "")["claimed"], 1);
     coop.audit();
 }
@@ -245,6 +248,105 @@ fn a_blank_keeps_its_members_address_and_a_return_or_a_changed_id_must_be_stated
     assert_eq!(office.run("ann", &stated)["decision"], "already_done");
     assert_eq!(["1", "002"].map(|it| coop.account(it)), [first, second]);
     assert_eq!(coop.account("9"), first.with_number(5));
+}
+
+#[test]
+fn joiners_who_await_approval_together_get_different_accounts_in_any_order() {
+    let coop = Coop::open();
+    let (office, first) = (&coop.office, coop.account("001"));
+    office.run("phone", &format!("claim {}", coop.invite("001")["001"]));
+    let [ann, bob] = ["ann", "bob"].map(|it| office.address(it));
+    coop.board("officers", &format!("{ann} {bob} --threshold 2"));
+    let [monday, tuesday] = ["d", "e"].map(|id| {
+        std::fs::write(office.dir().join(format!("{id}.csv")), format!("member,shares\n{id},4\n"))
+            .unwrap();
+        coop.words("import", &format!("{id}.csv --changes --yes"))
+    });
+    let commands = [monday, coop.words("move", "001 new"), tuesday];
+    commands.iter().for_each(|it| assert_eq!(office.run("ann", it)["decision"], "pending"));
+    commands.iter().rev().for_each(|it| assert_eq!(office.run("bob", it)["decision"], "done"));
+    assert_eq!(
+        ["d", "001", "e"].map(|it| coop.account(it)),
+        [5, 6, 7].map(|it| first.with_number(it))
+    );
+    let (_, said) = office.text(&coop.words("move", "002 new"));
+    assert!(said.contains("keeps their account") && !said.contains("new account"), "{said}");
+}
+
+#[test]
+fn a_member_with_no_coins_hears_why_the_sponsor_does_not_pay_and_can_still_object() {
+    let coop = Coop::open();
+    let (office, account, heir) = (&coop.office, coop.account("001"), coop.office.address("heir"));
+    coop.board("sponsor", "1");
+    office.run("phone", &format!("claim {}", coop.invite("001")["001"]));
+    office.run("phone", &format!("transfer {heir} 1 --account {account}"));
+    let add_key = format!("account add-key {heir} --account {account}");
+    coop.board("allowance", "0.0001");
+    office.refuses("phone", &add_key, "is left of this member's allowance");
+    coop.board("allowance", "1");
+    coop.board("take-back", "--sponsor");
+    office.refuses("phone", &add_key, "sponsor has only 0");
+    coop.board("replace-key", &format!("001 {heir}"));
+    office.run("phone", &format!("account object --account {account}"));
+    office.refuses("ann", &coop.words("replace-key", &format!("001 {heir}")), "has objected");
+    coop.audit();
+}
+
+#[test]
+fn a_transfer_with_an_id_prints_all_that_it_costs() {
+    let coop = Coop::open();
+    let (office, account, heir) = (&coop.office, coop.account("004"), coop.office.address("heir"));
+    office.run("phone", &format!("claim {}", coop.invite("004")["004"]));
+    for (key, payer) in [("bob", office.address("bob")), ("phone", account)] {
+        let before = office.balance(payer);
+        let paid = office.run(key, &format!("transfer {heir} 1 --id rent --account {payer}"));
+        let fees =
+            ["fee", "name_fee"].map(|it| paid[it].as_str().map_or(0, |it| it.parse().unwrap()));
+        assert_eq!((before - office.balance(payer)).0, COIN + fees[0] + fees[1]);
+        assert_eq!(fees[1] == 0, payer == account);
+    }
+}
+
+#[test]
+fn a_stranger_can_neither_take_a_claim_that_they_see_nor_use_up_its_nonce() {
+    use marrowgate_client::api::Verdict;
+    use marrowgate_client::{Invitation, Signer, Wait};
+    use marrowgate_types::{Body, SecretKey, Transaction};
+
+    let coop = Coop::open();
+    let invitation: Invitation = coop.invite("001")["001"].parse().unwrap();
+    let (client, account) = (coop.office.network.client(0), invitation.account);
+    let chain = support::block_on(client.genesis()).unwrap().chain();
+    let (own, stranger) = (coop.office.address("phone"), SecretKey::from_seed([7; 32]));
+    let seen = invitation.signer(chain).sign(invitation.claim(own)).unwrap();
+    let ((body, signature), action) =
+        ((seen.body().clone(), seen.claim().signature), invitation.claim(stranger.address()));
+    let spend = marrowgate_types::Action::Transfer { to: stranger.address(), amount: Amount(1) };
+    let stranger = Signer::new(chain, stranger).for_account(account);
+    let tries = [
+        stranger.sign_with(body.nonce, action.clone()).unwrap(),
+        stranger.sign_with(body.nonce, spend).unwrap(),
+        Transaction::new(Body { action, ..body }, signature).unwrap(),
+    ];
+    for verdict in support::block_on(client.try_submit(&tries)).unwrap() {
+        assert!(!matches!(verdict, Verdict::Accepted | Verdict::Known), "{verdict:?}");
+    }
+    assert_eq!(coop.office.balance(account), Amount(COIN));
+    support::block_on(client.send(&seen, Wait::FINAL, |_| ())).unwrap();
+    assert_eq!(support::block_on(client.account_keys(account, None)).unwrap().keys, [own]);
+}
+
+#[test]
+fn importing_and_voting_say_what_becomes_public() {
+    let coop = Coop::open();
+    let (office, ann) = (&coop.office, coop.office.address("ann"));
+    let says_so = |words: &str| assert!(office.text(words).1.contains("public"), "{words}");
+    says_so("treasury create members.csv --members 4 --total-shares 10");
+    says_so(&coop.import("member,shares\n001,1\n002,2\n003,3\n004,5\n"));
+    says_so(&(coop.import(&format!("member,address,shares\n9,{ann},1\n")) + " --changes"));
+    coop.board("ballot open", "--id agm Agreed?");
+    let (_, said) = office.text(&coop.words("ballot vote", "--id agm yes"));
+    assert!(said.contains("anyone can see how you vote"), "{said}");
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! Accounts for a change of a few members, which must not be those of another that awaits approval.
+//!
+//! A member to whom a pending proposal gives an account gets that one again, so officers who run the
+//! same command approve the same proposal.
+
+use std::collections::{BTreeMap, HashMap};
+
+use marrowgate_types::Address;
+
+use crate::accounts::lacks_address;
+use crate::batch::read_excerpt;
+use crate::{
+    BadMembers, Change, Error, MAX_BATCH_CHANGES, Member, Reader, Register, RegisterAction,
+    account_number, give_accounts,
+};
+
+/// The accounts that the register has never had.
+pub struct NewAccounts {
+    guardian: Address,
+    /// Those that pending proposals give, by the member's id.
+    proposed: HashMap<String, Address>,
+    /// From this number on, none is used or proposed.
+    lowest_free: u32,
+}
+
+impl NewAccounts {
+    /// Reads them from the register and its pending proposals.
+    pub async fn read(reader: &Reader) -> Result<Self, Error> {
+        let (guardian, mut changes) = (reader.treasury().register, Vec::new());
+        for proposal in reader.proposals_of(guardian).await? {
+            match proposal.action {
+                RegisterAction::Amend(few) => changes.extend(few),
+                RegisterAction::Batch(batch) => {
+                    let pieces = reader.pieces(batch.first, MAX_BATCH_CHANGES).await?;
+                    changes.extend(pieces.into_iter().flat_map(|piece| piece.changes));
+                }
+                _ => {}
+            }
+        }
+        let mut holders = BTreeMap::new();
+        for change in changes {
+            if let Change::Add(Member { id, address, .. }) | Change::Move { id, address } = change
+                && account_number(guardian, address).is_some()
+            {
+                holders.entry(address).or_insert(id);
+            }
+        }
+        let (known, _) =
+            read_excerpt(reader, &[], &Vec::from_iter(holders.keys().copied())).await?;
+        let (members, former) = (known.members.iter(), known.former.iter());
+        for used in members.map(|it| it.address).chain(former.map(|it| it.address)) {
+            holders.remove(&used);
+        }
+        let highest = holders.keys().filter_map(|&it| account_number(guardian, it)).max();
+        let lowest_free =
+            reader.next_account().await?.max(highest.map_or(0, |it| it.saturating_add(1)));
+        let proposed = holders.into_iter().map(|(address, id)| (id, address)).collect();
+        Ok(Self { guardian, proposed, lowest_free })
+    }
+
+    /// The account for one member.
+    pub fn for_member(&self, id: &str) -> Address {
+        self.proposed
+            .get(id)
+            .copied()
+            .unwrap_or(Address::of_member(self.guardian, self.lowest_free))
+    }
+
+    /// `sheet` with an address in every row. `register` has the members whom it concerns.
+    pub(crate) fn give(
+        &self,
+        register: &Register,
+        sheet: &[Member],
+    ) -> Result<Vec<Member>, BadMembers> {
+        let mut given =
+            give_accounts(self.guardian, register, sheet, self.lowest_free)?.into_owned();
+        for (row, _) in given.iter_mut().zip(sheet).filter(|(_, asked)| lacks_address(asked)) {
+            let is_new = account_number(self.guardian, row.address) >= Some(self.lowest_free);
+            if let Some(&address) = self.proposed.get(&row.id).filter(|_| is_new) {
+                row.address = address;
+            }
+        }
+        Ok(given)
+    }
+}
