@@ -10,20 +10,22 @@
 #![no_std]
 
 mod roll;
+mod slates;
 mod votes;
 
 use marrowgate_sdk::moved_deadline;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Ballot, BallotAction, Basis, Decision, LastVote, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_ID_BYTES,
-    MAX_QUESTION_BYTES, MAX_REPLACED, Member, NO_UNPAID_RECOVERY, Proposal, ProposalId, Question,
-    RecordDate, Standing, Tally, Who, check_text, skeleton,
+    Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Basis, Count, Decision,
+    LastVote, MAX_CHOICES, MAX_ID_BYTES, MAX_QUESTION_BYTES, MAX_REPLACED, MAX_SEATS, Member,
+    NO_UNPAID_RECOVERY, Proposal, ProposalId, Question, Quorum, RecordDate, Slate, SlateChunk,
+    Standing, Tally, Who,
 };
 use treasury_core::approvals::{Approvals, Proposals, require_no_cancel_meanwhile};
 use treasury_core::identity::Claim;
-use treasury_core::labels;
 use treasury_core::layout::{RECOVERY, Register, member};
 use treasury_core::record_dates::Record;
+use treasury_core::{Added, labels};
 
 use crate::roll::Roll;
 use crate::votes::Replaces;
@@ -33,9 +35,10 @@ marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = false);
 
 const BALLOTS_PER_PAGE: usize = 100;
 /// Room for the longest question and its basis.
-const MAX_INPUT_BYTES: usize = 3_400;
+const MAX_INPUT_BYTES: usize = 3_450;
 /// An id, a choice and the votes that it replaces. Anyone may send a vote, so it must be short to decode.
 const MAX_VOTE_BYTES: usize = 4 + MAX_ID_BYTES + 1 + 4 + 8 * MAX_REPLACED;
+const MAX_MARKS_BYTES: usize = MAX_VOTE_BYTES + 3 + 2 * MAX_SEATS as usize;
 
 const REGISTER: Register = Register::NAMED;
 const PROPOSALS: Proposals<BallotAction> = Map::new(b'p');
@@ -44,6 +47,8 @@ const APPROVALS: Approvals<BallotAction> = Approvals::new(PROPOSALS, REGISTER, |
 const BALLOTS: Map<u32, Ballot> = Map::new(b'b');
 const BALLOT_COUNT: Value<u32> = Value::new(b'n');
 const POLLS: Map<String, Poll> = Map::new(b'i');
+/// A ballot without one has the plain rules, and no result but what an earlier release tallied.
+const DETAILS: Map<u32, BallotDetails> = Map::new(b'D');
 /// The deadlines that halts had moved when their ballots were tallied. The ledger forgets old halts.
 const MOVED_DEADLINES: Map<u32, u64> = Map::new(b't');
 /// The number of the last recovery that was paid.
@@ -56,6 +61,8 @@ struct Poll {
     choices: u8,
     closes_ms: Option<u64>,
     closed: bool,
+    /// How many choices a vote may mark, and how many candidates the slate has.
+    election: Added<(u8, u16)>,
 }
 
 impl Poll {
@@ -65,6 +72,16 @@ impl Poll {
 
     fn ballot(&self) -> Ballot {
         BALLOTS.get(&self.number).expect("every poll has its ballot")
+    }
+
+    fn details(&self) -> BallotDetails {
+        let plain = BallotDetails { rules: BallotRules::PLAIN, withdrawn: false, result: None };
+        DETAILS.get(&self.number).unwrap_or(plain)
+    }
+
+    fn seats_and_choices(&self) -> (u8, u16) {
+        let (seats, candidates) = self.election.0.unwrap_or((1, 0));
+        (seats, candidates + u16::from(self.choices))
     }
 
     fn takes_votes(&self) -> bool {
@@ -132,7 +149,19 @@ mod methods {
     /// view `last_vote` and the key's votes that wait, and then replaces none that its signer did not see.
     #[call(max_input = MAX_VOTE_BYTES)]
     fn cast_vote(ballot: String, choice: u8, replaces: Vec<u64>) {
-        take_vote(&ballot, choice, Replaces::Named(replaces));
+        take_vote(&ballot, vec![choice.into()], Replaces::Named(replaces));
+    }
+
+    /// The same for up to as many choices as there are seats, in rising order. None is an abstention.
+    #[call(max_input = MAX_MARKS_BYTES)]
+    fn cast_marks(ballot: String, marks: Vec<u16>, replaces: Vec<u64>) {
+        take_vote(&ballot, marks, Replaces::Named(replaces));
+    }
+
+    /// Loading a chunk again changes nothing, so a client can resend whatever it is unsure of.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    fn load_slate(slate: Slate, chunk: SlateChunk) {
+        slates::load(slate, chunk);
     }
 
     /// A vote that names none to replace, as a member's first does.
@@ -141,7 +170,7 @@ mod methods {
         let has_waited = REGISTER.has_waited_since_rules_3();
         let replaces =
             if has_waited { Replaces::Before(None) } else { Replaces::Named(Vec::new()) };
-        take_vote(&ballot, choice, replaces);
+        take_vote(&ballot, vec![choice.into()], replaces);
     }
 
     /// Only for calls that waited at the move to rules 4.
@@ -149,7 +178,7 @@ mod methods {
     fn cast(ballot: String, choice: u8, cast_ms: u64) {
         let why = "a vote no longer carries a time: send it with `cast_vote`, as the commands do";
         require!(REGISTER.has_waited_since_rules_3(), "{why}");
-        take_vote(&ballot, choice, Replaces::Before(Some(cast_ms)));
+        take_vote(&ballot, vec![choice.into()], Replaces::Before(Some(cast_ms)));
     }
 
     /// The result is fixed once the ballot is closed, so one officer is enough.
@@ -161,9 +190,18 @@ mod methods {
             return tally;
         }
         require!(!poll.takes_votes(), "the ballot is still open");
+        let details = poll.details();
+        require!(!details.withdrawn, "the ballot was withdrawn, so it has no result");
         require_no_cancel_meanwhile();
-        let tally = votes::count(&poll.roll(&id), poll.choices);
-        save(poll.number, &Ballot { closed: true, tally: Some(tally.clone()), ..ballot });
+        let (mut tally, turnout, abstained) =
+            votes::count(&poll.roll(&id), poll.seats_and_choices());
+        let result = BallotResult::of(&details.rules, &tally, roll_of(&ballot), turnout, abstained);
+        if details.rules.slate.is_some() {
+            slates::save_counts(poll.number, &tally);
+            tally = Tally { shares: Vec::new(), voters: Vec::new() };
+        }
+        let ballot = Ballot { closed: true, tally: Some(tally.clone()), ..ballot };
+        save(poll.number, &ballot, &BallotDetails { result: Some(result), ..details });
         let tallied = Tallied { id, tally };
         emit(&tallied);
         if let Some(closed_ms) =
@@ -210,6 +248,40 @@ mod methods {
         POLLS.get(&id).map(|poll| poll.ballot())
     }
 
+    /// A ballot's rules and its result.
+    #[view]
+    fn details(id: String) -> BallotDetails {
+        let poll = Poll::of(&id);
+        let (ballot, mut details) = (poll.ballot(), poll.details());
+        if let (None, Some(tally)) = (&details.result, &ballot.tally) {
+            let (members, shares) = (tally.voters.iter().sum(), tally.shares.iter().sum());
+            let (roll, turnout) = (roll_of(&ballot), Count { members, shares });
+            details.result =
+                Some(BallotResult::of(&details.rules, tally, roll, turnout, Count::default()));
+        }
+        details
+    }
+
+    /// The votes for each choice or candidate, once the ballot is tallied.
+    #[view]
+    fn counts(id: String) -> Option<Tally> {
+        let poll = Poll::of(&id);
+        Some(slates::with_counts(poll.number, poll.ballot().tally?))
+    }
+
+    /// A page of a slate's candidates, if all of them are uploaded. An empty page is the end.
+    #[view]
+    fn candidates(slate: Slate, skip: u32) -> Vec<String> {
+        slates::names(slate, skip)
+    }
+
+    /// What the member's vote marks, if one stands. An abstention marks nothing.
+    #[view]
+    fn marks(ballot: String, who: Who) -> Option<Vec<u16>> {
+        let roll = Poll::of(&ballot).roll(&ballot);
+        votes::of(&roll, &roll.claim_of(&who).seat()?).map(|vote| vote.marks())
+    }
+
     /// A page of the ballots, oldest first. An empty page is the end.
     #[view]
     fn ballots(skip: u32) -> Vec<Ballot> {
@@ -221,7 +293,10 @@ mod methods {
     fn standing(ballot: String, who: Who) -> Option<Standing> {
         let roll = Poll::of(&ballot).roll(&ballot);
         let seat = roll.claim_of(&who).seat()?;
-        Some(Standing { choice: votes::of(&roll, &seat).map(|it| it.choice), member: member(seat) })
+        Some(Standing {
+            choice: votes::of(&roll, &seat).and_then(|it| it.choice()),
+            member: member(seat),
+        })
     }
 
     /// The row of a ballot's roll that has this address, whoever it belongs to now.
@@ -257,85 +332,116 @@ fn officers_only() {
     REGISTER.require_officer();
 }
 
-fn take_vote(ballot: &String, choice: u8, replaces: Replaces) {
+fn take_vote(ballot: &String, marks: Vec<u16>, replaces: Replaces) {
     let poll = Poll::of(ballot);
-    require!(poll.takes_votes(), "the ballot is closed");
-    require!(choice < poll.choices, "the choices are numbered 0 to {}", poll.choices - 1);
-    votes::record(&poll.roll(ballot), choice, replaces);
+    if !poll.takes_votes() {
+        require!(!poll.details().withdrawn, "the ballot was withdrawn");
+        fail!("the ballot is closed");
+    }
+    let (seats, choices) = poll.seats_and_choices();
+    require!(marks.len() <= seats.into(), "a vote in this ballot marks at most {seats}");
+    require!(marks.is_sorted_by(|a, b| a < b), "a vote marks each choice once, in rising order");
+    require!(marks.last() < Some(&choices), "the choices are numbered 0 to {}", choices - 1);
+    votes::record(&poll.roll(ballot), marks, replaces);
 }
 
 fn decide(action: BallotAction, basis: Option<Basis>) -> Decision<Ballot> {
-    match &action {
-        BallotAction::Open { id, question } => {
-            if let Some(ballot) = POLLS.get(id).map(|poll| poll.ballot()) {
-                require!(ballot.question == *question, "{id} asks another question: use a new id");
-                return Decision::AlreadyDone(ballot);
-            }
-            labels::check(id);
-            check_question(question);
+    let done = match &action {
+        BallotAction::Open { id, question } => check_opening(id, question, &BallotRules::PLAIN),
+        BallotAction::OpenWith { id, question, rules } => {
+            require!(*rules != BallotRules::PLAIN, "`Open` opens a ballot with the plain rules");
+            check_opening(id, question, rules)
         }
         BallotAction::Close { id } => {
             let poll = Poll::of(id);
-            if !poll.takes_votes() {
-                return Decision::AlreadyDone(poll.ballot());
-            }
-            require!(poll.closes_ms.is_none(), "the ballot stays open until its deadline");
+            let is_open = poll.takes_votes();
+            let may_close = !is_open || poll.closes_ms.is_none();
+            require!(may_close, "the ballot stays open until its deadline");
+            (!is_open).then(|| poll.ballot())
         }
+        BallotAction::Withdraw { id } => {
+            let poll = Poll::of(id);
+            let withdrawn = poll.details().withdrawn;
+            // Votes are public, so a board could otherwise undo a result that it dislikes.
+            require!(withdrawn || poll.takes_votes(), "the ballot is closed, so its result stands");
+            withdrawn.then(|| poll.ballot())
+        }
+    };
+    match done {
+        Some(ballot) => Decision::AlreadyDone(ballot),
+        None => APPROVALS.decide(action, basis, |action, it| take(action, it.record.register)),
     }
-    APPROVALS.decide(action, basis, |action, mandate| take(action, mandate.record.register))
 }
 
-fn check_question(Question { text, choices, closes_ms }: &Question) {
+/// Fails the call unless this ballot can be opened. Returns it if it has been.
+fn check_opening(id: &String, question: &Question, rules: &BallotRules) -> Option<Ballot> {
+    if let Some(poll) = POLLS.get(id) {
+        let (ballot, details) = (poll.ballot(), poll.details());
+        require!(!details.withdrawn, "{id} was withdrawn: use a new id");
+        require!(ballot.question == *question, "{id} asks another question: use a new id");
+        require!(details.rules == *rules, "{id} has other rules or candidates: use a new id");
+        return Some(ballot);
+    }
+    labels::check(id);
+    let Question { text, choices, closes_ms } = question;
     let fits = (1..=MAX_QUESTION_BYTES).contains(&text.len());
     require!(fits, "a question takes 1 to {MAX_QUESTION_BYTES} bytes");
-    require!((2..=MAX_CHOICES).contains(&choices.len()), "a ballot has 2 to {MAX_CHOICES} choices");
+    if let Some(slate) = rules.slate {
+        require!(choices.is_empty(), "a ballot with a slate lists no other choices");
+        require!(slates::is_whole(slate), "the candidates are not all uploaded");
+    } else {
+        let fits = (2..=MAX_CHOICES).contains(&choices.len());
+        require!(fits, "a ballot has 2 to {MAX_CHOICES} choices, or a file of candidates");
+    }
     let mut seen = Vec::new();
     for choice in choices {
-        if let Err(why) = check_text(choice, MAX_CHOICE_BYTES) {
-            fail!("a choice {why}");
-        }
-        let look = hash(skeleton(choice).as_bytes());
-        require!(
-            !seen.contains(&look),
-            "the choice {choice} is listed twice, or looks like another"
-        );
-        seen.push(look);
+        seen.push(slates::new_look(choice, |look| seen.contains(look)));
     }
+    require!((1..=MAX_SEATS).contains(&rules.seats), "a ballot fills 1 to {MAX_SEATS} seats");
+    require!(!matches!(rules.quorum, Quorum::Ppm(1_000_001..)), "a quorum is at most 100%");
     require!(closes_ms.is_none_or(|ms| ms > context().time_ms), "the deadline has already passed");
+    None
 }
 
 fn take(action: BallotAction, roll: Register) -> Ballot {
     match action {
-        BallotAction::Open { id, question } => {
-            let summary = roll.weighable();
-            roll.0.keep(&id);
-            labels::enter(&id);
-            let number = BALLOT_COUNT.get().unwrap_or(0);
-            BALLOT_COUNT.set(&(number + 1));
-            let ballot = Ballot {
-                id,
-                question,
-                height: context().height,
-                members: summary.members,
-                total_shares: summary.total_shares,
-                closed: false,
-                tally: None,
-            };
-            save(number, &ballot);
-            ballot
-        }
-        BallotAction::Close { id } => {
-            let poll = Poll::of(&id);
-            let ballot = Ballot { closed: true, ..poll.ballot() };
-            save(poll.number, &ballot);
-            ballot
-        }
+        BallotAction::Open { id, question } => open(id, question, BallotRules::PLAIN, roll),
+        BallotAction::OpenWith { id, question, rules } => open(id, question, rules, roll),
+        BallotAction::Close { id } => close(&id, false),
+        BallotAction::Withdraw { id } => close(&id, true),
     }
 }
 
-fn save(number: u32, ballot: &Ballot) {
+fn open(id: String, question: Question, rules: BallotRules, roll: Register) -> Ballot {
+    let summary = if rules.by_shares { roll.weighable() } else { roll.settled() };
+    let (members, total_shares, height) = (summary.members, summary.total_shares, context().height);
+    require!(members > 0, "nobody could vote: import members first");
+    roll.0.keep(&id);
+    labels::enter(&id);
+    let number = BALLOT_COUNT.get().unwrap_or(0);
+    BALLOT_COUNT.set(&(number + 1));
+    let ballot = Ballot { id, question, height, members, total_shares, closed: false, tally: None };
+    save(number, &ballot, &BallotDetails { rules, withdrawn: false, result: None });
+    ballot
+}
+
+fn close(id: &String, withdrawn: bool) -> Ballot {
+    let poll = Poll::of(id);
+    let ballot = Ballot { closed: true, ..poll.ballot() };
+    save(poll.number, &ballot, &BallotDetails { withdrawn, ..poll.details() });
+    ballot
+}
+
+fn roll_of(ballot: &Ballot) -> Count {
+    Count { members: ballot.members, shares: ballot.total_shares }
+}
+
+fn save(number: u32, ballot: &Ballot, details: &BallotDetails) {
     let Question { choices, closes_ms, .. } = &ballot.question;
     let (choices, closes_ms, closed) = (choices.len() as u8, *closes_ms, ballot.closed);
-    POLLS.insert(&ballot.id, &Poll { number, choices, closes_ms, closed });
+    let BallotRules { seats, slate, .. } = details.rules;
+    let election = Added(Some((seats, slate.map_or(0, |slate| slate.candidates))));
+    POLLS.insert(&ballot.id, &Poll { number, choices, closes_ms, closed, election });
     BALLOTS.insert(&number, ballot);
+    DETAILS.insert(&number, details);
 }

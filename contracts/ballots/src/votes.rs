@@ -5,7 +5,7 @@
 
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{LastVote, Tally};
+use marrowgate_treasury_types::{Count, LastVote, MAX_CHOICES, Tally};
 use treasury_core::Added;
 use treasury_core::layout::Seat;
 
@@ -15,11 +15,17 @@ use crate::roll::Roll;
 #[collection]
 const VOTES: Map<(u32, Address), Vote> = Map::new(b'v');
 
+/// Stands for the choice of a vote that lists its marks.
+const LISTED: u8 = u8::MAX;
+const ABSTAINS: u8 = u8::MAX - 1;
+
 #[data]
 pub(crate) struct Vote {
-    pub(crate) choice: u8,
+    /// It comes first, so that a tally reads no more of most votes.
+    choice: u8,
     cast: Added<Cast>,
     name: Added<LastVote>,
+    marks: Added<Vec<u16>>,
 }
 
 #[data]
@@ -31,6 +37,16 @@ struct Cast {
 }
 
 impl Vote {
+    pub(crate) fn choice(&self) -> Option<u8> {
+        Some(self.choice).filter(|&choice| choice < ABSTAINS)
+    }
+
+    pub(crate) fn marks(self) -> Vec<u16> {
+        self.marks.0.unwrap_or_else(|| {
+            if self.choice == ABSTAINS { vec![] } else { vec![self.choice.into()] }
+        })
+    }
+
     pub(crate) fn name(&self) -> LastVote {
         self.name.0.unwrap_or(LastVote::OLD)
     }
@@ -50,7 +66,12 @@ pub(crate) fn of(roll: &Roll, (address, _): &Seat) -> Option<Vote> {
 }
 
 /// Records the caller's vote.
-pub(crate) fn record(roll: &Roll, choice: u8, replaces: Replaces) {
+pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) {
+    let (choice, marks) = match marks[..] {
+        [only] if usize::from(only) < MAX_CHOICES => (only as u8, Added(None)),
+        [] => (ABSTAINS, Added(None)),
+        _ => (LISTED, Added(Some(marks))),
+    };
     let (voter, context, origin) = (roll.caller(), context(), origin());
     let key_start = context.caller.0.as_chunks().0[0];
     let last = of(roll, &voter).filter(|it| it.cast.0.is_none_or(|it| it.key_start == key_start));
@@ -68,18 +89,38 @@ pub(crate) fn record(roll: &Roll, choice: u8, replaces: Replaces) {
     );
     let cast = Added(Some(Cast { key_start, time_ms }));
     let name = Added(Some(LastVote { nonce: origin.nonce, held_height: origin.held_height }));
-    VOTES.insert(&(roll.ballot, voter.0), &Vote { choice, cast, name });
+    VOTES.insert(&(roll.ballot, voter.0), &Vote { choice, cast, name, marks });
 }
 
-/// This loop may span hundreds of blocks.
-pub(crate) fn count(roll: &Roll, choices: u8) -> Tally {
-    let choices = usize::from(choices);
-    let mut tally = Tally { shares: vec![0; choices], voters: vec![0; choices] };
-    for (address, shares) in roll.register.shares() {
-        if let Some(choice) = VOTES.heads::<u8>().get(&(roll.ballot, address)) {
-            tally.shares[usize::from(choice)] += u128::from(shares);
-            tally.voters[usize::from(choice)] += 1;
+/// The votes by choice, the turnout and the abstentions. This loop may span hundreds of blocks.
+pub(crate) fn count(roll: &Roll, (seats, choices): (u8, u16)) -> (Tally, Count, Count) {
+    let mut counts = vec![Count::default(); choices.into()];
+    let (mut turnout, mut abstained) = (Count::default(), Count::default());
+    let voter = |shares: u64| Count { members: 1, shares: shares.into() };
+    if seats == 1 && counts.len() <= MAX_CHOICES {
+        for (address, shares) in roll.register.shares() {
+            if let Some(choice) = VOTES.heads::<u8>().get(&(roll.ballot, address)) {
+                add(counts.get_mut(usize::from(choice)).unwrap_or(&mut abstained), voter(shares));
+            }
+        }
+        counts.iter().chain([&abstained]).for_each(|count| add(&mut turnout, *count));
+    } else {
+        for (address, shares) in roll.register.shares() {
+            let Some(marks) = VOTES.get(&(roll.ballot, address)).map(Vote::marks) else { continue };
+            add(&mut turnout, voter(shares));
+            if marks.is_empty() {
+                add(&mut abstained, voter(shares));
+            }
+            marks.into_iter().for_each(|mark| add(&mut counts[usize::from(mark)], voter(shares)));
         }
     }
-    tally
+    let (shares, voters) = counts.iter().map(|count| (count.shares, count.members)).unzip();
+    (Tally { shares, voters }, turnout, abstained)
+}
+
+/// No sum exceeds that of the whole roll, which fits.
+#[inline(always)]
+fn add(sum: &mut Count, more: Count) {
+    sum.members = sum.members.wrapping_add(more.members);
+    sum.shares = sum.shares.wrapping_add(more.shares);
 }

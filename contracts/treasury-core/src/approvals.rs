@@ -70,7 +70,7 @@ impl Action for FundAction {
 
 impl Action for BallotAction {
     fn reads_members(&self) -> bool {
-        matches!(self, Self::Open { .. })
+        matches!(self, Self::Open { .. } | Self::OpenWith { .. })
     }
 
     fn has_record_date(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use marrowgate_sdk::prelude::*;
 
-use crate::Member;
+use crate::{BallotRules, Member};
 
 /// The longest question.
 pub const MAX_QUESTION_BYTES: usize = 1024;
@@ -20,7 +20,7 @@ pub const NO_UNPAID_RECOVERY: &str = "the officers have approved no recovery tha
 pub struct Question {
     /// The question.
     pub text: String,
-    /// The answers, at least two. A vote names one by its index.
+    /// The answers: at least two, or none if the ballot has a slate. A vote names one by its index.
     pub choices: Vec<String>,
     /// The last moment for a vote, in milliseconds since 1970. If there is one, nobody can close
     /// the ballot sooner. If not, the officers close it.
@@ -35,6 +35,21 @@ pub enum BallotAction {
     Open { id: String, question: Question },
     /// Closes one that has no deadline.
     Close { id: String },
+    /// Opens one whose rules are not the plain ones.
+    OpenWith { id: String, question: Question, rules: BallotRules },
+    /// Ends one that still takes votes, with no result.
+    Withdraw { id: String },
+}
+
+impl BallotAction {
+    /// The opening of a ballot. A plain one has only one form, so that it is one proposal.
+    pub fn open(id: String, question: Question, rules: BallotRules) -> Self {
+        if rules == BallotRules::PLAIN {
+            Self::Open { id, question }
+        } else {
+            Self::OpenWith { id, question, rules }
+        }
+    }
 }
 
 /// A ballot that has been opened.
@@ -52,7 +67,7 @@ pub struct Ballot {
     pub total_shares: u128,
     /// Whether the officers have closed it or it has been tallied. A deadline does not set this.
     pub closed: bool,
-    /// The result, once it is tallied.
+    /// The votes, once it is tallied. With a slate it is empty, and the view `counts` has them.
     pub tally: Option<Tally>,
 }
 
@@ -70,7 +85,7 @@ pub struct Tally {
 pub struct Standing {
     /// The member as they were when it was opened. Their shares then are their weight.
     pub member: Member,
-    /// Their last vote.
+    /// Their last vote, if it marks just one of the first 16 choices. See the view `marks`.
     pub choice: Option<u8>,
 }
 

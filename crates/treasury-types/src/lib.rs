@@ -9,6 +9,7 @@
 mod approval;
 mod ballot;
 mod batch;
+mod election;
 mod import;
 mod list;
 mod name;
@@ -28,6 +29,10 @@ pub use ballot::{
     MAX_REPLACED, NO_UNPAID_RECOVERY, Question, Standing, Tally,
 };
 pub use batch::{Batch, Excerpt, MAX_BATCH_CHANGES, Piece, ShareTransfer};
+pub use election::{
+    BallotDetails, BallotResult, BallotRules, CANDIDATES_PER_CHUNK, Count, MAX_CANDIDATES,
+    MAX_SEATS, Quorum, Slate, SlateChunk,
+};
 pub use import::{
     Chunk, Digest, Import, LoadedChunk, MAX_PIECE_BYTES, leaf_of, parent_of, proof_len, proves,
 };

@@ -179,8 +179,17 @@ impl Treasury {
 
     /// Approves the opening of a ballot.
     pub fn open_ballot(&self, id: &str, question: &Question) -> Call {
-        let action = BallotAction::Open { id: id.into(), question: question.clone() };
-        call(self.ballots, "propose", &action, units::OPENING)
+        self.propose_to_ballots(&BallotAction::Open { id: id.into(), question: question.clone() })
+    }
+
+    /// Approves any action of the ballots.
+    pub fn propose_to_ballots(&self, action: &BallotAction) -> Call {
+        call(self.ballots, "propose", action, units::OPENING)
+    }
+
+    /// As [`Self::cast_vote`], for the choices with these rising indexes. None is an abstention.
+    pub fn cast_marks(&self, ballot: &str, marks: &[u16], replaces: &[u64]) -> Call {
+        call(self.ballots, "cast_marks", &(ballot, marks, replaces), units::VOTE)
     }
 
     /// A member's vote for the choice with this index. It `replaces` only the votes with these nonces,

@@ -26,6 +26,7 @@ mod reader;
 mod retirement;
 mod review;
 pub mod sheet;
+mod slate;
 mod stranding;
 mod table;
 pub mod totals;
@@ -47,13 +48,14 @@ pub use import::{
 };
 pub use list::{ListPlan, Listed};
 pub use marrowgate_treasury_types::{
-    BEYOND_REGISTRAR, BadName, Ballot, BallotAction, Basis, Batch, Cause, Change, Chunk, Decision,
-    Digest, Excerpt, Former, FundAction, Identity, Import, LastVote, List, ListChunk, ListRow,
-    LoadedChunk, MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES, MAX_PIECE_BYTES, Member,
-    NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page, Particulars, Payee, Payment, PaymentKind,
-    Piece, Portion, Post, Proposal, ProposalId, Prospect, Question, Quota, RecordDate, Recovery,
-    RegisterAction, Role, Row, ShareTransfer, Standing, StatementLine, Summary, Tally, Terms,
-    Upload, Who, check_label, check_name, check_new_name, check_title, likeness, share_of,
+    BEYOND_REGISTRAR, BadName, Ballot, BallotAction, BallotDetails, BallotResult, BallotRules,
+    Basis, Batch, Cause, Change, Chunk, Count, Decision, Digest, Excerpt, Former, FundAction,
+    Identity, Import, LastVote, List, ListChunk, ListRow, LoadedChunk, MAX_BATCH_CHANGES,
+    MAX_ID_BYTES, MAX_NOTE_BYTES, MAX_PIECE_BYTES, MAX_SEATS, Member, NO_UNPAID_RECOVERY, NOBODY,
+    Officers, Order, Page, Particulars, Payee, Payment, PaymentKind, Piece, Portion, Post,
+    Proposal, ProposalId, Prospect, Question, Quorum, Quota, RecordDate, Recovery, RegisterAction,
+    Role, Row, ShareTransfer, Slate, Standing, StatementLine, Summary, Tally, Terms, Upload, Who,
+    check_label, check_name, check_new_name, check_title, likeness, share_of, skeleton,
     spaced_skeleton,
 };
 pub use new_accounts::NewAccounts;
@@ -61,6 +63,7 @@ pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
 pub use retirement::Replaced;
 pub use review::{Large, Review, RowChange, Totals};
+pub use slate::SlatePlan;
 pub use stranding::{check_payable, strands, strands_money};
 pub use table::{escape as escape_cell, printed_rows};
 pub use voting::SeenVotes;

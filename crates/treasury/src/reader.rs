@@ -10,10 +10,11 @@ use crate::accounts::account_number;
 use crate::books::Booked;
 use crate::export::Gathered;
 use crate::{
-    Ballot, BallotAction, Basis, Digest, Dividend, Error, Excerpt, Former, FundAction, Identity,
-    Import, LastVote, LoadedChunk, Member, Officers, Order, Page, Particulars, Payee, Payment,
-    Piece, Post, Proposal, ProposalId, Prospect, RecordDate, RegisterAction, Row, ShareTransfer,
-    Standing, StatementLine, Summary, Treasury, Upload, Who, on,
+    Ballot, BallotAction, BallotDetails, BallotRules, Basis, Digest, Dividend, Error, Excerpt,
+    Former, FundAction, Identity, Import, LastVote, LoadedChunk, Member, Officers, Order, Page,
+    Particulars, Payee, Payment, Piece, Post, Proposal, ProposalId, Prospect, Question, RecordDate,
+    RegisterAction, Row, ShareTransfer, Slate, Standing, StatementLine, Summary, Tally, Treasury,
+    Upload, Who, on,
 };
 
 /// How often the register is read, when it changes in the middle of each reading.
@@ -385,6 +386,34 @@ impl Reader {
     /// One ballot.
     pub async fn ballot(&self, id: &str) -> Result<Option<Ballot>> {
         view(&self.client, self.treasury.ballots, "ballot", &id).await
+    }
+
+    /// The rules and the result of a ballot that has been opened.
+    pub async fn details(&self, id: &str) -> Result<BallotDetails> {
+        view(&self.client, self.treasury.ballots, "details", &id).await
+    }
+
+    /// The votes for each choice, once the ballot is tallied.
+    pub async fn counts(&self, id: &str) -> Result<Option<Tally>> {
+        view(&self.client, self.treasury.ballots, "counts", &id).await
+    }
+
+    /// A slate's candidates, or none unless all are uploaded.
+    pub async fn candidates(&self, slate: Slate) -> Result<Vec<String>> {
+        self.list(self.treasury.ballots, "candidates", &slate).await
+    }
+
+    /// A ballot's choices, whether its question or its slate lists them.
+    pub async fn choices(&self, question: &Question, rules: &BallotRules) -> Result<Vec<String>> {
+        match rules.slate {
+            Some(slate) => self.candidates(slate).await,
+            None => Ok(question.choices.clone()),
+        }
+    }
+
+    /// What a member's vote marks, if one stands. An abstention marks nothing.
+    pub async fn marks(&self, ballot: &str, who: &Who) -> Result<Option<Vec<u16>>> {
+        view(&self.client, self.treasury.ballots, "marks", &(ballot, who)).await
     }
 
     /// Every ballot, oldest first.

@@ -7,12 +7,14 @@
 //! A row of totals has no address, and nor has a member who is to get an account. So such a row is a
 //! doubt, unless its id is that of a present member.
 
+pub mod candidates;
 pub mod changes;
 mod doubt;
 mod error;
 mod id;
 pub mod list;
 mod members;
+mod records;
 
 use std::collections::HashSet;
 use std::fmt;
@@ -21,6 +23,7 @@ pub use self::doubt::{Doubt, Doubts};
 pub(crate) use self::error::BadRows;
 pub use self::error::{BadRow, Mistake, SheetErrors};
 use self::members::{Outcome, Reading};
+pub use self::records::Source;
 pub use crate::table::number::BadNumber;
 use crate::table::{ABSENT, Column, Table};
 pub use crate::table::{Flaw, TableError};

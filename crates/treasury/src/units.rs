@@ -6,7 +6,7 @@
 
 use marrowgate_types::Units;
 
-use crate::{Order, PaymentKind, Prospect, RegisterAction};
+use crate::{BallotRules, Order, PaymentKind, Prospect, RegisterAction};
 
 /// Enough to get past every check in a method, and too few to wait for a payout.
 pub const TRIAL: Units = Units(5_000);
@@ -36,6 +36,9 @@ pub(crate) const LIST_CHUNK: Units = Units(250);
 const PER_MOVE: u64 = 6;
 const PER_LATER_MOVE: u64 = 30;
 const TALLY_PER_HUNDRED: u64 = 400;
+/// What an election adds to read the whole of a vote, and for each mark.
+const ELECTION_PER_HUNDRED: u64 = 300;
+const MARK_PER_HUNDRED: u64 = 50;
 
 /// The most that a dividend or a grant to this many members takes.
 pub fn payout(members: u64) -> Units {
@@ -72,9 +75,19 @@ pub fn paying(paid: &Order, prospect: &Prospect) -> Units {
     order(paid, members) + Units(moves * PER_MOVE + later_moves * PER_LATER_MOVE)
 }
 
-/// The most that a tally among this many members takes.
+/// The most that a tally among this many members takes, in a ballot with one seat and no slate.
 pub fn tally(members: u64) -> Units {
     PROPOSAL + Units(members.div_ceil(100) * TALLY_PER_HUNDRED)
+}
+
+/// The most that a tally under these `rules` takes, if every member votes.
+pub fn tally_under(rules: &BallotRules, members: u64) -> Units {
+    let (seats, candidates) = (u64::from(rules.seats), rules.slate.map_or(0, |it| it.candidates));
+    let is_election = seats > 1 || candidates > 0;
+    let per_hundred = if is_election { ELECTION_PER_HUNDRED + seats * MARK_PER_HUNDRED } else { 0 };
+    // Each seat is filled by one pass over the candidates.
+    let ranking = u64::from(candidates) * (2 + seats / 10);
+    tally(members) + Units(members.div_ceil(100) * per_hundred + ranking)
 }
 
 /// The most that the approval which takes `action` takes, or a registrar's call.

@@ -99,6 +99,17 @@ impl fmt::Display for BadRow {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Mistake {
+    #[error("the candidate {} {}", quoted(.0), .1)]
+    Candidate(String, BadName),
+    #[error(
+        "{} is also on line {first_line}, or looks like that name: add something that tells them apart",
+        quoted(.name)
+    )]
+    RepeatedCandidate { name: String, first_line: usize },
+    #[error("the file may have at most {0} rows")]
+    TooManyRows(usize),
+    #[error("the {0} is not in UTF-8: save the file as \"CSV UTF-8\" or as .xlsx")]
+    NotUtf8(&'static str),
     #[error("the {0} cell is empty")]
     Empty(&'static str),
     #[error(

@@ -5,6 +5,7 @@ mod ballots;
 mod chain;
 mod daily;
 mod dividends;
+mod elections;
 mod full_size;
 mod guards;
 mod heritage;

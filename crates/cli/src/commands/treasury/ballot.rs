@@ -1,15 +1,24 @@
-//! `ballot`: open, vote, close, tally and show.
+//! `ballot`: open, vote, close, withdraw, tally and show.
 
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
-use marrowgate_treasury::{Ballot, Question, Reader, SeenVotes, Tally};
-use marrowgate_types::Timestamp;
-use serde_json::json;
+use anyhow::{Context, bail, ensure};
+use marrowgate_treasury::sheet::candidates;
+use marrowgate_treasury::{
+    Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, Question, Quorum, SeenVotes, SlatePlan,
+    Tally, Terms, skeleton, units,
+};
+use marrowgate_types::Call;
 
+use super::ballot_words::Poll;
 use super::books::{Books, ReadArgs};
-use super::desk::SendArgs;
+use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
+use super::pay::parse_percent;
+use super::sheet::{sender, with_progress};
+use super::table_file;
 use super::trial::DryRun;
 use crate::{Global, show};
 
@@ -21,7 +30,7 @@ pub(super) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Put a question to the members. Each one's shares now are their weight
+    /// Put a question to the members, or hold an election
     Open {
         #[command(flatten)]
         target: Target,
@@ -34,17 +43,25 @@ enum Command {
         /// ballot sooner [default: the officers close it]
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
         closes: Option<SystemTime>,
+        #[command(flatten)]
+        counting: Counting,
     },
     /// Vote as a member, or change your vote
     Vote {
         #[command(flatten)]
         target: Target,
-        /// The answer, as the ballot writes it
-        choice: String,
+        /// The answer, as the ballot writes it. In an election, name up to one candidate for each seat
+        #[arg(value_name = "CHOICE", required_unless_present = "abstain")]
+        choices: Vec<String>,
+        /// Choose nothing. You still count towards the quorum
+        #[arg(long, conflicts_with = "choices")]
+        abstain: bool,
     },
     /// Close a ballot that has no deadline
     Close(Target),
-    /// Weigh the votes of a closed ballot
+    /// End a mistaken ballot with no result, while it still takes votes
+    Withdraw(Target),
+    /// Count the votes of a closed ballot, and state the result
     Tally {
         #[command(flatten)]
         target: Target,
@@ -63,6 +80,30 @@ enum Command {
 }
 
 #[derive(clap::Args)]
+struct Counting {
+    /// Give each member one vote [default: a vote weighs its member's shares]
+    #[arg(long)]
+    one_member_one_vote: bool,
+    /// Who must vote or abstain for the result to stand: a number of members, or a percentage of all
+    /// votes, such as 10%
+    #[arg(long, value_name = "LEAST", value_parser = parse_quorum)]
+    quorum: Option<Quorum>,
+    /// How many are elected. Each member may choose up to that many
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_SEATS)))]
+    seats: u8,
+    /// Up to 2,000 choices, as CSV or .xlsx with the column candidate
+    #[arg(long, value_name = "FILE", conflicts_with = "choices")]
+    candidates: Option<PathBuf>,
+    /// The heading of that column, if it is not "candidate"
+    #[arg(long, value_name = "HEADING", requires = "candidates")]
+    candidate_column: Option<String>,
+    /// The worksheet to read, if several have that column
+    #[arg(long, value_name = "NAME", requires = "candidates")]
+    worksheet: Option<String>,
+}
+
+#[derive(clap::Args)]
 struct Target {
     #[command(flatten)]
     send: SendArgs,
@@ -73,23 +114,29 @@ struct Target {
 
 pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     match args.command {
-        Command::Open { target: Target { send, id }, question, choices, closes } => {
+        Command::Open { target: Target { send, id }, question, choices, closes, counting } => {
             let closes_ms = closes.map(in_ms).transpose()?;
             let (desk, question) =
                 (send.open(global).await?, Question { text: question, choices, closes_ms });
-            desk.decide(desk.treasury.open_ballot(&id, &question), describe).await
+            open(&desk, id, question, &counting).await
         }
-        Command::Vote { target: Target { send, id }, choice } => {
+        Command::Vote { target: Target { send, id }, choices, .. } => {
             let (asked, asked_ms) = (Instant::now(), in_ms(SystemTime::now())?);
             let mut desk = send.open(global).await?;
             let (reader, sender) = (&desk.books.reader, desk.session.signer.address());
-            let (ballot, seen) =
-                tokio::join!(find(reader, &id), SeenVotes::read(reader, &id, sender));
-            let choices = ballot?.question.choices;
-            let index = choices.iter().position(|known| *known == choice);
-            let index = index.with_context(|| format!("the choices are {choices:?}"))?;
+            let (poll, seen) =
+                tokio::join!(Poll::find(reader, &id), SeenVotes::read(reader, &id, sender));
+            let poll = poll?;
+            let marks = marks_of(&poll, &choices)?;
             eprintln!("note: anyone can see how you vote, under your member id");
-            let voted = |(), notes: &mut Notes| _ = notes.add("choice", choice);
+            let voted = |(), notes: &mut Notes| {
+                match &poll.names(&marks)[..] {
+                    [] => _ = notes.add("abstained", true),
+                    [only] => _ = notes.add("choice", *only),
+                    several => _ = notes.text.add_each("choice", several),
+                }
+                notes.json.insert("marks".into(), poll.names(&marks).into());
+            };
             let (seen, elapsed) = (seen?, Duration::from_millis(elapsed_ms(asked, asked_ms)?));
             ensure!(
                 !seen.may_be_later(elapsed, Duration::from_millis(desk.books.params.block_time_ms)),
@@ -98,88 +145,148 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             );
             // The next vote can name this one only once a block holds it.
             desk.session.wait_for_a_block();
-            desk.send(desk.treasury.cast_vote(&id, index.try_into()?, &seen.nonces()), voted).await
+            desk.send(desk.treasury.cast_marks(&id, &marks, &seen.nonces()), voted).await
         }
         Command::Close(Target { send, id }) => {
             let desk = send.open(global).await?;
-            desk.decide(desk.treasury.close_ballot(&id), describe).await
+            decide(&desk, desk.treasury.close_ballot(&id)).await
+        }
+        Command::Withdraw(Target { send, id }) => {
+            let desk = send.open(global).await?;
+            decide(&desk, desk.treasury.propose_to_ballots(&BallotAction::Withdraw { id })).await
         }
         Command::Tally { target: Target { send, id }, dry_run: true } => {
             let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
-            let members = find(&books.reader, &id).await?.members;
-            let run =
-                DryRun::of(&books, books.reader.treasury().tally(&id, members), &send.call, global);
+            let run = DryRun::of(&books, tally(&books, &id).await?, &send.call, global);
             run.await?.report(|notes| notes.print(global))
         }
         Command::Tally { target: Target { send, id }, dry_run: false } => {
             let desk = send.open(global).await?;
-            let ballot = find(&desk.books.reader, &id).await?;
-            let (call, closes_ms) =
-                (desk.treasury.tally(&id, ballot.members), desk.books.reader.deadline(&id).await?);
-            let tallied = |tally| Ballot { closed: true, tally: Some(tally), ..ballot };
-            desk.send(call, |tally, notes| describe_until(tallied(tally), closes_ms, notes)).await
+            let sent = desk.run(tally(&desk.books, &id).await?).await?;
+            let is_tallied = sent.output.is_some() && sent.failure.is_none();
+            let facts = if is_tallied { facts(&desk, &id).await? } else { Notes::default() };
+            desk.report(&sent, |_: Tally, notes| notes.append(facts))
         }
         Command::Show { read, id } => {
-            let (reader, mut notes) = (read.open(global).await?.reader, Notes::default());
-            describe_until(find(&reader, &id).await?, reader.deadline(&id).await?, &mut notes);
-            notes.print(global)
+            let reader = read.open(global).await?.reader;
+            Poll::find(&reader, &id).await?.describe(&reader).await?.print(global)
         }
     }
+}
+
+async fn tally(Books { reader, .. }: &Books, id: &str) -> anyhow::Result<Call> {
+    let Poll { ballot, details, .. } = Poll::find(reader, id).await?;
+    let max_units = units::tally_under(&details.rules, ballot.members);
+    Ok(Call { max_units, ..reader.treasury().tally(id, ballot.members) })
 }
 
 fn in_ms(time: SystemTime) -> anyhow::Result<u64> {
     Ok(time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
 }
 
-async fn find(reader: &Reader, id: &str) -> anyhow::Result<Ballot> {
-    reader.ballot(id).await?.with_context(|| format!("the treasury has no ballot {id:?}"))
-}
-
-/// Until when a ballot takes votes.
-pub(super) fn deadline(closes_ms: Option<u64>) -> String {
-    closes_ms.map_or("the officers close it".into(), |ms| show::time(Timestamp(ms)).to_string())
-}
-
-/// How far a ballot has come, in a few words. Halts may have moved `closes_ms` from the question's.
-pub(super) fn stage(ballot: &Ballot, closes_ms: Option<u64>) -> String {
-    match (&ballot.tally, ballot.closed) {
-        (Some(_), _) => "tallied".into(),
-        (None, true) => "closed, and not tallied yet".into(),
-        (None, false) => format!("takes votes until {}", deadline(closes_ms)),
+impl Counting {
+    /// The candidates, if a file of them was given.
+    fn candidates(&self) -> anyhow::Result<Option<Vec<String>>> {
+        let read = |path: &PathBuf| {
+            table_file::read(path, self.worksheet.as_deref(), |source| {
+                candidates::read(source, self.candidate_column.as_deref())
+            })
+        };
+        self.candidates.as_ref().map(read).transpose()
     }
 }
 
-pub(super) fn describe(ballot: Ballot, notes: &mut Notes) {
-    let closes_ms = ballot.question.closes_ms;
-    describe_until(ballot, closes_ms, notes);
-}
-
-fn describe_until(ballot: Ballot, closes_ms: Option<u64>, notes: &mut Notes) {
-    notes.add("ballot", &*ballot.id).add("question", &*ballot.question.text);
-    notes.add("stage", stage(&ballot, closes_ms));
-    let moved_ms = closes_ms.zip(ballot.question.closes_ms).map_or(0, |(now, set)| now - set);
-    if moved_ms > 0 {
-        let (set, now) = (deadline(ballot.question.closes_ms), deadline(closes_ms));
-        let by = show::duration(moved_ms);
-        let moved = format!("{set} fell in a halt of the chain, so it was moved by {by} to {now}");
-        notes.text.add("deadline", moved);
-    }
-    notes.json.insert("closes_ms".into(), json!(closes_ms));
-    notes.json.insert("deadline_moved_ms".into(), moved_ms.into());
-    notes.add("members", ballot.members);
-    notes.add("total_shares", ballot.total_shares.to_string());
-    let choices = &ballot.question.choices;
-    notes.json.insert("choices".into(), json!(choices));
-    let Some(Tally { shares, voters }) = &ballot.tally else {
-        notes.text.add_each("choice", choices);
-        return;
+fn parse_quorum(text: &str) -> Result<Quorum, &'static str> {
+    let quorum = match text {
+        "100%" => Some(Quorum::Ppm(Terms::WHOLE_PPM)),
+        _ if text.ends_with('%') => parse_percent(text).ok().map(Quorum::Ppm),
+        _ => text.parse().ok().map(Quorum::Members),
     };
-    let mut results = Vec::new();
-    for ((choice, shares), voters) in choices.iter().zip(shares).zip(voters) {
-        notes.text.add("result", format_args!("{choice}: {shares} shares (voters: {voters})"));
-        results.push(json!({ "choice": choice, "shares": shares.to_string(), "voters": voters }));
+    quorum.ok_or("give a number of members, such as 50, or a percentage, such as 12.5%")
+}
+
+async fn open(
+    desk: &Desk<'_>,
+    id: String,
+    mut question: Question,
+    counting: &Counting,
+) -> anyhow::Result<()> {
+    let (reader, names) = (&desk.books.reader, counting.candidates()?);
+    let plan = names.as_deref().map(SlatePlan::new);
+    let Counting { one_member_one_vote, quorum, seats, .. } = *counting;
+    let (quorum, slate) =
+        (quorum.unwrap_or(BallotRules::PLAIN.quorum), plan.as_ref().map(SlatePlan::slate));
+    let rules = BallotRules { by_shares: !one_member_one_vote, quorum, seats, slate };
+    if plan.is_some() {
+        question.choices.clear();
+    } else {
+        let choices = question.choices.len().max(2);
+        ensure!(
+            usize::from(seats) <= choices,
+            "nothing was sent: there are more seats than choices"
+        );
     }
-    notes.json.insert("tally".into(), results.into());
+    let is_new = reader.ballot(&id).await?.is_none();
+    if let (true, Quorum::Members(least @ 1..)) = (is_new, quorum) {
+        let members = reader.summary().await?.members;
+        ensure!(
+            least <= members,
+            "nothing was sent: the quorum is more than all {members} members"
+        );
+    }
+    if let Some(plan) = plan.filter(|_| is_new) {
+        if let Some(first) = plan.calls(desk.treasury).next()
+            && let Some(why) = desk.refusal_of(first).await?
+        {
+            bail!("nothing was sent: {}", show::printable(&why));
+        }
+        let uploading = async |progress: &mut dyn FnMut(u64, u64)| {
+            plan.upload(sender(&desk.session), reader, progress).await
+        };
+        let uploaded = with_progress(&desk.session, "parts of the list uploaded", uploading).await;
+        uploaded.context("no ballot was opened, and the upload stopped: run the command again")?;
+    }
+    decide(desk, desk.treasury.propose_to_ballots(&BallotAction::open(id, question, rules))).await
+}
+
+/// The indexes of the choices that a member has named, in order.
+fn marks_of(poll: &Poll, named: &[String]) -> anyhow::Result<Vec<u16>> {
+    let (Poll { choices, ballot, .. }, seats) = (poll, poll.details.rules.seats);
+    ensure!(named.len() <= seats.into(), "nothing was sent: you may choose at most {seats}");
+    let mut marks = BTreeSet::new();
+    for name in named {
+        // Ballots of earlier releases may have choices that look alike.
+        let exact = choices.iter().position(|known| known == name);
+        let look = skeleton(name);
+        let alike = Vec::from_iter((0..choices.len()).filter(|&at| skeleton(&choices[at]) == look));
+        let index = match (exact, &alike[..]) {
+            (Some(index), _) | (_, &[index]) => index,
+            _ if poll.details.rules.slate.is_none() => bail!("the choices are {choices:?}"),
+            _ => bail!(
+                "{name:?} is no candidate: `treasury ballot show --id {}` lists them",
+                ballot.id
+            ),
+        };
+        ensure!(marks.insert(index.try_into()?), "nothing was sent: {name:?} is given twice");
+    }
+    Ok(marks.into_iter().collect())
+}
+
+/// Sends an approval, and describes the ballot if that was the last.
+pub(super) async fn decide(desk: &Desk<'_>, approval: Call) -> anyhow::Result<()> {
+    let sent = desk.run(desk.on_basis(approval).await?).await?;
+    let facts = match sent.output.as_deref().map(borsh::from_slice::<Decision<Ballot>>) {
+        Some(Ok(Decision::Done(it) | Decision::AlreadyDone(it))) => facts(desk, &it.id).await?,
+        _ => Notes::default(),
+    };
+    desk.report(&sent, desk.if_taken(|_: Ballot, notes| notes.append(facts)))
+}
+
+pub(super) async fn facts(desk: &Desk<'_>, id: &str) -> anyhow::Result<Notes> {
+    let reader = &desk.books.reader;
+    let read = async { Poll::find(reader, id).await?.describe(reader).await };
+    read.await
+        .context("this is done, but the ballot cannot be read now: see `treasury ballot show`")
 }
 
 /// The time since the moment that both clocks name. The steady one may stand still while the machine is

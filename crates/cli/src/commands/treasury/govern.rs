@@ -17,7 +17,7 @@ use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
 use super::pay::Asked;
 use super::review::{self, Consent, ROWS_SHOWN};
-use super::{amend, ballot, changes, motions, pay, rescue, rows, sheet, staff};
+use super::{amend, ballot, ballot_words, changes, motions, pay, rescue, rows, sheet, staff};
 use crate::Global;
 use crate::show::{self, Fields};
 
@@ -202,6 +202,12 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         Subject::Payment(order) if consent.dry_run && order.kind.has_rows() => {
             rows::print_to_pay(&desk.books, &order, notes, global).await
         }
+        Subject::Ballot(BallotAction::OpenWith { question, rules, .. }) if consent.dry_run => {
+            let choices = desk.books.reader.choices(&question, &rules).await?;
+            notes.text.add_each("choice", &choices);
+            notes.json.insert("choices".into(), choices.into());
+            notes.print(global)
+        }
         _ if consent.dry_run => notes.print(global),
         Subject::Payment(order) => {
             desk.pay(&order, pay::approval(&desk.books, &order, Asked::Proposal(id)).await?).await
@@ -221,7 +227,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             changes::check(&desk.books, &action).await?;
             desk.decide(call, sheet::describe).await
         }
-        Subject::Ballot(_) => desk.decide(call, ballot::describe).await,
+        Subject::Ballot(_) => ballot::decide(&desk, call).await,
     }
 }
 
@@ -324,9 +330,11 @@ async fn report_done(
         return desk.report_earlier(call, sheet::describe, summary).await;
     }
     if let Some(call) = deciding_call::<Ballot>(reader, officer, id).await?
-        && let Some(Ok(Decision::Done(ballot))) = call.output.as_deref().map(borsh::from_slice)
+        && let Some(Ok(Decision::<Ballot>::Done(ballot))) =
+            call.output.as_deref().map(borsh::from_slice)
     {
-        return desk.report_earlier(Some(call), ballot::describe, ballot).await;
+        let facts = ballot::facts(desk, &ballot.id).await?;
+        return desk.report_earlier(Some(call), |_, notes| notes.append(facts), ballot).await;
     }
     ensure!(unlisted.is_empty(), "this proposal cannot be shown: {}", why_unlisted(unlisted));
     bail!("{NOT_PENDING}. {MAY_BE_PAID}")
@@ -457,15 +465,7 @@ async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
         }
     });
     let ballots = in_words(Part::Ballots, all.ballots, |action| {
-        let words = match &action {
-            BallotAction::Open { id, question } => {
-                let (text, choices, until) =
-                    (&question.text, &question.choices, ballot::deadline(question.closes_ms));
-                format!("open ballot {id:?}: {text:?} {choices:?}, until {until}")
-            }
-            BallotAction::Close { id } => format!("close ballot {id:?}"),
-        };
-        (words, Subject::Ballot(action))
+        (ballot_words::summarise(&action), Subject::Ballot(action))
     });
     Ok((payments.chain(changes).chain(ballots).collect(), unlisted))
 }

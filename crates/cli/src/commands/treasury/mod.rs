@@ -3,6 +3,7 @@
 mod accounts;
 mod amend;
 mod ballot;
+mod ballot_words;
 mod books;
 mod changes;
 mod cost;
@@ -24,6 +25,7 @@ mod sheet;
 mod sheet_file;
 mod staff;
 mod stream;
+mod table_file;
 mod trial;
 mod undo;
 mod year;
@@ -64,7 +66,7 @@ enum Command {
     Books(year::Args),
     /// Print what each member got from dividends and lists as CSV, for tax slips
     Totals(year::Args),
-    /// Open a ballot, vote in it, close it and tally it
+    /// Open a ballot or an election, vote in it, close it and tally it
     Ballot(ballot::Args),
     /// List what waits for more approvals
     Proposals(govern::Proposals),

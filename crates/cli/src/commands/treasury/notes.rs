@@ -73,6 +73,11 @@ impl Notes {
         result
     }
 
+    pub(super) fn append(&mut self, more: Self) {
+        self.text.append(more.text);
+        self.json.extend(more.json);
+    }
+
     pub(super) fn print(&self, global: &Global) -> anyhow::Result<()> {
         global.print(&self.json, &self.text)
     }

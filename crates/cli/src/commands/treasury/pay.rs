@@ -51,7 +51,12 @@ pub(super) struct Title {
 /// A percentage with four decimal places is a count of millionths.
 const PERCENT_DECIMALS: u8 = 4;
 
-fn parse_percent(text: &str) -> Result<u32, &'static str> {
+pub(super) fn percent(ppm: u32) -> String {
+    let digits = Amount(ppm.into()).to_coins(PERCENT_DECIMALS);
+    format!("{}%", digits.trim_end_matches('0').trim_end_matches('.'))
+}
+
+pub(super) fn parse_percent(text: &str) -> Result<u32, &'static str> {
     let ppm = Amount::from_coins(text.trim_end_matches('%'), PERCENT_DECIMALS).ok();
     let ppm = ppm.and_then(|it| u32::try_from(it.0).ok()).filter(|&it| it < Terms::WHOLE_PPM);
     ppm.ok_or("give a percentage below 100, with a point and at most four decimal places")
@@ -283,8 +288,7 @@ pub(super) fn terms_in_words(terms: &Terms, decimals: u8) -> String {
         words += &format!(", none under {}", minimum.to_coins(decimals));
     }
     if withheld_ppm > 0 {
-        let percent = Amount(withheld_ppm.into()).to_coins(PERCENT_DECIMALS);
-        words += &format!(", {}% withheld", percent.trim_end_matches('0').trim_end_matches('.'));
+        words += &format!(", {} withheld", percent(withheld_ppm));
     }
     words
 }

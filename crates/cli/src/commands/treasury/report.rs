@@ -3,15 +3,16 @@
 use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{Change, Reason};
 use marrowgate_treasury::{
-    Cause, Former, Identity, Member, Payment, Reader, Row, Standing, StatementLine, Who,
+    Cause, Count, Former, Identity, Member, Payment, Reader, Row, Standing, StatementLine, Who,
     account_number,
 };
 use marrowgate_types::{Address, Amount, Timestamp};
 use serde_json::{Value, json};
 
+use super::ballot_words::Poll;
 use super::books::{Books, ReadArgs};
 use super::notes::Notes;
-use super::{ballot, pay, rescue, sheet, staff};
+use super::{pay, rescue, sheet, staff};
 use crate::{Global, show};
 
 const NOT_FOLLOWED: &str = "0.1.0 did not record what became of this member. If they are in the \
@@ -81,7 +82,7 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
 
     let ballots = reader.ballots().await?;
     for it in &ballots {
-        let stage = ballot::stage(it, reader.deadline(&it.id).await?);
+        let stage = Poll::find(reader, &it.id).await?.stage();
         notes.text.add("ballot", format_args!("{}: {stage}", it.id));
     }
     notes.json.insert("ballot_ids".into(), ballots.into_iter().map(|it| it.id).collect());
@@ -264,18 +265,26 @@ async fn add_taken_back(books: &Books, account: Address, notes: &mut Notes) -> a
 async fn add_ballots(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Result<Parts> {
     let (mut lines, mut unknown) = (Vec::new(), Vec::new());
     for it in books.reader.ballots().await? {
-        let Some(Standing { member, choice }) = books.reader.standing(&it.id, who).await? else {
+        let Some(Standing { member, .. }) = books.reader.standing(&it.id, who).await? else {
             unknown.extend(books.reader.standing_is_unknown(&it.id, who).await?.then_some(it.id));
             continue;
         };
-        let choice = choice.and_then(|index| it.question.choices.get(usize::from(index)));
-        let vote = choice.map_or("no vote".into(), |choice| format!("voted {choice:?}"));
-        let stage = ballot::stage(&it, books.reader.deadline(&it.id).await?);
-        let (id, weight, total) = (&it.id, member.shares, it.total_shares);
+        let poll = Poll::find(&books.reader, &it.id).await?;
+        let marks = books.reader.marks(&it.id, who).await?.map(|marks| poll.names(&marks));
+        let (choice, vote) = match marks.as_deref() {
+            None => (None, "no vote".into()),
+            Some([]) => (None, "abstained".into()),
+            Some([only]) => (Some(only), format!("voted {only:?}")),
+            Some(several) => (None, format!("voted {several:?}")),
+        };
+        let (rules, stage) = (poll.details.rules, poll.stage());
+        let weight = rules.weight(Count { members: 1, shares: member.shares.into() });
+        let (id, total) =
+            (&it.id, rules.weight(Count { members: it.members, shares: it.total_shares }));
         notes.text.add("ballot", format_args!("{id}: weight {weight} of {total}, {vote}; {stage}"));
         lines.push(json!({
-            "ballot": id, "weight": weight.to_string(), "total_shares": total.to_string(),
-            "choice": choice,
+            "ballot": id, "weight": weight.to_string(), "total_shares": it.total_shares.to_string(),
+            "choice": choice, "marks": marks,
         }));
     }
     let count = lines.len();

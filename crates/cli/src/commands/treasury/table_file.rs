@@ -1,0 +1,17 @@
+//! Reading a file of rows that a command is given.
+
+use std::path::Path;
+
+use anyhow::Context;
+use marrowgate_treasury::sheet::{SheetErrors, Source};
+
+/// What `parse` makes of the file. An error names it.
+pub(super) fn read<T>(
+    path: &Path,
+    worksheet: Option<&str>,
+    parse: impl FnOnce(Source<'_>) -> Result<T, SheetErrors>,
+) -> anyhow::Result<T> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    parse(Source { bytes: &bytes, worksheet })
+        .with_context(|| format!("nothing was sent, because of {}", path.display()))
+}

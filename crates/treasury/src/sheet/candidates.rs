@@ -1,0 +1,31 @@
+//! Reads the candidates of an election, as CSV or as an .xlsx workbook.
+
+use std::collections::HashMap;
+
+use marrowgate_treasury_types::{MAX_CANDIDATES, MAX_CHOICE_BYTES, check_text};
+
+use super::records::{self, Source};
+use super::{Mistake, SheetErrors};
+use crate::skeleton;
+use crate::table::Column;
+
+/// The names in the column `candidate`, or in the one with this `heading`, in the file's order.
+pub fn read(source: Source<'_>, heading: Option<&str>) -> Result<Vec<String>, SheetErrors> {
+    let also = &["candidates", "candidatename", "name"];
+    let column = Column { name: "candidate", also, chosen: heading, is_optional: false };
+    let (mut names, mut lines) = (Vec::new(), HashMap::new());
+    records::read(source, &[column], |record| {
+        let name = record.text(0)?;
+        if let Err(why) = check_text(&name, MAX_CHOICE_BYTES) {
+            return Err(Mistake::Candidate(name, why));
+        }
+        let first_line = *lines.entry(skeleton(&name)).or_insert(record.line());
+        if first_line != record.line() {
+            return Err(Mistake::RepeatedCandidate { name, first_line });
+        }
+        names.push(name);
+        let is_one_too_many = names.len() == usize::from(MAX_CANDIDATES) + 1;
+        if is_one_too_many { Err(Mistake::TooManyRows(MAX_CANDIDATES.into())) } else { Ok(()) }
+    })?;
+    Ok(names)
+}

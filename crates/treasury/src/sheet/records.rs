@@ -1,0 +1,70 @@
+//! Reads a file in which every row below the header is one record, and nothing is totalled.
+
+use unicode_normalization::UnicodeNormalization;
+
+use super::{BadRows, Mistake, SheetErrors, TableError};
+use crate::table::{Column, Row, Table, unescape};
+
+/// A CSV file or an .xlsx workbook.
+#[derive(Debug, Clone, Copy)]
+pub struct Source<'a> {
+    /// The file's bytes.
+    pub bytes: &'a [u8],
+    /// The one worksheet of a workbook to read.
+    pub worksheet: Option<&'a str>,
+}
+
+/// A row, whose cells are asked for by their place among the wanted columns.
+pub(super) struct Record<'a> {
+    row: &'a Row,
+    columns: &'a [Column<'a>],
+    positions: &'a [usize],
+}
+
+impl Record<'_> {
+    pub(super) fn line(&self) -> usize {
+        self.row.line
+    }
+
+    pub(super) fn cell(&self, column: usize) -> Result<&str, Mistake> {
+        let (at, name) = (self.positions[column], self.columns[column].name);
+        self.row.flaw(at).map_or(Ok(self.row.value(at)), |flaw| Err(Mistake::Flawed(name, flaw)))
+    }
+
+    /// A cell of words, which are the same however a program stores their accents.
+    pub(super) fn text(&self, column: usize) -> Result<String, Mistake> {
+        let text: String = unescape(self.cell(column)?).nfc().collect();
+        if text.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(Mistake::NotUtf8(self.columns[column].name));
+        }
+        Ok(text)
+    }
+}
+
+/// Hands each record to `take`. Fails with every mistake that it finds, or if there is no record.
+pub(super) fn read<const N: usize>(
+    Source { bytes, worksheet }: Source<'_>,
+    columns: &[Column<'_>; N],
+    mut take: impl FnMut(Record<'_>) -> Result<(), Mistake>,
+) -> Result<(), SheetErrors> {
+    let mut table = Table::open(bytes, columns, worksheet)?;
+    let (header, delimiter) = (table.header.clone(), table.delimiter());
+    let (mut bad_rows, mut is_empty) = (BadRows::default(), true);
+    table.visit_rows(|row| {
+        if row.line <= header.row.line || header.is_repeated_by(&row) {
+            return;
+        }
+        is_empty = false;
+        let is_wide = (header.row.cells.len()..row.cells.len()).any(|at| !row.value(at).is_empty());
+        let taken = match delimiter {
+            _ if row.swallows_cells => Err(Mistake::OpenQuote),
+            Some(delimiter) if is_wide => Err(Mistake::TooManyCells(delimiter)),
+            _ => take(Record { row: &row, columns, positions: &header.positions }),
+        };
+        if let Err(mistake) = taken {
+            bad_rows.add(row.line, mistake);
+        }
+    })?;
+    bad_rows.check()?;
+    if is_empty { Err(TableError::Empty.into()) } else { Ok(()) }
+}
