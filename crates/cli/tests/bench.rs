@@ -68,6 +68,21 @@ fn a_payout_can_wait_until_the_heaps_beside_it_are_full() {
 }
 
 #[test]
+fn some_computations_can_hold_large_heaps() {
+    let report = run_scenario(
+        "seed = 1\nnetwork = { producers = 1, block_time = '100ms' }\n\
+         load = { rate = 20, accounts = 100, senders = 10 }\n\
+         payout = { at = '0s', beside_full_heaps = true }\n\
+         [computations]\ncount = 3\nheap_bytes = 1_000_000\npages_per_step = 32\n\
+         large = 1\nlarge_heap_bytes = 8_000_000",
+    )
+    .json();
+    assert_eq!(report["violations"], 0);
+    let bytes = report["payout"]["frozen_bytes_at_start"].as_u64().unwrap();
+    assert!((10_000_000..10_500_000).contains(&bytes), "{bytes}");
+}
+
+#[test]
 fn a_sender_gives_up_only_on_what_no_node_can_hold() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = "seed = 1\nduration = '8s'\n\

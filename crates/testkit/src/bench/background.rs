@@ -4,20 +4,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use marrowgate_treasury::load::{self, Churn};
-use marrowgate_types::{Action, Address, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Units};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use super::delivery::Operation;
 use super::record::Work;
 use super::run::Run;
-use super::scenario::{Computations, Waiting};
+use super::scenario::Waiting;
 use super::traffic::{self, Deed, Order};
 
 /// Waiting calls arrive in bulk, so many share a request.
 const REQUEST_SIZE: usize = 50;
 const PATIENCE: Duration = Duration::from_secs(600);
 const LOOK_PAUSE: Duration = Duration::from_millis(50);
+/// A tip is ranked at the part of its offers that a call pays for. Filling a page costs more than
+/// writing one word of it, so a full heap with more pages than a block may touch lets the next lead.
+const LARGE_TIP: Amount = Amount(100);
+/// What a large computation asks for beyond its heap's whole MiB, for the rest and the stack.
+const SPARE_MIB: u16 = 2;
 
 /// What happened to the waiting calls.
 #[derive(Debug, Clone, Serialize)]
@@ -30,14 +35,26 @@ pub struct WaitingFigures {
     pub release_s: f64,
 }
 
-/// Starts one computation on each of `heaps`.
-pub(super) fn start(run: &Arc<Run>, plan: &Computations, heaps: &[Address]) -> Vec<Operation> {
-    let start = |(&heap, number): (&Address, u64)| {
-        let seed = run.scenario.seed.wrapping_mul(1_000_003).wrapping_add(number);
-        let churn = Churn::new(seed, plan.heap_bytes, plan.pages_per_step, None);
-        Operation::send(run, Action::Call(churn.call(heap)))
+/// Starts one computation on each of `heaps`. The large ones fill theirs before the others start.
+pub(super) async fn start(run: &Arc<Run>, heaps: &[Address]) -> Vec<Operation> {
+    let Some(plan) = &run.scenario.computations else { return Vec::new() };
+    let churn = |at: usize, heap_bytes| {
+        let seed = run.scenario.seed.wrapping_mul(1_000_003).wrapping_add(at as u64);
+        Churn::new(seed, heap_bytes, plan.pages_per_step, None)
     };
-    heaps.iter().zip(0..).map(start).collect()
+    let start_large = |at: usize| {
+        let call = Churn { spin: 0, ..churn(at, plan.large_heap_bytes) }.call(heaps[at]);
+        let memory_mib = (plan.large_heap_bytes >> 20) as u16 + SPARE_MIB;
+        Operation::send(run, Call { tip: LARGE_TIP, ..call }.with_memory(Some(memory_mib)))
+    };
+    let start_small =
+        |at: usize| Operation::send(run, Action::Call(churn(at, plan.heap_bytes).call(heaps[at])));
+    let small = heaps.len() - plan.large as usize;
+    let large = Vec::from_iter((small..heaps.len()).map(start_large));
+    if !large.is_empty() {
+        until_each_holds(run, &heaps[small..], plan.large_heap_bytes).await;
+    }
+    (0..small).map(start_small).chain(large).collect()
 }
 
 /// The memory that each live computation of the scenario's has frozen, as a node reports it.
@@ -50,8 +67,12 @@ pub(super) async fn frozen_bytes(run: &Run, heaps: &[Address]) -> Vec<u64> {
 /// Waits until every computation holds its whole heap, or the load ends.
 pub(super) async fn until_full(run: &Run, heaps: &[Address]) {
     let Some(plan) = &run.scenario.computations else { return };
+    until_each_holds(run, heaps, plan.heap_bytes).await;
+}
+
+async fn until_each_holds(run: &Run, heaps: &[Address], heap_bytes: u32) {
     let is_full = |frozen: &[u64]| {
-        let filling = frozen.iter().any(|&bytes| bytes < plan.heap_bytes.into());
+        let filling = frozen.iter().any(|&bytes| bytes < heap_bytes.into());
         !filling && frozen.len() == heaps.len()
     };
     let filled = timeout(PATIENCE, async {

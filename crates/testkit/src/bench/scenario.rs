@@ -204,6 +204,12 @@ pub struct Computations {
     pub heap_bytes: u32,
     /// The scattered pages that each rewrites in a least step.
     pub pages_per_step: u32,
+    /// How many of them hold `large_heap_bytes` instead, and touch as many pages as a step may.
+    #[serde(default)]
+    pub large: u32,
+    /// The random bytes that each large one holds.
+    #[serde(default)]
+    pub large_heap_bytes: u32,
 }
 
 /// Short calls to the contract that the first of the [`Computations`] locks.
@@ -376,6 +382,12 @@ impl Scenario {
         ensure!(
             self.waiting.is_none() || self.computations.as_ref().is_some_and(|c| c.count > 0),
             "waiting calls need a computation to wait for"
+        );
+        ensure!(
+            self.computations
+                .iter()
+                .all(|c| c.large == 0 || c.large <= c.count && c.large_heap_bytes > c.heap_bytes),
+            "`large` must be at most `count`, and needs `large_heap_bytes` above `heap_bytes`"
         );
         let payout_at = self.payout.as_ref().map(|payout| payout.at.moment);
         ensure!(payout_at <= Some(Moment::Start), "the payout cannot be timed from itself");

@@ -38,13 +38,15 @@ pub(super) async fn play(
 ) -> anyhow::Result<Report> {
     let scenario = &run.scenario;
     run.say(format!("The load begins: {} transactions a second.", scenario.load.rate));
-    let start = |plan| background::start(run, plan, &stage.heaps);
-    let mut computations = scenario.computations.as_ref().map(start).unwrap_or_default();
-    let lock = scenario.waiting.is_some().then(|| computations.remove(0));
+    let long_work = async {
+        let mut computations = background::start(run, &stage.heaps).await;
+        let lock = scenario.waiting.is_some().then(|| computations.remove(0));
+        anyhow::Ok((events(run, stage, pays, devnet, lock).await?, computations))
+    };
     let usages = (0..run.nodes.len()).map(|node| usage::measure(run.clone(), node));
     let reads = reads::read(run.clone(), scenario.load.reads);
-    let (Events { payout, waiting, faults }, (), _, nodes, folding_s) = tokio::try_join!(
-        events(run, stage, pays, devnet, lock),
+    let ((Events { payout, waiting, faults }, computations), (), _, nodes, folding_s) = tokio::try_join!(
+        long_work,
         load(run, stage).map(Ok),
         run.load_over.run_until_cancelled(reads).map(Ok),
         join_all(usages).map(Ok),
