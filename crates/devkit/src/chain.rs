@@ -61,7 +61,7 @@ impl Ended {
 }
 
 fn explain(failure: &Failure) -> String {
-    failure.stack.iter().fold(failure.to_string(), |text, frame| format!("{text}\n  in {frame}"))
+    failure.shown_stack().fold(failure.to_string(), |text, frame| format!("{text}\n  in {frame}"))
 }
 
 #[track_caller]

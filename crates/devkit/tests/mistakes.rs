@@ -219,6 +219,21 @@ fn compiled_collections_of_a_library_count_with_and_without_link_time_optimisati
 
 #[test]
 #[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_panics_show_the_authors_function_first() {
+    let mut chain = Chain::new();
+    let user = chain.user(0);
+    // A receipt keeps only as much of the stack as the call's work has paid for.
+    let body = "for i in 0..50_000 { core::hint::black_box(i); } part(n)";
+    let code = built("stacks", "#[inline(never)] fn part(n: u8) -> u8 { 200 / n }", body);
+    let contract = chain.deploy(user, &code.unwrap().code, &[]);
+    let failure = chain.call(user, contract, "run", json!({ "n": 0 })).result.unwrap_err();
+    let first = failure.shown_stack().next().unwrap();
+    assert_eq!(first.name.as_deref(), Some("stacks::part"), "{:?}", failure.stack);
+    assert_ne!(first, &failure.stack[0]);
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
 fn compiled_sums_that_overflow_fail_the_call_whatever_the_profile() {
     let mut chain = Chain::new();
     let user = chain.user(0);

@@ -44,7 +44,7 @@ pub(super) fn failure(failure: &Failure, step: Option<u64>) -> api::Failure {
         message: failure.to_string(),
         winner: None,
         step,
-        stack: failure.stack.iter().map(ToString::to_string).collect(),
+        stack: failure.shown_stack().map(ToString::to_string).collect(),
     }
 }
 

@@ -14,6 +14,27 @@ pub struct Failure {
     pub stack: Vec<StackFrame>,
 }
 
+/// How the names begin of the functions that only carry a panic or a `fail!` to the host.
+const PANIC_MACHINERY: [&str; 7] = [
+    "marrowgate_sdk::host::pure::fail",
+    "marrowgate_sdk::call::fail",
+    "marrowgate_sdk::runtime::",
+    "std::panicking::",
+    "std::sys::backtrace::",
+    "__rustc::rust_begin_unwind",
+    "core::panicking::",
+];
+
+impl Failure {
+    /// The stack as an author is shown it, from the function that panicked or failed outwards.
+    pub fn shown_stack(&self) -> impl Iterator<Item = &StackFrame> {
+        self.stack.iter().skip_while(|frame| {
+            let name = frame.name.as_deref().unwrap_or_default();
+            PANIC_MACHINERY.iter().any(|start| name.starts_with(start))
+        })
+    }
+}
+
 impl From<Cause> for Failure {
     fn from(cause: Cause) -> Self {
         Self { cause, stack: Vec::new() }
