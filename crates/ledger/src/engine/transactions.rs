@@ -31,7 +31,7 @@ impl Block {
     /// Applies a block's transactions. Their calls run as far as effort is on offer.
     pub(crate) fn apply_all(&mut self, transactions: &[&Transaction]) -> Result<()> {
         self.world.accounts.rows.reserve(transactions.len());
-        self.world.accounts.rows.prefetch(transactions.iter().map(|it| it.body().sender))?;
+        self.world.prefetch_senders(transactions.iter().map(|it| it.body()))?;
         self.outcome.receipts.reserve(transactions.len());
         let mut named = Vec::new();
         for group in transactions.chunks(WARMED_ROWS / 2) {

@@ -86,8 +86,7 @@ impl Admission {
         if self.world.cached_rows() >= MAX_REMEMBERED_ROWS {
             self.world = self.state.world();
         }
-        let senders = next.into_iter().map(|transaction| transaction.body().sender);
-        self.world.accounts.rows.prefetch(senders)
+        self.world.prefetch_senders(next.into_iter().map(Transaction::body))
     }
 
     /// Whether a new call to the contract would wait for a lock. A line that is only being released

@@ -5,7 +5,7 @@
 //! ends a wait: whoever reads the keys first [settles](World::keyring) the changes that are due.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Amount, Height, Timestamp};
+use marrowgate_types::{Address, Amount, Body, Height, Timestamp};
 
 use crate::Result;
 use crate::world::World;
@@ -94,6 +94,17 @@ impl Keyring {
 }
 
 impl World {
+    /// Reads the rows of these senders, and the keys of those that are members' accounts.
+    pub(crate) fn prefetch_senders<'a>(
+        &mut self,
+        bodies: impl Iterator<Item = &'a Body>,
+    ) -> Result<()> {
+        let mut members = Vec::new();
+        let bodies = bodies.inspect(|body| members.extend(body.key.map(|_| body.sender.0)));
+        self.accounts.rows.prefetch(bodies.map(|body| body.sender))?;
+        self.keyrings.prefetch(members.into_iter())
+    }
+
     /// An account's keys as they are at `now`.
     pub(crate) fn keyring(&mut self, account: Address, now: Timestamp) -> Result<Option<&Keyring>> {
         while self.keyrings.get(account.0)?.map_or(Ok(false), |it| it.is_due(now, &self.facts))? {

@@ -109,6 +109,21 @@ impl<const N: usize, R: Row> Table<N, R> {
         })
     }
 
+    /// Reads rows that have no links in one pass, in which their misses of the processor's cache overlap.
+    pub(crate) fn prefetch(&mut self, keys: impl Iterator<Item = [u8; N]>) -> Result<()>
+    where
+        R: BorshDeserialize + Send,
+    {
+        let mut keys = Vec::from_iter(keys.filter(|key| !self.cache.contains_key(key)));
+        keys.sort_unstable();
+        keys.dedup();
+        self.cache.reserve(keys.len());
+        for (&key, row) in keys.iter().zip(self.tree.read_many(&keys, decode)?) {
+            self.cache.insert(key, Cached { row: row.transpose()?, changed: false });
+        }
+        Ok(())
+    }
+
     fn unchanged(value: Option<Value>) -> Result<Cached<R>> {
         Ok(Cached { row: value.as_ref().map(R::from_value).transpose()?, changed: false })
     }
