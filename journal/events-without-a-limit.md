@@ -18,4 +18,15 @@ The log grows step by step, so the landing does no work for each event. The rece
 One producer ran a call that paid interest to 400,000 holders, with an event for each, in 598 blocks. Its executing thread took a median of 8.1 ms of processor time for a block,
 and at most 17, over the last 200. The last two readings before it fell idle were 15.3 and 8.7 ms. So the landing does not stand out, but one run on a busy machine cannot show that it is within 20%.
 
+Later runs read one producer's processor time once in each slot, on a busy machine. Steps run ahead of their slot, so the landing's work falls into two readings, and the table gives the higher.
+An ordinary block is the median of the same call's others.
+
+| 400,000 events | Executing thread: ordinary, landing | Whole node: ordinary, landing |
+| --- | --- | --- |
+| and nothing else; five runs with slots of 2 s | 3.1 to 3.6 ms, 1.2 to 2.0 ms | 24.2 to 25.6 ms, 24.4 to 26.7 ms |
+| and a changed row for each; two runs with slots of 400 ms | 7.9 and 7.8 ms, 7.0 and 7.4 ms | 15.1 and 14.9 ms, 18.9 and 19.5 ms |
+
+Executing the landing takes no longer than an ordinary block. With the rows, the whole node spends 25% and 31% more in that slot, which misses 20%.
+Those 4 ms are on other threads, and events alone add under 2 ms. Freeing the old rows is a likely cause, but it was not profiled.
+
 The price is that only an archive can list the rest, and that they come with no proof.

@@ -68,7 +68,33 @@ Its executing thread took a median of 33 ms of processor time for a block, and a
 A new follower fetched a state of 749 MB, with eight running calls of about 93 MB, and was ready in 25 s with the producer's root. That was over loopback.
 At 100 Mbit/s those bytes alone would take 60 s.
 
-Not measured: the latency of dividend day with eight calls of 100 MB, and how long a wiped producer takes to fetch a full pool at 100 Mbit/s.
+After the count of effort changed, the three jobs ran again, built with `std`, each on one producer with slots of 2 s. Answers, units and blocks were the same.
+
+With the pool held by eight strangers' tipped calls and two more calls waiting, a reserved contract's call of 121 MiB began at once, and took the 42 blocks that it takes alone.
+
+### Dividend day beside eight calls of 100 MB
+
+[experiments/large-memory/day](../experiments/large-memory/day) ran once with those calls and once without, on three producers each, at 2,000 transactions a second.
+The runs overlapped on one busy machine. A large call writes one word to each page, in a fixed scattered order.
+
+| | Without | With |
+| --- | --- | --- |
+| p99 of the whole run (18 and 15 minutes) | 2,137 ms | 2,129 ms |
+| p99 of each 10 s, over about the same five minutes: median and worst | 2,143 and 2,211 ms | 2,145 and 2,227 ms |
+| live computations in those minutes | 500, with the payout | rising from about 40 to 179 |
+| a node's cores and resident memory | 0.41 and 588 MB | 0.42 and 709 MB |
+
+So the large calls did not show in the wait. **But this is not the whole target**, because the run with them never reached 499 computations, and its payout never ran under load.
+Their steps use up every block's pages, which leaves new computations the least budget: one start in a block, in place of five or six. All 491 would take 17 minutes.
+The bench waits 10, and counted that as its only violation. The guess that the others would start in 100 blocks was wrong. The waiting calls and the killed leader were left out too.
+
+A first attempt gave the large calls no tip. The oldest then kept all the spare units after it was full, and the others hardly grew. With equal tips they filled in about 125 blocks.
+
+### A wiped producer
+
+Under that load, one producer was wiped and held to 100 Mbit/s each way, with no added delay or loss. The 179 computations held 1,145 MB.
+It reported that it was voting 111 s after its start, against a target of 300 s. It had received 1,344 MB, which takes the link 107 s.
+All 499 would add 640 MB, or about 55 s, which is only reasoned. Its log expected 2,492 MB, which is twice too much.
 
 ## Left as it was
 
