@@ -59,16 +59,26 @@ One producer held 10,000 claims a second with 0.61 cores, against 0.41 for plain
 A claim first weighed 291 units, as a cancel does. That lets a default block of 2 s hold only 8,600 a second, so it now weighs 191, which still covers the 16 µs that it took to run.
 At 2 s blocks, beside a payout that held the fund's lock, one producer then took all of 10,000 claims a second for 30 s, with 0.66 cores and a 99th percentile of 2.5 s.
 An earlier run was pinned to two cores while the machine's load was 140. It fell behind, at 8,400 a second, and had used only 0.51 cores, so it probably shows the machine and not the node.
+A later run bore that out. Pinned to two cores at a high priority, one producer took all of 10,000 claims a second for 30 s during a payout, with 0.54 cores, a 99th percentile of 2.4 s and no refusal.
 
-Signing 400,000 links took 9.9 s and 36 MB, with 20 s of processor time: 50 µs a member. At that rate 25 million need 21 minutes of processor time. That was not run.
+Signing 400,000 links took 9.9 s and 36 MB, with 20 s of processor time: 50 µs a member. From a real register of 25 million, `invite` took 432 s on four threads, with 1,147 s of processor time and 37 MB.
+It sent one transaction. Ten links from across the list were then claimed.
 
 ## The sponsor
 
 A flag in the transaction was planned. It was dropped: nobody wants to pay a fee that the sponsor would, and a client that sets a flag must guess whether the allowance will last. The sponsor pays whenever it can pay the whole.
 It is an ordinary account, number 0, so anyone funds it with a transfer and it is never locked.
 
-A member's transfer has 202 bytes against 170, which is 1.19 times. Half claims and half sponsored transfers took 0.52 cores. Set against the 0.61 above, that leaves about 0.43 for sponsored transfers against 0.41 for plain ones.
-That is a difference of noisy runs, and those senders had just been touched, so it is not a measurement of cold ones.
+A member's transfer has 202 bytes against 170, which is 1.19 times. Its processor time was first worked out from the differences between runs of mixed traffic. Three such sets gave 1.07 to 1.23 times a plain one's,
+but they were noisy, and the fees of a fourth run showed that only about 60% of the payments that were meant to be sponsored had been. `scenarios/sponsored.toml` instead sends one kind after another, each from 200,000 different senders.
+These are the node's microseconds for each transaction, over 14 s of each kind, pinned to two cores.
+
+| Three runs each | A claim | A sponsored transfer | A plain one | Sponsored against plain |
+| --- | --- | --- | --- | --- |
+| each member's keys are looked up alone | 58.8; 61.5; 58.9 | 54.6; 53.0; 51.0 | 42.9; 41.4; 43.3 | 1.27; 1.28; 1.18 |
+| they are read in one sorted pass, as balances are | 54.1; 57.5; 54.6 | 46.9; 48.7; 49.3 | 45.1; 40.7; 43.5 | 1.04; 1.20; 1.13 |
+
+The aim is 1.3. These are a whole node's costs at 10,000 a second. A node spends less on each plain transfer at higher rates, where the ratio may be worse and was not measured.
 
 The audit first counted a sponsored call's prepaid units as the member's own, and so raised a false alarm when such a call ended in the block in which a dividend landed.
 The simulator's check that a transaction given back from a lost block ends had gone by its nonce, which a denied one never uses. One seed in the first 180 showed that. Afterwards 3,000 seeds passed.
