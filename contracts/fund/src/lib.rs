@@ -5,15 +5,16 @@
 
 #![no_std]
 
+mod cash_outs;
 mod lists;
 mod payout;
 mod rows;
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Basis, Decision, FundAction, ListChunk, NOBODY, Order, Page, Particulars, Payee, Payment,
-    PaymentKind, Proposal, ProposalId, Prospect, Row, StatementLine, Terms, Upload, Who,
-    check_new_name, check_title,
+    BankRun, Basis, CASH_OUT_MEMO, CashOut, CashOutTerms, Decision, Digest, FundAction, ListChunk,
+    NOBODY, Order, Page, Particulars, Payee, Payment, PaymentKind, Proposal, ProposalId, Prospect,
+    Row, StatementLine, Terms, Upload, Who, check_new_name, check_title,
 };
 use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::layout::{Register, TOTALS};
@@ -125,13 +126,56 @@ mod methods {
     }
 
     /// Removes a list that is neither paid nor proposed.
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn discard_list(order: Order) {
         let is_paid = PAYMENTS.get(&order.id).is_some_and(|paid| paid.order == order);
         require!(!is_paid, "this list has been paid");
         let action = FundAction { order, revision: None };
         require!(!APPROVALS.is_pending(&action), "this list is proposed: revoke that first");
         lists::discard(&action.order);
+    }
+
+    /// Sets the terms of new cash-outs, or takes no more. It moves no money, so one officer is enough.
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn offer_cash_outs(terms: Option<CashOutTerms>) {
+        let Some(terms) = terms else { return cash_outs::TERMS.remove() };
+        let is_code = matches!(terms.currency.as_bytes(), [b'A'..=b'Z', b'A'..=b'Z', b'A'..=b'Z']);
+        require!(
+            is_code && terms.step > Amount::ZERO,
+            "give a code such as EUR, and a step above 0"
+        );
+        cash_outs::TERMS.set(&terms);
+    }
+
+    /// A member hands in the attached coins, to be paid by the bank. Returns the cash-out's number.
+    #[call(payable, max_input = 0)]
+    fn cash_out() -> u64 {
+        let number = cash_outs::ask();
+        emit(&Memo(format!("{CASH_OUT_MEMO}{number}")));
+        number
+    }
+
+    /// Gives back the coins of a cash-out that is in no run, and returns who got how much. Its member, an
+    /// officer or the staff may.
+    #[call(max_input = 8)]
+    fn cancel_cash_out(number: u64) -> (Address, Amount) {
+        emit(&Memo(format!("{CASH_OUT_MEMO}{number}")));
+        cash_outs::cancel(number)
+    }
+
+    /// Puts the next cash-outs into a bank run. From then on only the board can credit them again.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    fn close_bank_run(id: String, first: u64, last: u64) {
+        if let Err(why) = check_new_name(&id) {
+            fail!("the id {why}");
+        }
+        cash_outs::close_run(id, first, last);
+    }
+
+    /// Stores the numbers of cash-outs under their hash, which an order of returns then names.
+    #[call(guard = officers_or_staff, max_input = MAX_CHUNK_BYTES)]
+    fn note_returns(numbers: Vec<u64>) {
+        cash_outs::note_returns(&numbers);
     }
 
     fn decide(order: Order, basis: Option<Basis>) -> Decision<Payment> {
@@ -162,6 +206,37 @@ mod methods {
     #[view]
     fn basis() -> Basis {
         APPROVALS.basis()
+    }
+
+    #[view]
+    fn cash_out_terms() -> Option<CashOutTerms> {
+        cash_outs::TERMS.get()
+    }
+
+    /// A page of the cash-outs after a number, or else of those that no run covers. Each has the id that
+    /// leads to its member now, if one does. An empty page is the end.
+    #[view]
+    fn cash_outs(after: Option<u64>) -> Vec<(CashOut, Option<String>)> {
+        cash_outs::page(after.unwrap_or_else(cash_outs::last_exported))
+    }
+
+    /// A page of a member's cash-outs, oldest first. An empty page is the end.
+    #[view]
+    fn cash_outs_of(who: Who, skip: u32) -> Vec<CashOut> {
+        let person = REGISTER.person(&who).filter(|it| it.is_followed);
+        person.map_or(Vec::new(), |it| cash_outs::of_member(it.number, skip))
+    }
+
+    /// The run that covers a cash-out's number.
+    #[view]
+    fn bank_run(number: u64) -> Option<BankRun> {
+        cash_outs::run_of(number)
+    }
+
+    /// The cash-outs that an order of returns credits.
+    #[view]
+    fn returns(hash: Digest) -> Vec<CashOut> {
+        cash_outs::returns(&hash)
     }
 
     #[view]
@@ -247,7 +322,8 @@ mod methods {
         Prospect { record: record.date(), is_fixed: fixed.is_some(), moves, later_moves }
     }
 
-    /// The lists with this id that have been begun, whether or not one was paid.
+    /// The lists with this id that have been begun, whether or not one was paid. An empty id gives
+    /// those of every id.
     #[view]
     fn uploads(id: String) -> Vec<Upload> {
         lists::with_id(&id)
@@ -322,6 +398,9 @@ fn check_terms(order: &Order) {
     match order.kind {
         PaymentKind::Withdrawal { to } => check_payee(&to),
         PaymentKind::List(list) => lists::require_whole(order, &list),
+        PaymentKind::Returns { hash, count } => {
+            cash_outs::check_returns(&hash, count, order.amount)
+        }
         PaymentKind::Grant => {}
         PaymentKind::DividendWith(terms) if terms == Terms::PLAIN || !terms.are_sound() => {
             fail!(

@@ -122,7 +122,8 @@ pub(crate) fn record_of(order: &Order) -> Option<Record> {
 }
 
 pub(crate) fn with_id(id: &String) -> Vec<Upload> {
-    page(UPLOADS.iter_under(id).map(|(_, upload)| upload))
+    let later = UPLOADS.iter_from(&(id.clone(), [0; 32])).map(|(_, upload)| upload);
+    page(later.take_while(|upload| id.is_empty() || upload.order.id == *id))
 }
 
 /// The chunks in order, beginning with the first that may hold the address `from`.

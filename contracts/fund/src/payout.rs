@@ -10,7 +10,7 @@ use treasury_core::layout::Register;
 use treasury_core::payees::Forwarding;
 use treasury_core::record_dates::Record;
 
-use crate::{REGISTER, lists};
+use crate::{REGISTER, cash_outs, lists};
 
 /// By a payment's id and a row's address on the record date: the other address that was paid.
 #[collection]
@@ -32,6 +32,7 @@ pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Pay
     let mut paid = cost;
     match order.kind {
         PaymentKind::Withdrawal { to } => transfer(&to, order.amount),
+        PaymentKind::Returns { hash, .. } => cash_outs::credit_returns(&hash),
         PaymentKind::Grant => payout().grant(),
         PaymentKind::Dividend => paid = payout().dividend(),
         PaymentKind::DividendWith(terms) => {

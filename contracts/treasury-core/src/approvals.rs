@@ -60,7 +60,7 @@ impl Action for FundAction {
 
     /// A list has the record date of its upload.
     fn has_record_date(&self) -> bool {
-        !matches!(self.order.kind, PaymentKind::Withdrawal { .. } | PaymentKind::List(_))
+        self.order.kind.pays_members() && !matches!(self.order.kind, PaymentKind::List(_))
     }
 
     fn is_overtaken(&self, _: Register, _: u64, now: u64) -> bool {

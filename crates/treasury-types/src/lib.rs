@@ -9,6 +9,7 @@
 mod approval;
 mod ballot;
 mod batch;
+mod cash_out;
 mod election;
 mod import;
 mod list;
@@ -29,6 +30,7 @@ pub use ballot::{
     MAX_REPLACED, NO_UNPAID_RECOVERY, Question, Standing, Tally,
 };
 pub use batch::{Batch, Excerpt, MAX_BATCH_CHANGES, Piece, ShareTransfer};
+pub use cash_out::{BankRun, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, MAX_RETURNS};
 pub use election::{
     BallotDetails, BallotResult, BallotRules, CANDIDATES_PER_CHUNK, Count, MAX_CANDIDATES,
     MAX_SEATS, Quorum, Slate, SlateChunk,

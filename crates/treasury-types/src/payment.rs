@@ -2,7 +2,7 @@
 
 use marrowgate_sdk::prelude::*;
 
-use crate::{List, Member, RecordDate, Terms};
+use crate::{Digest, List, Member, RecordDate, Terms};
 
 /// Who is paid, and what an order's amount means.
 #[data]
@@ -21,6 +21,13 @@ pub enum PaymentKind {
     DividendWith(Terms),
     /// Each row of a list is paid. The amount is the rows' total before anything is held back.
     List(List),
+    /// Cash-outs that the bank did not pay are credited again. The amount is their total.
+    Returns {
+        /// The hash of their numbers.
+        hash: Digest,
+        /// How many they are.
+        count: u32,
+    },
 }
 
 impl PaymentKind {
@@ -34,18 +41,18 @@ impl PaymentKind {
         match self {
             Self::Dividend => Some(Terms::PLAIN),
             Self::DividendWith(terms) => Some(terms),
-            Self::Grant | Self::Withdrawal { .. } | Self::List(_) => None,
+            Self::Grant | Self::Withdrawal { .. } | Self::List(_) | Self::Returns { .. } => None,
         }
     }
 
-    /// Whether it pays members, and so has a record date.
+    /// Whether it pays the members of a record date.
     pub fn pays_members(self) -> bool {
-        !matches!(self, Self::Withdrawal { .. })
+        !matches!(self, Self::Withdrawal { .. } | Self::Returns { .. })
     }
 
     /// Whether the fund can give its rows afterwards, as it can for a dividend and a list.
     pub fn has_rows(self) -> bool {
-        !matches!(self, Self::Withdrawal { .. } | Self::Grant)
+        self.pays_members() && !matches!(self, Self::Grant)
     }
 }
 

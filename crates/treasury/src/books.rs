@@ -14,7 +14,7 @@ use marrowgate_client::api::{AccountEntry, Change, Level, Reason};
 use marrowgate_types::{Address, Amount, Height, Timestamp, TxId};
 
 use crate::batch::NAMES_PER_VIEW;
-use crate::{Error, Particulars, Payment, PaymentKind, Reader};
+use crate::{CASH_OUT_MEMO, Error, Particulars, Payment, PaymentKind, Reader};
 
 /// The columns, as [`Line::cells`] fills them.
 pub const HEADINGS: [&str; 13] = [
@@ -92,6 +92,15 @@ pub struct Line {
 }
 
 impl Line {
+    /// Whether a member handed in coins, or got them back by a cancel. The fund wrote either's reference.
+    fn is_of_cash_out(&self) -> bool {
+        let AccountEntry { reason, amount, memo, .. } = &self.entry;
+        matches!(
+            (reason, amount),
+            (Reason::Value, Change::In(_)) | (Reason::Payment, Change::Out(_))
+        ) && memo.as_ref().is_some_and(|memo| memo.starts_with(CASH_OUT_MEMO))
+    }
+
     /// A cell for each of [`HEADINGS`].
     pub fn cells(&self) -> [Cell; 13] {
         let Self {
@@ -105,6 +114,11 @@ impl Line {
         );
         let (kind, other) = match payment.map(|it| it.order.kind) {
             None if *reason == Reason::Transfer => ("deposit", *counterparty),
+            None if self.is_of_cash_out() && *reason == Reason::Value => {
+                ("cash-out", *counterparty)
+            }
+            None if self.is_of_cash_out() => ("cancelled", *counterparty),
+            Some(PaymentKind::Returns { .. }) => ("returns", None),
             None => (RECEIVED, *counterparty),
             Some(PaymentKind::Withdrawal { to }) => ("withdrawal", Some(to)),
             Some(PaymentKind::Dividend | PaymentKind::DividendWith(_)) => ("dividend", None),
@@ -227,7 +241,10 @@ impl Books {
         let by_id = |booked: Booked| (booked.payment.order.id.clone(), booked);
         let mut payments =
             HashMap::<_, _>::from_iter(reader.payments().await?.into_iter().map(by_id));
-        let is_payment = |line: &&mut Line| matches!(line.entry.amount, Change::Out(_));
+        let is_payment = |line: &&mut Line| {
+            let is_named = || line.entry.memo.as_ref().is_some_and(|it| payments.contains_key(it));
+            matches!(line.entry.amount, Change::Out(_)) && (!line.is_of_cash_out() || is_named())
+        };
         let lines = Vec::from_iter(self.lines.iter_mut().filter(is_payment));
         let asked = Vec::from_iter(
             lines.iter().map(|line| id_of(reader, line.entry.memo.clone(), line.entry.transaction)),

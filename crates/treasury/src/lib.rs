@@ -12,6 +12,7 @@ mod basis;
 mod batch;
 pub mod books;
 mod calls;
+mod cash_outs;
 mod error;
 mod export;
 mod founding;
@@ -21,6 +22,7 @@ pub mod load;
 mod merkle;
 mod new_accounts;
 mod packing;
+pub mod pain001;
 mod plan;
 mod reader;
 mod retirement;
@@ -39,6 +41,7 @@ pub use attempt::{Attempt, approval_nonce, deciding_call, is_taken, next_attempt
 pub use basis::{on, without_basis};
 pub use batch::{BatchPlan, Proposed, plan_changes, proposed_batch};
 pub use calls::{Part, Treasury};
+pub use cash_outs::{Traced, returns_order};
 pub use error::Error;
 pub use export::{Dividend, DividendRow};
 pub use founding::FirstImport;
@@ -49,14 +52,14 @@ pub use import::{
 pub use list::{ListPlan, Listed};
 pub use marrowgate_treasury_types::{
     BEYOND_REGISTRAR, BadName, Ballot, BallotAction, BallotDetails, BallotResult, BallotRules,
-    Basis, Batch, Cause, Change, Chunk, Count, Decision, Digest, Excerpt, Former, FundAction,
-    Identity, Import, LastVote, List, ListChunk, ListRow, LoadedChunk, MAX_BATCH_CHANGES,
-    MAX_ID_BYTES, MAX_NOTE_BYTES, MAX_PIECE_BYTES, MAX_SEATS, Member, NO_UNPAID_RECOVERY, NOBODY,
-    Officers, Order, Page, Particulars, Payee, Payment, PaymentKind, Piece, Portion, Post,
-    Proposal, ProposalId, Prospect, Question, Quorum, Quota, RecordDate, Recovery, RegisterAction,
-    Role, Row, ShareTransfer, Slate, Standing, StatementLine, Summary, Tally, Terms, Upload, Who,
-    check_label, check_name, check_new_name, check_title, likeness, share_of, skeleton,
-    spaced_skeleton,
+    BankRun, Basis, Batch, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, Cause, Change,
+    Chunk, Count, Decision, Digest, Excerpt, Former, FundAction, Identity, Import, LastVote, List,
+    ListChunk, ListRow, LoadedChunk, MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES,
+    MAX_PIECE_BYTES, MAX_RETURNS, MAX_SEATS, Member, NO_UNPAID_RECOVERY, NOBODY, Officers, Order,
+    Page, Particulars, Payee, Payment, PaymentKind, Piece, Portion, Post, Proposal, ProposalId,
+    Prospect, Question, Quorum, Quota, RecordDate, Recovery, RegisterAction, Role, Row,
+    ShareTransfer, Slate, Standing, StatementLine, Summary, Tally, Terms, Upload, Who, check_label,
+    check_name, check_new_name, check_title, likeness, share_of, skeleton, spaced_skeleton,
 };
 pub use new_accounts::NewAccounts;
 pub use plan::{BadMembers, Difference, ImportPlan, Register};

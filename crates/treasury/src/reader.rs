@@ -478,7 +478,7 @@ impl Reader {
     }
 
     /// Joins the pages of a view whose last argument is how many items to skip.
-    async fn list<T: BorshDeserialize>(
+    pub(crate) async fn list<T: BorshDeserialize>(
         &self,
         contract: Address,
         method: &str,
@@ -522,7 +522,7 @@ impl Reader {
     }
 }
 
-async fn view<T: BorshDeserialize>(
+pub(crate) async fn view<T: BorshDeserialize>(
     client: &Client,
     contract: Address,
     method: &str,

@@ -7,6 +7,7 @@
 //! A row of totals has no address, and nor has a member who is to get an account. So such a row is a
 //! doubt, unless its id is that of a present member.
 
+pub mod bank_details;
 pub mod candidates;
 pub mod changes;
 mod doubt;

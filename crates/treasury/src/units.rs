@@ -19,6 +19,8 @@ pub(crate) const PROPOSAL: Units = Units(2_000);
 pub(crate) const OPENING: Units = Units(4_000);
 pub(crate) const VOTE: Units = Units(250);
 pub(crate) const PIECE: Units = Units(600);
+pub(crate) const CASH_OUT: Units = Units(250);
+const PER_RETURN: u64 = 80;
 const PER_CHANGE: u64 = 150;
 /// A batch also reads each change from its piece, and checks it against later changes and a registrar's limits.
 const PER_BATCHED_CHANGE: u64 = 180;
@@ -49,6 +51,7 @@ pub fn payout(members: u64) -> Units {
 pub fn order(order: &Order, members: u64) -> Units {
     match order.kind {
         PaymentKind::Withdrawal { .. } => PROPOSAL,
+        PaymentKind::Returns { count, .. } => PROPOSAL + Units(u64::from(count) * PER_RETURN),
         PaymentKind::Dividend | PaymentKind::Grant => payout(members),
         PaymentKind::DividendWith(terms) => {
             let is_large = order.amount.max(terms.round_to).0 > u128::from(u64::MAX);
@@ -66,7 +69,7 @@ pub fn order(order: &Order, members: u64) -> Units {
 pub fn paying(paid: &Order, prospect: &Prospect) -> Units {
     let members = prospect.record.members;
     let rows = match paid.kind {
-        PaymentKind::Withdrawal { .. } => 0,
+        PaymentKind::Withdrawal { .. } | PaymentKind::Returns { .. } => 0,
         PaymentKind::List(list) => list.rows,
         _ => members,
     };

@@ -1,6 +1,7 @@
 //! A treasurer, officers and a member at the command line, against real nodes.
 
 mod accounts;
+mod bank;
 mod boards;
 mod daily;
 mod elections;

@@ -1,6 +1,6 @@
 //! Checks the files that `treasury books` and `treasury totals` printed, against the replay.
 //!
-//! Each deposit by a transfer and each payment must be there with every detail. A contract's receipt names
+//! Each deposit by a transfer, cash-out and payment must be there with every detail. A contract's receipt names
 //! no recipient, so of other money that came in only the sum in each block is checked.
 //!
 //! The times on the first and last lines say what must be there. The closing height excuses only the rest
@@ -14,12 +14,12 @@ use marrowgate_treasury::books::{
     Booked, CLOSING, Cell, HEADINGS, Line, OPENING, Period, RECEIVED,
 };
 use marrowgate_treasury::totals::{self, MemberTotals};
-use marrowgate_treasury::{Page, Payment, Row, printed_rows};
+use marrowgate_treasury::{Page, Payment, Row, Traced, printed_rows};
 use marrowgate_types::{Address, Amount, Height, Timestamp, Transaction};
 use serde::Serialize;
 
 use super::Check;
-use super::dividends::view;
+use super::dividends::{cancel_of, cash_out_of, view};
 use super::report::Findings;
 
 /// A treasury's books, and perhaps its members' totals for the same period, as they were printed.
@@ -146,8 +146,8 @@ impl Accounts {
         let deposits =
             BTreeMap::from_iter(transactions.iter().filter(to_fund).map(|it| (it.id(), *it)));
         for receipt in outcome.receipts.iter().filter(|it| it.status == Status::Succeeded) {
-            let Some(line) = self.line_of(receipt, deposits.get(&receipt.id).copied(), after)
-            else {
+            let line = self.line_of(receipt, deposits.get(&receipt.id).copied(), after);
+            let Some(line) = line.or_else(|| self.line_of_cash_out(receipt, after)) else {
                 continue;
             };
             unexplained = unexplained.wrapping_sub(signed(line.entry.amount));
@@ -213,6 +213,23 @@ impl Accounts {
             (after.height(), after.time(), Some(receipt.id), Some(receipt.sender));
         let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
         (amount.size() > Amount::ZERO).then_some(Line { entry, booked, balance: Amount::ZERO })
+    }
+
+    /// The line of a call that asked for a cash-out, or cancelled one.
+    fn line_of_cash_out(&self, receipt: &Receipt, after: &State) -> Option<Line> {
+        let (memo, number) = cash_out_of(receipt, self.fund)?;
+        let (reason, amount, other) = match cancel_of(receipt, self.fund) {
+            Some((to, amount)) => (Reason::Payment, Change::Out(amount), to),
+            None => {
+                let page: Vec<Traced> =
+                    view(after, self.fund, "cash_outs", &number.checked_sub(1))?;
+                (Reason::Value, Change::In(page.first()?.0.amount), receipt.sender)
+            }
+        };
+        let (height, time, transaction) = (after.height(), after.time(), Some(receipt.id));
+        let (counterparty, memo) = (Some(other), Some(memo));
+        let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
+        Some(Line { entry, booked: None, balance: Amount::ZERO })
     }
 
     /// Checks what is left, once the replay has reached `last`.

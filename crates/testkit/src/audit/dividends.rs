@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_ledger::{Kind, Outcome, Receipt, Result, State, Status};
-use marrowgate_treasury::{Page, Part, Payment, PaymentKind, Row, share_of};
+use marrowgate_treasury::{CASH_OUT_MEMO, Page, Part, Payment, PaymentKind, Row, share_of};
 use marrowgate_types::{Address, Amount, Height, Transaction, TxId, Units, encode};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -78,6 +78,12 @@ impl Dividends {
             return Ok(());
         }
         add_fees_and_transfers(&mut moves, transactions, outcome);
+        for fund in BTreeSet::from_iter(payments.iter().map(|(fund, _)| *fund)) {
+            for (to, amount) in outcome.receipts.iter().filter_map(|it| cancel_of(it, fund)) {
+                moves.take(fund, amount);
+                moves.give(to, amount);
+            }
+        }
         let (first, mut untraced) = (self.list.len(), 0u128);
         // Each account that a treasury's payment concerns, with its part of the dividends and lists.
         let mut owed = Vec::new();
@@ -85,7 +91,9 @@ impl Dividends {
             moves.take(*fund, payment.paid);
             match payment.order.kind {
                 PaymentKind::Withdrawal { to } => moves.give(to, payment.paid),
-                PaymentKind::Grant => untraced = untraced.saturating_add(payment.paid.0),
+                PaymentKind::Grant | PaymentKind::Returns { .. } => {
+                    untraced = untraced.saturating_add(payment.paid.0)
+                }
                 PaymentKind::Dividend | PaymentKind::DividendWith(_) | PaymentKind::List(_) => {
                     owed.reserve_exact(payment.members as usize + payments.len());
                     let known = owed.len();
@@ -193,6 +201,22 @@ impl Dividends {
         }
         moves
     }
+}
+
+/// The reference and the number of the cash-out that a call to `fund` asked for or cancelled.
+pub(super) fn cash_out_of(receipt: &Receipt, fund: Address) -> Option<(String, u64)> {
+    let call =
+        receipt.call().filter(|it| it.contract == fund && receipt.status == Status::Succeeded);
+    let [event] = &call?.events[..] else { return None };
+    let memo: String = borsh::from_slice(&event.data).ok()?;
+    let number = memo.strip_prefix(CASH_OUT_MEMO)?.parse().ok()?;
+    Some((memo, number))
+}
+
+/// Who got how much, if the call cancelled a cash-out.
+pub(super) fn cancel_of(receipt: &Receipt, fund: Address) -> Option<(Address, Amount)> {
+    cash_out_of(receipt, fund)?;
+    borsh::from_slice(&receipt.call()?.output).ok()
 }
 
 fn add_fees_and_transfers(moves: &mut Moves, transactions: &[&Transaction], outcome: &Outcome) {

@@ -106,6 +106,8 @@ pub enum Mistake {
         quoted(.name)
     )]
     RepeatedCandidate { name: String, first_line: usize },
+    #[error("{0}")]
+    BankAccount(crate::pain001::BadAccount),
     #[error("the file may have at most {0} rows")]
     TooManyRows(usize),
     #[error("the {0} is not in UTF-8: save the file as \"CSV UTF-8\" or as .xlsx")]

@@ -2,6 +2,7 @@
 
 mod approvals;
 mod ballots;
+mod cash_outs;
 mod chain;
 mod daily;
 mod dividends;

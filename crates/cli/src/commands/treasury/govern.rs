@@ -4,9 +4,9 @@ use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::Level;
 use marrowgate_treasury::{
-    Ballot, BallotAction, Batch, Change, Decision, FundAction, Officers, Order, Part, Proposal,
-    ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced, RowChange, ShareTransfer,
-    Summary, check_payable, deciding_call, proposed_batch, proposed_import, units,
+    Ballot, BallotAction, Batch, Change, Decision, FundAction, Officers, Order, Part, PaymentKind,
+    Proposal, ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced, RowChange,
+    ShareTransfer, Summary, check_payable, deciding_call, proposed_batch, proposed_import, units,
 };
 use marrowgate_types::{Address, Call, Hash, encode};
 use serde_json::json;
@@ -17,7 +17,9 @@ use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
 use super::pay::Asked;
 use super::review::{self, Consent, ROWS_SHOWN};
-use super::{amend, ballot, ballot_words, changes, motions, pay, rescue, rows, sheet, staff};
+use super::{
+    amend, ballot, ballot_words, cash_out, changes, motions, pay, rescue, rows, sheet, staff,
+};
 use crate::Global;
 use crate::show::{self, Fields};
 
@@ -83,13 +85,16 @@ impl Subject {
     /// Notes its title and its record date, if it has them.
     async fn add_context(
         &self,
-        Books { reader, .. }: &Books,
+        books @ Books { reader, .. }: &Books,
         notes: &mut Notes,
     ) -> anyhow::Result<()> {
         let record = match self {
             Self::Payment(order) => {
                 if let Some(title) = reader.title(order).await? {
                     notes.add("title", title);
+                }
+                if let PaymentKind::Returns { hash, .. } = order.kind {
+                    cash_out::describe(books, &reader.returns(hash).await?, notes);
                 }
                 Some(reader.prospect(order).await?).filter(|it| it.is_fixed).map(|it| it.record)
             }
@@ -109,6 +114,12 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
     notes.add("threshold", books.reader.officers().await?.threshold);
     let (mut list, (all, unlisted)) = (Vec::new(), pending(&books).await?);
     for Pending { id, action, subject, approvers, .. } in all {
+        // Another order has taken its id, so it can never be approved.
+        if let Subject::Payment(order) = &subject
+            && books.reader.payment(&order.id).await?.is_some()
+        {
+            continue;
+        }
         notes.text.add("proposal", Hash(id)).add("  for", &action);
         notes.text.add_each("  approved by", &approvers);
         let mut facts = Notes::default();

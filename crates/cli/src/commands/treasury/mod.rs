@@ -4,7 +4,10 @@ mod accounts;
 mod amend;
 mod ballot;
 mod ballot_words;
+mod bank;
+mod bank_export;
 mod books;
+mod cash_out;
 mod changes;
 mod cost;
 mod desk;
@@ -60,6 +63,10 @@ enum Command {
     Grant(pay::Grant),
     /// Pay one address from the treasury
     Withdraw(pay::Withdraw),
+    /// Hand in your coins as a member, to be paid to your bank account
+    CashOut(cash_out::Args),
+    /// Take members' cash-outs, write them as a file for the bank, and credit what it returns
+    Bank(bank::Args),
     /// Print every row of a dividend or a list as CSV
     Export(rows::Export),
     /// Print every deposit and payment as CSV, with names, approvers and balances. It needs an archive
@@ -120,6 +127,8 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Discard(args) => list::discard(args, global).await,
         Command::Grant(args) => pay::grant(args, global).await,
         Command::Withdraw(args) => pay::withdraw(args, global).await,
+        Command::CashOut(args) => cash_out::run(args, global).await,
+        Command::Bank(args) => bank::run(args, global).await,
         Command::Export(args) => rows::export(args, global).await,
         Command::Books(args) => year::books(args, global).await,
         Command::Totals(args) => year::totals(args, global).await,

@@ -256,6 +256,9 @@ pub(super) fn summarise(Order { id, kind, amount }: &Order, decimals: u8) -> Str
     let coins = amount.to_coins(decimals);
     match kind {
         PaymentKind::Dividend => format!("dividend {id:?} of {coins}"),
+        PaymentKind::Returns { count, .. } => {
+            format!("credit {id:?} of {coins} for {count} cash-outs that the bank returned")
+        }
         PaymentKind::Grant => format!("grant {id:?} of {coins} to each member"),
         PaymentKind::Withdrawal { to } => format!("withdrawal {id:?} of {coins} to {to}"),
         PaymentKind::DividendWith(terms) => {
@@ -299,7 +302,7 @@ pub(super) fn describe(payment: &Payment, decimals: u8, notes: &mut Notes) {
     notes.add_money("paid", *paid, decimals);
     let kept = order.amount.saturating_sub(*paid);
     match order.kind {
-        PaymentKind::Withdrawal { .. } => return,
+        PaymentKind::Withdrawal { .. } | PaymentKind::Returns { .. } => return,
         PaymentKind::List(List { rows, withheld, retained, .. }) => {
             notes
                 .add_money("withheld", withheld, decimals)

@@ -3,8 +3,8 @@
 use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{Change, Reason};
 use marrowgate_treasury::{
-    Cause, Count, Former, Identity, Member, Payment, Reader, Row, Standing, StatementLine, Who,
-    account_number,
+    Cause, Count, Former, Identity, Member, Payment, PaymentKind, Reader, Row, Standing,
+    StatementLine, Upload, Who, account_number,
 };
 use marrowgate_types::{Address, Amount, Timestamp};
 use serde_json::{Value, json};
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::ballot_words::Poll;
 use super::books::{Books, ReadArgs};
 use super::notes::Notes;
-use super::{pay, rescue, sheet, staff};
+use super::{cash_out, pay, rescue, sheet, staff};
 use crate::{Global, show};
 
 const NOT_FOLLOWED: &str = "0.1.0 did not record what became of this member. If they are in the \
@@ -79,6 +79,10 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
         notes.text.add("list", format_args!("{id}: {paid} of {amount}"));
     }
     notes.json.insert("lists".into(), lists.iter().map(dividend_json).collect());
+    add_uploads(&books, &lists, &mut notes).await?;
+    if let Some(terms) = reader.cash_out_terms().await? {
+        notes.add("cash_outs", cash_out::terms_in_words(&books, &terms));
+    }
 
     let ballots = reader.ballots().await?;
     for it in &ballots {
@@ -87,6 +91,22 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
     }
     notes.json.insert("ballot_ids".into(), ballots.into_iter().map(|it| it.id).collect());
     notes.print(global)
+}
+
+/// Notes the lists that were begun, and are not among the `paid`.
+async fn add_uploads(books: &Books, paid: &[Payment], notes: &mut Notes) -> anyhow::Result<()> {
+    let mut unpaid = Vec::new();
+    for Upload { order, rows, .. } in books.reader.uploads("").await? {
+        if let PaymentKind::List(list) = order.kind
+            && paid.iter().all(|it| it.order != order)
+        {
+            let words = format!("{}: {rows} of {} rows are uploaded", order.id, list.rows);
+            notes.text.add("unpaid list", words);
+            unpaid.push(json!({ "id": order.id, "uploaded": rows, "rows": list.rows }));
+        }
+    }
+    notes.json.insert("unpaid_lists".into(), unpaid.into());
+    Ok(())
 }
 
 pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Result<()> {
@@ -125,6 +145,7 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         add_taken_back(&books, member.address, &mut notes).await?;
     }
     let (ballots, unknown_ballots) = add_ballots(&books, &who, &mut notes).await?;
+    cash_out::describe(&books, &books.reader.cash_outs_of(&who).await?, &mut notes);
     let unknown = unknown_dividends.len() + unknown_ballots.len();
     if unknown > 0 {
         let (dividends, ballots) = (unknown_dividends.len(), unknown_ballots.len());

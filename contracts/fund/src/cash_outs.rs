@@ -1,0 +1,145 @@
+//! Cash-outs, and the bank runs that pay them.
+//!
+//! Runs cover the numbers in order and without gaps, so a cash-out is in at most one. It is credited again
+//! at most once: by a cancel before its run, or by the board after it.
+
+use marrowgate_sdk::prelude::*;
+use marrowgate_treasury_types::{
+    BankRun, CashOut, CashOutStage, CashOutTerms, Digest, MAX_RETURNS, Payee,
+};
+use treasury_core::layout::{LATEST, MOVES};
+
+use crate::REGISTER;
+
+#[collection]
+pub(crate) const TERMS: Value<CashOutTerms> = Value::new(b'O');
+/// Each with its member's number. One that is in a run is still stored as asked.
+#[collection]
+const CASH_OUTS: Map<u64, (CashOut, u64)> = Map::new(b'C');
+#[collection]
+const LAST_NUMBER: Value<u64> = Value::new(b'N');
+/// By a member's number and a cash-out's.
+#[collection]
+const BY_MEMBER: Map<(u64, u64), ()> = Map::new(b'B');
+/// By their last number.
+#[collection]
+const RUNS: Map<u64, BankRun> = Map::new(b'R');
+#[collection]
+const LAST_EXPORTED: Value<u64> = Value::new(b'E');
+/// Rising numbers, by their hash.
+#[collection]
+const RETURNS: Map<Digest, Vec<u64>> = Map::new(b'U');
+
+const PER_PAGE: usize = 500;
+
+pub(crate) fn last_exported() -> u64 {
+    LAST_EXPORTED.get().unwrap_or(0)
+}
+
+/// A cash-out, its member's number, and the address that they have now.
+struct Found(CashOut, u64, Address);
+
+impl Found {
+    fn of(number: u64) -> Self {
+        let (mut cash_out, member) = CASH_OUTS.get(&number).or_fail("there is no such cash-out");
+        if cash_out.stage == CashOutStage::Asked && number <= last_exported() {
+            cash_out.stage = CashOutStage::Exported;
+        }
+        let present = MOVES.at(REGISTER.0).get(&(member, LATEST)).unwrap_or(cash_out.address);
+        Self(cash_out, member, present)
+    }
+
+    fn credit(self, stage: CashOutStage) {
+        let Self(cash_out, member, present) = self;
+        transfer(&present, cash_out.amount);
+        CASH_OUTS.insert(&{ cash_out.number }, &(CashOut { stage, ..cash_out }, member));
+    }
+}
+
+/// Records the coins that came with the call, and returns their number.
+pub(crate) fn ask() -> u64 {
+    let (context, terms) = (context(), TERMS.get().or_fail("this treasury takes no cash-outs"));
+    let (address, amount, time_ms) = (context.caller, context.value, context.time_ms);
+    let (owner, member) = REGISTER.owner_of(&address).or_fail("only a member can cash out");
+    let fits = amount >= terms.minimum.max(terms.step)
+        && mul_div(mul_div(amount.0, 1, terms.step.0), terms.step.0, 1) == amount.0;
+    require!(fits, "the amount is below the minimum, or has more decimal places than a bank pays");
+    let number = LAST_NUMBER.get().unwrap_or(0) + 1;
+    let (member, currency, stage) = (member.id, terms.currency, CashOutStage::Asked);
+    let cash_out = CashOut { number, member, address, amount, currency, time_ms, stage };
+    LAST_NUMBER.set(&number);
+    CASH_OUTS.insert(&number, &(cash_out, owner));
+    BY_MEMBER.insert(&(owner, number), &());
+    number
+}
+
+pub(crate) fn cancel(number: u64) -> (Address, Amount) {
+    let (context, found) = (context(), Found::of(number));
+    let Found(CashOut { stage, amount, .. }, _, present) = found;
+    if context.caller != present {
+        REGISTER.require_officer_or_staff();
+    }
+    require!(stage == CashOutStage::Asked, "it is already cancelled, or in a file for the bank");
+    require!(amount <= context.balance, "the treasury holds too little: transfer more to it first");
+    REGISTER.settled();
+    found.credit(CashOutStage::Cancelled);
+    (present, amount)
+}
+
+pub(crate) fn close_run(id: String, first: u64, last: u64) {
+    require!(first == last_exported() + 1, "another bank run was closed meanwhile");
+    require!(first <= last && Some(last) <= LAST_NUMBER.get(), "there is no such cash-out");
+    LAST_EXPORTED.set(&last);
+    RUNS.insert(&last, &BankRun { id, first, last, time_ms: context().time_ms });
+}
+
+pub(crate) fn note_returns(numbers: &Vec<u64>) {
+    let fits = numbers.len() <= MAX_RETURNS && numbers.is_sorted_by(|a, b| a < b);
+    require!(fits, "give at most {MAX_RETURNS} numbers, each once and in rising order");
+    RETURNS.insert(&hash_of(numbers), numbers);
+}
+
+pub(crate) fn returns(hash: &Digest) -> Vec<CashOut> {
+    let numbers = RETURNS.get(hash).or_fail("these returns have not been noted");
+    all(&mut numbers.into_iter())
+}
+
+/// Fails the call unless these returns can be credited, and are what their order states.
+pub(crate) fn check_returns(hash: &Digest, count: u32, total: Amount) {
+    let mut found = (0, Amount::ZERO);
+    for CashOut { number, stage, amount, .. } in returns(hash) {
+        let is_out = stage == CashOutStage::Exported;
+        require!(is_out, "cash-out {number} has been credited again already, or is in no bank run");
+        found = (found.0 + 1, found.1 + amount);
+    }
+    require!(found == (count, total), "the returns have another count or total");
+}
+
+pub(crate) fn credit_returns(hash: &Digest) {
+    REGISTER.settled();
+    for number in RETURNS.get(hash).unwrap_or_default() {
+        Found::of(number).credit(CashOutStage::Returned);
+    }
+}
+
+pub(crate) fn page(after: u64) -> Vec<(CashOut, Option<String>)> {
+    let mut page = Vec::new();
+    for number in (after..LAST_NUMBER.get().unwrap_or(0)).take(PER_PAGE) {
+        let Found(cash_out, member, present) = Found::of(number + 1);
+        let id = REGISTER.owner_of(&present).filter(|it| it.0 == member).map(|it| it.1.id);
+        page.push((cash_out, id.filter(|id| REGISTER.payee(id) == Payee::At(present))));
+    }
+    page
+}
+
+pub(crate) fn of_member(member: u64, skip: u32) -> Vec<CashOut> {
+    all(&mut BY_MEMBER.iter_under(&member).map(|((_, number), ())| number).skip(skip as usize))
+}
+
+pub(crate) fn run_of(number: u64) -> Option<BankRun> {
+    RUNS.iter_from(&number).next().map(|(_, run)| run)
+}
+
+fn all(numbers: &mut dyn Iterator<Item = u64>) -> Vec<CashOut> {
+    numbers.take(PER_PAGE.max(MAX_RETURNS)).map(|number| Found::of(number).0).collect()
+}

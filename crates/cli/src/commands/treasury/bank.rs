@@ -1,0 +1,168 @@
+//! `bank`: the treasurer's side of cash-outs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, bail, ensure};
+use marrowgate_treasury::{
+    CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, check_new_name, returns_order,
+};
+use marrowgate_types::{Amount, Timestamp};
+
+use super::bank_export::{self, Export};
+use super::books::{Books, ReadArgs};
+use super::cash_out::{number_of, stage_name, terms_in_words};
+use super::desk::{Desk, SendArgs};
+use super::notes::Notes;
+use super::pay::{self, Asked, Title};
+use super::stream::{Cell, Stream};
+use crate::{Global, show};
+
+const HEADINGS: [&str; 7] = ["reference", "member", "amount", "currency", "time", "stage", "run"];
+
+#[derive(clap::Args)]
+pub(super) struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Let members cash out, at one unit of a currency for each coin
+    Offer {
+        #[command(flatten)]
+        send: SendArgs,
+        /// The currency's code, such as EUR
+        #[arg(long, value_name = "CODE")]
+        currency: String,
+        /// The least cash-out
+        #[arg(long, value_name = "COINS", default_value = "0")]
+        minimum: String,
+        /// How many decimal places the currency has
+        #[arg(long, value_name = "N", default_value_t = 2)]
+        #[arg(value_parser = clap::value_parser!(u8).range(..=4))]
+        decimals: u8,
+    },
+    /// Take no new cash-outs
+    Stop(SendArgs),
+    /// Print every cash-out as CSV, with what has become of it
+    List(ReadArgs),
+    /// Write the cash-outs that wait as an ISO 20022 pain.001 file for your bank
+    Export(Box<Export>),
+    /// Credit members again with cash-outs that the bank did not pay
+    Return {
+        #[command(flatten)]
+        send: SendArgs,
+        /// The end-to-end references, as the bank's statement gives them
+        #[arg(value_name = "REFERENCE", required = true)]
+        references: Vec<String>,
+        /// A name for this credit, such as that of the statement. No name is ever paid twice
+        #[arg(long, value_name = "NAME")]
+        id: String,
+        #[command(flatten)]
+        title: Title,
+    },
+}
+
+pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    match args.command {
+        Command::Offer { send, currency, minimum, decimals } => {
+            let desk = send.open(global).await?;
+            let step =
+                Amount(10u128.pow(desk.books.params.decimals.saturating_sub(decimals).into()));
+            let (currency, minimum) = (currency.to_uppercase(), desk.session.amount(&minimum)?);
+            offer(&desk, Some(CashOutTerms { currency, step, minimum })).await
+        }
+        Command::Stop(send) => offer(&send.open(global).await?, None).await,
+        Command::List(read) => {
+            let books = read.open(global).await?;
+            let mut table = Stream::new(&HEADINGS, books.params.decimals, global);
+            let listed = list(&books, &mut table).await;
+            table.finish(listed, global)
+        }
+        Command::Export(args) => bank_export::run(*args, global).await,
+        Command::Return { send, references, id, title } => {
+            credit(&send.open(global).await?, &references, &id, &title).await
+        }
+    }
+}
+
+async fn offer(desk: &Desk<'_>, terms: Option<CashOutTerms>) -> anyhow::Result<()> {
+    let words = terms.as_ref().map_or("not taken".into(), |it| terms_in_words(&desk.books, it));
+    let describe = |(), notes: &mut Notes| _ = notes.add("cash_outs", words);
+    desk.send(desk.treasury.offer_cash_outs(terms.as_ref()), describe).await
+}
+
+async fn list(books: &Books, table: &mut Stream<'_>) -> anyhow::Result<Notes> {
+    let (reader, mut sums, mut after) = (&books.reader, BTreeMap::<_, Amount>::new(), 0);
+    let runs = reader.bank_runs().await?;
+    while let page @ [_, ..] = &reader.cash_outs(Some(after)).await?[..] {
+        for (CashOut { number, member, amount, currency, time_ms, stage, .. }, _) in page {
+            let run = runs.get(runs.partition_point(|run| run.last < *number));
+            let run = run.filter(|_| *stage != CashOutStage::Cancelled).map_or("", |run| &run.id);
+            table.add(&[
+                Cell::Text(&reader.treasury().bank_reference(number)),
+                Cell::Text(member),
+                Cell::Money(*amount),
+                Cell::Text(currency),
+                Cell::Text(&show::time(Timestamp(*time_ms)).to_string()),
+                Cell::Text(stage_name(*stage)),
+                Cell::Text(run),
+            ])?;
+            *sums.entry(stage_name(*stage)).or_default() += *amount;
+            after = *number;
+        }
+    }
+    let mut notes = Notes::default();
+    for (stage, sum) in sums {
+        notes.add_money(stage, sum, books.params.decimals);
+    }
+    Ok(notes)
+}
+
+async fn credit(
+    desk: &Desk<'_>,
+    references: &[String],
+    id: &str,
+    title: &Title,
+) -> anyhow::Result<()> {
+    let (Desk { books, treasury, .. }, mut numbers) = (desk, BTreeSet::new());
+    if let Err(why) = check_new_name(id) {
+        bail!("nothing was sent: the id {why}. Put any other words in --title");
+    }
+    ensure!(
+        references.len() <= MAX_RETURNS,
+        "nothing was sent: give {MAX_RETURNS} at most at a time"
+    );
+    for reference in references {
+        let is_new = numbers.insert(number_of(*treasury, reference)?);
+        ensure!(is_new, "nothing was sent: {reference} is given twice");
+    }
+    let (mut returned, mut page) = (Vec::new(), BTreeMap::new());
+    for number in numbers {
+        if !page.contains_key(&number) {
+            let later = books.reader.cash_outs(Some(number.saturating_sub(1))).await?;
+            page = later.into_iter().map(|(it, _)| (it.number, it)).collect();
+        }
+        let unknown =
+            || format!("nothing was sent: no cash-out is {}", treasury.bank_reference(number));
+        returned.push(page.remove(&number).with_context(unknown)?);
+    }
+    let order = returns_order(id, &returned);
+    if books.reader.payment(id).await?.is_none() {
+        for CashOut { number, stage, .. } in &returned {
+            let why = match stage {
+                CashOutStage::Exported => continue,
+                CashOutStage::Asked => {
+                    "is in no file for the bank: `cash-out --cancel` gives it back"
+                }
+                CashOutStage::Cancelled | CashOutStage::Returned => {
+                    "has been credited again already"
+                }
+            };
+            bail!("nothing was sent: {} {why}", treasury.bank_reference(number));
+        }
+        let failure = desk.confirm(treasury.note_returns(&returned)).await?.failure;
+        failure.map_or(Ok(()), |it| bail!("{}", show::printable(&it.to_string())))?;
+    }
+    desk.pay(&order, pay::approval(books, &order, Asked::Anew(title)).await?).await
+}

@@ -1,0 +1,240 @@
+//! `bank export`: closes a bank run, and writes its file.
+//!
+//! A file is written only from a run that is final. Before that a member could still cancel, or another run
+//! take the same cash-outs, and the bank would pay them all the same.
+
+use std::collections::HashSet;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use marrowgate_client::api::Level;
+use marrowgate_treasury::pain001::{BankAccount, BankFile, Version};
+use marrowgate_treasury::sheet::bank_details;
+use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Reader, Traced};
+use marrowgate_types::{Call, Timestamp};
+use tempfile::NamedTempFile;
+
+use super::desk::{Desk, SendArgs, await_what_was_read};
+use super::notes::Notes;
+use super::{cash_out, table_file};
+use crate::{Global, show};
+
+/// Banks limit the size of a file. The rest wait for the next run.
+const MOST_PER_RUN: u64 = 100_000;
+const NAMED_IN_ERRORS: usize = 20;
+const CANCELS_AT_ONCE: usize = 32;
+
+#[derive(clap::Args)]
+pub(super) struct Export {
+    #[command(flatten)]
+    send: SendArgs,
+    /// The members' bank details, as CSV or .xlsx with the columns member, name, iban and optionally
+    /// bic. They stay on this machine
+    details: PathBuf,
+    /// A name for this run, such as 2027-05. The same name writes the same payments again
+    #[arg(long, value_name = "NAME")]
+    id: String,
+    /// The file to write, which must not exist
+    #[arg(long, value_name = "FILE", required_unless_present = "dry_run")]
+    out: Option<PathBuf>,
+    /// The cooperative's name, as its bank has it
+    #[arg(long, value_name = "NAME")]
+    payer: String,
+    /// The cooperative's account, from which the bank pays
+    #[arg(long)]
+    iban: String,
+    /// The code of its bank
+    #[arg(long)]
+    bic: Option<String>,
+    /// The day on which the bank should pay, such as 2027-05-31 [default: that of the run]
+    #[arg(long, value_name = "DAY", value_parser = parse_day)]
+    date: Option<String>,
+    /// Write the older pain.001.001.03 [default: pain.001.001.09]
+    #[arg(long)]
+    version_3: bool,
+    /// Give back the coins of members who have no bank details [default: refuse, and name them]
+    #[arg(long)]
+    cancel_missing: bool,
+    /// Send and write nothing. Check the details, and print the payments
+    #[arg(long)]
+    dry_run: bool,
+    /// The heading of the column of ids, if it is not "member"
+    #[arg(long, value_name = "HEADING")]
+    member_column: Option<String>,
+    /// The heading of the column of account holders, if it is not "name"
+    #[arg(long, value_name = "HEADING")]
+    name_column: Option<String>,
+    /// The heading of the column of accounts, if it is not "iban"
+    #[arg(long, value_name = "HEADING")]
+    iban_column: Option<String>,
+    /// The heading of the column of banks, if it is not "bic"
+    #[arg(long, value_name = "HEADING")]
+    bic_column: Option<String>,
+    /// The worksheet to read, if several have the columns
+    #[arg(long, value_name = "NAME")]
+    worksheet: Option<String>,
+}
+
+fn parse_day(text: &str) -> Result<String, &'static str> {
+    let midnight = humantime::parse_rfc3339(&format!("{text}T00:00:00Z"));
+    midnight.map(|_| text.into()).map_err(|_| "give a day, such as 2027-05-31")
+}
+
+/// Cash-outs that are not cancelled.
+#[derive(Default)]
+struct Matched {
+    payments: Vec<(CashOut, BankAccount)>,
+    missing: Vec<Traced>,
+}
+
+impl Export {
+    fn with_details(&self, mut all: Vec<Traced>) -> anyhow::Result<Matched> {
+        all.retain(|(it, _)| it.stage != CashOutStage::Cancelled);
+        let wanted = HashSet::from_iter(all.iter().filter_map(|(_, id)| id.as_deref()));
+        let headings =
+            [&self.member_column, &self.name_column, &self.iban_column, &self.bic_column];
+        let accounts = table_file::read(&self.details, self.worksheet.as_deref(), |source| {
+            bank_details::read(source, headings.map(Option::as_deref), &wanted)
+        })?;
+        let mut matched = Matched::default();
+        for (cash_out, id) in all {
+            match id.as_ref().and_then(|id| accounts.get(id)) {
+                Some(account) => matched.payments.push((cash_out, account.clone())),
+                None => matched.missing.push((cash_out, id)),
+            }
+        }
+        Ok(matched)
+    }
+
+    fn lacks(&self, desk: &Desk<'_>, missing: &[Traced]) -> String {
+        let names = missing.iter().take(NAMED_IN_ERRORS).map(|(it, id)| {
+            let reference = desk.treasury.bank_reference(it.number);
+            match id {
+                Some(id) => format!("member {id:?} ({reference})"),
+                None => format!("the leaver who had the id {:?} ({reference})", it.member),
+            }
+        });
+        let (file, names) = (self.details.display(), Vec::from_iter(names).join(", "));
+        format!("{file} has no account for {} of the cash-outs: {names}", missing.len())
+    }
+
+    fn file<'a>(
+        &'a self,
+        desk: &Desk<'_>,
+        (run, payer): (&'a BankRun, &'a BankAccount),
+        payments: &'a [(CashOut, BankAccount)],
+    ) -> BankFile<'a> {
+        let version = if self.version_3 { Version::Third } else { Version::Ninth };
+        let (treasury, decimals) = (desk.treasury, desk.books.params.decimals);
+        BankFile { version, treasury, run, day: self.date.as_deref(), payer, payments, decimals }
+    }
+
+    /// The run with this name and its cash-outs, if it has been closed.
+    async fn closed(&self, reader: &Reader) -> anyhow::Result<Option<(BankRun, Matched)>> {
+        let mut runs = reader.bank_runs().await?.into_iter();
+        let Some(run) = runs.find(|it| it.id.eq_ignore_ascii_case(&self.id)) else {
+            return Ok(None);
+        };
+        let all = reader.many_cash_outs(Some(run.first - 1), run.last - run.first + 1).await?;
+        Ok(Some((run, self.with_details(all)?)))
+    }
+
+    /// The run that these `waiting` cash-outs would make.
+    fn next(&self, desk: &Desk<'_>, waiting: Vec<Traced>) -> anyhow::Result<(BankRun, Matched)> {
+        let [first, last] =
+            [waiting.first(), waiting.last()].map(|it| it.map_or(0, |it| it.0.number));
+        let matched = self.with_details(waiting)?;
+        // If nobody has details, the file is more likely the wrong one.
+        ensure!(
+            matched.missing.is_empty() || (self.cancel_missing && !matched.payments.is_empty()),
+            "nothing was sent: {}. Add them, or give their coins back: each with `treasury cash-out \
+             --cancel`, or with --cancel-missing if others can be paid",
+            self.lacks(desk, &matched.missing)
+        );
+        ensure!(!matched.payments.is_empty(), "nothing was sent: no cash-out is waiting");
+        Ok((BankRun { id: self.id.clone(), first, last, time_ms: 0 }, matched))
+    }
+}
+
+pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
+    let payer = BankAccount::new(&args.payer, &args.iban, args.bic.as_deref().unwrap_or_default());
+    let payer = payer.context("nothing was sent, because of --payer, --iban or --bic")?;
+    let desk = args.send.open(global).await?;
+    let awaits_final = !desk.session.is_hasty() && desk.session.wait().level == Level::Final;
+    ensure!(awaits_final, "nothing was sent: a bank's file must be final, so leave out --wait");
+    // Read first, so that a run of this name which is closed meanwhile makes this one fail.
+    let waiting = desk.books.reader.many_cash_outs(None, MOST_PER_RUN).await?;
+    let earlier = args.closed(&desk.books.reader).await?;
+    let is_new = earlier.is_none();
+    let (run, matched) = earlier.map_or_else(|| args.next(&desk, waiting), Ok)?;
+    let file = args.file(&desk, (&run, &payer), &matched.payments);
+    file.write(io::sink()).context("nothing was sent")?;
+    let mut notes = Notes::default();
+    notes.add("run", &*run.id).add("without_details", matched.missing.len());
+    let Some(path) = args.out.as_ref().filter(|_| !args.dry_run) else {
+        let all = Vec::from_iter(matched.payments.iter().map(|(it, _)| it.clone()));
+        cash_out::describe(&desk.books, &all, &mut notes);
+        return add_sums(&file, &mut notes).print(global);
+    };
+    ensure!(!path.try_exists()?, "nothing was sent: {} exists already", path.display());
+    let cannot_write = || format!("cannot write {}", path.display());
+    let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+    let mut out = BufWriter::new(NamedTempFile::new_in(folder).with_context(cannot_write)?);
+    if is_new {
+        close(&desk, &run, &matched.missing).await?;
+    }
+    let written = async {
+        let (run, payments) = read_final(&args, &desk).await?;
+        let file = args.file(&desk, (&run, &payer), &payments);
+        file.write(&mut out).and_then(|()| out.flush()).with_context(cannot_write)?;
+        out.into_parts().0.persist_noclobber(path).with_context(cannot_write)?;
+        add_sums(&file, &mut notes).add("file", path.to_string_lossy());
+        anyhow::Ok(show::time(Timestamp(run.time_ms)))
+    };
+    let time =
+        written.await.context("no file was written, but the run stays closed under its --id")?;
+    notes.json.insert("closed_before".into(), (!is_new).into());
+    if !is_new {
+        let warning =
+            "If the bank has had its file, do NOT send this one: it has the same payments";
+        notes.text.add("warning", format_args!("this run was closed at {time}. {warning}"));
+    }
+    notes.print(global)
+}
+
+fn add_sums<'a>(file: &BankFile<'_>, notes: &'a mut Notes) -> &'a mut Notes {
+    notes.add("payments", file.payments.len()).add_money("total", file.total(), file.decimals)
+}
+
+async fn close(desk: &Desk<'_>, run: &BankRun, missing: &[Traced]) -> anyhow::Result<()> {
+    let confirm = async |call: Call| match desk.confirm(call).await?.failure {
+        Some(failure) => bail!("no file was written: {}", show::printable(&failure.to_string())),
+        None => Ok(()),
+    };
+    let closing = desk.treasury.close_bank_run(&run.id, run.first, run.last);
+    if let Some(why) = desk.refusal_of(closing.clone()).await? {
+        bail!("nothing was sent: {}", show::printable(&why));
+    }
+    let cancels = missing.iter().map(|(it, _)| confirm(desk.treasury.cancel_cash_out(it.number)));
+    stream::iter(cancels).buffer_unordered(CANCELS_AT_ONCE).try_collect::<()>().await?;
+    confirm(closing).await
+}
+
+async fn read_final(
+    args: &Export,
+    desk: &Desk<'_>,
+) -> anyhow::Result<(BankRun, Vec<(CashOut, BankAccount)>)> {
+    await_what_was_read(&desk.session, desk.books.client.height()).await?;
+    let settled = Reader::new(&desk.books.client.at(Level::Final), desk.treasury);
+    let (run, matched) = args.closed(&settled).await?.context("the run is not final yet")?;
+    ensure!(matched.missing.is_empty(), "{}", args.lacks(desk, &matched.missing));
+    if let Some((it, _)) =
+        matched.payments.iter().find(|(it, _)| it.stage == CashOutStage::Returned)
+    {
+        let reference = desk.treasury.bank_reference(it.number);
+        bail!("{reference} has been credited again, so this run must not go to the bank any more");
+    }
+    Ok((run, matched.payments))
+}

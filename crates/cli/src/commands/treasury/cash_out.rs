@@ -1,0 +1,98 @@
+//! `cash-out`: a member's request, and how one is shown.
+
+use anyhow::{Context, ensure};
+use marrowgate_treasury::{CashOut, CashOutStage, CashOutTerms, Cause, Treasury, Who};
+use marrowgate_types::{Action, Address, Amount, Timestamp};
+use serde_json::json;
+
+use super::books::Books;
+use super::desk::SendArgs;
+use super::notes::Notes;
+use crate::send::{NameArgs, WaitArgs};
+use crate::{Global, show};
+
+#[derive(clap::Args)]
+pub(super) struct Args {
+    /// The treasury's address
+    treasury: Address,
+    /// How many of your coins
+    #[arg(required_unless_present = "cancel")]
+    amount: Option<String>,
+    /// Give back the coins of a cash-out that has not gone to the bank. `treasury statement` shows its
+    /// reference. An officer or a clerk can cancel anyone's
+    #[arg(long, value_name = "REFERENCE", conflicts_with_all = ["amount", "id", "title"])]
+    cancel: Option<String>,
+    #[command(flatten)]
+    name: NameArgs,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let send = SendArgs::plain(args.treasury, args.wait);
+    let desk = send.open(global).await?;
+    let (books, treasury) = (&desk.books, desk.treasury);
+    if let Some(reference) = args.cancel {
+        let call = treasury.cancel_cash_out(number_of(treasury, &reference)?);
+        let describe = |(to, amount): (Address, Amount), notes: &mut Notes| {
+            notes.add("cancelled", reference).add("to", to.to_string());
+            notes.add_money("credited", amount, books.params.decimals);
+        };
+        return desk.send(call, describe).await;
+    }
+    let amount = desk.session.amount(&args.amount.unwrap_or_default())?;
+    let check = async |action| {
+        let terms = books.reader.cash_out_terms().await?;
+        let terms = terms.context("nothing was sent: this treasury takes no cash-outs")?;
+        let fits = amount >= terms.minimum.max(terms.step) && amount.0 % terms.step.0 == 0;
+        ensure!(fits, "nothing was sent: it takes cash-outs {}", terms_in_words(books, &terms));
+        let who = books.reader.identity(&Who::Address(desk.session.signer.address())).await?;
+        let is_member = who.is_some_and(|it| it.left.is_none_or(|cause| cause == Cause::Left));
+        ensure!(
+            is_member,
+            "nothing was sent: only a member can cash out, from their present address"
+        );
+        Ok(action)
+    };
+    let words = format!("cash out {} at {}", books.coins(amount), treasury.fund);
+    desk.session.pay(args.name, words, Action::Call(treasury.cash_out(amount)), check).await?;
+    eprintln!("`treasury statement` shows this cash-out, and whether it has gone to the bank");
+    Ok(())
+}
+
+pub(super) fn number_of(treasury: Treasury, reference: &str) -> anyhow::Result<u64> {
+    treasury.cash_out_number(reference).with_context(|| {
+        let example = treasury.bank_reference(17);
+        format!("nothing was sent: {reference:?} is no reference of this treasury, as {example} is")
+    })
+}
+
+pub(super) fn terms_in_words(books: &Books, terms: &CashOutTerms) -> String {
+    let (least, step) = (books.coins(terms.minimum.max(terms.step)), books.coins(terms.step));
+    format!("in {}, of at least {least} and in multiples of {step}", terms.currency)
+}
+
+pub(super) fn stage_name(stage: CashOutStage) -> &'static str {
+    match stage {
+        CashOutStage::Asked => "asked",
+        CashOutStage::Cancelled => "cancelled",
+        CashOutStage::Exported => "exported",
+        CashOutStage::Returned => "returned",
+    }
+}
+
+pub(super) fn describe(books: &Books, all: &[CashOut], notes: &mut Notes) {
+    let mut in_json = Vec::new();
+    for CashOut { number, member, amount, currency, time_ms, stage, .. } in all {
+        let (reference, stage) =
+            (books.reader.treasury().bank_reference(number), stage_name(*stage));
+        let (coins, time) = (books.coins(*amount), show::time(Timestamp(*time_ms)));
+        let words = format!("{reference}: {coins} {currency} for {member:?}, of {time}; {stage}");
+        notes.text.add("cash-out", words);
+        in_json.push(json!({
+            "reference": reference, "member": member, "amount": amount, "currency": currency,
+            "time_ms": time_ms, "stage": stage,
+        }));
+    }
+    notes.json.insert("cash_outs".into(), in_json.into());
+}

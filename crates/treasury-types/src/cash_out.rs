@@ -1,0 +1,68 @@
+//! Cash-outs: coins that a member hands in, to be paid as money by the cooperative's bank.
+//!
+//! The chain holds no name and no bank details.
+
+use marrowgate_sdk::prelude::*;
+
+/// The most cash-outs that one payment credits again.
+pub const MAX_RETURNS: usize = 500;
+
+/// The cash-outs that a treasury takes.
+#[data]
+pub struct CashOutTerms {
+    /// The ISO 4217 code of the currency of which one coin is one unit.
+    pub currency: String,
+    /// Each amount is a multiple of this, such as a cent.
+    pub step: Amount,
+    /// The least amount.
+    pub minimum: Amount,
+}
+
+/// What has become of a cash-out.
+#[data]
+#[derive(Copy)]
+pub enum CashOutStage {
+    /// It waits for the next bank run.
+    Asked,
+    /// It was credited again before any run had it.
+    Cancelled,
+    /// It is in a bank run.
+    Exported,
+    /// The bank did not pay it, and the board has credited it again.
+    Returned,
+}
+
+/// One member's request.
+#[data]
+pub struct CashOut {
+    /// They are numbered from 1.
+    pub number: u64,
+    /// The member's id when they asked.
+    pub member: String,
+    /// Where the coins came from.
+    pub address: Address,
+    /// How much.
+    pub amount: Amount,
+    /// The currency of the terms on which they asked.
+    pub currency: String,
+    /// When they asked, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// What has become of it.
+    pub stage: CashOutStage,
+}
+
+/// The cash-outs of one file for the bank: those in a range of numbers that were not cancelled.
+#[data]
+pub struct BankRun {
+    /// Its name.
+    pub id: String,
+    /// The first number.
+    pub first: u64,
+    /// The last number.
+    pub last: u64,
+    /// When it was closed, in milliseconds since 1970.
+    pub time_ms: u64,
+}
+
+/// How histories and the books name a cash-out. No new payment's id has a space, so none is alike.
+pub const CASH_OUT_MEMO: &str = "cash-out ";

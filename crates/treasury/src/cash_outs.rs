@@ -1,0 +1,112 @@
+//! The calls and views of cash-outs, and the references by which a bank knows them.
+
+use marrowgate_types::{Amount, Call, Hash, encode};
+
+use crate::calls::call;
+use crate::reader::view;
+use crate::{
+    BankRun, CashOut, CashOutTerms, Error, Order, PaymentKind, Reader, Treasury, Who, units,
+};
+
+/// A cash-out, with the id that leads to its member now. A leaver whose id was given to another has none.
+pub type Traced = (CashOut, Option<String>);
+
+/// The order that credits these cash-outs again. Their numbers must rise.
+pub fn returns_order(id: &str, returned: &[CashOut]) -> Order {
+    let numbers = Vec::from_iter(returned.iter().map(|it| it.number));
+    let (hash, count) = (Hash::of(&encode(&numbers)).0, numbers.len() as u32);
+    let amount = returned.iter().map(|it| it.amount).sum();
+    Order { id: id.into(), kind: PaymentKind::Returns { hash, count }, amount }
+}
+
+impl Treasury {
+    /// Sets the terms of new cash-outs, or takes no more.
+    pub fn offer_cash_outs(&self, terms: Option<&CashOutTerms>) -> Call {
+        call(self.fund, "offer_cash_outs", &terms, units::SHORT)
+    }
+
+    /// A member hands in coins, to be paid by the bank.
+    pub fn cash_out(&self, value: Amount) -> Call {
+        Call { value, ..call(self.fund, "cash_out", &(), units::CASH_OUT) }
+    }
+
+    /// Gives back the coins of a cash-out that is in no bank run.
+    pub fn cancel_cash_out(&self, number: u64) -> Call {
+        call(self.fund, "cancel_cash_out", &number, units::CASH_OUT)
+    }
+
+    /// Puts the cash-outs from `first` to `last` into a bank run.
+    pub fn close_bank_run(&self, id: &str, first: u64, last: u64) -> Call {
+        call(self.fund, "close_bank_run", &(id, first, last), units::SHORT)
+    }
+
+    /// Comes before the approvals of a [`returns_order`].
+    pub fn note_returns(&self, returned: &[CashOut]) -> Call {
+        let numbers = Vec::from_iter(returned.iter().map(|it| it.number));
+        call(self.fund, "note_returns", &numbers, units::PROPOSAL)
+    }
+
+    /// What the bank calls a cash-out's number, or anything else of this treasury's. Its start keeps
+    /// apart the treasuries that share a bank account.
+    pub fn bank_reference(&self, name: impl std::fmt::Display) -> String {
+        let start = u32::from_be_bytes(Hash::of(&self.fund.0).0.as_chunks().0[0]);
+        format!("{start:08X}-{name}")
+    }
+
+    /// The number in a cash-out's reference, unless that is no reference of this treasury.
+    pub fn cash_out_number(&self, reference: &str) -> Option<u64> {
+        let number = reference.rsplit_once('-')?.1.parse().ok()?;
+        self.bank_reference(number).eq_ignore_ascii_case(reference).then_some(number)
+    }
+}
+
+impl Reader {
+    /// The terms of new cash-outs, if the treasury takes any.
+    pub async fn cash_out_terms(&self) -> Result<Option<CashOutTerms>, Error> {
+        view(self.client(), self.treasury().fund, "cash_out_terms", &()).await
+    }
+
+    /// A page of the cash-outs after a number, or else of those that no run covers.
+    pub async fn cash_outs(&self, after: Option<u64>) -> Result<Vec<Traced>, Error> {
+        view(self.client(), self.treasury().fund, "cash_outs", &after).await
+    }
+
+    /// The same pages joined, up to `most` cash-outs.
+    pub async fn many_cash_outs(
+        &self,
+        after: Option<u64>,
+        most: u64,
+    ) -> Result<Vec<Traced>, Error> {
+        let mut all = Vec::<Traced>::new();
+        while let room @ 1.. = most as usize - all.len() {
+            let page = self.cash_outs(all.last().map(|it| it.0.number).or(after)).await?;
+            if page.is_empty() {
+                break;
+            }
+            all.extend(page.into_iter().take(room));
+        }
+        Ok(all)
+    }
+
+    /// A member's cash-outs, oldest first.
+    pub async fn cash_outs_of(&self, who: &Who) -> Result<Vec<CashOut>, Error> {
+        self.list(self.treasury().fund, "cash_outs_of", who).await
+    }
+
+    /// Every bank run, oldest first.
+    pub async fn bank_runs(&self) -> Result<Vec<BankRun>, Error> {
+        let mut runs = Vec::<BankRun>::new();
+        loop {
+            let next = runs.last().map_or(1, |run| run.last + 1);
+            match view(self.client(), self.treasury().fund, "bank_run", &next).await? {
+                Some(run) => runs.push(run),
+                None => return Ok(runs),
+            }
+        }
+    }
+
+    /// The cash-outs that the order of returns with this hash credits.
+    pub async fn returns(&self, hash: crate::Digest) -> Result<Vec<CashOut>, Error> {
+        view(self.client(), self.treasury().fund, "returns", &hash).await
+    }
+}

@@ -1,0 +1,38 @@
+//! Reads the members' bank details, as CSV or as an .xlsx workbook.
+
+use std::collections::{HashMap, HashSet};
+
+use super::records::{self, Source};
+use super::{COLUMNS, Mistake, SheetErrors, id};
+use crate::pain001::BankAccount;
+use crate::table::Column;
+
+const DETAIL_COLUMNS: [(&str, &[&str]); 4] =
+    [COLUMNS[0], ("name", &["accountholder", "holder"]), ("iban", &[]), ("bic", &["swift"])];
+
+/// The accounts of the `wanted` members who have a row. Nobody else's details are checked or kept.
+/// The `headings` are those of the member, the name, the IBAN and the BIC, if not the usual.
+pub fn read(
+    source: Source<'_>,
+    headings: [Option<&str>; 4],
+    wanted: &HashSet<&str>,
+) -> Result<HashMap<String, BankAccount>, SheetErrors> {
+    let columns: [_; 4] = std::array::from_fn(|at| {
+        let (name, also) = DETAIL_COLUMNS[at];
+        Column { name, also, chosen: headings[at], is_optional: name == "bic" }
+    });
+    let (mut accounts, mut lines) = (HashMap::new(), HashMap::new());
+    records::read(source, &columns, |record| {
+        let id = record.cell(0).and_then(id::read).ok();
+        let Some(id) = id.filter(|id| wanted.contains(&**id)) else { return Ok(()) };
+        if let Some(first_line) = lines.insert(id.clone(), record.line()) {
+            return Err(Mistake::RepeatedId { id, first_line });
+        }
+        if !record.cell(2)?.is_empty() {
+            let account = BankAccount::new(&record.text(1)?, record.cell(2)?, record.cell(3)?);
+            accounts.insert(id, account.map_err(Mistake::BankAccount)?);
+        }
+        Ok(())
+    })?;
+    Ok(accounts)
+}
