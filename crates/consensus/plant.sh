@@ -54,7 +54,7 @@ plant early-vote machine.rs \
     committee all_producers_restart 'sent before it was saved'
 plant copies record.rs '/fn copied/,/}/s/behind: true/behind: false/' \
     model a_copy_votes_only 'a double vote'
-plant copies-as-witnesses machine/inbound.rs 's/if self.record.behind {$/if false {/' \
+plant copies-as-witnesses machine/inbound.rs 's/if self.record.behind || /if /' \
     model copies_are_no_witnesses 'counterexample'
 plant backed-anchors certified.rs 's/let counts = backed || .*/let counts = backed || true;/' \
     model of_three_an_old_disk 'conflicting Finalize'
@@ -92,3 +92,23 @@ plant leavers-floor machine/handover.rs '/self.record.floor = /d' \
     model a_leaver_takes_no_block 'a vote by a producer'
 plant unseated-votes rules.rs 's/ && has_seat(round)/ \&\& (has_seat(round) || true)/' \
     model a_newcomer_without_locks 'panicked'
+
+# The rules of an emergency restart, in the order of emergency.rs.
+plant pledged-votes machine.rs 's/if self.pledged.is_some() {/if false {/' \
+    model three_of_five_go_on_and 'conflicting'
+plant doubtful-pledges emergency.rs 's/!it.behind && !it.unproven/!it.unproven/' \
+    model one_crashes_or_is_copied 'conflicting'
+plant outdated-pledges emergency.rs 's/\.max(record.reach)//' \
+    model wiped_in_a_handover_never 'a pledge to end'
+plant second-pledges emergency.rs 's/open.is_some_and(differs)/& \&\& false/' \
+    model of_two_rival_restarts 'two chains'
+plant earlier-restarts emergency.rs 's/\.epoch() <= self.epoch/.epoch() == 0/' \
+    model of_two_rival_restarts 'two chains'
+plant pledging-minority ../../types/src/handover.rs 's/if found < majority/if found + 1 < majority/' \
+    model three_of_five_go_on_and 'conflicting'
+plant hidden-locks ../../types/src/handover.rs 's/| signed > shown/& \&\& false/' \
+    model three_of_five_go_on_and 'conflicting'
+plant pledged-locks machine/handover.rs '/raise(&mut self.record\./d' \
+    model three_of_five_go_on_and 'conflicting'
+plant votes-before-a-restart rules.rs 's/round >= first/(& || true)/' \
+    model three_of_five_go_on_and 'conflicting'

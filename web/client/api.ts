@@ -173,16 +173,20 @@ export interface BalanceProof {
   handovers?: HandoverProof[];
 }
 
-export interface HandoverProof {
+export interface FinalDecision {
   certificate: Certificate;
   proof: Hex;
 }
+
+/** A change that was made final, or an emergency restart without the producers with these ids. */
+export type HandoverProof = FinalDecision | { leavers: number[] };
 
 export type ChainChange =
   | { add_producer: { name: string; key: Address } }
   | { remove_producer: Address }
   | { params: Params }
   | { steward: Address }
+  | { restart: number[] }
   | { rules: { rules: number; release: string } };
 
 /** The producers, parameters and rules of the next block, and the changes to them. */
@@ -194,6 +198,9 @@ export interface ChainInfo {
   steward: Address;
   producers: { id: number; name: string; key: Address }[];
   final_quorum: number;
+  /** Its hash, which a light client can take as its starting point. */
+  committee: Hex;
+  /** For an emergency restart, `proposal` is the hash by which it is accepted. */
   changes: { proposal: Hex; epoch: number; change: ChainChange; first_height: number | null }[];
   proposals: {
     proposal: Hex;

@@ -131,8 +131,12 @@ export class Client {
   }
 
   /** A final balance, checked against a genesis that need not have come from this node. */
-  async verifiedBalance(address: api.Address, trusted: api.Genesis): Promise<VerifiedBalance> {
-    return verifyBalance(await this.balanceProof(address), address, trusted);
+  async verifiedBalance(
+    address: api.Address,
+    trusted: api.Genesis,
+    committee?: api.Hex,
+  ): Promise<VerifiedBalance> {
+    return verifyBalance(await this.balanceProof(address), address, trusted, committee);
   }
 
   computations(): Promise<api.Computations> {

@@ -2,10 +2,10 @@
 //
 // Each committee makes final a state that has decided on the next. A round's number names its epoch.
 
-import { bytesToHex } from "@noble/hashes/utils.js";
-import { addressOf } from "./address.ts";
-import type { Address, Certificate, Genesis, HandoverProof } from "./api.ts";
-import { digest, fromHex, integer, Reader, variant } from "./borsh.ts";
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { addressBytes, addressOf } from "./address.ts";
+import type { Address, Certificate, FinalDecision, Genesis, HandoverProof, Hex } from "./api.ts";
+import { digest, fromHex, integer, list, option, Reader, variant } from "./borsh.ts";
 import { BadProof } from "./errors.ts";
 import { chainId } from "./genesis.ts";
 import { holds, statement } from "./key.ts";
@@ -44,7 +44,7 @@ export function finalQuorum(genesis: Genesis): number {
 const epochOf = ({ block }: Certificate) => Number(BigInt(block.round) / ROUNDS_PER_EPOCH);
 
 /** The committee after the decision that the handover proves. */
-function after(committee: Committee, { certificate, proof }: HandoverProof): Committee {
+function after(committee: Committee, { certificate, proof }: FinalDecision): Committee {
   const chunks = new Chunks(fromHex(proof));
   const facts = linksOf(chunks, certificate.block.state_root)[FACTS];
   const epoch = bytesToHex(integer("u64", epochOf(certificate) + 1).reverse());
@@ -69,6 +69,17 @@ function after(committee: Committee, { certificate, proof }: HandoverProof): Com
     default:
       throw new BadProof("a handover makes a change that this version does not know");
   }
+}
+
+function without({ keys }: Committee, leavers: number[]): Committee {
+  return { keys: keys.map((key, id) => (leavers.includes(id) ? null : key)), chosenQuorum: null };
+}
+
+function hashOf({ keys, chosenQuorum }: Committee, epoch: number, chain: Hex): Hex {
+  const u16 = (value: number) => integer("u16", value);
+  const seats = keys.flatMap((key, id) => (key ? [concatBytes(u16(id), addressBytes(key))] : []));
+  const terms = [list(seats, (seat) => seat), u16(keys.length), option(chosenQuorum, u16)];
+  return bytesToHex(digest("cmte", fromHex(chain), integer("u64", epoch), ...terms));
 }
 
 /** The committee of the certificate's epoch, if a final quorum of it has signed. */
@@ -106,16 +117,36 @@ function signers(certificate: Certificate, committees: Committee[], genesis: Gen
 /**
  * Throws unless the certificate makes its block final on the chain that starts with `genesis`.
  * One from after a change of the chain needs the `handovers` that lead to its epoch.
+ *
+ * With the hash of a `trusted` committee, it must be of that committee or a later one. After an
+ * emergency restart, no certificate holds without such a hash.
  */
 export function verifyCertificate(
   certificate: Certificate,
   genesis: Genesis,
   handovers: HandoverProof[] = [],
+  trusted?: Hex,
 ): void {
-  const committees = [first(genesis)];
+  let [latest, restarted] = [first(genesis), 0];
+  const committees = [latest];
   for (const handover of handovers) {
-    if (epochOf(handover.certificate) + 1 < committees.length) continue;
-    committees.push(after(signers(handover.certificate, committees, genesis), handover));
+    if ("leavers" in handover) {
+      latest = without(latest, handover.leavers);
+      if (committees.length <= epochOf(certificate)) restarted = committees.length;
+    } else if (epochOf(handover.certificate) + 1 < committees.length) continue;
+    else latest = after(signers(handover.certificate, committees, genesis), handover);
+    committees.push(latest);
   }
   signers(certificate, committees, genesis);
+  const [chain, hash] = [chainId(genesis), trusted?.toLowerCase()];
+  const start =
+    hash === undefined ? 0 : committees.findIndex((it, epoch) => hashOf(it, epoch, chain) === hash);
+  if (start < 0 || start > epochOf(certificate)) {
+    throw new BadProof("the node's chain has never had the committee that you trust");
+  }
+  if (restarted > start) {
+    throw new BadProof(
+      `the chain had an emergency restart in epoch ${restarted}, so a trusted committee's hash from then on is needed`,
+    );
+  }
 }

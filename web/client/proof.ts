@@ -47,14 +47,19 @@ export function provenBalance(proof: Hex, root: Hex, address: Address): Amount {
   return balance.toString();
 }
 
-/** Checks that `claim` shows the balance of `address` on the chain that starts with `trusted`. */
+/**
+ * Checks that `claim` shows the balance of `address` on the chain that starts with `trusted`.
+ * The hash of a recent `committee` keeps retired keys from forging it, and is needed after an
+ * emergency restart.
+ */
 export function verifyBalance(
   claim: BalanceProof,
   address: Address,
   trusted: Genesis,
+  committee?: Hex,
 ): VerifiedBalance {
   try {
-    verifyCertificate(claim.certificate, trusted, claim.handovers);
+    verifyCertificate(claim.certificate, trusted, claim.handovers, committee);
     const { height, state_root } = claim.certificate.block;
     const balance = provenBalance(claim.proof, state_root, address);
     if (

@@ -25,6 +25,7 @@ interface Vectors {
   geneses: [[mg.Genesis, string, number], ...[mg.Genesis, string, number][]];
   certificates: [string, mg.Certificate, boolean][];
   proofs: [string, mg.BalanceProof, boolean][];
+  trusting: [string, mg.BalanceProof, string | null, boolean][];
 }
 
 const vectors: Vectors = JSON.parse(
@@ -103,6 +104,10 @@ test("only the listed certificates and proofs hold", () => {
       valid,
       name,
     );
+  }
+  for (const [name, claim, committee, valid] of vectors.trusting) {
+    const verify = () => mg.verifyBalance(claim, claim.address, genesis, committee ?? undefined);
+    assert.equal(unlessRefused(verify)?.balance, valid ? claim.balance : undefined, name);
   }
   for (const [name, claim, valid] of vectors.proofs) {
     const verified = unlessRefused(() => mg.verifyBalance(claim, claim.address, genesis));

@@ -1,7 +1,8 @@
 //! A chain's present terms, the changes that led to them, and those that are proposed.
 
 use marrowgate_types::{
-    Address, Certificate, Change, Hash, Height, Params, ProducerId, Rules, Timestamp,
+    Address, Certificate, Change, Handover, Hash, Height, Params, ProducerId, Rules, Timestamp,
+    Warrant,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -29,6 +30,9 @@ pub struct ChainInfo {
     pub producers: Vec<Seat>,
     /// How many of them make a block final, or approve a change.
     pub final_quorum: usize,
+    /// The hash of their committee, which a light client can take as its starting point.
+    #[schema(value_type = schema::Hex)]
+    pub committee: Hash,
     /// Every change that has been decided, in order.
     pub changes: Vec<DecidedChange>,
     /// The proposals that are open.
@@ -51,7 +55,7 @@ pub struct Seat {
 /// A change that the producers have agreed on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DecidedChange {
-    /// The id that its proposal had.
+    /// The id that its proposal had, or the hash by which an emergency restart is accepted.
     #[schema(value_type = schema::Hex)]
     pub proposal: Hash,
     /// The epoch that it starts.
@@ -86,13 +90,35 @@ pub struct ProposalInfo {
     pub ready_needed: usize,
 }
 
-/// Shows which committee follows the one that signed it.
+/// Shows which committee follows another.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct HandoverProof {
-    /// Makes final a block of the epoch that ends.
-    #[schema(value_type = schema::Certificate)]
-    pub certificate: Certificate,
-    /// The Merkle proof from that block's root to the decision, in borsh.
-    #[schema(value_type = schema::Hex)]
-    pub proof: Bytes,
+#[serde(untagged)]
+pub enum HandoverProof {
+    /// The earlier one has made a change final.
+    Final {
+        /// Makes final a block of the epoch that ends.
+        #[schema(value_type = schema::Certificate)]
+        certificate: Certificate,
+        /// The Merkle proof from that block's root to the decision, in borsh.
+        #[schema(value_type = schema::Hex)]
+        proof: Bytes,
+    },
+    /// An emergency restart. Only the hash of this or a later committee can vouch for it.
+    Restart {
+        /// The ids of those who lost their seats.
+        #[schema(value_type = Vec<u16>)]
+        leavers: Vec<ProducerId>,
+    },
+}
+
+impl From<Handover> for HandoverProof {
+    fn from(Handover { decision, warrant }: Handover) -> Self {
+        match (warrant, decision.change) {
+            (Warrant::Final(it), _) => {
+                Self::Final { certificate: it.certificate, proof: Bytes(it.proof) }
+            }
+            (Warrant::Pledged(_), Change::Restart(leavers)) => Self::Restart { leavers },
+            (Warrant::Pledged(_), _) => unreachable!("pledges warrant only a restart"),
+        }
+    }
 }

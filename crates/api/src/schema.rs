@@ -144,6 +144,8 @@ pub enum ChainChange {
     Steward(Address),
     /// Moves to a later version of the rules, which this release has.
     Rules { rules: u16, release: String },
+    /// An emergency restart without the producers that have these ids. It cannot be proposed.
+    Restart(Vec<u16>),
 }
 
 /// A step towards a change of the chain.

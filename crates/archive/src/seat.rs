@@ -32,8 +32,9 @@ impl Seating {
         let duties = committees.all()[0].ids().map(|id| (id, [id].into())).collect();
         let mut seating = Self { me, committee: committees.latest().clone(), duties };
         for committee in &committees.all()[1..] {
-            let leaver = seating.duties.keys().copied().find(|&id| !committee.has(id));
-            leaver.into_iter().for_each(|id| seating.leave(id));
+            while let Some(&leaver) = seating.duties.keys().find(|&&id| !committee.has(id)) {
+                seating.leave(leaver);
+            }
             let newcomer = committee.ids().find(|id| !seating.duties.contains_key(id));
             newcomer.into_iter().for_each(|id| seating.join(id));
         }
@@ -115,6 +116,9 @@ mod tests {
             for step in steps {
                 let last = committees.latest();
                 let change = match step.filter(|_| last.size() > 1) {
+                    Some(at @ 80..) => {
+                        Change::Restart(last.ids().skip(at % 2).step_by(2).collect())
+                    }
                     Some(at) => Change::RemoveProducer(last.keys().nth(at % last.size()).unwrap()),
                     None => Change::AddProducer(producer(last.roster().len())),
                 };

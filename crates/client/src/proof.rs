@@ -4,9 +4,13 @@
 //! a state root final, and a Merkle proof leads from that root to the balance.
 //! A node can still show an old balance, so look at the height.
 
+use std::fmt::Display;
+
 use marrowgate_api::{BalanceProof, HandoverProof};
 use marrowgate_proof::{follow, proven_decision};
-use marrowgate_types::{Address, Amount, Committees, Genesis, Handover, Height};
+use marrowgate_types::{
+    Address, Amount, Change, Committees, Genesis, Handover, Hash, Height, check_trust,
+};
 
 use crate::{Client, Error, Result};
 
@@ -19,29 +23,57 @@ pub struct VerifiedBalance {
     pub balance: Amount,
 }
 
-fn handover(HandoverProof { certificate, proof }: &HandoverProof) -> Option<Handover> {
-    let decision = proven_decision(certificate, &proof.0)?;
-    Some(Handover { decision, certificate: certificate.clone(), proof: proof.0.clone() })
+/// What a light client believes without proof. It must not come from the node that is being checked.
+#[derive(Debug, Clone, Copy)]
+pub struct Trusted<'a> {
+    /// The chain's genesis.
+    pub genesis: &'a Genesis,
+    /// The hash of a recent committee, as `chain show` prints it. Keys that had retired by then can
+    /// forge nothing. After an emergency restart, no proof holds without it.
+    pub committee: Option<Hash>,
 }
 
-/// Checks that `claim` shows the balance of `address` on the chain that starts with `trusted`.
-pub fn verify_balance(
+impl<'a> From<&'a Genesis> for Trusted<'a> {
+    fn from(genesis: &'a Genesis) -> Self {
+        Self { genesis, committee: None }
+    }
+}
+
+fn invalid(cause: impl Display) -> Error {
+    Error::BadProof(cause.to_string())
+}
+
+fn step(known: Committees, shown: &HandoverProof) -> Result<Committees> {
+    match shown.clone() {
+        HandoverProof::Final { certificate, proof } => {
+            let decision = proven_decision(&certificate, &proof.0);
+            let decision = decision.ok_or_else(|| invalid("a handover shows no decision"))?;
+            follow(&known, [&Handover::new(decision, certificate, proof.0)]).map_err(invalid)
+        }
+        HandoverProof::Restart { leavers } => {
+            known.latest().without(&leavers).map_err(invalid)?;
+            Ok(known.then(&Change::Restart(leavers)))
+        }
+    }
+}
+
+/// Checks that `claim` shows the balance of `address` on the `trusted` chain, for which a genesis
+/// alone may be given.
+pub fn verify_balance<'a>(
     claim: &BalanceProof,
     address: Address,
-    trusted: &Genesis,
+    trusted: impl Into<Trusted<'a>>,
 ) -> Result<VerifiedBalance> {
-    let invalid = |cause: &dyn std::fmt::Display| Error::BadProof(cause.to_string());
-    let block = claim.certificate.block;
-    let handovers: Option<Vec<_>> = claim.handovers.iter().map(handover).collect();
-    let handovers = handovers.ok_or_else(|| invalid(&"a handover shows no decision"))?;
-    let committees = follow(&Committees::new(trusted), &handovers).map_err(|it| invalid(&it))?;
-    let voters = committees.voters(&claim.certificate);
-    voters.and_then(|it| claim.certificate.verify_final(it)).map_err(|error| invalid(&error))?;
-    let proof: marrowgate_proof::BalanceProof =
-        borsh::from_slice(&claim.proof).map_err(|error| invalid(&error))?;
-    let balance = proof.verify(block.state_root, address).map_err(|error| invalid(&error))?;
+    let (trusted, block) = (trusted.into(), claim.certificate.block);
+    let committees = claim.handovers.iter().try_fold(Committees::new(trusted.genesis), step)?;
+    let voters = committees.voters(&claim.certificate).map_err(invalid)?;
+    let so_far = committees.all()[..=voters.epoch() as usize].iter().map(|it| &**it);
+    check_trust(so_far, trusted.committee).map_err(invalid)?;
+    claim.certificate.verify_final(voters).map_err(invalid)?;
+    let proof: marrowgate_proof::BalanceProof = borsh::from_slice(&claim.proof).map_err(invalid)?;
+    let balance = proof.verify(block.state_root, address).map_err(invalid)?;
     if (claim.address, claim.height, claim.balance) != (address, block.height, balance) {
-        return Err(invalid(&"it proves something other than what the node claims"));
+        return Err(invalid("it proves something other than what the node claims"));
     }
     Ok(VerifiedBalance { height: block.height, balance })
 }
@@ -53,10 +85,10 @@ impl Client {
     }
 
     /// An account's final balance, checked against a genesis that did not come from this node.
-    pub async fn verified_balance(
+    pub async fn verified_balance<'a>(
         &self,
         address: Address,
-        trusted: &Genesis,
+        trusted: impl Into<Trusted<'a>>,
     ) -> Result<VerifiedBalance> {
         verify_balance(&self.balance_proof(address).await?, address, trusted)
     }

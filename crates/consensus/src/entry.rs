@@ -81,6 +81,8 @@ pub enum Entry {
     Certified(Arc<Certificate>),
     /// A majority asked, from one round, in ascending order of asker.
     Asked(Arc<Vec<Ask>>),
+    /// The first round of this epoch needs none, since an emergency restart began it.
+    Restart(u64),
 }
 
 impl Entry {
@@ -88,6 +90,7 @@ impl Entry {
     pub fn round(&self) -> Round {
         match self {
             Self::Genesis => Round(1),
+            &Self::Restart(epoch) => Round::first_of(epoch),
             Self::Certified(proof) if proof.phase == Phase::Prepare => proof.block.round,
             Self::Certified(proof) => proof.block.round.next(),
             Self::Asked(asks) => asks.iter().map(|ask| ask.to).min().unwrap_or_default(),

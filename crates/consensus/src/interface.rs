@@ -7,7 +7,7 @@ use marrowgate_types::{
     SecretKey, Signature, Slots, Statement, Timestamp, Vote,
 };
 
-use crate::{DoubleVote, Message, Record};
+use crate::{DoubleVote, Message, Pledged, Record};
 
 /// What a producer starts with.
 #[derive(Debug, Clone)]
@@ -24,6 +24,8 @@ pub struct Config {
     pub signer: Signer,
     /// The last record saved, or `None` if the disk is empty or damaged.
     pub record: Option<Record>,
+    /// The emergency restart that it has last pledged for.
+    pub pledged: Option<Pledged>,
     /// Randomness that no earlier start has used.
     pub challenge: [u8; 32],
     /// Whether the operator vouches for the disk where too few producers can. What the disk has
@@ -170,7 +172,7 @@ pub enum Standing {
     Recovering,
     /// It votes.
     Voting,
-    /// Its key votes elsewhere, so it only follows.
+    /// It only follows, because its key votes elsewhere or it has pledged for an emergency restart.
     Halted,
 }
 
@@ -226,6 +228,11 @@ pub enum Hindrance {
          for good, restart this one with --trust-disk. The block is then lost, even if it was final"
     )]
     LostBlock { height: Height },
+    #[error(
+        "this producer has signed an emergency restart, and votes no more until that begins. Stop \
+         the node, run `marrowgate chain restart accept` with the signers' files, and start it again"
+    )]
+    Pledged,
 }
 
 /// Evidence that another process votes with this producer's key.

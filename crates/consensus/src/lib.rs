@@ -9,6 +9,7 @@
 //! Signatures are checked beforehand, with [`Message::claims`].
 
 mod certified;
+mod emergency;
 mod entry;
 mod interface;
 mod machine;
@@ -20,6 +21,7 @@ mod restart;
 mod rules;
 mod tally;
 
+pub use emergency::{CannotPledge, Pledged, Pledger};
 pub use entry::{Ask, Entry, leader};
 pub use interface::{
     Action, Chain, Config, Fitness, Hindrance, Holding, OwnKeyInUse, Signer, Standing,

@@ -27,8 +27,8 @@ use crate::restart::Restart;
 use crate::rules::{Proposed, Rules};
 use crate::tally::Tally;
 use crate::{
-    Action, Ask, Chain, Config, DoubleVote, Entry, Holding, Message, Readiness, Record, Signer,
-    Standing,
+    Action, Ask, Chain, Config, DoubleVote, Entry, Holding, Message, Pledged, Readiness, Record,
+    Signer, Standing,
 };
 
 /// A slot that starts within this time is near.
@@ -73,6 +73,8 @@ pub struct Consensus {
     /// What waits for the save that is under way.
     saving: Option<Unsent>,
     restart: Restart,
+    /// The emergency restart that it has pledged for, until one begins.
+    pledged: Option<Pledged>,
     /// The record that it started with, while that names an epoch which is not known.
     unrecalled: Option<Record>,
 
@@ -108,8 +110,17 @@ pub struct Consensus {
 impl Consensus {
     /// Starts a producer. It votes only after enough others have answered its challenge.
     pub fn new(config: Config, now: Timestamp) -> Self {
-        let Config { committees, slots, genesis, me, signer, record, challenge, trust_disk } =
-            config;
+        let Config {
+            committees,
+            slots,
+            genesis,
+            me,
+            signer,
+            record,
+            pledged,
+            challenge,
+            trust_disk,
+        } = config;
         let mut record = record.unwrap_or_else(Record::lost);
         record.unproven &= !trust_disk;
         let entry = Some(record.entry.clone()).filter(|it| committees.of(it.round()).is_some());
@@ -126,6 +137,7 @@ impl Consensus {
             saving: None,
             unrecalled: Some(record.clone()),
             restart: Restart::new(me, committee, &committees, &record, challenge, trust_disk),
+            pledged,
             tally: Tally::new(ever),
             certified: Certified::new(genesis),
             proposals: BTreeMap::new(),
@@ -147,6 +159,7 @@ impl Consensus {
             committees,
         };
         machine.recall_record();
+        machine.follow_restart();
         machine
     }
 
@@ -199,7 +212,8 @@ impl Consensus {
 
     /// How far this producer has got since it started.
     pub fn standing(&self) -> Standing {
-        self.restart.standing(&self.record)
+        // Rule 1 of an emergency restart.
+        if self.pledged.is_some() { Standing::Halted } else { self.restart.standing(&self.record) }
     }
 
     /// The round that it has entered.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    BadCertificate, Block, BlockRef, Certificate, Claim, Committee, Committees, Handover, Phase,
-    ProducerId, Round, Vote,
+    BadCertificate, BadWarrant, Block, BlockRef, Certificate, Claim, Committee, Committees,
+    Handover, Phase, ProducerId, Round, Vote,
 };
 
 use crate::{Ask, DoubleVote, Entry};
@@ -150,6 +150,8 @@ pub struct Answer {
 pub enum BadMessage {
     #[error(transparent)]
     Certificate(#[from] BadCertificate),
+    #[error(transparent)]
+    Handover(#[from] BadWarrant),
     #[error("there is no producer {0}")]
     NoSuchProducer(ProducerId),
     #[error("round {to} cannot be asked for from round {from}")]
@@ -182,10 +184,7 @@ impl Message {
         match self {
             Self::Proposal(proposal) => {
                 committee_of(committees, proposal.block.round)?;
-                if let Some(Handover { certificate, .. }) = proposal.block.handover.as_deref() {
-                    let quorum = committee_of(committees, certificate.block.round)?.final_quorum();
-                    check.certificate(certificate, Phase::Finalize, quorum)?;
-                }
+                proposal.block.handover.iter().try_for_each(|it| check.handover(it))?;
                 check.anchor(proposal.anchor.as_deref())?;
                 check.certificates(proposal.parent.as_slice())?;
                 check.entry(proposal.entry.as_ref())?;
@@ -275,6 +274,16 @@ impl<'a> Check<'a> {
         Ok(())
     }
 
+    fn handover(&mut self, handover: &Handover) -> Result<(), BadMessage> {
+        let epoch = handover.epoch();
+        let next = committee_of(self.committees, Round::first_of(epoch))?;
+        self.claims.extend(handover.claims(self.committees)?);
+        // A restart takes the place of a change that became final without its signers' knowledge.
+        let old = committee_of(self.committees, Round::first_of(epoch - 1))?;
+        let is_known = old.after(&handover.decision.change) == *next;
+        is_known.then_some(()).ok_or(BadMessage::UnknownEpoch(epoch))
+    }
+
     fn anchor(&mut self, anchor: Option<&'a Certificate>) -> Result<(), BadMessage> {
         let Some(anchor) = anchor else { return Ok(()) };
         let quorum = committee_of(self.committees, anchor.block.round)?.final_quorum();
@@ -284,6 +293,10 @@ impl<'a> Check<'a> {
     fn entry(&mut self, entry: Option<&'a Entry>) -> Result<(), BadMessage> {
         match entry {
             None | Some(Entry::Genesis) => Ok(()),
+            Some(&Entry::Restart(epoch)) => {
+                let committee = committee_of(self.committees, Round::first_of(epoch))?;
+                committee.is_restart().then_some(()).ok_or(BadMessage::UnknownEpoch(epoch))
+            }
             Some(Entry::Certified(proof)) => self.certificates(std::slice::from_ref(proof)),
             Some(Entry::Asked(asks)) => {
                 let in_order = asks.is_sorted_by(|a, b| a.asker < b.asker && a.from == b.from);

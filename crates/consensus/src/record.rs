@@ -75,6 +75,11 @@ impl Record {
         }
     }
 
+    /// The same for a producer that gets its seat in a later `epoch`, and so votes in no earlier round.
+    pub fn joining(epoch: u64) -> Self {
+        Self { floor: Round(Round::first_of(epoch).0 - 1), ..Self::first() }
+    }
+
     /// The last vote that the producer cast, as far as this record knows.
     pub fn last_vote(&self) -> Option<&Vote> {
         self.last_vote.as_ref()

@@ -279,8 +279,10 @@ impl Restart {
     /// Ends the recovery if the witnesses have all answered. Call it once caught up.
     pub(crate) fn finish(&mut self, finalized: &Proof, record: &mut Record) -> bool {
         let done = self.horizon().filter(|_| self.shortfall().is_none());
-        // A final block stands in for the locks of the committees that are no longer asked.
-        let is_covered = round_of(finalized).epoch() >= self.active[0].epoch();
+        // A final block stands in for the locks of the committees that are no longer asked, and so
+        // do the pledges of an emergency restart.
+        let earliest = &self.active[0];
+        let is_covered = round_of(finalized).epoch() >= earliest.epoch() || earliest.is_restart();
         let Some(horizon) = done.filter(|_| is_covered) else { return false };
         if let Some(finalized) = finalized.as_ref().filter(|it| it.block.round.epoch() > 0) {
             raise(&mut record.soft_lock, finalized);

@@ -82,7 +82,10 @@ impl<C: Chain> Rules<'_, C> {
     /// The earliest vote that may be cast now. Casting a later one first would forfeit it.
     pub(crate) fn next_vote(&self) -> Option<AllowedVote> {
         let has_seat = |round| self.committees.of(round).is_some_and(|it| it.has(self.me));
-        let open = |round, phase| self.record.precedes((round, phase)) && has_seat(round);
+        let first = self.committees.restarted_at();
+        let open = |round, phase| {
+            round >= first && self.record.precedes((round, phase)) && has_seat(round)
+        };
         let prepare = (self.proposals.iter())
             .filter(|(round, _)| open(**round, Phase::Prepare))
             .find_map(|(_, proposed)| self.rule_2_prepare(proposed));

@@ -5,6 +5,7 @@
 
 mod chain;
 mod collections;
+mod pledges;
 mod storage;
 mod wire;
 
@@ -20,8 +21,9 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 10] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
+    Target { name: "pledges", seeds: pledges::seeds, check: pledges::check },
     Target { name: "interface", seeds: wire::interfaces, check: wire::check_interface },
     Target { name: "transactions", seeds: chain::transactions, check: chain::check_transactions },
     Target { name: "module", seeds: chain::modules, check: chain::check_module },

@@ -7,8 +7,8 @@ use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_replica::{
-    Abridged, Config, Header, HeldBatch, Message, Peer, Place, Replica, Request, Response, Status,
-    Verifier,
+    Abridged, Config, Header, HeldBatch, Message, Peer, Place, Replica, Request, Response,
+    SignedPledge, Status, Verifier,
 };
 use marrowgate_types::{
     Batch, BatchKind, Block, Certificate, Change, Decision, Genesis, Handover, Hash, Height, Phase,
@@ -51,7 +51,9 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
     let header = Header { block: block.clone(), certificate: proof };
     let decision = Decision { change: Change::Steward(genesis.fee_account), run: None };
     let proof = encode(&Sandbox::new().state().prove_balance(genesis.fee_account).unwrap());
-    let handover = Handover { decision, certificate: (*certificate).clone(), proof };
+    let handover = Handover::new(decision, (*certificate).clone(), proof);
+    let SignedPledge { leavers, pledges, .. } = crate::pledges::sample().1.remove(0);
+    let restart = pledges.into_handover(leavers);
     let reply = |response| Message::Reply { id: 1, response };
     let (anchor, parent) = ((Phase::Finalize, subject), Some((Phase::Prepare, subject)));
     let messages = [
@@ -60,6 +62,7 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
         Message::Consensus(consensus::Message::Vote(vote)),
         Message::Status(Status { endpoint: Some("a:1".into()), ..Status::default() }),
         Message::Handovers { handovers: vec![handover.into()], settled: None },
+        Message::Handovers { handovers: vec![restart.into()], settled: None },
         Message::Batches(vec![batch]),
         Message::Transactions(sample_transactions()),
         Message::Certified { certificate, block: Some(block) },

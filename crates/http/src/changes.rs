@@ -1,8 +1,8 @@
 //! The chain's present terms, and the changes to them.
 
-use marrowgate_api::{Bytes, ChainInfo, DecidedChange, HandoverProof, ProposalInfo, Seat};
+use marrowgate_api::{ChainInfo, DecidedChange, HandoverProof, ProposalInfo, Seat};
 use marrowgate_ledger::{Proposal, State};
-use marrowgate_types::{Epoch, Handover, Hash};
+use marrowgate_types::{Epoch, Hash};
 
 use super::App;
 use super::reply::{Reply, json};
@@ -24,11 +24,13 @@ fn chain_info(state: &State) -> Reply<ChainInfo> {
     let Epoch { number, committee, params, rules, .. } = &**state.epoch();
     let mut changes = Vec::new();
     for epoch in 1..=number + 1 {
+        let begun = state.epochs().all().get(epoch as usize);
+        let restart = begun.filter(|it| it.committee.is_restart()).map(|it| it.committee.hash());
         changes.extend(state.decision(epoch)?.map(|decision| DecidedChange {
-            proposal: decision.change.id(committee.chain(), epoch - 1),
+            proposal: restart.unwrap_or_else(|| decision.change.id(committee.chain(), epoch - 1)),
             epoch,
             change: decision.change,
-            first_height: state.epochs().all().get(epoch as usize).map(|it| it.first_height),
+            first_height: begun.map(|it| it.first_height),
         }));
     }
     let seats = committee.ids().zip(committee.names()).zip(committee.keys());
@@ -40,6 +42,7 @@ fn chain_info(state: &State) -> Reply<ChainInfo> {
         steward: state.steward(),
         producers: seats.map(|((id, name), key)| Seat { id, name: name.clone(), key }).collect(),
         final_quorum: committee.final_quorum(),
+        committee: committee.hash(),
         changes,
         proposals: state.proposals()?.into_iter().map(|it| describe(state, it)).collect(),
     })
@@ -49,9 +52,7 @@ fn chain_info(state: &State) -> Reply<ChainInfo> {
 pub(super) fn handovers(state: &State) -> Reply<Vec<HandoverProof>> {
     let mut all = Vec::new();
     for epoch in 1..=state.epoch().number {
-        let shown =
-            |it: Handover| HandoverProof { certificate: it.certificate, proof: Bytes(it.proof) };
-        all.extend(state.handover(epoch)?.map(shown));
+        all.extend(state.handover(epoch)?.map(HandoverProof::from));
     }
     Ok(all)
 }

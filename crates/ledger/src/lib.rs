@@ -42,7 +42,7 @@ pub use failure::{
     BadCall, BadKeyChange, BadReservation, BadUpgrade, Cause, Denial, Failure, Limit, Obstacle,
 };
 pub use fault::{Fault, Result};
-pub use marrowgate_proof::{BadHandover, BadProof, BalanceProof, handover_claims};
+pub use marrowgate_proof::{BadHandover, BadProof, BalanceProof, follow, handover_claims};
 pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use query::admission::{Admission, Refusal, check_chain};
 pub use query::members::{Guardian, MemberAccount};

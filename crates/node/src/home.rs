@@ -3,6 +3,7 @@
 //! Only one process has a home open at a time. Everything that a node stores is under `data`, which
 //! may be deleted or replaced by an older copy while the node is stopped.
 
+mod emergency;
 mod format;
 mod marks;
 mod room;
@@ -18,6 +19,7 @@ use marrowgate_keyfile::KeyFileError;
 use marrowgate_replica::{Config, Halt, StoreError, trust};
 use marrowgate_types::{Address, BadGenesis, Epochs, Genesis, SecretKey};
 
+pub use self::emergency::{RestartError, Signing};
 pub(crate) use self::marks::keep_marks_synced;
 use crate::backup::{RESTORE_MARK, UNFINISHED_MARK};
 use crate::memory::most_cache_bytes;
@@ -243,7 +245,8 @@ impl Home {
         let (key, genesis) = (self.key()?, Arc::new(self.genesis()?));
         let kept_all = genesis.name == DEVNET_NAME || self.is_upgraded()?;
         let mut config = Config::new(genesis, key, marrowgate_keyfile::generate().seed());
-        config.settings = settings.chain.clone();
+        (config.settings, config.restarts) = (settings.chain.clone(), self.restarts()?);
+        (config.latest_rules, config.has_started) = (crate::latest_rules(), self.has_started()?);
         config.settings.archive.get_or_insert(kept_all && settings.chain.keep_blocks.is_none());
         config.settings.cache_bytes = settings.chain.cache_bytes.min(most_cache_bytes());
         Ok(config)

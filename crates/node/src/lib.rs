@@ -12,7 +12,9 @@ mod settings;
 pub use assign::{BadAssignment, Profile, assign, genesis_params};
 pub use backup::{BackupError, Full, Verified, backup, forget, restore, verify};
 pub use crash::{CRASH_NOTICE, CrashPoint, DEVNET_NAME};
-pub use home::{DISK_FORMAT, Home, HomeError, HomeLock, read_genesis, write_genesis};
+pub use home::{
+    DISK_FORMAT, Home, HomeError, HomeLock, RestartError, Signing, read_genesis, write_genesis,
+};
 pub use marrowgate_archive::Seal;
 pub use marrowgate_archive::backup::{Choices, Remote, Restored};
 pub use marrowgate_http::{

@@ -3,9 +3,14 @@
 //! Each committee makes final a state that has decided on the next. So whoever trusts the genesis
 //! comes to know them all. A final quorum of any *earlier* committee's keys could sign another future,
 //! so those who leave must destroy their keys.
+//!
+//! An emergency restart needs only a majority's keys. It is checked here like any handover, and the
+//! caller must also see to it that its user has accepted it.
 
 use marrowgate_state::Proof;
-use marrowgate_types::{BadCertificate, Certificate, Claim, Committees, Decision, Handover, Phase};
+use marrowgate_types::{
+    BadWarrant, Certificate, Claim, Committees, Decision, FinalDecision, Handover, Round, Warrant,
+};
 
 use crate::layout::{FACTS, ROOT_KEY, decision_key};
 
@@ -13,8 +18,8 @@ use crate::layout::{FACTS, ROOT_KEY, decision_key};
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BadHandover {
-    #[error("the handover to epoch {0} is not final: {1}")]
-    Certificate(u64, BadCertificate),
+    #[error("the handover to epoch {0} is not valid: {1}")]
+    Warrant(u64, BadWarrant),
     #[error("the handover to epoch {0} does not prove that its change was decided")]
     NotDecided(u64),
     #[error("a signature in a handover is not valid on this chain")]
@@ -31,29 +36,39 @@ pub fn proven_decision(certificate: &Certificate, proof: &[u8]) -> Option<Decisi
     borsh::from_slice(&row.bytes).ok()
 }
 
-/// Whether the state that the handover's certificate names holds its decision.
-pub fn proves_decision(Handover { decision, certificate, proof }: &Handover) -> bool {
-    proven_decision(certificate, proof).as_ref() == Some(decision)
+/// Whether each Merkle proof in the handover shows the decision that it must.
+fn proves_decisions(known: &Committees, handover: &Handover) -> bool {
+    let proven = |it: &FinalDecision| proven_decision(&it.certificate, &it.proof);
+    match &handover.warrant {
+        Warrant::Final(it) => proven(it).as_ref() == Some(&handover.decision),
+        Warrant::Pledged(pledges) => pledges.previous.as_ref().is_none_or(|it| {
+            let before = known.of(it.certificate.block.round);
+            let led_to = before.zip(proven(it)).map(|(old, it)| old.after(&it.change));
+            led_to.as_ref() == known.of(Round::first_of(pledges.epoch)).map(|it| &**it)
+        }),
+    }
 }
 
 /// The committees that `handovers` lead to from those that are `known`, and the signatures that the
-/// caller must check before it believes that. Handovers to known epochs are passed over.
+/// caller must check before it believes that. Handovers to known epochs are passed over, but a restart
+/// that overrules one is checked.
 pub fn handover_claims<'a>(
     known: &Committees,
     handovers: impl IntoIterator<Item = &'a Handover>,
 ) -> Result<(Committees, Vec<Claim>), BadHandover> {
     let (mut committees, mut claims) = (known.clone(), Vec::new());
     for handover in handovers {
-        let (epoch, certificate) = (handover.epoch(), &handover.certificate);
-        if epoch > committees.latest().epoch() {
-            let signed = committees.voters(certificate).and_then(|voters| {
-                certificate.claims(voters, Phase::Finalize, voters.final_quorum())
-            });
-            claims.extend(signed.map_err(|error| BadHandover::Certificate(epoch, error))?);
-            if !proves_decision(handover) {
+        let epoch = handover.epoch();
+        let is_new = epoch > committees.latest().epoch();
+        if is_new || committees.is_overruled_by(handover) {
+            let signed = handover.claims(&committees);
+            claims.extend(signed.map_err(|error| BadHandover::Warrant(epoch, error))?);
+            if !proves_decisions(&committees, handover) {
                 return Err(BadHandover::NotDecided(epoch));
             }
-            committees = committees.then(&handover.decision.change);
+        }
+        if is_new {
+            committees = committees.after(handover);
         }
     }
     Ok((committees, claims))

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use marrowgate_archive as archive;
+use marrowgate_consensus::Signer;
 use marrowgate_state::Options;
 use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
 use marrowgate_types::{Committees, Genesis, Rules, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use crate::Restarts;
 
 /// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
 pub type Endpoint = String;
@@ -43,6 +46,8 @@ pub struct Config {
     /// blocks may be final, and are then lost. Turn it on for one start, on every restored producer,
     /// once it is clear that they cannot be had. See `journal/restore.md`.
     pub ignore_followers: bool,
+    /// The emergency restarts that the operator has signed and accepted.
+    pub restarts: Restarts,
     /// Where a producer marks its votes outside its disk, to notice when that is rolled back.
     pub marks: Vec<MarkPlace>,
     /// Whether a release that kept no such marks has started in this home. A vote record that has
@@ -64,6 +69,10 @@ impl Config {
     /// Whether this node is its chain's only producer.
     pub(crate) fn is_alone(&self) -> bool {
         matches!(&self.genesis.producers[..], [only] if only.key == self.key.address())
+    }
+
+    pub(crate) fn signer(&self) -> Signer {
+        if self.sign_votes { Signer::Key(self.key.clone()) } else { Signer::Blank }
     }
 
     /// What the verdict on the disk rests on, beside the disk itself.
@@ -118,6 +127,7 @@ impl Config {
             settings,
             trust_disk: false,
             ignore_followers: false,
+            restarts: Restarts::default(),
             marks: vec![],
             has_started: false,
             sign_votes: true,

@@ -4,7 +4,7 @@ use marrowgate_consensus::OwnKeyInUse;
 use marrowgate_disk::DiskError;
 use marrowgate_ledger::{BadHandover, Fault};
 use marrowgate_state::StateError;
-use marrowgate_types::{BadCertificate, BlockHash, Hash, Height, Nonce, Rules};
+use marrowgate_types::{BadCertificate, BadWarrant, BlockHash, Hash, Height, Nonce, Rules};
 
 use crate::{LogError, MAX_MESSAGE_BYTES, StoreError};
 
@@ -42,6 +42,12 @@ pub enum Halt {
          release {release:?} or a later one, and start it on the same data"
     )]
     LacksRules { rules: Rules, release: String },
+    #[error(
+        "a majority of the producers has restarted the chain without the others, in epoch {epoch}. \
+         No node follows that unasked: get its hash and its pledges from operators whom you trust, run \
+         `marrowgate chain restart accept`, and start this node again"
+    )]
+    Restarted { epoch: u64 },
     #[error(transparent)]
     OwnKeyInUse(#[from] Box<OwnKeyInUse>),
 }
@@ -120,6 +126,10 @@ impl BadMessage {
             self,
             Self::Misplaced(_)
                 | Self::Certificate(BadCertificate::UnknownEpoch(_))
+                | Self::Handover(BadHandover::Warrant(
+                    _,
+                    BadWarrant::Certificate(BadCertificate::UnknownEpoch(_))
+                ))
                 | Self::Consensus(marrowgate_consensus::BadMessage::UnknownEpoch(_))
         )
     }

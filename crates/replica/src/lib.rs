@@ -24,6 +24,7 @@
 
 mod chain;
 mod config;
+mod emergency;
 mod error;
 mod event;
 mod freshness;
@@ -47,6 +48,7 @@ mod view;
 mod wire;
 
 pub use config::{Config, Endpoint, Settings};
+pub use emergency::{BadPledges, Restarts, SignedPledge, Stopped};
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Event};
 pub use job::{Done, Job, JobKind, Queue};
@@ -55,7 +57,7 @@ pub use marrowgate_archive::{
     ArchiveMessage, BlockStore, Holding, Holdings, Item, Lookup, Need, Report as HistoryReport,
     Seal, Supply, has_pieces,
 };
-pub use marrowgate_consensus::Hindrance;
+pub use marrowgate_consensus::{CannotPledge, Hindrance};
 pub use marrowgate_store::{
     BlockLog, Branch, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary,
     create_producer, trust,

@@ -14,8 +14,8 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::{Proposal, READY_MS, State};
 use marrowgate_store::load_handovers;
 use marrowgate_types::{
-    Action, Body, COUNTED_NONCES, Change, ChangeStep, Committees, Decision, Handover, Hash, Height,
-    Nonce, Round, Transaction, encode,
+    Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committees, Decision, Handover,
+    Hash, Height, Nonce, Round, Transaction, encode,
 };
 
 use crate::chain::tree::Tree;
@@ -60,6 +60,8 @@ impl Succession {
             declarations: 0,
             met: BTreeMap::new(),
         };
+        // These go first, since a restart takes the place of a change that its signers had not seen.
+        this.take(config, config.restarts.handovers.iter().cloned())?;
         let state = &tree.trunk.confirmed().state;
         for epoch in 1..=state.epoch().number {
             this.take(config, state.handover(epoch)?.map(Arc::new))?;
@@ -86,17 +88,27 @@ impl Succession {
         self.handovers.last()
     }
 
+    /// What made the last change final, unless that was an emergency restart.
+    pub(crate) fn last_certificate(&self) -> Option<Arc<Certificate>> {
+        Some(Arc::new(self.latest()?.final_decision()?.certificate.clone()))
+    }
+
+    pub(crate) fn all(&self) -> &[Arc<Handover>] {
+        &self.handovers
+    }
+
     /// Those to the epochs whose committees may still have work.
     pub(crate) fn last_two(&self) -> Vec<Arc<Handover>> {
         self.handovers[self.handovers.len().saturating_sub(2)..].to_vec()
     }
 
-    /// Whether this node got its seat during this run, and so has never voted.
-    pub(crate) fn is_newcomer(&self) -> bool {
-        self.handovers.iter().any(|it| it.decision.run == Some(self.run))
+    /// The epoch in which this node got its seat, if that was during this run. It has then never voted.
+    pub(crate) fn joined_in(&self) -> Option<u64> {
+        self.handovers.iter().find(|it| it.decision.run == Some(self.run)).map(|it| it.epoch())
     }
 
-    /// Takes handovers that have been checked, in order. It stops the node at one whose rules it lacks.
+    /// Takes handovers that have been checked, in order. It stops the node at one whose rules it lacks,
+    /// and at a restart that its operator has not accepted.
     pub(crate) fn take(
         &mut self,
         config: &Config,
@@ -104,6 +116,9 @@ impl Succession {
     ) -> Result<(), Halt> {
         for handover in handovers {
             let (epoch, Decision { change, .. }) = (handover.epoch(), &handover.decision);
+            if self.committees.is_overruled_by(&handover) {
+                return Err(Halt::Restarted { epoch });
+            }
             if epoch != self.committees.latest().epoch() + 1 {
                 continue;
             }
@@ -112,7 +127,13 @@ impl Succession {
             {
                 return Err(Halt::LacksRules { rules: *rules, release: release.clone() });
             }
-            self.committees = self.committees.then(change);
+            let next = self.committees.after(&handover);
+            if next.latest().is_restart()
+                && !config.restarts.accepted.contains(&next.latest().hash())
+            {
+                return Err(Halt::Restarted { epoch });
+            }
+            self.committees = next;
             self.handovers.push(handover);
         }
         Ok(())
@@ -120,6 +141,12 @@ impl Succession {
 
     /// Takes in what the chain's final blocks have decided.
     pub(crate) fn follow(&mut self, config: &Config, tree: &Tree) -> Result<(), Halt> {
+        // One that knows the change whose place a restart took may get the restart's block first.
+        let ours = &tree.trunk.confirmed().state.epoch().committee;
+        let known = self.committees.of(Round::first_of(ours.epoch()));
+        if known.is_some_and(|it| it.is_restart() != ours.is_restart()) {
+            return Err(Halt::Restarted { epoch: ours.epoch() });
+        }
         let Tip { block, state, certificate } = tree.trunk.finalized();
         if std::mem::replace(&mut self.searched.0, block.round) != block.round
             && state.epoch().number == self.committees.latest().epoch()
@@ -142,7 +169,10 @@ impl Succession {
         let latest = self.committees.latest().epoch();
         let settled = tree.best_final.as_ref().filter(|it| it.block.round.epoch() == latest);
         for (&peer, link) in &mut peers.links {
-            let Status { epoch, is_handing_over, .. } = link.status;
+            let Status { mut epoch, is_handing_over, .. } = link.status;
+            // Its last handover may be one whose place a restart has taken.
+            let is_restart = self.handover(epoch).is_some_and(|it| it.pledges().is_some());
+            epoch -= u64::from(is_restart && !link.status.is_restarted);
             let knows_less =
                 epoch < latest || epoch == latest && is_handing_over && settled.is_some();
             if link.wants_handovers && knows_less && io.reached(link.handovers_ms) {
@@ -210,6 +240,7 @@ impl Succession {
             // The pieces of those who left before must be held again first.
             Change::RemoveProducer(_) => !condition.is_rebuilding,
             Change::AddProducer(_) | Change::Params(_) | Change::Steward(_) => true,
+            Change::Restart(_) => false,
         };
         is_due && is_able && condition.is_current
     }

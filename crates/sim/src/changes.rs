@@ -16,7 +16,7 @@ use crate::setup::{address, pick};
 use crate::{Checked, Cluster, Report, Run, Seen, Setup};
 
 /// The faults that lose nothing which has been synced.
-const FAULTS: [Fault; 13] = [
+pub(crate) const FAULTS: [Fault; 13] = [
     Fault::Weather,
     Fault::LostVotes,
     Fault::Partition,
@@ -76,8 +76,20 @@ impl Cluster {
         self.submit(via, approvals);
     }
 
-    fn seated(&self) -> Committee {
+    pub(crate) fn seated(&self) -> Committee {
         self.final_state().epoch().committee.clone()
+    }
+}
+
+impl Setup {
+    /// A cluster whose followers may get seats.
+    pub(crate) fn draw_changing(random: &mut ChaCha8Rng, producers: Option<usize>) -> Self {
+        let mut setup = Self::draw(random, producers);
+        (setup.followers, setup.seats_change) = (random.random_range(2..=4), true);
+        (setup.seeds, setup.members) = (setup.producers + setup.followers, 0);
+        (setup.segment_blocks, setup.settings.max_followers) = (pick(random, &[2, 4, 8]), 8);
+        tracing::info!(?setup);
+        setup
     }
 }
 
@@ -91,11 +103,7 @@ struct Goal {
 impl Run {
     pub(crate) fn of_changing_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut setup = Setup::draw(&mut random, producers);
-        (setup.followers, setup.seats_change) = (random.random_range(2..=4), true);
-        (setup.seeds, setup.members) = (setup.producers + setup.followers, 0);
-        (setup.segment_blocks, setup.settings.max_followers) = (pick(&mut random, &[2, 4, 8]), 8);
-        tracing::info!(?setup);
+        let setup = Setup::draw_changing(&mut random, producers);
         let mut run = Self::new(setup, random.random())?;
         let (founders, slot_ms) = (run.cluster.setup.producers, run.cluster.slot_ms());
         let kinds = random.random_range(1..=5);

@@ -40,6 +40,17 @@ macro_rules! seen {
                 Self::Untimely,
             ];
 
+            /// Those that only a run with an emergency restart reaches.
+            pub const OF_EMERGENCIES: [Self; 7] = [
+                Self::Restart,
+                Self::RestartUnderComputation,
+                Self::RestartDropsDecision,
+                Self::RestartEndsEmptyEpoch,
+                Self::PledgedAgain,
+                Self::StoppedForRestart,
+                Self::WipedAfterRestart,
+            ];
+
             /// What it is, for a report.
             pub fn words(self) -> &'static str {
                 match self {
@@ -121,6 +132,13 @@ seen! {
     BareMajorityInHandover: "bare majority goes on in a handover",
     WipedInHandover: "disk wiped in a handover",
     LiarInHandover: "handover beside a liar",
+    Restart: "emergency restart",
+    RestartUnderComputation: "restart with a computation live",
+    RestartDropsDecision: "restart in place of a decided change",
+    RestartEndsEmptyEpoch: "restart of an epoch that had no block",
+    PledgedAgain: "pledge overtaken by a change",
+    StoppedForRestart: "node stops at a restart that it has not accepted",
+    WipedAfterRestart: "disk wiped after a restart",
     SleptThroughTwo: "node slept through two changes",
     Untimely: "message passed over for its epoch or its seats",
     HeldPlaces: "stranger takes the places",

@@ -17,6 +17,7 @@ mod check;
 mod clients;
 mod cluster;
 mod counts;
+mod emergency;
 mod faults;
 mod history;
 mod lies;
@@ -35,8 +36,9 @@ pub use cluster::{Cluster, Line, Node, Processor, Tamper, Weather};
 pub use counts::{Counts, Seen};
 pub use lies::Lie;
 pub use run::{
-    FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS,
-    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_UPGRADE, Report, Run,
+    FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY, FIRST_SEED_WITH_LARGE_RIVALS,
+    FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION,
+    FIRST_SEED_WITH_UPGRADE, Report, Run,
 };
 pub use setup::{FUNDS, Setup, key};
 pub use strangers::Stranger;

@@ -23,6 +23,8 @@ pub const FIRST_SEED_WITH_MEMBERS: u64 = 1_750_000;
 pub const FIRST_SEED_WITH_UPGRADE: u64 = 2_000_000;
 /// From this seed on, the operators change seats and parameters among a narrower set of faults.
 pub const FIRST_SEED_WITH_CHANGES: u64 = 3_000_000;
+/// From this seed on, a site is lost and the other operators restart the chain without it.
+pub const FIRST_SEED_WITH_EMERGENCY: u64 = 4_000_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a
 /// node are about 30 s: a shunned peer, and a round's longest time-out.
 const HEALING_MS: u64 = 90_000;
@@ -88,6 +90,9 @@ impl Run {
 
     /// The whole run of a seed. Each seed uses only some kinds of fault, so that those meet often.
     pub(crate) fn of_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
+        if seed >= FIRST_SEED_WITH_EMERGENCY {
+            return Self::of_emergency_seed(seed, producers);
+        }
         if seed >= FIRST_SEED_WITH_CHANGES {
             return Self::of_changing_seed(seed, producers);
         }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::genesis::check_committee;
 use crate::hash::digest;
-use crate::{Address, BadGenesis, Certificate, ChainId, Epoch, Hash, Params, Producer, Rules};
+use crate::{Address, BadGenesis, ChainId, Epoch, Hash, Params, Producer, ProducerId, Rules};
 
 /// The longest name of a producer that joins, or of a release.
 pub const MAX_NAME_BYTES: usize = 64;
@@ -31,6 +31,9 @@ pub enum Change {
         /// A release that has them, for the nodes that do not.
         release: String,
     },
+    /// Takes the seats of all these producers at once, in an emergency restart, and sets `final_quorum`
+    /// back to its default. It cannot be proposed.
+    Restart(Vec<ProducerId>),
 }
 
 /// Why a change would break a promise, stop the chain or do nothing.
@@ -59,6 +62,8 @@ pub enum BadChange {
     Fixed(&'static str),
     #[error("the chain has rules {0}, and can move only to the next version")]
     NotTheNextRules(Rules),
+    #[error("an emergency restart is signed off the chain, and cannot be proposed")]
+    Restart,
     #[error("afterwards {0}")]
     Unsound(#[from] BadGenesis),
 }
@@ -103,6 +108,7 @@ impl Change {
                 new.check_pace()?;
             }
             Self::Steward(_) => {}
+            Self::Restart(_) => return Err(BadChange::Restart),
             Self::Rules { rules: new, release } => {
                 check_name(release)?;
                 refuse_if(*new != rules.next(), BadChange::NotTheNextRules(*rules))?;
@@ -158,6 +164,7 @@ impl ChangeStep {
         match self {
             Self::Propose { change: Change::AddProducer(producer), .. } => producer.name.len(),
             Self::Propose { change: Change::Rules { release, .. }, .. } => release.len(),
+            Self::Propose { change: Change::Restart(leavers), .. } => size_of_val(&leavers[..]),
             _ => 0,
         }
     }
@@ -171,25 +178,4 @@ pub struct Decision {
     /// The run in which a newcomer's node said that it was ready. Its key had no seat when that run
     /// began, so that run knows that it has forgotten no vote.
     pub run: Option<Hash>,
-}
-
-/// The proof that an epoch's producers have made a change final, so that the next may begin.
-///
-/// The first block of that epoch carries it. Whoever knows the genesis can follow the handovers in
-/// order, and so learn every committee without running a block.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Handover {
-    /// What was decided.
-    pub decision: Decision,
-    /// Makes final a block of the epoch that ends.
-    pub certificate: Certificate,
-    /// Shows that the state after that block has decided on the change.
-    pub proof: Vec<u8>,
-}
-
-impl Handover {
-    /// The number of the epoch that it starts.
-    pub fn epoch(&self) -> u64 {
-        self.certificate.block.round.epoch() + 1
-    }
 }

@@ -4,7 +4,8 @@
 //! newcomer gets the next number, and neither an id nor a key is ever given a second seat. So the ids
 //! of a committee may have gaps.
 
-use crate::{Address, ChainId, Change, Genesis, Phase, ProducerId};
+use crate::hash::digest;
+use crate::{Address, BadWarrant, ChainId, Change, Genesis, Hash, Phase, ProducerId};
 
 /// Everything needed to check a vote or a certificate.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -18,6 +19,36 @@ pub struct Committee {
     names: Vec<String>,
     /// The parameter `final_quorum`.
     chosen_quorum: Option<u16>,
+    is_restart: bool,
+}
+
+/// Why a light client does not believe a chain's committees, though every signature may hold.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Untrusted {
+    #[error(
+        "the chain had an emergency restart in epoch {0}, which nobody follows unasked. Get the \
+         committee's hash from operators whom you trust, and give it as the committee to start from"
+    )]
+    Restart(u64),
+    #[error(
+        "the node's chain has never had the committee that you trust. Check that hash. If it is \
+         right, the node is behind or shows a false chain"
+    )]
+    Missed,
+}
+
+/// Checks that a chain which has had `all` these committees has had the `trusted` one, if any is
+/// given, and no emergency restart since.
+pub fn check_trust<'a>(
+    all: impl DoubleEndedIterator<Item = &'a Committee>,
+    trusted: Option<Hash>,
+) -> Result<(), Untrusted> {
+    let since: Vec<_> = all.rev().take_while(|it| Some(it.hash()) != trusted).collect();
+    if trusted.is_some() && since.last().is_some_and(|it| it.epoch == 0) {
+        return Err(Untrusted::Missed);
+    }
+    since.iter().find(|it| it.is_restart).map_or(Ok(()), |it| Err(Untrusted::Restart(it.epoch)))
 }
 
 pub(crate) fn majority(producers: usize) -> usize {
@@ -41,14 +72,24 @@ impl Committee {
         let (roster, names): (Vec<_>, _) = producers.map(|it| (it.key, it.name.clone())).unzip();
         let ids = (0..).map(ProducerId).take(roster.len()).collect();
         let chosen_quorum = genesis.params.final_quorum;
-        Self { chain: genesis.chain(), epoch: 0, roster, ids, names, chosen_quorum }
+        Self {
+            chain: genesis.chain(),
+            epoch: 0,
+            roster,
+            ids,
+            names,
+            chosen_quorum,
+            is_restart: false,
+        }
     }
 
     /// The committee of the next epoch. It differs by one seat at most, so every quorum of the one
     /// has a member in common with every quorum of the other. All safety across a change rests on that.
+    /// Only an emergency restart takes more seats, and it has rules of its own.
     #[must_use]
     pub fn after(&self, change: &Change) -> Self {
-        let mut next = Self { epoch: self.epoch + 1, ..self.clone() };
+        let is_restart = matches!(change, Change::Restart(_));
+        let mut next = Self { epoch: self.epoch + 1, is_restart, ..self.clone() };
         match change {
             Change::AddProducer(producer) => {
                 next.ids.push(ProducerId(self.roster.len() as u16));
@@ -63,8 +104,34 @@ impl Committee {
             }
             Change::Params(params) => next.chosen_quorum = params.final_quorum,
             Change::Steward(_) | Change::Rules { .. } => {}
+            Change::Restart(leavers) => {
+                let seats = self.ids().zip(self.names.iter().cloned());
+                (next.ids, next.names) = seats.filter(|(id, _)| !leavers.contains(id)).unzip();
+                next.chosen_quorum = None;
+            }
         }
         next
+    }
+
+    /// The committee after an emergency restart, if the `leavers` are some of this one, in order.
+    pub fn without(&self, leavers: &[ProducerId]) -> Result<Self, BadWarrant> {
+        let are_some = (1..self.size()).contains(&leavers.len())
+            && leavers.is_sorted_by(|left, right| left < right)
+            && leavers.iter().all(|&id| self.has(id));
+        are_some.then(|| self.after(&Change::Restart(leavers.into()))).ok_or(BadWarrant::BadLeavers)
+    }
+
+    /// Whether its epoch began with an emergency restart.
+    pub fn is_restart(&self) -> bool {
+        self.is_restart
+    }
+
+    /// Names all that a certificate is checked against. People compare it to accept an emergency
+    /// restart, or to give a light client a recent starting point.
+    pub fn hash(&self) -> Hash {
+        let seats: Vec<_> = self.ids().zip(self.keys()).collect();
+        let ever = self.roster.len() as u16;
+        Hash(digest(b"cmte", &(self.chain, self.epoch, seats, ever, self.chosen_quorum)))
     }
 
     /// The chain that they produce.

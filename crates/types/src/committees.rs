@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Address, BadCertificate, Certificate, ChainId, Change, Committee, Genesis, Params, Peer,
-    ProducerId, Round,
+    Address, BadCertificate, Certificate, ChainId, Change, Committee, Genesis, Handover, Locks,
+    Params, Peer, ProducerId, Round,
 };
 
 /// The committees of one chain, by epoch. Clones are cheap, and never change.
@@ -17,15 +17,18 @@ pub struct Committees {
     all: Arc<[Arc<Committee>]>,
     /// The parameters under which blocks have been heaviest.
     roomiest: Arc<Params>,
-    /// Whether a block of the latest epoch is known to be final.
+    /// Whether the committee before the latest has no more work.
     is_settled: bool,
+    /// Those that the last emergency restart showed.
+    pledged_locks: Locks,
 }
 
 impl Committees {
     /// The founders alone.
     pub fn new(genesis: &Genesis) -> Self {
         let roomiest = Arc::new(genesis.params.clone());
-        Self { all: Arc::new([Arc::new(Committee::new(genesis))]), roomiest, is_settled: true }
+        let all = Arc::new([Arc::new(Committee::new(genesis))]);
+        Self { all, roomiest, is_settled: true, pledged_locks: Locks::default() }
     }
 
     /// These and one more. The caller has seen that `change` is final.
@@ -38,7 +41,32 @@ impl Committees {
             }
             _ => self.roomiest.clone(),
         };
-        Self { all: self.all.iter().cloned().chain([next]).collect(), roomiest, is_settled: false }
+        let (is_settled, pledged_locks) = (next.is_restart(), self.pledged_locks.clone());
+        let all = self.all.iter().cloned().chain([next]).collect();
+        Self { all, roomiest, is_settled, pledged_locks }
+    }
+
+    /// These and the one that `handover` leads to. The caller has checked it.
+    #[must_use]
+    pub fn after(&self, handover: &Handover) -> Self {
+        let pledged_locks = handover.pledges().map_or(&self.pledged_locks, |it| &it.locks).clone();
+        Self { pledged_locks, ..self.then(&handover.decision.change) }
+    }
+
+    /// Whether `handover` is an emergency restart that takes the place of a change which is known here.
+    pub fn is_overruled_by(&self, handover: &Handover) -> bool {
+        let known = self.of(Round::first_of(handover.epoch()));
+        handover.pledges().is_some() && known.is_some_and(|it| !it.is_restart())
+    }
+
+    /// The first round after the last emergency restart, or round 0 if there has been none.
+    pub fn restarted_at(&self) -> Round {
+        Round::first_of(self.all.iter().rfind(|it| it.is_restart()).map_or(0, |it| it.epoch()))
+    }
+
+    /// The locks that the last emergency restart showed.
+    pub fn pledged_locks(&self) -> &Locks {
+        &self.pledged_locks
     }
 
     /// The same, once the block of `round` is known to be final.
@@ -80,7 +108,7 @@ impl Committees {
         self.all.last().expect("the genesis has a committee")
     }
 
-    /// Whether a block of the latest epoch is known to be final.
+    /// Whether a block of the latest epoch is known to be final, or a restart began that epoch.
     pub fn is_settled(&self) -> bool {
         self.is_settled
     }

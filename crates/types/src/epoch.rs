@@ -104,12 +104,16 @@ impl Epochs {
     }
 
     /// These epochs and one more, whose handover the block of this `height` and `time` carries. That
-    /// block must be in the current epoch.
+    /// block must be in the current epoch, or be an emergency restart that has just begun it.
     #[must_use]
     pub fn followed_by(&self, height: Height, time: Timestamp, change: &Change) -> Self {
         let last = self.current();
-        assert!(height >= last.first_height, "an epoch has at least one block");
-        let params = if let Change::Params(params) = change { params } else { &last.params };
+        assert!(height.next() >= last.first_height, "epochs begin in order");
+        let params = match change {
+            Change::Params(params) => (**params).clone(),
+            Change::Restart(_) => Params { final_quorum: None, ..last.params.clone() },
+            _ => last.params.clone(),
+        };
         let rules = if let Change::Rules { rules, .. } = change { *rules } else { last.rules };
         let (first, start) = (last.slots.number(time) + 1, last.slots.next_start(time));
         let next = Epoch {
@@ -117,7 +121,7 @@ impl Epochs {
             first_height: height.next(),
             slots: Slots { first, start, length_ms: params.block_time_ms },
             committee: last.committee.after(change),
-            params: params.clone(),
+            params,
             rules,
         };
         Self(self.0.iter().cloned().chain([Arc::new(next)]).collect())

@@ -23,7 +23,9 @@ import { MemberStatement } from "./treasury.tsx";
 
 function Balance({ address }: { address: string }) {
   const { genesis, terms } = useChain();
-  const latest = useLoad(() => node.verifiedBalance(address, genesis), [address], SLOW);
+  const restart = terms.changes.findLast(({ change }) => "restart" in change)?.proposal;
+  const load = () => node.verifiedBalance(address, genesis, restart);
+  const latest = useLoad(load, [address, restart], SLOW);
   // An earlier proof says nothing of the balance now.
   const verified = latest.error ? { error: latest.error } : latest;
   return (
@@ -44,6 +46,12 @@ function Balance({ address }: { address: string }) {
               which you can compare with your own:
             </p>
             <p class="mono soft">{genesisHash(genesis)}</p>
+            {restart && (
+              <>
+                <p class="soft">The chain has had an emergency restart. Compare its hash too:</p>
+                <p class="mono soft">{restart}</p>
+              </>
+            )}
           </>
         )}
       </Loaded>

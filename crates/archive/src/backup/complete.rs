@@ -39,6 +39,8 @@ pub fn complete(
     let mut source = Source::open("this node".into(), disk.clone(), setup)?;
     due.into_iter().for_each(|due| source.expect(due, None));
     source.tip()?;
+    // That knows the later committees, whose seals the founders' keys would not explain.
+    let setup = &source.setup;
     let blocks = BlockStore::open(disk, source.blocks.log().clone(), &setup.reader())?;
     let (last, segment_store) = (source.last(), &blocks.segment_store);
     let open = segment_store.segment_of(last.next());

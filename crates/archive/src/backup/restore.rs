@@ -13,7 +13,7 @@ use marrowgate_disk::Disk;
 use marrowgate_state::Store;
 use marrowgate_store::trust::mark_as_copy;
 use marrowgate_store::{BlockLog, Checkpoint, CheckpointList, LoggedBlock, Window, intact};
-use marrowgate_types::{Certificate, Hash, Height, Phase, Ranges};
+use marrowgate_types::{Certificate, Committee, Hash, Height, Phase, Ranges};
 
 use super::merge::{Found, Inventory, Merged};
 use super::replay::{Replay, copy_state};
@@ -39,8 +39,10 @@ pub struct Choices {
 }
 
 /// What a restore has left on the disk. Each set is of heights.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone)]
 pub struct Restored {
+    /// The producers who must carry the restored chain on.
+    pub committee: Arc<Committee>,
     /// The node's last final block.
     pub final_height: Height,
     /// Whether its state and log were brought forward. If not, they were as new as every backup.
@@ -290,7 +292,9 @@ impl Restore {
                 has_pieces_only: self.setup.archive.me.is_some()
                     && !blocks.segment_store.keeps_wholes()
                     && !self.has_room_for_wholes(),
-                ..Restored::default()
+                committee: self.setup.archive.committees.latest().clone(),
+                segments: 0,
+                unverified: Ranges::default(),
             },
             kept_roots: states.roots(),
             window: self.window(),

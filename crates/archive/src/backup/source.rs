@@ -7,7 +7,7 @@ use marrowgate_disk::{Disk, Overlay};
 use marrowgate_ledger::{Ledger, handover_claims};
 use marrowgate_state::Store;
 use marrowgate_store::{BlockLog, Checkpoint, CheckpointList, LogError, intact};
-use marrowgate_types::{Certificate, Claim, Committees, Height, Ranges, Round};
+use marrowgate_types::{Certificate, Claim, Committee, Committees, Height, Ranges, Round};
 
 use super::{Flaw, Setup};
 use crate::build::table_from_whole;
@@ -132,6 +132,11 @@ impl Source {
             needed_file,
         };
         Ok(source)
+    }
+
+    /// The producers of its last final block.
+    pub fn committee(&self) -> Committee {
+        (**self.setup.archive.committees.latest()).clone()
     }
 
     /// Notes that it must reach the final block at `height`, as its node or its manifest says.

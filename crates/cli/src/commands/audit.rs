@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_testkit::audit::{self, Accounts, Dividend, Report, Span};
-use marrowgate_types::Timestamp;
+use marrowgate_types::{Hash, Timestamp, check_trust};
 
 use crate::Global;
 use crate::progress::Progress;
@@ -17,6 +17,10 @@ pub(crate) struct Args {
     /// Your own copy of the genesis. Without it the node's is trusted
     #[arg(long, env = "MARROWGATE_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// The hash of a recent committee, from `chain show` on a node that you trust. It is needed after an
+    /// emergency restart, and keeps retired keys from forging the chain
+    #[arg(long, env = "MARROWGATE_COMMITTEE", value_name = "HASH")]
+    committee: Option<Hash>,
     /// Where to keep the replayed state meanwhile [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
@@ -59,6 +63,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         audited = auditing => audited?,
         () = stopped => bail!("interrupted"),
     };
+    check_trust(report.committees.iter(), args.committee).context("check --committee")?;
     let mut text = describe(&report, trusted.is_some(), decimals);
     let agrees = report.complete && report.violations == 0;
     if let Some(span) = report.books.as_ref().filter(|_| agrees) {

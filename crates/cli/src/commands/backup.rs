@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use marrowgate_client::Client;
 use marrowgate_client::api::{ErrorCode, Holdings, Status};
 use marrowgate_node::{Contents, Full, Home, Manifest, Remote, Seal, Verified, read_genesis};
-use marrowgate_types::{Height, Ranges};
+use marrowgate_types::{Committee, Height, Ranges};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::Global;
+use crate::show::printable;
 
 /// A block is given up when it has not come for this long, and four slots, while none became final.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -94,9 +95,10 @@ fn make(home: &Home, folder: &Path, partial: bool, global: &Global) -> anyhow::R
 }
 
 fn verify(place: &Path, genesis: Option<&Path>, global: &Global) -> anyhow::Result<()> {
-    let Verified { contents, manifest } =
+    let Verified { contents, committee, manifest } =
         marrowgate_node::verify(place, genesis.map(read_genesis).transpose()?)?;
-    let value = summary(place, Some(&contents), manifest.as_ref());
+    let mut value = summary(place, Some(&contents), manifest.as_ref());
+    let needs = keys_needed(&committee, &mut value);
     let kind = match &manifest {
         Some(Manifest { contents: None, .. }) => "a sound, partial backup",
         Some(_) => "a sound backup",
@@ -104,7 +106,23 @@ fn verify(place: &Path, genesis: Option<&Path>, global: &Global) -> anyhow::Resu
             "a sound backup with no manifest, so nothing shows whether it once had later blocks"
         }
     };
-    global.print(&value, format!("{} is {kind}.\n{}", place.display(), sentence(&contents)))
+    global
+        .print(&value, format!("{} is {kind}.\n{}\n{needs}", place.display(), sentence(&contents)))
+}
+
+/// Says whose keys a chain needs that is restored with this `committee`, and adds them to the JSON.
+pub(super) fn keys_needed(committee: &Committee, json: &mut Value) -> String {
+    let (quorum, majority) = (committee.final_quorum(), committee.majority());
+    let seats = committee.names().iter().zip(committee.keys());
+    json["producers"] = seats.map(|(name, key)| json!({ "name": name, "key": key })).collect();
+    json["final_quorum"] = quorum.into();
+    let restart = format!(", or go on by `marrowgate chain restart` if {majority} are left");
+    format!(
+        "Its producers are {}. A chain that goes on from it is never final unless {quorum} of them still \
+         have their keys. If too many have left since, use a later backup{}.",
+        printable(&committee.names().join(", ")),
+        if majority < quorum { &restart } else { "" },
+    )
 }
 
 fn summary(folder: &Path, contents: Option<&Contents>, manifest: Option<&Manifest>) -> Value {

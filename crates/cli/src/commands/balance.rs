@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use marrowgate_client::Trusted;
 use marrowgate_client::api::Level;
-use marrowgate_types::{Address, Amount, Height};
+use marrowgate_types::{Address, Amount, Hash, Height};
 
 use crate::Global;
 use crate::send::connect_to_show;
@@ -17,6 +18,10 @@ pub(crate) struct Args {
     /// The chain's genesis file. The node must then prove the balance against it
     #[arg(long, env = "MARROWGATE_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// The hash of a recent committee, from `chain show` on a node that you trust. It is needed after an
+    /// emergency restart, and keeps retired keys from forging the chain
+    #[arg(long, env = "MARROWGATE_COMMITTEE", value_name = "HASH", requires = "genesis")]
+    committee: Option<Hash>,
     /// The block to read: final or confirmed. Only a final balance can be proven
     #[arg(long, value_name = "LEVEL", default_value_t)]
     at: Level,
@@ -41,7 +46,8 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let (height, balance, genesis) = match &trusted {
         Some(genesis) => {
             let (ours, theirs) = (genesis.chain(), client.status().await?.chain);
-            let proven = match client.verified_balance(address, genesis).await {
+            let trusted = Trusted { genesis, committee: args.committee };
+            let proven = match client.verified_balance(address, trusted).await {
                 refused if ours != theirs => refused.context(format!(
                     "the genesis is of chain {ours}, and the node of {theirs}: check --genesis"
                 )),

@@ -2,21 +2,22 @@
 
 use std::fmt::{self, Display};
 
-use marrowgate_client::api::{ProducerInfo, Producers, distinct_names};
+use marrowgate_client::api::{ChainInfo, ProducerInfo, Producers, distinct_names};
 
 use crate::Global;
 use crate::send::connect;
 use crate::show::printable;
 
 pub(crate) async fn run(global: &Global) -> anyhow::Result<()> {
-    let producers = connect(global).await?.producers().await?;
+    let client = connect(global).await?;
+    let (producers, chain) = (client.producers().await?, client.chain().await?);
     let mut shown = producers.clone();
     let names = distinct_names(producers.producers.iter().map(|it| &it.name));
     shown.producers.iter_mut().zip(names).for_each(|(it, name)| it.name = name);
-    global.print(&producers, Report(&shown))
+    global.print(&producers, Report(&shown, &chain))
 }
 
-struct Report<'a>(&'a Producers);
+struct Report<'a>(&'a Producers, &'a ChainInfo);
 
 const HEADS: [&str; 11] = [
     "producer",
@@ -58,6 +59,32 @@ fn margin(margin: i32, what: &str) -> String {
     }
 }
 
+/// Which losses the chain would survive, whatever the producers' health is now.
+fn survival(chain: &ChainInfo) -> String {
+    let size = chain.producers.len();
+    let (by_changes, by_restart) =
+        (size.saturating_sub(chain.final_quorum), size.saturating_sub(1) / 2);
+    let restart = format!(", and of {by_restart} with an emergency restart");
+    format!(
+        "Of its {size} producers, the chain survives the loss for good of {by_changes}{}. No site or \
+         operator should hold more.",
+        if by_restart > by_changes { &restart } else { "" },
+    )
+}
+
+fn way_on(finality: i32, blocks: i32) -> &'static str {
+    match (finality, blocks) {
+        (_, ..0) => {
+            "\nNothing can go on until a majority runs. One whose key still exists can be set up anew."
+        }
+        (..0, _) => {
+            "\nBring the missing producers back, on new machines if need be. If their keys are gone for \
+             good, go on without them by `marrowgate chain restart`."
+        }
+        _ => "",
+    }
+}
+
 impl Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let rows = [HEADS.map(String::from)].into_iter().chain(self.0.producers.iter().map(cells));
@@ -93,6 +120,7 @@ impl Display for Report<'_> {
             return write!(f, "\nMargin: unknown.");
         }
         let (finality, blocks) = (self.0.margin, self.0.block_margin);
-        write!(f, "\nMargin: {}; {}.", margin(finality, "finality"), margin(blocks, "blocks"))
+        writeln!(f, "\nMargin: {}; {}.", margin(finality, "finality"), margin(blocks, "blocks"))?;
+        write!(f, "{}{}", survival(self.1), way_on(finality, blocks))
     }
 }

@@ -33,8 +33,15 @@ pub(crate) fn run(
 ) -> anyhow::Result<()> {
     super::show_progress();
     let choices = Choices { is_partial: partial, replays_all: replay };
-    let Restored { final_height, has_advanced, segments, lacking, unverified, has_pieces_only } =
-        marrowgate_node::restore(&Home::new(&home), &places, choices)?;
+    let Restored {
+        committee,
+        final_height,
+        has_advanced,
+        segments,
+        lacking,
+        unverified,
+        has_pieces_only,
+    } = marrowgate_node::restore(&Home::new(&home), &places, choices)?;
     let mut lines = vec![match has_advanced {
         true => format!("Restored {} up to final block {final_height}.", home.display()),
         false => format!(
@@ -42,9 +49,7 @@ pub(crate) fn run(
             home.display()
         ),
     }];
-    lines.push(format!(
-        "Wrote {segments} segments of history. A follower that is no archive keeps none."
-    ));
+    lines.push(format!("Wrote {segments} segments of history."));
     if !lacking.is_empty() {
         lines.push(format!("It lacks blocks {lacking}."));
     }
@@ -62,7 +67,7 @@ pub(crate) fn run(
     lines.push(
         "Start the node. If most producers were restored, start those with --trust-disk.".into(),
     );
-    let value = json!({
+    let mut value = json!({
         "home": home.to_string_lossy(),
         "final_height": final_height,
         "advanced": has_advanced,
@@ -71,5 +76,6 @@ pub(crate) fn run(
         "unverified": unverified,
         "pieces_only": has_pieces_only,
     });
+    lines.push(super::backup::keys_needed(&committee, &mut value));
     global.print(&value, lines.join("\n"))
 }

@@ -57,7 +57,7 @@ async fn chain(client: &Client, global: &Global) -> anyhow::Result<()> {
     let readiness = if status.ready { "ready" } else { "not ready" };
     let lag = status.confirmed_height.0 - status.final_height.0;
     let stalled = (status.ready && lag > USUAL_LAG_BLOCKS)
-        .then(|| format!("the last {lag} blocks are not saved yet: too few producers are voting"));
+        .then(|| format!("the last {lag} blocks are not saved yet: too few producers are voting. `marrowgate producers` shows the way on"));
     let mut fields = Fields::default();
     fields
         .add("chain", status.chain)

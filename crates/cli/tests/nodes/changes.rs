@@ -1,6 +1,8 @@
 //! Operators change a running chain with `marrowgate chain`, and everything that trusts the genesis
 //! follows.
 
+mod emergency;
+
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
@@ -67,7 +69,11 @@ impl Operators {
     }
 
     fn run(&mut self, node: usize, has_trial_rules: bool) {
-        let mut start = command(self.dir(), &format!("node --home {node}"));
+        self.run_with(node, "", has_trial_rules);
+    }
+
+    fn run_with(&mut self, node: usize, options: &str, has_trial_rules: bool) {
+        let mut start = command(self.dir(), format!("node --home {node} {options}").trim_end());
         start.envs(has_trial_rules.then_some(("MARROWGATE_TRIAL_RULES", "1")));
         let log = fs::File::create(self.dir().join(format!("{node}.log"))).unwrap();
         let started = start.env("MARROWGATE_LOG", "info").stdout(Stdio::null()).stderr(log).spawn();
@@ -169,6 +175,8 @@ fn every_founder_is_replaced_and_the_genesis_alone_still_proves_everything() {
     net.pay(5);
     net.until_healthy(6);
 
+    let sealed_by_newcomers = Height(height(&net, 6).0.next_multiple_of(64) + 30);
+    until("a further segment", || (height(&net, 6) > sealed_by_newcomers).then_some(()));
     net.join(8, 7);
     net.pay(8);
     let (api, bank) = (net.api(8), &net.bank);
@@ -176,6 +184,9 @@ fn every_founder_is_replaced_and_the_genesis_alone_still_proves_everything() {
     assert_eq!(balance["verified"], true, "{balance}");
     assert_eq!(block_on(client(&api).block(Height(1))).unwrap().height, Height(1));
     json(net.dir(), &format!("audit --genesis genesis.json --api {api}"));
+
+    let of_follower = json(net.dir(), "backup --home 8 fetched");
+    assert_eq!(of_follower["unverified"], serde_json::json!([]), "newcomers' seals count");
 
     json(net.dir(), "backup --home 6 saved");
     json(net.dir(), "backup verify saved");

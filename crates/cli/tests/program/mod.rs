@@ -12,7 +12,7 @@ pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_marrowgate");
 pub(crate) fn command(dir: &Path, words: &str) -> Command {
     let mut command = Command::new(PROGRAM);
     command.current_dir(dir).args(words.split_whitespace()).stdin(Stdio::null());
-    for name in ["MARROWGATE_API", "MARROWGATE_KEY", "MARROWGATE_GENESIS"] {
+    for name in ["MARROWGATE_API", "MARROWGATE_KEY", "MARROWGATE_GENESIS", "MARROWGATE_COMMITTEE"] {
         command.env_remove(name);
     }
     command.env("MARROWGATE_LOG", "warn").env("XDG_STATE_HOME", dir.join("state"));

@@ -3,8 +3,9 @@
 use marrowgate_client::api::{BalanceProof, Bytes, HandoverProof};
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_types::{
-    Action, Amount, BlockHash, BlockRef, Certificate, ChainId, Change, ChangeStep, Hash, Params,
-    Phase, Producer, ProducerId, Round, Vote, encode,
+    Action, Amount, BlockHash, BlockRef, Certificate, ChainId, Change, ChangeStep, Committees,
+    Genesis, Handover, Hash, Locks, Params, Phase, Pledges, Producer, ProducerId, Round, Vote,
+    encode,
 };
 
 use crate::make::key;
@@ -37,32 +38,86 @@ fn make(id: ChainId, chain: &mut Sandbox, change: Change, voters: &[u8]) -> Hand
         }
         chain.block();
     }
-    let (state, certificate) = (chain.state().clone(), certify(id, chain, voters));
-    let handover = state.prove_decision(&certificate).unwrap().unwrap();
+    let handover = chain.state().prove_decision(&certify(id, chain, voters)).unwrap().unwrap();
+    carry(chain, handover)
+}
+
+fn carry(chain: &mut Sandbox, handover: Handover) -> HandoverProof {
+    let state = chain.state().clone();
     let (ledger, time) = (state.ledger(), state.next_slot_start());
     let begun = ledger.begin_block(&state).unwrap();
     chain.adopt(ledger.finish_with(&begun, time, Some(&handover), []).unwrap());
-    HandoverProof { certificate, proof: Bytes(handover.proof) }
+    handover.into()
 }
 
-pub(crate) fn proofs(id: ChainId) -> Vec<(String, BalanceProof, bool)> {
-    let mut chain = Sandbox::with_producers(Params::default(), (0..4).map(producer).collect());
+fn founded() -> Sandbox {
+    let producers = (0..4).map(producer).collect();
+    let mut chain = Sandbox::with_producers(Params::default(), producers);
+    chain.fund(key(7).address(), Amount(100));
+    chain
+}
+
+fn claim(
+    id: ChainId,
+    chain: &Sandbox,
+    voters: &[u8],
+    handovers: &[&HandoverProof],
+) -> BalanceProof {
     let address = key(7).address();
-    chain.fund(address, Amount(100));
-    let claim = |chain: &Sandbox, voters: &[u8], handovers: &[&HandoverProof]| BalanceProof {
+    BalanceProof {
         height: chain.state().height(),
         address,
         balance: Amount(100),
         certificate: certify(id, chain, voters),
         proof: Bytes(encode(&chain.state().prove_balance(address).unwrap())),
         handovers: handovers.iter().copied().cloned().collect(),
-    };
+    }
+}
+
+/// Proofs across an emergency restart, each with the committee that its reader trusts.
+pub(crate) fn trusting(genesis: &Genesis) -> Vec<(String, BalanceProof, Option<Hash>, bool)> {
+    let (id, mut chain) = (genesis.chain(), founded());
+    let choose = Change::Params(Params { final_quorum: Some(3), ..Params::default() }.into());
+    let (leavers, add) = (vec![ProducerId(1)], Change::AddProducer(producer(4)));
+    let restart = Change::Restart(leavers.clone());
+    let all = Committees::new(genesis).then(&choose).then(&restart).then(&add);
+    let [first, second, third, fourth] = [0, 1, 2, 3].map(|at| Some(all.all()[at].hash()));
+    let chosen = &make(id, &mut chain, choose, &[0, 1, 2]);
+    let before = claim(id, &chain, &[0, 1, 2, 3], &[chosen]);
+    let pledges = Pledges { epoch: 1, signed: vec![], locks: Locks::default(), previous: None };
+    let restarted = &carry(&mut chain, pledges.into_handover(leavers));
+    let after = claim(id, &chain, &[0, 3], &[chosen, restarted]);
+    let by_leaver = claim(id, &chain, &[0, 1], &[chosen, restarted]);
+    let rival = &HandoverProof::Restart { leavers: vec![ProducerId(2)] };
+    let of_rival = claim(id, &chain, &[0, 1], &[chosen, rival]);
+    let outdated = BalanceProof { handovers: after.handovers.clone(), ..before.clone() };
+    let added = &make(id, &mut chain, add, &[0, 2]);
+    let later = claim(id, &chain, &[0, 3, 4], &[chosen, restarted, added]);
+    let cases = [
+        ("the founders' hash", &before, first, true),
+        ("the hash of a committee with a chosen quorum", &before, second, true),
+        ("a restart that nobody vouches for", &after, None, false),
+        ("a restart after the trusted committee", &after, second, false),
+        ("a restart that is trusted", &after, third, true),
+        ("the vote of one that a restart left out", &by_leaver, third, false),
+        ("a rival restart", &of_rival, third, false),
+        ("a block from before the trusted committee", &outdated, third, false),
+        ("a change after a trusted restart", &later, third, true),
+        ("a trusted committee after a restart", &later, fourth, true),
+    ];
+    cases.map(|(name, claim, hash, valid)| (name.into(), claim.clone(), hash, valid)).into()
+}
+
+pub(crate) fn proofs(id: ChainId) -> Vec<(String, BalanceProof, bool)> {
+    let (mut chain, address) = (founded(), key(7).address());
+    let claim = |chain: &Sandbox, voters: &[u8], shown: &[&_]| claim(id, chain, voters, shown);
     let undecided = certify(id, &chain, &[0, 1, 2]);
     let add = Change::AddProducer(producer(4));
     let thin = make(id, &mut chain.clone(), add.clone(), &[0, 1]);
     let own = make(id, &mut chain.clone(), add.clone(), &[0, 1, 4]);
     let added = &make(id, &mut chain, add, &[0, 1, 2]);
-    let undecided = HandoverProof { certificate: undecided, ..added.clone() };
+    let HandoverProof::Final { proof, .. } = added.clone() else { unreachable!() };
+    let undecided = HandoverProof::Final { certificate: undecided, proof };
     let five = chain.clone();
     let params = Params { final_quorum: Some(3), ..Params::default() };
     let lowered = &make(id, &mut chain, Change::Params(params.into()), &[0, 1, 2, 4]);

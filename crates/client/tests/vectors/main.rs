@@ -8,7 +8,7 @@ mod make;
 
 use marrowgate_abi::Type;
 use marrowgate_client::api::{BalanceProof, Bytes, JsonTransaction};
-use marrowgate_client::verify_balance;
+use marrowgate_client::{Trusted, verify_balance};
 use marrowgate_types::{
     Address, Amount, BlockHash, Certificate, Epochs, Genesis, SecretKey, Transaction, TxId, encode,
 };
@@ -36,6 +36,8 @@ struct Vectors {
     certificates: Vec<(String, Certificate, bool)>,
     /// What is special about it, and whether it proves what it claims.
     proofs: Vec<(String, BalanceProof, bool)>,
+    /// The same, each with the hash of the committee that is trusted.
+    trusting: Vec<(String, BalanceProof, Option<marrowgate_types::Hash>, bool)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,7 +116,7 @@ fn the_manuals_vector_is_a_listed_one() {
 
 #[test]
 fn only_the_listed_certificates_and_proofs_hold() {
-    let Vectors { geneses, certificates, proofs, .. } = vectors();
+    let Vectors { geneses, certificates, proofs, trusting, .. } = vectors();
     for (genesis, hash, quorum) in &geneses {
         assert_eq!(
             (genesis.hash(), Epochs::new(genesis).committee().final_quorum()),
@@ -128,6 +130,10 @@ fn only_the_listed_certificates_and_proofs_hold() {
             valid,
             "{name}"
         );
+    }
+    for (name, claim, committee, valid) in trusting {
+        let trusted = Trusted { genesis, committee };
+        assert_eq!(verify_balance(&claim, claim.address, trusted).is_ok(), valid, "{name}");
     }
     for (name, claim, valid) in proofs {
         assert_eq!(verify_balance(&claim, claim.address, genesis).is_ok(), valid, "{name}");

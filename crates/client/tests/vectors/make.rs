@@ -77,6 +77,7 @@ pub(crate) fn vectors() -> Vectors {
         amounts: amounts.collect(),
         values: values(),
         transactions: transactions(chain),
+        trusting: crate::changes::trusting(&geneses[0]),
         geneses: geneses.map(described).into(),
         certificates: certificates(chain),
         proofs: [proofs(chain), crate::changes::proofs(chain)].concat(),

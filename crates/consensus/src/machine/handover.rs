@@ -13,12 +13,12 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Committee, Committees, Round};
+use marrowgate_types::{Committee, Committees, Locks, Round};
 
 use super::Consensus;
-use crate::Chain;
 use crate::pacing::Timing;
-use crate::record::round_of;
+use crate::record::{raise, round_of};
+use crate::{Chain, Entry};
 
 impl Consensus {
     /// Takes the committees again, after a further change has been seen to be final. The caller keeps
@@ -30,6 +30,7 @@ impl Consensus {
             self.tally.make_room(ever);
             self.peers.make_room(ever);
             self.recall_record();
+            self.follow_restart();
             self.follow_committees();
             (self.due.challenge, self.status_changed) = (0, true);
         }
@@ -64,10 +65,22 @@ impl Consensus {
         self.unrecalled = Some(record).filter(|it| !self.knows(it.furthest_round()));
     }
 
+    /// Takes in the last [emergency restart](crate::emergency), if there has been one.
+    pub(super) fn follow_restart(&mut self) {
+        self.pledged.take_if(|it| !it.is_open(&self.committees));
+        let Locks { soft, hard } = self.committees.pledged_locks().clone();
+        soft.iter().chain(&hard).for_each(|it| _ = raise(&mut self.record.soft_lock, it));
+        hard.iter().for_each(|it| _ = raise(&mut self.record.hard_lock, it));
+        self.add_certificates(&soft);
+        self.add_anchor(&hard);
+        self.enter(Entry::Restart(self.committees.restarted_at().epoch()));
+    }
+
     /// Tells the parts that count producers which of them count now.
     pub(super) fn follow_committees(&mut self) {
         let current = self.committee().clone();
         let active = self.committees.with_final(round_of(&self.certified.finalized));
+        self.pledged.take_if(|it| !it.is_open(&active));
         self.restart.follow(&current, active.active());
         self.peers.seat(current);
     }

@@ -98,7 +98,7 @@ impl Consensus {
     pub(super) fn add_entry(&mut self, entry: &Entry) {
         match entry {
             Entry::Certified(certificate) => self.add_certificates([certificate]),
-            Entry::Genesis | Entry::Asked(_) => self.enter(entry.clone()),
+            Entry::Genesis | Entry::Asked(_) | Entry::Restart(_) => self.enter(entry.clone()),
         }
     }
 
@@ -218,8 +218,9 @@ impl Consensus {
     }
 
     fn on_challenge(&mut self, from: ProducerId, challenge: [u8; 32]) {
-        // A producer that has forgotten its votes has forgotten its locks, and is no witness.
-        if self.record.behind {
+        // A producer that has forgotten its votes has forgotten its locks, and is no witness. Nor is
+        // one that has pledged, but its reply lets another go on on its operator's word, and pledge too.
+        if self.record.behind || self.pledged.is_some() {
             return self.reply(from, Reply::Answer, |_| Message::Forgotten(challenge));
         }
         if self.is_retiring() {
@@ -257,7 +258,7 @@ impl Consensus {
 
     /// Sends a reply, unless `to` has just had one of its kind, so that requests cannot flood.
     fn reply(&mut self, to: ProducerId, kind: Reply, message: impl FnOnce(&Self) -> Message) {
-        if self.standing() != Standing::Halted
+        if self.restart.standing(&self.record) != Standing::Halted
             && self.peers[to].may_get(kind, self.clock.ms, self.timing.beat_ms / 4)
         {
             self.actions.push(Action::Send { to, message: message(self) });

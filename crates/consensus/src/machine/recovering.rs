@@ -34,6 +34,9 @@ impl Consensus {
 
     /// What doubts about the producers' disks are holding up, if anything.
     pub fn hindrance(&self) -> Option<Hindrance> {
+        if self.pledged.is_some() {
+            return Some(Hindrance::Pledged);
+        }
         let restored = self.peers.count(|it| !it.silent && it.readiness == Readiness::Forgetful);
         let producers = self.committee().size();
         let stranded = restored >= self.committee().majority();

@@ -92,3 +92,16 @@ fn large_final_blocks_survive_a_liar_while_a_fourth_leaves() {
     let bounds = Bounds { producers: 4, changes: &[Leave(3)], rounds: &[1, SECOND], ..LIED_TO };
     search::check(bounds, BOTH);
 }
+
+#[test]
+#[ignore = "a larger search"]
+fn large_final_blocks_survive_a_liar_while_a_fifth_joins() {
+    search::check(Bounds { producers: 4, final_quorum: None, changes: &[Join], ..LIED_TO }, BOTH);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn large_a_wiped_disk_undoes_no_block_of_either_epoch() {
+    let bounds = Bounds { producers: 2, changes: &[Join], rounds: &[1, SECOND + 2], ..WIPED };
+    search::check(bounds, &["final", "final after a change", "recovery"]);
+}

@@ -7,6 +7,7 @@
 //! The ignored tests are the larger searches. `plant.sh` shows that the search finds planted bugs.
 
 mod adversary;
+mod emergency;
 mod handover;
 mod memo;
 mod producer;
@@ -14,7 +15,7 @@ mod search;
 #[path = "../support/mod.rs"]
 mod support;
 
-use marrowgate_types::Phase;
+use marrowgate_types::{Phase, ProducerId};
 use producer::Disk;
 use support::Seat;
 
@@ -24,6 +25,9 @@ struct Bounds {
     producers: usize,
     final_quorum: Option<u16>,
     liars: &'static [u16],
+    /// Whether the liars only stand in for honest producers, at less cost. They can do no more than
+    /// those where they lead no round, and sit in no epoch that has two rounds with blocks.
+    stand_ins: bool,
     /// The change that starts each further epoch.
     changes: &'static [Seat],
     /// Whether the caller reports a change before the epoch before it has made a block final, which
@@ -46,10 +50,24 @@ struct Bounds {
     most_signed: usize,
 }
 
+impl Bounds {
+    /// Those whom the last change leaves out, if that is an emergency restart.
+    fn leavers(&self) -> Option<Vec<ProducerId>> {
+        let Seat::Restart(ids) = self.changes.last()? else { return None };
+        Some(ids.iter().copied().map(ProducerId).collect())
+    }
+
+    /// How many of the changes are no restart.
+    fn handovers(&self) -> usize {
+        self.changes.len() - usize::from(self.leavers().is_some())
+    }
+}
+
 const THREE: Bounds = Bounds {
     producers: 3,
     final_quorum: Some(2),
     liars: &[],
+    stand_ins: false,
     changes: &[],
     hasty: false,
     rounds: &[1, 2],

@@ -63,8 +63,12 @@ impl Memo {
     }
 
     pub(crate) fn wants_answers(&self, state: ProducerState) -> bool {
-        let votes = self.producers.get(state).machine.standing() == Standing::Voting;
-        !votes || self.world.bounds.late_answers && !self.is_sure(state)
+        match self.producers.get(state).machine.standing() {
+            Standing::Voting => self.world.bounds.late_answers && !self.is_sure(state),
+            // It has pledged, and can be answered once it has accepted.
+            Standing::Halted => false,
+            Standing::Challenging | Standing::Recovering => true,
+        }
     }
 
     pub(crate) fn has_horizon(&self, state: ProducerState) -> bool {
@@ -111,7 +115,7 @@ impl Memo {
         }
         let mut producer = self.producers.get(from).clone();
         let outputs = producer.step(&mut self.world, self.steps.get(step));
-        let halted = producer.machine.standing() == Standing::Halted;
+        let halted = producer.machine.standing() == Standing::Halted && producer.pledged.is_none();
         assert!(!halted, "counterexample: producer {} halts although it has no twin", producer.id);
         let result = (anyway || !outputs.is_empty()).then(|| self.intern(producer, outputs));
         self.moves.insert((from, step), result.clone());

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use marrowgate_consensus::{
-    Action, Ask, Chain, Config, Consensus, Holding, Message, Proposal, Readiness, Record, Status,
-    Summary, leader,
+    Action, Ask, Chain, Config, Consensus, Holding, Message, Pledged, Pledger, Proposal, Readiness,
+    Record, Signer, Status, Summary, leader,
 };
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Committees, ProducerId, Round, Timestamp, Vote, encode,
+    Block, BlockHash, BlockRef, Committees, Handover, Pledges, ProducerId, Round, Timestamp, Vote,
+    encode,
 };
 
 use crate::Bounds;
@@ -47,6 +48,10 @@ pub(crate) enum Input {
     Learn(usize),
     /// It has waited for as long as the operator's word asks it to, and nobody else can lead.
     LastCall,
+    /// Its operator stops it, pledges for the emergency restart if that is allowed, and starts it.
+    Pledge,
+    /// It takes the emergency restart.
+    Accept(Arc<Handover>),
 }
 
 /// What a producer signs or proposes, which the adversary then holds for ever.
@@ -56,6 +61,9 @@ pub(crate) enum Output {
     Backing(ProducerId, BlockRef),
     Ask(Ask),
     Proposal(Arc<Proposal>),
+    Pledge(Pledges),
+    /// Nothing is signed by this, but the search keeps only the steps that have an output.
+    Accepted(ProducerId),
 }
 
 impl Output {
@@ -65,6 +73,8 @@ impl Output {
             Self::Vote(vote) => encode(vote),
             Self::Backing(backer, block) => encode(&(backer, block)),
             Self::Ask(ask) => encode(ask),
+            Self::Pledge(pledges) => encode(&pledges.signed),
+            Self::Accepted(id) => encode(id),
             Self::Proposal(it) => encode(&(&it.block, it.anchor.as_ref().map(|it| it.block))),
         }
     }
@@ -80,6 +90,19 @@ pub(crate) struct World {
 }
 
 impl World {
+    /// The pledge that producer `me` would give from this record.
+    pub(crate) fn pledge(
+        &self,
+        me: ProducerId,
+        record: Option<&Record>,
+    ) -> Option<(Pledged, Pledges)> {
+        let committees = &self.setup.known[self.bounds.handovers()];
+        let previous = crate::emergency::previous(&self.setup, committees);
+        let pledger =
+            Pledger { committees, previous: previous.as_ref(), me, record, pledged: None };
+        pledger.sign(&self.bounds.leavers()?, &Signer::Blank).ok()
+    }
+
     pub(crate) fn block(&mut self, round: Round, parent: BlockRef, content: u64) -> Arc<Block> {
         let time = self.setup.epochs.current().slots.next_start(self.tree.0[&parent.hash].time);
         let block = self.setup.block(round, parent, time, content);
@@ -110,6 +133,9 @@ pub(crate) struct Producer {
     pub(crate) starts: u64,
     /// The last epoch that it knows of.
     known: usize,
+    /// These two are kept with its key, and outlast its disk.
+    pub(crate) pledged: Option<Pledged>,
+    accepted: Option<Committees>,
 }
 
 impl Producer {
@@ -118,7 +144,8 @@ impl Producer {
         // Nothing can have been forgotten yet, so the search begins with every producer sure.
         let config = Config { trust_disk: true, ..world.setup.config(id, record.clone(), 0) };
         let (machine, known) = (Consensus::new(config, START), world.setup.joins(id));
-        Self { id, machine, record, backup: Record::first(), now: START, starts: 0, known }
+        let (backup, pledged, accepted) = (Record::first(), None, None);
+        Self { id, machine, record, backup, now: START, starts: 0, known, pledged, accepted }
     }
 
     pub(crate) fn challenge(&self, world: &World) -> Message {
@@ -150,8 +177,18 @@ impl Producer {
                     // It is shown the handovers that it needs to check the message, and no more.
                     let checks = |it: &Committees| message.claims(it).is_ok();
                     let needed = world.setup.known.iter().position(checks);
-                    self.learn(world, needed.expect("the message is well formed"));
-                    self.machine.receive(self.now, *from, message.clone());
+                    let needed = needed.expect("the message is well formed");
+                    self.learn(world, needed);
+                    if needed <= self.known || self.accepted.is_some() {
+                        self.machine.receive(self.now, *from, message.clone());
+                    }
+                }
+                Input::Pledge => outputs.extend(self.pledge(world).map(Output::Pledge)),
+                Input::Accept(_) if self.accepted.is_some() => {}
+                Input::Accept(handover) => {
+                    let committees = world.setup.known[world.bounds.handovers()].after(handover);
+                    self.machine.set_committees(self.accepted.insert(committees).clone());
+                    outputs.push(Output::Accepted(self.id));
                 }
                 Input::Learn(epoch) => self.learn(world, *epoch),
                 Input::TimeOut { skip } => {
@@ -171,12 +208,8 @@ impl Producer {
                         }
                         Disk::Empty => self.record = None,
                     }
-                    (self.starts, self.now) = (self.starts + 1, START);
-                    // Even a good disk may lack a handover that its record rests on.
-                    self.known = world.setup.joins(self.id);
-                    let config = world.setup.config(self.id, self.record.clone(), self.starts);
                     let trust_disk = *disk == Disk::TrustedCopy;
-                    self.machine = Consensus::new(Config { trust_disk, ..config }, self.now);
+                    self.start(world, trust_disk);
                     self.machine.set_awaiting_followers(trust_disk);
                 }
                 Input::LastCall => {
@@ -191,11 +224,39 @@ impl Producer {
         // A recovery counts on this, but only a search too large to finish would show the fork.
         let has_voted = outputs.iter().any(|it| matches!(it, Output::Vote(_)));
         assert!(!(has_retired && has_voted), "a vote by a producer that has retired");
+        if outputs.iter().any(|it| matches!(it, Output::Ask(ask) if ask.to.epoch() > 0)) {
+            crate::emergency::assert_cannot_end_first_epoch(
+                &world.setup,
+                self.id,
+                self.record.as_ref(),
+            );
+        }
         outputs
     }
 
+    fn start(&mut self, world: &World, trust_disk: bool) {
+        (self.starts, self.now) = (self.starts + 1, START);
+        // Even a good disk may lack a handover that its record rests on.
+        self.known = world.setup.joins(self.id);
+        let config = world.setup.config(self.id, self.record.clone(), self.starts);
+        let committees = self.accepted.clone().unwrap_or(config.committees);
+        let config = Config { committees, pledged: self.pledged.clone(), trust_disk, ..config };
+        self.machine = Consensus::new(config, self.now);
+    }
+
+    fn pledge(&mut self, world: &World) -> Option<Pledges> {
+        if self.pledged.is_some() || self.accepted.is_some() {
+            return None;
+        }
+        let (pledged, pledges) = world.pledge(self.id, self.record.as_ref())?;
+        self.pledged = Some(pledged);
+        // This spares the search a thin committee's recovery, as at the first start.
+        self.start(world, true);
+        Some(pledges)
+    }
+
     pub(crate) fn learn(&mut self, world: &World, epoch: usize) {
-        self.known = self.known.max(epoch);
+        self.known = self.known.max(epoch.min(world.bounds.handovers()));
         self.machine.set_committees(world.setup.known[self.known].clone());
     }
 

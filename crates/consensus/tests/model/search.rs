@@ -173,7 +173,7 @@ impl Search {
         let others = reached.states.iter().filter(|states| !states.contains(&state)).flatten();
         let mut steps: BTreeSet<_> =
             others.filter_map(|&other| self.memo.answer(other, state)).collect();
-        if !self.memo.world.bounds.changes.is_empty() {
+        if self.memo.world.bounds.handovers() > 0 {
             steps.insert(self.memo.step(vec![Input::Learn(1)]));
         }
         if self.memo.world.bounds.restarts.contains(&Disk::TrustedCopy)
@@ -219,10 +219,14 @@ impl Search {
 }
 
 /// The fewest producers that two quorums have in common, of one committee or of two in a row.
+/// Across a restart, the second quorum is those who pledge.
 fn least_overlap(world: &World, phase: Phase) -> usize {
     let all: Vec<_> = world.setup.known.iter().map(|it| it.latest()).collect();
     let pairs = all.iter().zip(&all).chain(all.iter().zip(&all[1..]));
-    let overlaps = pairs.map(|(a, b)| a.quorum(phase) + b.quorum(phase) - a.size().max(b.size()));
+    let overlaps = pairs.map(|(a, b)| match b.is_restart() && a != b {
+        true => a.quorum(phase) + a.majority() - a.size(),
+        false => a.quorum(phase) + b.quorum(phase) - a.size().max(b.size()),
+    });
     overlaps.min().expect("there is a committee")
 }
 
@@ -234,7 +238,7 @@ fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), 
     let count = |kind| bounds.restarts.iter().filter(|&&disk| disk == kind).count();
     let old_disks = count(Disk::Old) + count(Disk::TrustedCopy);
     for phase in [Phase::Confirm, Phase::Finalize] {
-        let faults = bounds.liars.len() + old_disks;
+        let faults = if bounds.stand_ins { 0 } else { bounds.liars.len() } + old_disks;
         let is_lone_old_disk =
             bounds.liars.is_empty() && old_disks == 1 && bounds.changes.is_empty();
         let tolerated = faults == 0

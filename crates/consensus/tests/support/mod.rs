@@ -13,11 +13,14 @@ pub(crate) fn key(id: ProducerId) -> SecretKey {
     SecretKey::from_seed(Hash::of(&id.0.to_le_bytes()).0)
 }
 
-/// A change of one seat.
+/// A change of the seats.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Seat {
     Join,
     Leave(u16),
+    /// An emergency restart without these.
+    #[allow(dead_code, reason = "only the model check has restarts")]
+    Restart(&'static [u16]),
 }
 
 fn producer(id: ProducerId) -> Producer {
@@ -54,6 +57,7 @@ impl Setup {
         let change = match seat {
             Seat::Join => Change::AddProducer(producer(ProducerId(self.everyone().count() as u16))),
             Seat::Leave(id) => Change::RemoveProducer(key(ProducerId(id)).address()),
+            Seat::Restart(ids) => Change::Restart(ids.iter().copied().map(ProducerId).collect()),
         };
         self.known.push(self.committees().then(&change));
     }
@@ -81,8 +85,8 @@ impl Setup {
     pub(crate) fn config(&self, me: ProducerId, record: Option<Record>, start: u64) -> Config {
         let (committees, genesis) = (self.known[self.joins(me)].clone(), self.genesis);
         let (challenge, slots) = (Hash::of(&start.to_le_bytes()).0, self.epochs.current().slots);
-        let (signer, trust_disk) = (Signer::Blank, false);
-        Config { committees, slots, genesis, me, signer, record, challenge, trust_disk }
+        let (signer, pledged, trust_disk) = (Signer::Blank, None, false);
+        Config { committees, slots, genesis, me, signer, record, pledged, challenge, trust_disk }
     }
 
     /// Blocks that differ only in `content` are different blocks.

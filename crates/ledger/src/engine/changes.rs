@@ -7,12 +7,14 @@
 //!   themselves that they are ready for it. So the next epoch can make blocks final from its start.
 //!
 //! Nothing changes yet. The decision stands until a block carries the proof that it is final, and the
-//! next epoch begins after that block. A branch has one decision under way at most, and never drops it.
+//! next epoch begins after that block. A branch has one decision under way at most. Only an emergency
+//! restart drops it, if the restart's signers had not seen it become final.
 
 use std::sync::Arc;
 
 use marrowgate_types::{
     Address, BadChange, Change, ChangeStep, Decision, Handover, Hash, ProducerId, Timestamp,
+    Warrant,
 };
 
 use crate::world::World;
@@ -149,12 +151,25 @@ impl World {
 
     /// Ends the epoch, as the last thing in the block that carries `handover`.
     pub(crate) fn hand_over(&mut self, handover: &Handover) -> Result<()> {
-        let decided = self.decided()?.filter(|it| *it == handover.decision);
+        if let Some(pledges) = handover.pledges() {
+            let is_skipped = pledges.epoch > self.epochs.current().number;
+            if let Some(previous) = pledges.previous.clone().filter(|_| is_skipped) {
+                let decision = self.decided()?.ok_or(Fault::Corrupt("handover"))?;
+                self.start_epoch(&Handover { decision, warrant: Warrant::Final(previous) })?;
+            }
+            self.facts.decide(handover.epoch(), &handover.decision)?;
+        }
+        self.start_epoch(handover)
+    }
+
+    fn start_epoch(&mut self, handover: &Handover) -> Result<()> {
+        let decided = self.facts.decision(handover.epoch())?.filter(|it| *it == handover.decision);
         let Decision { change, .. } = decided.ok_or(Fault::Corrupt("handover"))?;
         self.facts.start(handover, (self.height, self.time))?;
         match change {
             Change::Params(params) => Arc::make_mut(&mut self.charter).params = *params,
             Change::Steward(steward) => Arc::make_mut(&mut self.charter).steward = steward,
+            Change::Restart(_) => Arc::make_mut(&mut self.charter).params.final_quorum = None,
             // The next block moves the state to new rules, as it did for those before them.
             Change::AddProducer(_) | Change::RemoveProducer(_) | Change::Rules { .. } => {}
         }

@@ -1,14 +1,18 @@
 //! What a state says about changes of the chain, and the proof of a decision.
 
 use marrowgate_proof::layout::{FACTS, decision_key};
-use marrowgate_proof::proves_decision;
+use marrowgate_proof::proven_decision;
 use marrowgate_state::Proof;
-use marrowgate_types::{Block, Certificate, Decision, Handover, Hash, Rules, encode};
+use marrowgate_types::{
+    Block, Certificate, Decision, FinalDecision, Handover, Hash, Rules, Warrant, encode,
+};
 
 use crate::world::{Link, ROOT_KEY};
 use crate::{Fault, Proposal, Result, State};
 
 const _: () = assert!(Link::Facts as usize == FACTS);
+
+const OTHER_EPOCH: &str = "its handover is to another epoch";
 
 impl State {
     /// The proposals that are open, each with its id.
@@ -35,11 +39,11 @@ impl State {
         let mut proof = Proof::default();
         let root = self.tree().prove(ROOT_KEY, &mut proof)?.ok_or(Fault::Corrupt("root"))?;
         root.tree(FACTS)?.prove(&decision_key(next), &mut proof)?;
-        Ok(Some(Handover { decision, certificate: certificate.clone(), proof: encode(&proof) }))
+        Ok(Some(Handover::new(decision, certificate.clone(), encode(&proof))))
     }
 
     /// Why `block` cannot be this state's child for its epoch or its rules, if that is so. The caller
-    /// checks the signatures in a handover's certificate.
+    /// checks the signatures in a handover.
     pub fn misfit(&self, block: &Block) -> Result<Option<&'static str>> {
         let epoch = self.epoch();
         // Earlier releases changed the first epoch's rules by stopping every node.
@@ -50,15 +54,31 @@ impl State {
             _ if block.rules > latest => Some("it names rules that have not been approved"),
             None if block.round.epoch() == epoch.number => None,
             None => Some("its round is not of its parent's epoch, and it carries no handover"),
-            Some(it) if [block.round.epoch(), it.epoch()] != [epoch.number + 1; 2] => {
-                Some("its handover is to another epoch")
+            Some(it) if block.round.epoch() != it.epoch() => Some(OTHER_EPOCH),
+            Some(it) => self.handover_misfit(it)?,
+        })
+    }
+
+    fn handover_misfit(&self, handover: &Handover) -> Result<Option<&'static str>> {
+        let next = self.epoch().number + 1;
+        let decided = self.decision(next)?;
+        let unproven = |it: &FinalDecision| {
+            let proves = it.certificate.block.round.epoch() + 1 == next
+                && decided.is_some()
+                && proven_decision(&it.certificate, &it.proof) == decided;
+            (!proves).then_some("its handover does not prove the decision")
+        };
+        Ok(match &handover.warrant {
+            Warrant::Pledged(_) if handover.epoch() == next => None,
+            // The epoch that the restart ends has had no block on this branch.
+            Warrant::Pledged(it) if it.epoch == next => {
+                it.previous.as_ref().map_or(Some(OTHER_EPOCH), unproven)
             }
-            Some(it) if self.decision(it.epoch())?.as_ref() != Some(&it.decision) => {
+            Warrant::Pledged(_) => Some(OTHER_EPOCH),
+            Warrant::Final(_) if decided.as_ref() != Some(&handover.decision) => {
                 Some("its branch has not decided on the change that it hands over to")
             }
-            Some(it) => {
-                (!proves_decision(it)).then_some("its handover does not prove the decision")
-            }
+            Warrant::Final(it) => unproven(it),
         })
     }
 }

@@ -16,7 +16,7 @@ use marrowgate_archive::backup::{self, Flaw, Remote, Setup, Source};
 use marrowgate_disk::{Disk, FsDisk, if_found, is_folder, sync_name};
 use marrowgate_replica::Config;
 use marrowgate_store::{BadManifest, Contents, Manifest};
-use marrowgate_types::{Genesis, Height, Ranges};
+use marrowgate_types::{Committee, Genesis, Height, Ranges};
 
 pub(crate) use self::place::GENESIS as SAVED_GENESIS;
 use self::place::Place;
@@ -171,6 +171,8 @@ fn complete(
 pub struct Verified {
     /// Its blocks and its state.
     pub contents: Contents,
+    /// The producers who would have to carry on a chain that is restored from it.
+    pub committee: Committee,
     /// Its manifest, unless an earlier release made it.
     pub manifest: Option<Manifest>,
 }
@@ -187,12 +189,14 @@ pub fn verify(path: &Path, genesis: Option<Genesis>) -> Result<Verified> {
     }
     let setup = reading(genesis.map_or_else(|| place.genesis(), Ok)?);
     let promised = manifest.as_ref().map(|it| it.contents.as_ref());
-    let contents = backup::verify(place.source(&setup, manifest.as_ref())?, promised != Some(None));
+    let source = place.source(&setup, manifest.as_ref())?;
+    let committee = source.committee();
+    let contents = backup::verify(source, promised != Some(None));
     let contents = contents.map_err(|flaw| BackupError::Unsound(path.into(), flaw))?;
     if promised.flatten().is_some_and(|promised| *promised != contents) {
         return Err(BackupError::Misdescribed(path.into()));
     }
-    Ok(Verified { contents, manifest })
+    Ok(Verified { contents, committee, manifest })
 }
 
 /// Gives up the segments of which the home lacks some block among `heights`, and returns the heights

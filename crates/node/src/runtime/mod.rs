@@ -206,9 +206,7 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
     let mut config = home.replica_config(&settings)?;
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
-    config.latest_rules = crate::latest_rules();
-    config.ignore_followers = options.ignore_followers;
-    (config.trust_disk, config.has_started) = (options.trust_disk, home.has_started()?);
+    (config.trust_disk, config.ignore_followers) = (options.trust_disk, options.ignore_followers);
     // Any node that can be dialled may be given a seat while it runs.
     if is_founder || config.advertise.is_some() {
         let folder = options.marks.as_deref();

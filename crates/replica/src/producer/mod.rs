@@ -6,9 +6,7 @@ mod restore;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use marrowgate_consensus::{
-    self as consensus, Chain as _, Consensus, Hindrance, Holding, Record, Signer,
-};
+use marrowgate_consensus::{self as consensus, Chain as _, Consensus, Hindrance, Holding, Record};
 use marrowgate_disk::Disk;
 use marrowgate_store::trust::{ProducerDisk, Sign, Trust, Votes, judge_producer};
 use marrowgate_store::{load_proofs, save_handovers, save_proof};
@@ -103,6 +101,17 @@ impl Turn {
     }
 }
 
+pub(crate) fn judge_disk(
+    config: &Config,
+    disk: &Arc<dyn Disk>,
+    tree: &Tree,
+    now: Timestamp,
+) -> Result<ProducerDisk, Halt> {
+    let finalized = tree.trunk.finalized().block;
+    let lost = |block: &BlockRef| block.round > finalized.round && !tree.knows(block.hash);
+    Ok(judge_producer(disk, &config.start(now), lost)?)
+}
+
 impl Producer {
     pub(crate) fn open(
         config: &Config,
@@ -113,39 +122,35 @@ impl Producer {
         succession: &Succession,
         now: Timestamp,
     ) -> Result<Self, Halt> {
-        let finalized = tree.trunk.finalized().block;
-        let lost = |block: &BlockRef| block.round > finalized.round && !tree.knows(block.hash);
-        let ProducerDisk { mut trust, mut record, votes } =
-            judge_producer(disk, &config.start(now), lost)?;
-        // A newcomer that has restarted since cannot tell its empty record from a lost one, and recovers.
-        if succession.is_newcomer() {
-            (trust, record) = (Trust::Sound, Some(Record::first()));
+        let ProducerDisk { mut trust, mut record, mut votes } =
+            judge_disk(config, disk, tree, now)?;
+        // A newcomer that restarted before its handover cannot tell its empty record from a lost one, and recovers.
+        if let Some(epoch) = succession.joined_in() {
+            trust = Trust::Sound;
+            votes.save(record.insert(Record::joining(epoch)))?;
         }
         if let Trust::Old(sign) = trust
             && sign != Sign::Empty
         {
             tracing::warn!("{sign}, so this producer recovers before it votes");
         }
-        let signer =
-            if config.sign_votes { Signer::Key(config.key.clone()) } else { Signer::Blank };
         let mut consensus = Consensus::new(
             consensus::Config {
                 committees: succession.committees().clone(),
                 slots: tree.trunk.confirmed().state.epoch().slots,
                 genesis,
                 me: id,
-                signer,
+                signer: config.signer(),
                 record,
+                pledged: config.restarts.pledged.clone(),
                 challenge: Hash::of(&encode(&("challenge", config.entropy))).0,
                 trust_disk: config.trust_disk,
             },
             now,
         );
         load_proofs(&**disk)?.iter().for_each(|proof| consensus.recall(proof));
-        if let Some(handover) = succession.latest() {
-            consensus.learn(now, Arc::new(handover.certificate.clone()));
-        }
-        for certificate in tree.best_final.iter().chain(&tree.best_confirmed) {
+        let decided = succession.last_certificate();
+        for certificate in decided.iter().chain(&tree.best_final).chain(&tree.best_confirmed) {
             consensus.learn(now, certificate.clone());
         }
         Ok(Self {

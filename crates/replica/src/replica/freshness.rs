@@ -72,7 +72,10 @@ impl Replica {
 
     pub(super) fn judge_readiness(&mut self) {
         let is_informed = match &self.role {
-            Role::Producer(producer) => producer.consensus.standing() != Standing::Challenging,
+            // One that has pledged cannot know whether the restarted chain has gone on without it.
+            Role::Producer(producer) => {
+                matches!(producer.consensus.standing(), Standing::Recovering | Standing::Voting)
+            }
             Role::Follower(follower) => follower.up_to_date && self.position().is_rooted(),
         };
         let mut readiness = self.readiness;

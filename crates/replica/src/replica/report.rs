@@ -45,6 +45,7 @@ impl Replica {
     pub(super) fn status(&self) -> Status {
         Status {
             epoch: self.port.committees.latest().epoch(),
+            is_restarted: self.port.committees.latest().is_restart(),
             is_handing_over: !self.port.committees.is_settled(),
             confirmed: self.chain.confirmed().block.height,
             oldest: self.chain.log_start(),

@@ -73,16 +73,13 @@ impl Replica {
         if is_new_role {
             self.change_role()?;
         }
-        if let Some(handover) = self.succession.latest() {
-            let certificate = Arc::new(handover.certificate.clone());
-            let handovers = self.succession.last_two();
-            self.certify(&certificate);
-            self.with_producer(|producer, around| {
-                producer.unsaved_handovers = handovers;
-                producer.consensus.set_committees(committees);
-                producer.consensus.learn(around.io.now, certificate);
-            });
-        }
+        let (decided, handovers) = (self.succession.last_certificate(), self.succession.last_two());
+        decided.iter().for_each(|certificate| self.certify(certificate));
+        self.with_producer(|producer, around| {
+            producer.unsaved_handovers = handovers;
+            producer.consensus.set_committees(committees);
+            decided.into_iter().for_each(|it| producer.consensus.learn(around.io.now, it));
+        });
         Ok(())
     }
 

@@ -121,6 +121,8 @@ pub struct Status {
     pub epoch: u64,
     /// Whether it knows of no final block of that epoch yet, and so takes a leaver for a producer.
     pub is_handing_over: bool,
+    /// Whether that handover is an emergency restart.
+    pub is_restarted: bool,
     /// The height of its last confirmed block.
     pub confirmed: Height,
     /// The first block from which it can serve all up to that one.

@@ -236,7 +236,15 @@ impl Chain {
     fn count(&mut self, block: &LoggedBlock, counts: &mut Counts) {
         self.held.extend(block.transactions().map(|transaction| transaction.id()));
         counts[Seen::FinalBlock] += 1;
-        if let Some(handover) = &block.block.handover {
+        if let Some(pledges) = block.block.handover.as_ref().and_then(|it| it.pledges()) {
+            let parent = &self.known[&block.block.parent].state;
+            let dropped = parent.decision(pledges.epoch + 1).expect("memory does not fail");
+            counts[Seen::Restart] += 1;
+            counts[Seen::RestartDropsDecision] += u64::from(dropped.is_some());
+            counts[Seen::RestartEndsEmptyEpoch] += pledges.epoch - parent.epoch().number;
+            counts[Seen::RestartUnderComputation] +=
+                u64::from(!block.block.continuations.is_empty());
+        } else if let Some(handover) = &block.block.handover {
             counts[match handover.decision.change {
                 Change::AddProducer(_) => Seen::SeatAdded,
                 Change::RemoveProducer(_) => Seen::SeatRemoved,

@@ -200,6 +200,9 @@ impl Audit {
             (Some(ErrorKind::Other), _) => self.counts[Seen::FailedWrite] += 1,
             _ if matches!(state, Some(StateError::Stopped)) => {}
             (_, Halt::OwnKeyInUse(_)) if node.votes_twice => {}
+            (_, Halt::Restarted { .. }) if self.unaware.contains(&at) => {
+                self.counts[Seen::StoppedForRestart] += 1;
+            }
             _ if damage && node.damaged => {
                 (node.confirmed, node.finalized) = Default::default();
                 node.damage_stops += 1;

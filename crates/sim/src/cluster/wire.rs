@@ -120,6 +120,7 @@ impl Cluster {
     fn claims(&self, from: usize, to: usize, message: &Message) -> Checked<Option<Vec<Claim>>> {
         match self.replica(to).verifier().claims(self.peer_at(to, from), message) {
             Err(error) if self.setup.seats_change && error.is_untimely() => Ok(None),
+            Err(_) if self.is_overruled(from) != self.is_overruled(to) => Ok(None),
             claims => {
                 claims.map(Some).map_err(|error| violation!(Wire, "node {from} to {to}: {error}"))
             }

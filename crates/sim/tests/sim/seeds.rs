@@ -1,9 +1,9 @@
 //! Runs drawn from seeds.
 
 use marrowgate_sim::{
-    FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS,
-    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_UPGRADE, Seen, Sweep,
-    simulate,
+    FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY, FIRST_SEED_WITH_LARGE_RIVALS,
+    FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION,
+    FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -18,8 +18,14 @@ fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     // Only later seeds have read errors, large rivals, upgrades and changes. A load is too seldom repeated,
     // and has a directed test.
     let elsewhere = [Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad, Seen::Starved];
-    let elsewhere =
-        [&elsewhere[..], &Seen::OF_UPGRADES, &Seen::OF_MEMBERS, &Seen::OF_CHANGES].concat();
+    let elsewhere = [
+        &elsewhere[..],
+        &Seen::OF_UPGRADES,
+        &Seen::OF_MEMBERS,
+        &Seen::OF_CHANGES,
+        &Seen::OF_EMERGENCIES,
+    ]
+    .concat();
     for &seen in Seen::ALL.iter().filter(|it| !elsewhere.contains(it)) {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
@@ -59,6 +65,15 @@ fn chains_cross_to_the_current_rules_among_their_faults() {
 fn seats_and_parameters_change_among_the_faults() {
     let sweep = passes((FIRST_SEED_WITH_CHANGES..).take(150), None);
     for seen in Seen::OF_CHANGES.into_iter().chain([Seen::StateSync, Seen::Recalled]) {
+        assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
+    }
+}
+
+#[test]
+fn a_chain_that_loses_a_site_is_restarted_and_keeps_every_confirmed_block() {
+    let sweep = passes((FIRST_SEED_WITH_EMERGENCY..).take(50), None);
+    assert_eq!(sweep.seeds[Seen::Restart], 50);
+    for seen in Seen::OF_EMERGENCIES {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
 }

@@ -9,12 +9,12 @@
 use std::ops::ControlFlow;
 
 use marrowgate_client::api::{self, BlockOutcomes, BlockSummary, RawBlock};
-use marrowgate_ledger::{Ledger, Outcome, State};
+use marrowgate_ledger::{Ledger, Outcome, State, follow};
 use marrowgate_node::describe_changes;
 use marrowgate_state::Store;
 use marrowgate_types::{
-    Amount, Batch, BlockRef, Certificate, ChainId, Claim, Committee, Genesis, Transaction, TxId,
-    Units,
+    Amount, Batch, BlockRef, Certificate, ChainId, Claim, Committee, Committees, Genesis,
+    Transaction, TxId, Units,
 };
 use rayon::prelude::*;
 
@@ -32,6 +32,7 @@ pub struct Replay {
     max_dirty_bytes: u64,
     state: State,
     last: BlockRef,
+    committees: Committees,
     steps: Steps,
     promises: Promises,
     /// The last block, until the promises are checked in it.
@@ -70,6 +71,7 @@ impl Replay {
         let supply: Amount = genesis.allocations.iter().map(|given| given.balance).sum();
         Ok(Self {
             last: genesis.reference(state.root()),
+            committees: Committees::new(genesis),
             steps: Steps::new(&genesis.params),
             promises: Promises::new(supply),
             report: Report::new(genesis.hash(), state.root()),
@@ -103,6 +105,7 @@ impl Replay {
 
     /// Gives the verdict. `certificate` must make the last block final, if there was any.
     pub fn finish(mut self, certificate: Option<&Certificate>) -> Result<Report, Error> {
+        self.report.committees = self.committees.all().iter().map(|it| (**it).clone()).collect();
         if let Some(last) = self.unchecked.take() {
             self.report.add(last.check(&mut self.promises)?);
         }
@@ -157,9 +160,14 @@ impl Replay {
             found.add(Check::Block, reason);
             return Ok(false);
         }
-        let old = &self.state.epoch().committee;
-        if let Some(Err(bad)) = block.handover.as_ref().map(|it| it.certificate.verify_final(old)) {
-            found.add(Check::Certificate, format_args!("its handover is not final: {bad}"));
+        if let Some(handover) = block.handover.as_deref() {
+            match follow(&self.committees, [handover]) {
+                Ok(committees) => self.committees = committees,
+                Err(bad) => {
+                    found.add(Check::Certificate, bad);
+                    return Ok(false);
+                }
+            }
         }
         let transactions: Vec<_> = raw.batches.iter().flat_map(Batch::transactions).collect();
         let (mut unsigned, mut earlier) = (Vec::new(), None);

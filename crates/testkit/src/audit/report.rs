@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use marrowgate_types::{BlockHash, Hash, Height};
+use marrowgate_types::{BlockHash, Committee, Hash, Height};
 use serde::Serialize;
 
 use super::{Dividend, Span};
@@ -84,6 +84,9 @@ pub struct Report {
     /// What the books were checked for, if the auditor brought any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub books: Option<Span>,
+    /// Those that the chain has had. Only the auditor can vouch for one that a restart began.
+    #[serde(skip)]
+    pub committees: Vec<Committee>,
     /// How many things are wrong.
     pub violations: u64,
     /// The first thousand of them.
@@ -104,6 +107,7 @@ impl Report {
             computations_rerun: 0,
             dividends: Vec::new(),
             books: None,
+            committees: Vec::new(),
             violations: 0,
             findings: Vec::new(),
         }

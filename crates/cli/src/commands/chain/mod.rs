@@ -1,12 +1,13 @@
 //! `marrowgate chain`: changing the producers, the parameters, the steward or the rules.
 
+mod restart;
 mod words;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_client::api::{ChainInfo, ErrorCode, Seat, TransactionInfo};
+use marrowgate_client::api::{ChainInfo, ErrorCode, TransactionInfo};
 use marrowgate_node::{Profile, assign, genesis_params};
 use marrowgate_types::{Action, Address, Change, ChangeStep, Hash, Params, Producer};
 use serde_json::json;
@@ -42,6 +43,9 @@ enum Command {
         #[command(flatten)]
         wait: WaitArgs,
     },
+    /// Go on without producers that are gone for good, when too few are left to make blocks final
+    #[command(subcommand)]
+    Restart(restart::Command),
 }
 
 #[derive(clap::Args)]
@@ -78,13 +82,17 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         }
         Command::Propose(args) => propose(args, global).await,
         Command::Approve { proposal, wait } => approve(proposal, &wait, global).await,
+        Command::Restart(command) => restart::run(command, global),
     }
 }
 
-fn seat_named(chain: &ChainInfo, name: &str) -> anyhow::Result<Address> {
-    let is_meant = |seat: &&Seat| seat.name == name || name.parse() == Ok(seat.key);
-    match chain.producers.iter().filter(is_meant).collect::<Vec<_>>()[..] {
-        [seat] => Ok(seat.key),
+fn seat_named<'a>(
+    seats: impl Iterator<Item = (&'a String, Address)>,
+    name: &str,
+) -> anyhow::Result<Address> {
+    let meant = seats.filter(|&(called, key)| called == name || name.parse() == Ok(key));
+    match meant.collect::<Vec<_>>()[..] {
+        [(_, key)] => Ok(key),
         [] => bail!("no producer is called {name:?}: `marrowgate chain show` lists them"),
         _ => bail!("several producers are called {name:?}: give the key of the one that you mean"),
     }
@@ -97,7 +105,8 @@ impl Propose {
             return Ok(Change::AddProducer(Producer { name, key }));
         }
         if let Some(name) = &self.remove {
-            return Ok(Change::RemoveProducer(seat_named(chain, name)?));
+            let seats = chain.producers.iter().map(|it| (&it.name, it.key));
+            return Ok(Change::RemoveProducer(seat_named(seats, name)?));
         }
         if let Some(steward) = self.steward {
             ensure!(steward != chain.steward, "{steward} is the steward already");

@@ -57,6 +57,7 @@ impl Display for Words<'_> {
             Change::Steward(new) => {
                 write!(f, "make {new} the steward in place of {}", chain.steward)
             }
+            Change::Restart(leavers) => write!(f, "restart without {} producers", leavers.len()),
             Change::Rules { rules, release } => write!(
                 f,
                 "move from rules {} to rules {rules}, which stops every node that lacks release {}",
@@ -149,7 +150,10 @@ impl Display for Report<'_> {
         let chain = self.0;
         let ChainInfo { height, epoch, rules, steward, final_quorum, .. } = chain;
         writeln!(f, "block        {height}\nepoch        {epoch}\nrules        {rules}")?;
-        writeln!(f, "steward      {steward}")?;
+        writeln!(f, "steward      {steward}\ncommittee    {}", chain.committee)?;
+        for it in chain.changes.iter().filter(|it| matches!(it.change, Change::Restart(_))) {
+            writeln!(f, "restart      {}, which began epoch {}", it.proposal, it.epoch)?;
+        }
         write!(f, "final quorum {final_quorum} of {}", chain.producers.len())?;
         for seat in &chain.producers {
             write!(f, "\nproducer {:<3} {} {}", seat.id, seat.key, printable(&seat.name))?;

@@ -1,0 +1,131 @@
+//! The emergency restart: going on without producers who are gone, when no block can become final.
+//!
+//! 1. A producer *pledges* with its node stopped. It signs the next committee and its own locks, and
+//!    from then on neither votes nor asks until it knows of a restart.
+//! 2. It pledges only from a record that holds all its votes, and only to end the last epoch that it
+//!    has acted in.
+//! 3. It pledges for one set of leavers only. If it then learns of a later epoch, it may pledge to end
+//!    that one with the same leavers, and takes no part in the earlier restart.
+//! 4. A restart needs the pledges of a majority of the committee that it ends, who all stay. They meet
+//!    every quorum of that committee and of its neighbours, so none of those can certify another block.
+//! 5. It shows the highest of their locks, and every member of the next committee adopts those.
+//! 6. Whoever knows of a restart casts no vote in any round before it.
+//!
+//! Different majorities may show different locks. Each covers every confirmed block, and all lead to
+//! the same committee, whose ordinary votes settle the rest.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{
+    BadWarrant, Committee, Committees, FinalDecision, Locks, Pledge, Pledges, ProducerId,
+};
+
+use crate::record::round_of;
+use crate::{Record, Signer};
+
+/// The restart that a producer has pledged for. It must be on disk before the pledge leaves.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pledged {
+    /// The epoch that it ends.
+    pub epoch: u64,
+    /// Those who lose their seats, in ascending order.
+    pub leavers: Vec<ProducerId>,
+}
+
+/// Why a producer may not pledge.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum CannotPledge {
+    #[error(transparent)]
+    Unsound(#[from] BadWarrant),
+    #[error("only a producer that keeps its seat can sign")]
+    NoSeat,
+    #[error(
+        "that leaves {left} producers, and a restart needs a majority of {majority}. Fewer cannot \
+         know which blocks are final"
+    )]
+    NoMajority { left: usize, majority: usize },
+    #[error(
+        "this disk is empty, restored or copied, so it may lack votes. Run the node with the other \
+         producers until it votes again, and then sign. Its log says what it waits for"
+    )]
+    Doubtful,
+    #[error(
+        "this producer has acted on a change whose proof its disk lacks. Run the node with the other \
+         producers for a moment, and then sign"
+    )]
+    LaterEpoch,
+    #[error(
+        "this producer has signed a restart without other producers, and can sign no second one"
+    )]
+    AlreadyPledged,
+    #[error(
+        "this producer has confirmed no block since the last restart. Run the node with the other \
+         producers until it has, and then sign"
+    )]
+    NoBlockYet,
+}
+
+/// A stopped producer, as its disk shows it.
+#[derive(Debug)]
+pub struct Pledger<'a> {
+    /// Every committee that it knows.
+    pub committees: &'a Committees,
+    /// What began the last of their epochs, if a change did.
+    pub previous: Option<&'a FinalDecision>,
+    /// Which producer it is.
+    pub me: ProducerId,
+    /// Its last record.
+    pub record: Option<&'a Record>,
+    /// What it has last pledged for.
+    pub pledged: Option<&'a Pledged>,
+}
+
+impl Pledged {
+    /// Whether it still binds a producer that knows these `committees`. A restart ends that. So does a
+    /// final block of a later epoch, since a majority has then acted in that, and cannot pledge for this.
+    pub fn is_open(&self, committees: &Committees) -> bool {
+        committees.active()[0].epoch() <= self.epoch
+    }
+}
+
+impl Pledger<'_> {
+    /// The committee without the `leavers`, if this producer may pledge for it.
+    pub fn check(&self, leavers: &[ProducerId]) -> Result<Committee, CannotPledge> {
+        let old = self.committees.latest();
+        let next = old.without(leavers)?;
+        let refuse_if = |is_so: bool, reason| if is_so { Err(reason) } else { Ok(()) };
+        refuse_if(!next.has(self.me), CannotPledge::NoSeat)?;
+        let (left, majority) = (next.size(), old.majority());
+        refuse_if(left < majority, CannotPledge::NoMajority { left, majority })?;
+        // Rule 2.
+        let record = self.record.filter(|it| !it.behind && !it.unproven);
+        let record = record.ok_or(CannotPledge::Doubtful)?;
+        let acted_in = record.furthest_round().max(record.reach).epoch();
+        refuse_if(acted_in > old.epoch(), CannotPledge::LaterEpoch)?;
+        // A block can stand in for one epoch that has none, but only for one that a change began.
+        let has_no_block = round_of(&record.soft_lock).epoch() < old.epoch();
+        refuse_if(old.is_restart() && has_no_block, CannotPledge::NoBlockYet)?;
+        // Rule 3.
+        let open = self.pledged.filter(|it| it.is_open(self.committees));
+        let differs = |it: &Pledged| {
+            it.epoch > old.epoch() || it.leavers.iter().filter(|&&id| old.has(id)).ne(leavers)
+        };
+        refuse_if(open.is_some_and(differs), CannotPledge::AlreadyPledged)?;
+        Ok(next)
+    }
+
+    /// Its pledge for a restart without the `leavers`, and what it must save first.
+    pub fn sign(
+        &self,
+        leavers: &[ProducerId],
+        signer: &Signer,
+    ) -> Result<(Pledged, Pledges), CannotPledge> {
+        let (next, epoch) = (self.check(leavers)?, self.committees.latest().epoch());
+        let locks = |it: &Record| Locks { soft: it.soft_lock.clone(), hard: it.hard_lock.clone() };
+        let locks = self.record.map(locks).unwrap_or_default();
+        let locked = locks.rounds();
+        let pledge = Pledge { locked, signature: signer.sign(&Pledge::statement(&next, locked)) };
+        let (signed, previous) = (vec![(self.me, pledge)], self.previous.cloned());
+        Ok((Pledged { epoch, leavers: leavers.into() }, Pledges { epoch, signed, locks, previous }))
+    }
+}

@@ -1,0 +1,114 @@
+//! A home's part in an emergency restart, and the files of pledges that operators exchange.
+//!
+//! What the operator has signed and accepted lies in the file `restarts`, beside the key. It outlasts
+//! `data`, so a producer that loses its disk after it has pledged still votes no more.
+
+use std::fs;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_disk::replace_file;
+use marrowgate_replica::{BadPledges, CannotPledge, Config, Restarts, SignedPledge, Stopped};
+use marrowgate_types::{Committee, Hash, ProducerId, encode};
+
+use super::{Home, HomeError, HomeLock, at, exists, invalid};
+
+const RESTARTS: &[u8] = b"marrowgate restarts 1\n";
+const PLEDGE: &[u8] = b"marrowgate pledge 1\n";
+/// Enough for the handovers of 10,000 changes among 60 producers.
+const MAX_FILE_BYTES: u64 = 128 << 20;
+
+/// Why a restart cannot be signed or accepted. Nothing has been changed, unless a write has failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum RestartError {
+    #[error(transparent)]
+    Home(#[from] HomeError),
+    #[error(transparent)]
+    Refused(#[from] CannotPledge),
+    #[error("{0} was signed for another restart or chain: compare the hash with its signer")]
+    OtherRestart(PathBuf),
+    #[error("these files do not make a restart")]
+    Unsound(#[source] BadPledges),
+}
+
+/// Writes a line that names the file's kind, a hash that shows damage, and the value.
+fn write(path: &Path, kind: &[u8], value: &impl BorshSerialize) -> Result<(), HomeError> {
+    let bytes = encode(value);
+    replace_file(path, &[kind, &Hash::of(&bytes).0, &bytes].concat()).map_err(at(path))
+}
+
+fn read<T: BorshDeserialize>(path: &Path, kind: &[u8]) -> Result<T, HomeError> {
+    let mut bytes = Vec::new();
+    let read = fs::File::open(path).and_then(|it| it.take(MAX_FILE_BYTES).read_to_end(&mut bytes));
+    read.map_err(at(path))?;
+    let body = bytes.strip_prefix(kind).and_then(<[u8]>::split_first_chunk);
+    let whole = body.filter(|(hash, value)| Hash::of(value).0 == **hash);
+    let value = whole.and_then(|(_, value)| borsh::from_slice(value).ok());
+    value
+        .ok_or("it is damaged, or `marrowgate chain restart` did not write it")
+        .map_err(invalid(path))
+}
+
+/// A stopped producer whose operator may pledge for a restart.
+pub struct Signing<'a> {
+    /// What its disk shows.
+    pub node: Stopped,
+    home: &'a Home,
+    config: Config,
+    _lock: HomeLock,
+}
+
+impl Signing<'_> {
+    /// The committee without the `leavers`, if this producer may pledge for it.
+    pub fn plan(&self, leavers: &[ProducerId]) -> Result<Committee, CannotPledge> {
+        self.node.plan(&self.config, leavers)
+    }
+
+    /// Whether it has pledged for a restart that has yet to begin.
+    pub fn has_pledged(&self) -> bool {
+        self.node.has_pledged(&self.config)
+    }
+
+    /// Ends this producer's voting until a restart, and then writes its pledge to `file`.
+    pub fn sign(mut self, leavers: &[ProducerId], file: &Path) -> Result<(), RestartError> {
+        let signed = self.node.pledge(&mut self.config, leavers)?;
+        write(&self.home.restarts_file(), RESTARTS, &self.config.restarts)?;
+        Ok(write(file, PLEDGE, &signed)?)
+    }
+}
+
+impl Home {
+    fn restarts_file(&self) -> PathBuf {
+        self.0.join("restarts")
+    }
+
+    pub(super) fn restarts(&self) -> Result<Restarts, HomeError> {
+        let path = self.restarts_file();
+        if exists(&path)? { read(&path, RESTARTS) } else { Ok(Restarts::default()) }
+    }
+
+    /// Takes the home of a stopped producer, and reads its data.
+    pub fn open_for_signing(&self, marks: Option<&Path>) -> Result<Signing<'_>, HomeError> {
+        crate::raise_open_file_limit();
+        let (_lock, mut config) = (self.lock()?, self.replica_config(&self.settings()?)?);
+        self.prepare_start()?;
+        config.marks = self.mark_places(marks, &config.genesis, config.key.address())?;
+        let node = Stopped::open(&config, &self.open_disk()?, crate::now());
+        Ok(Signing { node: node.map_err(HomeError::Halt)?, home: self, config, _lock })
+    }
+
+    /// Lets the node follow the restart with this `hash`, whose pledges may be given in `files`.
+    pub fn accept_restart(&self, hash: Hash, files: &[PathBuf]) -> Result<(), RestartError> {
+        let (_lock, mut config) = (self.lock()?, self.replica_config(&self.settings()?)?);
+        let signed = files.iter().map(|file| read::<SignedPledge>(file, PLEDGE));
+        config.accept_restart(hash, &signed.collect::<Result<Vec<_>, _>>()?).map_err(|bad| {
+            match bad {
+                BadPledges::OtherRestart(at) => RestartError::OtherRestart(files[at].clone()),
+                BadPledges::Unsound(_) => RestartError::Unsound(bad),
+            }
+        })?;
+        Ok(write(&self.restarts_file(), RESTARTS, &config.restarts)?)
+    }
+}
