@@ -92,7 +92,8 @@ async fn main() -> Result<()> {
     }
     let members = sheet(&people);
     timed("import, 1% moved", async {
-        let plan = treasury::plan_import(client, treasury, &members, Replaced::Refuse).await?;
+        let sheet = treasury::Roster::of(&members)?;
+        let plan = treasury::plan_import(client, treasury, &sheet, Replaced::Refuse).await?;
         treasury::import(sender, treasury, &plan.expect("members have moved"), |_, _| {}).await
     })
     .await?;

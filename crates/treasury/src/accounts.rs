@@ -36,6 +36,17 @@ pub fn give_accounts<'a>(
     sheet: &'a [Member],
     lowest: u32,
 ) -> Result<Cow<'a, [Member]>, BadMembers> {
+    give_accounts_but(guardian, register, sheet, lowest, |_| false)
+}
+
+/// The same, where `register` need not show a number that `is_taken`.
+pub(crate) fn give_accounts_but<'a>(
+    guardian: Address,
+    register: &Register,
+    sheet: &'a [Member],
+    lowest: u32,
+    is_taken: impl Fn(u32) -> bool,
+) -> Result<Cow<'a, [Member]>, BadMembers> {
     if !sheet.iter().any(lacks_address) {
         return Ok(sheet.into());
     }
@@ -54,8 +65,8 @@ pub fn give_accounts<'a>(
     let (members, former) = (register.members.iter().chain(&sheet), register.former.iter());
     let addresses = members.map(|it| it.address).chain(former.map(|it| it.address));
     let used: HashSet<_> = addresses.filter_map(|it| account_number(guardian, it)).collect();
-    let free = (lowest.max(1)..).filter(|number| !used.contains(number));
-    let joiners = in_order_of_joining(&sheet, joiners.into_iter());
+    let free = (lowest.max(1)..).filter(|number| !is_taken(*number) && !used.contains(number));
+    let joiners = in_order_of_joining(&|row| &sheet[row as usize].id, joiners.into_iter());
     let sponsor = Address::of_member(guardian, 0);
     for (at, number) in joiners.zip(free) {
         sheet[at as usize].address = sponsor.with_number(number);
@@ -63,13 +74,13 @@ pub fn give_accounts<'a>(
     Ok(sheet.into())
 }
 
-/// These `rows` of `sheet`, in the order in which they get accounts. That is by the hashes of their ids,
+/// These `rows` of a sheet, in the order in which they get accounts. That is by the hashes of their ids,
 /// by which the register also keeps its members, so loading appends to both of its lists.
-pub(crate) fn in_order_of_joining<Rows: Iterator<Item = u32>>(
-    sheet: &[Member],
+pub(crate) fn in_order_of_joining<'a, Rows: Iterator<Item = u32>>(
+    id: &dyn Fn(u32) -> &'a str,
     rows: Rows,
 ) -> impl Iterator<Item = u32> + use<Rows> {
-    let hash = |row: u32| Hash::of(sheet[row as usize].id.as_bytes());
+    let hash = |row: u32| Hash::of(id(row).as_bytes());
     // Four bytes of the hash nearly always decide, and take an eighth of the memory.
     let mut rows =
         Vec::from_iter(rows.map(|row| (u32::from_be_bytes(hash(row).0.as_chunks().0[0]), row)));

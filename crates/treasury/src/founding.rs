@@ -7,15 +7,15 @@
 use marrowgate_treasury_types::leaf_of;
 use marrowgate_types::{Address, Units};
 
-use crate::accounts::{account_number, in_order_of_joining, lacks_address};
+use crate::accounts::{account_number, in_order_of_joining};
 use crate::merkle::Tree;
 use crate::packing::Packing;
-use crate::{Change, Chunk, Member, RegisterAction};
+use crate::{Change, Chunk, Member, RegisterAction, Roster};
 
 /// The import of a sheet into a register that has never had a member.
 #[derive(Debug)]
 pub struct FirstImport<'a> {
-    members: &'a [Member],
+    members: &'a Roster,
     /// In the order of the addresses: each row, and the number of its account or 0 if it has an address.
     order: Vec<(u32, u32)>,
     sponsor: Address,
@@ -25,19 +25,19 @@ pub struct FirstImport<'a> {
 
 impl<'a> FirstImport<'a> {
     /// `members` must have been [checked](crate::plan::check). `register` matters only if one lacks an address.
-    pub(crate) fn new(members: &'a [Member], register: Address, first_run: Units) -> Self {
-        let rows = || (0..).zip(members);
+    pub(crate) fn new(members: &'a Roster, register: Address, first_run: Units) -> Self {
+        let rows = || 0..members.len();
         let mut used =
-            Vec::from_iter(members.iter().filter_map(|it| account_number(register, it.address)));
+            Vec::from_iter(rows().filter_map(|row| account_number(register, members.address(row))));
         used.sort_unstable();
         let free = (1..).filter(|number| used.binary_search(number).is_err());
-        let joiners = rows().filter(|(_, it)| lacks_address(it)).map(|(row, _)| row);
-        let mut order = Vec::with_capacity(members.len());
-        order.extend(in_order_of_joining(members, joiners).zip(free));
-        order.extend(rows().filter(|(_, it)| !lacks_address(it)).map(|(row, _)| (row, 0)));
+        let joiners = rows().filter(|&row| members.lacks_address(row));
+        let mut order = Vec::with_capacity(rows().len());
+        order.extend(in_order_of_joining(&|row| members.id(row), joiners).zip(free));
+        order.extend(rows().filter(|&row| !members.lacks_address(row)).map(|row| (row, 0)));
         let sponsor = Address::of_member(register, 0);
         order.sort_unstable_by_key(|&place| address_at(members, sponsor, place));
-        let packing = Packing::of_new(members.len(), first_run, true);
+        let packing = Packing::of_new(rows().len(), first_run, true);
         let mut import = Self { members, order, sponsor, packing, tree: Tree::new(Vec::new()) };
         import.tree = Tree::new(import.changes().map(|it| leaf_of(&it)).collect());
         import
@@ -46,7 +46,7 @@ impl<'a> FirstImport<'a> {
     fn changes(&self) -> impl Iterator<Item = Vec<Change>> {
         self.packing.cut(self.order.iter().map(|&place @ (row, _)| {
             let address = address_at(self.members, self.sponsor, place);
-            Change::Add(Member { address, ..self.members[row as usize].clone() })
+            Change::Add(Member { address, ..self.members.member(row) })
         }))
     }
 
@@ -65,8 +65,8 @@ impl<'a> FirstImport<'a> {
     }
 }
 
-fn address_at(members: &[Member], sponsor: Address, (row, number): (u32, u32)) -> Address {
-    if number == 0 { members[row as usize].address } else { sponsor.with_number(number) }
+fn address_at(members: &Roster, sponsor: Address, (row, number): (u32, u32)) -> Address {
+    if number == 0 { members.address(row) } else { sponsor.with_number(number) }
 }
 
 #[cfg(test)]
@@ -95,7 +95,8 @@ mod tests {
             let members = Vec::from_iter((0..count).map(member));
             let addressed = give_accounts(register, &Register::default(), &members, 1).unwrap();
             let plan = ImportPlan::first(&addressed).unwrap().fitted(first_run);
-            let first = FirstImport::new(&members, register, first_run);
+            let roster = Roster::of(&members).unwrap();
+            let first = FirstImport::new(&roster, register, first_run);
             prop_assert_eq!(first.action(), plan.action());
             prop_assert!(first.chunks().eq(plan.additions()));
         }

@@ -2,18 +2,21 @@
 //!
 //! It can be interrupted anywhere. Importing the same sheet again sends only what is missing.
 
+use std::collections::HashSet;
+
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units, encode};
 
-use crate::accounts::{give_accounts, lacks_address};
-use crate::plan::check;
+use crate::narrowing::Narrowing;
+use crate::plan::check_one;
 use crate::reader::ATTEMPTS;
+use crate::stranding::check_each_payable;
 use crate::{
     BadMembers, Basis, Decision, Difference, Error, FirstImport, Import, ImportPlan, LoadedChunk,
     MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction, Replaced, Review,
-    Summary, Treasury, approval_nonce, check_payable, on,
+    Roster, Summary, Totals, Treasury, approval_nonce, on,
 };
 
 /// How many chunks are signed and in flight at once. The largest fill four blocks, and 80 MB.
@@ -106,12 +109,12 @@ async fn found(sender: Sender<'_>, first: Option<&RegisterAction>) -> Result<Tre
 /// Deploys a treasury, and approves the import of `members`, which [`load_first`] can then load.
 pub async fn found_for<'a>(
     sender: Sender<'_>,
-    members: &'a [Member],
+    members: &'a Roster,
 ) -> Result<(Treasury, FirstImport<'a>), Error> {
-    check(members)?;
-    check_payable(sender.client, members).await?;
+    members.iter().try_for_each(|it| check_one(&it))?;
+    check_each_payable(sender.client, members.iter()).await?;
     let first_run = first_run(sender.client).await?;
-    if !members.iter().any(lacks_address) {
+    if !(0..members.len()).any(|row| members.lacks_address(row)) {
         let first = FirstImport::new(members, NOBODY, first_run);
         return Ok((found(sender, Some(&first.action())).await?, first));
     }
@@ -174,7 +177,8 @@ pub async fn create(
 ) -> Result<Treasury, Error> {
     // With no chunk to follow, the founding itself must be waited for.
     let founder = if members.is_empty() { sender } else { sender.in_passing() };
-    let (treasury, first) = found_for(founder, members).await?;
+    let roster = Roster::of(members)?;
+    let (treasury, first) = found_for(founder, &roster).await?;
     // The treasury exists whatever comes of the reservation, so its caller must hear of it.
     let (loaded, _) =
         tokio::join!(load_first(sender, treasury, &first, progress), sender.reserve(treasury));
@@ -186,20 +190,20 @@ pub async fn create(
 pub async fn plan_import(
     client: &Client,
     treasury: Treasury,
-    sheet: &[Member],
+    sheet: &Roster,
     replaced: Replaced,
 ) -> Result<Option<ImportPlan>, Error> {
-    check(sheet)?;
-    for Member { id, address, .. } in sheet {
-        if [treasury.fund, treasury.register, treasury.ballots].contains(address) {
-            return Err(BadMembers::Strands { id: id.clone(), what: "the treasury's own" }.into());
+    for member in sheet.iter() {
+        check_one(&member)?;
+        if [treasury.fund, treasury.register, treasury.ballots].contains(&member.address) {
+            return Err(BadMembers::Strands { id: member.id, what: "the treasury's own" }.into());
         }
     }
-    check_payable(client, sheet).await?;
+    check_each_payable(client, sheet.iter()).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
-    let (register, unfinished) = read_register(&reader).await?;
-    let sheet = give_accounts(treasury.register, &register, sheet, 1)?;
-    let plan = ImportPlan::between(&register, &sheet, replaced)?;
+    let begin = |register| Narrowing::new(treasury.register, register, sheet);
+    let (narrowing, _, unfinished) = read_register(&reader, begin, Narrowing::add).await?;
+    let plan = narrowing.plan(replaced)?;
     let first_run = first_run(client).await?;
     Ok(match unfinished {
         Some((import, loaded)) => Some(plan.resuming_or_fitted(&import, &loaded, first_run)),
@@ -218,18 +222,35 @@ pub async fn proposed_import(
 ) -> Result<Option<ImportPlan>, Error> {
     let RegisterAction::Import { root, .. } = action else { return Ok(None) };
     let published = reader.published(*root).await?.concat();
-    let Ok(edits) = BorshDeserialize::deserialize(&mut &published[..]) else { return Ok(None) };
-    let (register, _) = read_register(reader).await?;
-    let sheet = Review::sheet_from(&register, edits);
+    let edits = <(Vec<String>, Vec<Member>)>::deserialize(&mut &published[..]);
+    let Ok((gone, come)) = edits else { return Ok(None) };
+    let Ok(coming) = Roster::of(&come) else { return Ok(None) };
+    let named: HashSet<_> = gone.iter().chain(come.iter().map(|it| &it.id)).collect();
+    let begin = |register: Register| {
+        (Narrowing::new(reader.treasury().register, register.clone(), &coming), register)
+    };
+    let add = |(narrowing, register): &mut (Narrowing<'_>, Register), old: Member| {
+        if named.contains(&old.id) || narrowing.is_entangled(&old) {
+            register.members.push(old);
+        }
+    };
+    let ((_, register), totals, _) = read_register(reader, begin, add).await?;
+    let sheet = Review::sheet_from(&register, (gone, come));
     let plan = ImportPlan::between(&register, &sheet, Replaced::Restore).ok();
+    let plan = plan.map(|plan| plan.within(totals));
     let first_run = first_run(reader.client()).await?;
     Ok(plan.map(|plan| plan.fitted(first_run)).filter(|plan| plan.action() == *action))
 }
 
-/// The register at one revision, and its unfinished import with the chunks that are loaded.
-async fn read_register(
+/// An import, with the chunks that are loaded.
+type Unfinished = (Import, Vec<LoadedChunk>);
+
+/// Reads one revision of the register: `begin` gets it without its members, and `add` each of those.
+async fn read_register<T>(
     reader: &Reader,
-) -> Result<(Register, Option<(Import, Vec<LoadedChunk>)>), Error> {
+    begin: impl Fn(Register) -> T,
+    add: impl Fn(&mut T, Member),
+) -> Result<(T, Totals, Option<Unfinished>), Error> {
     // Chunks that an interrupted import had already sent may still be arriving.
     for _ in 0..ATTEMPTS {
         let summary = reader.summary().await?;
@@ -237,9 +258,12 @@ async fn read_register(
             Some(import) => Some((import.clone(), reader.loaded_chunks(import).await?)),
             None => None,
         };
-        let (members, former) = (reader.members().await?, reader.former().await?);
+        let (revision, former) = (summary.revision, reader.former().await?);
+        let mut read = begin(Register { revision, members: Vec::new(), former });
+        reader.each_member(|member| add(&mut read, member)).await?;
         if reader.summary().await? == summary {
-            return Ok((Register { revision: summary.revision, members, former }, unfinished));
+            let totals = Totals { members: summary.members, shares: summary.total_shares };
+            return Ok((read, totals, unfinished));
         }
     }
     Err(Error::KeepsChanging)

@@ -3,7 +3,7 @@
 //! The chunks depend only on the rows and on the record date, and not on the order of the file. So
 //! officers who each have a copy approve the same root, and an upload resumes with no local record.
 //!
-//! A row takes about 60 bytes here, and nothing is read of the register but the listed ids.
+//! A row takes about 45 bytes here, and 28 more if its member has no account, and nothing is read of the register but the listed ids.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -88,8 +88,8 @@ impl Listed {
 pub struct ListPlan<'a> {
     order: Order,
     listed: &'a Listed,
-    /// Each row's address and start, in order.
-    rows: Vec<(Address, usize)>,
+    /// In the order of their addresses.
+    rows: Addressed,
     /// The rows of each chunk.
     chunks: Vec<Range<usize>>,
     tree: Tree,
@@ -186,8 +186,8 @@ impl<'a> ListPlan<'a> {
     }
 
     fn call(&self, treasury: Treasury, index: u32) -> Call {
-        let rows = &self.rows[self.chunks[index as usize].clone()];
-        let (bytes, _) = fill_chunk(self.listed, rows);
+        let rows = self.chunks[index as usize].clone();
+        let (bytes, _) = fill_chunk(self.listed, &self.rows, rows.clone());
         let chunk = ListChunk { index, rows: bytes, proof: self.tree.proof(index) };
         treasury.load_list(&self.order, &chunk, rows.len())
     }
@@ -206,10 +206,48 @@ impl<'a> ListPlan<'a> {
         }
         let present = BTreeSet::from_iter(reader.uploaded(&self.order).await?);
         let is_missing =
-            |&index: &u32| !present.contains(&self.rows[self.chunks[index as usize].end - 1].0);
+            |&index: &u32| !present.contains(&self.rows.get(self.chunks[index as usize].end - 1).0);
         let missing = Vec::from_iter((0..self.tree.chunks).filter(is_missing));
         let calls = missing.iter().map(|&index| self.call(treasury, index));
         sender.send_stages(&[missing.len()], calls, progress).await
+    }
+}
+
+/// Rows with their addresses. Members' accounts differ only in their last four bytes, and share the rest.
+#[derive(Default)]
+struct Addressed {
+    /// Which head a row's address has, its other bytes, and the row's position in the file.
+    rows: Vec<(u32, [u8; 4], u32)>,
+    heads: Vec<[u8; 28]>,
+    account_head: u32,
+}
+
+impl Addressed {
+    fn push(&mut self, address: Address, row: usize) {
+        let (head, tail) = (address.0.as_chunks().0[0], address.0.as_chunks().0[7]);
+        let mut at = self.account_head;
+        if self.heads.get(at as usize) != Some(&head) {
+            at = self.heads.len() as u32;
+            self.heads.push(head);
+            self.account_head = address.as_member().map_or(self.account_head, |_| at);
+        }
+        self.rows.push((at, tail, row as u32));
+    }
+
+    fn sort(&mut self) {
+        self.rows
+            .sort_unstable_by_key(|&(head, tail, row)| (&self.heads[head as usize], tail, row));
+    }
+
+    fn get(&self, at: usize) -> (Address, usize) {
+        let ((head, tail, row), mut address) = (self.rows[at], NOBODY);
+        address.0[..28].copy_from_slice(&self.heads[head as usize]);
+        address.0[28..].copy_from_slice(&tail);
+        (address, row as usize)
+    }
+
+    fn len(&self) -> usize {
+        self.rows.len()
     }
 }
 
@@ -217,13 +255,14 @@ impl<'a> ListPlan<'a> {
 struct Placing<'a> {
     listed: &'a Listed,
     placed: usize,
-    rows: Vec<(Address, usize)>,
+    rows: Addressed,
     bad_rows: BadRows,
 }
 
 impl<'a> Placing<'a> {
     fn of(listed: &'a Listed) -> Self {
-        let rows = Vec::with_capacity(listed.starts.len());
+        let rows =
+            Addressed { rows: Vec::with_capacity(listed.starts.len()), ..Addressed::default() };
         Self { listed, placed: 0, rows, bad_rows: BadRows::default() }
     }
 
@@ -233,7 +272,7 @@ impl<'a> Placing<'a> {
             self.placed += 1;
             let (line, id) = (listed.line(start), || listed.id(start).into());
             match payee {
-                Payee::At(address) => self.rows.push((address, start)),
+                Payee::At(address) => self.rows.push(address, self.placed - 1),
                 Payee::Unknown => self.bad_rows.add(line, Mistake::UnknownMember(id())),
                 Payee::Untraced => self.bad_rows.add(line, Mistake::Untraced(id())),
             }
@@ -247,11 +286,16 @@ impl<'a> Placing<'a> {
         first_run: Units,
     ) -> Result<ListPlan<'a>, SheetErrors> {
         let Self { listed, mut rows, mut bad_rows, .. } = self;
-        rows.sort_unstable();
-        for same in rows.chunk_by(|one, other| one.0 == other.0) {
-            for &(_, start) in &same[1..] {
-                let (id, first_line) = (listed.id(start).into(), listed.line(same[0].1));
-                bad_rows.add(listed.line(start), Mistake::RepeatedId { id, first_line });
+        rows.sort();
+        let mut first = None;
+        for (address, row) in (0..rows.len()).map(|at| rows.get(at)) {
+            match first {
+                Some((same, first)) if same == address => {
+                    let [start, first] = [row, first].map(|row: usize| listed.starts[row]);
+                    let (id, first_line) = (listed.id(start).into(), listed.line(first));
+                    bad_rows.add(listed.line(start), Mistake::RepeatedId { id, first_line });
+                }
+                _ => first = Some((address, row)),
             }
         }
         bad_rows.check()?;
@@ -259,7 +303,7 @@ impl<'a> Placing<'a> {
         let (mut chunks, mut leaves, mut start) = (Vec::new(), Vec::new(), 0);
         while start < rows.len() {
             let end = rows.len().min(start + most_rows.max(1) as usize);
-            let (bytes, count) = fill_chunk(listed, &rows[start..end]);
+            let (bytes, count) = fill_chunk(listed, &rows, start..end);
             leaves.push(Hash::of(&bytes).0);
             chunks.push(start..start + count);
             start += count;
@@ -273,11 +317,11 @@ impl<'a> Placing<'a> {
 }
 
 /// The chunk of as many of the first `rows` as fit one, and their count.
-fn fill_chunk(listed: &Listed, rows: &[(Address, usize)]) -> (Vec<u8>, usize) {
+fn fill_chunk(listed: &Listed, all: &Addressed, rows: Range<usize>) -> (Vec<u8>, usize) {
     let (mut bytes, mut before) = (Vec::new(), NOBODY);
-    for (count, &(address, start)) in rows.iter().enumerate() {
+    for (count, (address, row)) in rows.clone().map(|at| all.get(at)).enumerate() {
         let length = bytes.len();
-        ListRow { address, ..listed.row(start) }.write(&before, &mut bytes);
+        ListRow { address, ..listed.row(listed.starts[row]) }.write(&before, &mut bytes);
         if bytes.len() > MAX_LIST_CHUNK_BYTES {
             bytes.truncate(length);
             return (bytes, count);

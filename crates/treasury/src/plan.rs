@@ -17,7 +17,7 @@ use crate::packing::Packing;
 use crate::retirement::{Replaced, Retirements};
 use crate::{
     BadName, Change, Chunk, Former, Import, LoadedChunk, Member, NOBODY, RegisterAction, Review,
-    RowChange, Totals, check_name,
+    Roster, RowChange, Totals, check_name,
 };
 
 /// Why a list of members cannot be a register.
@@ -284,19 +284,18 @@ impl ImportPlan {
 
 /// The register refuses these too, but only after it has been left half loaded.
 pub(crate) fn check(members: &[Member]) -> Result<(), BadMembers> {
-    let (mut ids, mut addresses) = (HashSet::with_capacity(members.len()), HashSet::new());
-    for member @ Member { id, address, .. } in members {
-        if let Err(why) = check_name(id) {
-            return Err(BadMembers::Id(id.clone(), why));
-        } else if *address == NOBODY {
-            return Err(BadMembers::Strands { id: id.clone(), what: "the zero address" });
-        } else if !ids.insert(id) {
-            return Err(BadMembers::RepeatedId(id.clone()));
-        } else if address.as_member().is_some_and(|(_, number)| number == 0) {
-            return Err(BadMembers::Strands { id: id.clone(), what: "a sponsor's" });
-        } else if !lacks_address(member) && !addresses.insert(address) {
-            return Err(BadMembers::RepeatedAddress(*address));
-        }
+    members.iter().try_for_each(check_one)?;
+    Roster::of(members).map(drop)
+}
+
+pub(crate) fn check_one(Member { id, address, .. }: &Member) -> Result<(), BadMembers> {
+    if let Err(why) = check_name(id) {
+        Err(BadMembers::Id(id.clone(), why))
+    } else if *address == NOBODY {
+        Err(BadMembers::Strands { id: id.clone(), what: "the zero address" })
+    } else if address.as_member().is_some_and(|(_, number)| number == 0) {
+        Err(BadMembers::Strands { id: id.clone(), what: "a sponsor's" })
+    } else {
+        Ok(())
     }
-    Ok(())
 }

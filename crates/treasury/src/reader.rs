@@ -176,6 +176,19 @@ impl Reader {
         self.whole(self.treasury.register, "members", &()).await
     }
 
+    /// Hands over every member in the order of their addresses, and keeps none. The register may change meanwhile.
+    pub async fn each_member(&self, mut visit: impl FnMut(Member)) -> Result<()> {
+        let mut from = Some(None::<Address>);
+        while let Some(first) = from {
+            let input = (first, Some(MAX_PAGE));
+            let page: Page<Member> =
+                view(&self.client, self.treasury.register, "members", &input).await?;
+            page.items.into_iter().for_each(&mut visit);
+            from = page.next.map(Some);
+        }
+        Ok(())
+    }
+
     /// Every address that a member has left, in order.
     pub async fn former(&self) -> Result<Vec<Former>> {
         self.whole(self.treasury.register, "former", &()).await

@@ -168,8 +168,8 @@ impl Review {
     }
 
     /// That of a sheet which the register equals already.
-    pub fn unchanged(sheet: &[Member]) -> Self {
-        Self { before: Totals::of(sheet), after: Totals::of(sheet), ..Self::default() }
+    pub fn unchanged(sheet: Totals) -> Self {
+        Self { before: sheet, after: sheet, ..Self::default() }
     }
 
     /// Why it needs confirming, if it does. The first load of an empty register never does.

@@ -17,8 +17,8 @@ pub mod list;
 mod members;
 mod records;
 
-use std::collections::HashSet;
 use std::fmt;
+use std::sync::Arc;
 
 pub use self::doubt::{Doubt, Doubts};
 pub(crate) use self::error::BadRows;
@@ -28,7 +28,7 @@ pub use self::records::Source;
 pub use crate::table::number::BadNumber;
 use crate::table::{ABSENT, Column, Table};
 pub use crate::table::{Flaw, TableError};
-use crate::{Former, Member, Totals};
+use crate::{Former, IdSet, Member, Roster, Totals};
 
 /// The usual headings of the three columns, and others that can only mean the same. A bare "id" or
 /// "number" is not among them, since it is as often the number of the row.
@@ -51,7 +51,7 @@ pub struct Options {
     /// The control totals.
     pub stated: Stated,
     /// The ids of the register's present members.
-    pub present: HashSet<String>,
+    pub present: Arc<IdSet>,
 }
 
 /// A sheet's control totals, from the importer's own records. Each is checked if it is given.
@@ -85,7 +85,7 @@ impl fmt::Display for Stated {
 
 /// The members of a sheet, in its order. One who has no address has [`UNSTATED`](crate::UNSTATED).
 pub fn read(bytes: &[u8]) -> Result<Vec<Member>, SheetErrors> {
-    read_with(bytes, &Options::default(), &[])
+    read_with(bytes, &Options::default(), &[]).map(|roster| roster.iter().collect())
 }
 
 /// The same, where a row with one of the `retired` addresses is a bad one.
@@ -93,7 +93,7 @@ pub fn read_with(
     bytes: &[u8],
     options: &Options,
     retired: &[Former],
-) -> Result<Vec<Member>, SheetErrors> {
+) -> Result<Roster, SheetErrors> {
     let columns = |is_address_optional| {
         std::array::from_fn(|at| {
             let (name, also) = COLUMNS[at];
@@ -123,8 +123,8 @@ pub fn read_with(
     if !(doubts.is_empty() || stated.is_complete()) {
         return Err(members.err().unwrap_or(SheetErrors::Doubtful(doubts)));
     }
-    let has_totals = |members: &Vec<Member>| stated.matches(Totals::of(members));
-    let found = members.as_deref().map(Totals::of).map_err(Clone::clone);
+    let has_totals = |members: &Roster| stated.matches(members.totals());
+    let found = members.as_ref().map(Roster::totals).map_err(Clone::clone);
     // Each other reading has a greater or a smaller sum than this one.
     if let Some(members) = members.ok().filter(has_totals) {
         return Ok(members);

@@ -42,6 +42,13 @@ pub async fn strands(
 ///
 /// A sheet has far more members than a chain has contracts, so it is the contracts that are listed.
 pub async fn check_payable(client: &Client, members: &[Member]) -> Result<(), Error> {
+    check_each_payable(client, members.iter().cloned()).await
+}
+
+pub(crate) async fn check_each_payable(
+    client: &Client,
+    members: impl Iterator<Item = Member>,
+) -> Result<(), Error> {
     let (client, mut after, mut contracts) = (client.at(Level::Confirmed), None, HashSet::new());
     loop {
         let page = client.contracts(after).await?;
@@ -51,7 +58,8 @@ pub async fn check_payable(client: &Client, members: &[Member]) -> Result<(), Er
             break;
         }
     }
-    for Member { id, address, .. } in members.iter().filter(|it| contracts.contains(&it.address)) {
+    let at_contracts = Vec::from_iter(members.filter(|it| contracts.contains(&it.address)));
+    for Member { id, address, .. } in &at_contracts {
         if let Some(what) = strands(&client, *address).await? {
             return Err(BadMembers::Strands { id: id.clone(), what }.into());
         }

@@ -1,7 +1,7 @@
 //! What each member got from the dividends and lists of a period, as a tax slip needs it.
 //!
 //! Rows are joined by the member's number, so a new id or address does not split anyone. Numbers are given
-//! out from 1 without gaps, and index a plain list. A member takes about 70 bytes.
+//! out from 1 without gaps, and index a plain list. A member takes 32 bytes and their id.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +16,8 @@ pub const HEADINGS: [&str; 6] = ["member", "number", "amount", "withheld", "reta
 /// The members of 0.1.0 have numbers from here up, which come from their ids.
 const FIRST_NUMBERS: u64 = 1 << 63;
 
+const PAGE_MEMBERS: usize = 1 << 12;
+
 /// The payments that count: the dividends and lists that began in `period`, oldest first.
 pub fn counted(mut payments: Vec<Booked>, period: Period) -> Vec<Booked> {
     let range = period.range();
@@ -28,19 +30,28 @@ pub fn counted(mut payments: Vec<Booked>, period: Period) -> Vec<Booked> {
 
 /// One member's sums.
 #[derive(Clone, Copy, Default)]
-#[repr(Rust, packed(4))]
 struct Sums {
-    /// What they were paid, and what was withheld and retained.
-    money: [u128; 3],
+    /// The low halves of what they were paid, and of what was withheld and retained.
+    money: [u64; 3],
     /// Where their latest id lies among the ids.
     id_start: u32,
-    id_len: u32,
+    id_len: u8,
+}
+
+impl Sums {
+    fn whole(&self, high: Option<&[u64; 3]>) -> [Amount; 3] {
+        let high = high.unwrap_or(&[0; 3]);
+        [0, 1, 2].map(|at| Amount(u128::from(high[at]) << 64 | u128::from(self.money[at])))
+    }
 }
 
 /// The sums so far.
 #[derive(Default)]
 pub struct MemberTotals {
-    by_number: Vec<Sums>,
+    /// In pages of [`PAGE_MEMBERS`], so that it is never copied to grow.
+    by_number: Vec<Vec<Sums>>,
+    /// The high halves of the few sums that have one, by the member's number and line.
+    carries: BTreeMap<(u64, usize), [u64; 3]>,
     /// The members of 0.1.0. That release could give one's id, and so their number, to another. So in
     /// what an earlier release paid, a row with another address begins a line of its own.
     of_first_release: BTreeMap<u64, Vec<(Sums, Option<Address>)>>,
@@ -52,31 +63,34 @@ pub struct MemberTotals {
 impl MemberTotals {
     /// Adds a row of `booked`. Add the payments oldest first, and [`check`](Self::check) each.
     pub fn add(&mut self, booked: &Booked, row: &Row) -> Result<(), Error> {
-        let sums = if row.number >= FIRST_NUMBERS {
+        let (sums, line) = if row.number >= FIRST_NUMBERS {
             let lines = self.of_first_release.entry(row.number).or_default();
             let is_theirs =
                 |(_, at): &(Sums, Option<Address>)| at.is_none_or(|it| it == row.member.address);
             if !lines.last().is_some_and(is_theirs) {
                 lines.push(Default::default());
             }
-            let (sums, address) = lines.last_mut().expect("it has one now");
+            let line = lines.len() - 1;
+            let (sums, address) = &mut lines[line];
             *address = booked.particulars.is_none().then_some(row.member.address);
-            sums
+            (sums, line)
         } else {
             let at = u32::try_from(row.number).map_err(|_| Error::RowsDoNotAddUp)? as usize;
-            if self.by_number.len() <= at {
-                self.by_number.resize(at + 1, Sums::default());
-            }
-            &mut self.by_number[at]
+            let pages = self.by_number.len().max(at / PAGE_MEMBERS + 1);
+            self.by_number.resize_with(pages, || vec![Sums::default(); PAGE_MEMBERS]);
+            (&mut self.by_number[at / PAGE_MEMBERS][at % PAGE_MEMBERS], 0)
         };
-        let (mut money, start) = (sums.money, sums.id_start as usize);
+        let (key, start) = ((row.number, line), sums.id_start as usize);
+        let mut money = sums.whole(self.carries.get(&key));
         for (sum, part) in money.iter_mut().zip([row.amount, row.withheld, row.retained]) {
-            *sum = sum.checked_add(part.0).ok_or(Error::RowsDoNotAddUp)?;
+            *sum = sum.checked_add(part).ok_or(Error::RowsDoNotAddUp)?;
         }
-        sums.money = money;
+        sums.money = money.map(|sum| sum.0 as u64);
+        let high = money.map(|sum| (sum.0 >> 64) as u64);
+        self.carries.extend((high != [0; 3]).then_some((key, high)));
         if self.ids[start..start + sums.id_len as usize] != row.member.id {
             sums.id_start = self.ids.len().try_into().map_err(|_| Error::RowsDoNotAddUp)?;
-            sums.id_len = row.member.id.len() as u32;
+            sums.id_len = row.member.id.len().try_into().map_err(|_| Error::RowsDoNotAddUp)?;
             self.ids += &row.member.id;
         }
         self.paid = self.paid.checked_add(row.amount).ok_or(Error::RowsDoNotAddUp)?;
@@ -92,18 +106,38 @@ impl MemberTotals {
 
     /// A row for each member who had any amount, in the order of their numbers.
     pub fn rows(&self) -> impl Iterator<Item = [Cell; 6]> {
-        let older = self.of_first_release.iter();
-        let older =
-            older.flat_map(|(&number, lines)| lines.iter().map(move |line| (number, line.0)));
-        let all = (0..).zip(self.by_number.iter().copied()).chain(older);
-        all.filter(|(_, sums)| { sums.money } != [0; 3]).map(
-            |(number, Sums { money, id_start, id_len })| {
-                let (id, [paid, withheld, retained]) =
-                    (&self.ids[id_start as usize..][..id_len as usize], money.map(Amount));
-                let [amount, withheld, retained, paid] =
-                    [paid + withheld + retained, withheld, retained, paid].map(Cell::sum);
-                [Cell::of(Some(id)), Cell::of(Some(number)), amount, withheld, retained, paid]
-            },
-        )
+        let older = self.of_first_release.iter().flat_map(|(&number, lines)| {
+            lines.iter().enumerate().map(move |(line, (sums, _))| ((number, line), sums))
+        });
+        let newer = (0..).map(|number| (number, 0)).zip(self.by_number.iter().flatten());
+        newer.chain(older).filter_map(|(key, sums)| {
+            let [paid, withheld, retained] = sums.whole(self.carries.get(&key));
+            let amount = Some(paid + withheld + retained).filter(|it| it.0 > 0)?;
+            let id = &self.ids[sums.id_start as usize..][..sums.id_len.into()];
+            let [amount, withheld, retained, paid] =
+                [amount, withheld, retained, paid].map(Cell::sum);
+            Some([Cell::of(Some(id)), Cell::of(Some(key.0)), amount, withheld, retained, paid])
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, NOBODY, Order, Payment, PaymentKind};
+
+    #[test]
+    fn sums_are_exact_beyond_64_bits() {
+        let (amount, mut totals) = (Amount(u64::MAX.into()), MemberTotals::default());
+        let order = Order { id: "d".into(), kind: PaymentKind::Dividend, amount };
+        let payment =
+            Payment { order, paid: amount, members: 1, total_shares: 1, height: 1, time_ms: 1 };
+        let booked = Booked { payment, particulars: None, title: None };
+        for number in [5_000, FIRST_NUMBERS, 5_000, 7, FIRST_NUMBERS, 5_000] {
+            let member = Member { id: "m".into(), address: NOBODY, shares: 1 };
+            totals.add(&booked, &Row::plain(number, member, amount)).unwrap();
+        }
+        let paid = Vec::from_iter(totals.rows().map(|[.., paid]| paid));
+        assert_eq!(paid, [1, 3, 2].map(|times| Cell::sum(Amount(times * amount.0))));
     }
 }

@@ -5,7 +5,6 @@ use std::io::{self, Cursor, Write};
 
 use marrowgate_treasury::sheet::{
     BadNumber, BadRow, Doubt, Flaw, Mistake, Options, SheetErrors, Stated, TableError, read,
-    read_with,
 };
 use marrowgate_treasury::{Dividend, Member, Row, Totals, UNSTATED, check_name, share_of};
 use marrowgate_types::{Address, Amount, ParseAddressError};
@@ -52,6 +51,14 @@ fn read_stating(bytes: &[u8], members: u64, shares: u128) -> Result<Vec<Member>,
 fn shares_stating(template: &str, members: u64, shares: u128) -> Option<Vec<u64>> {
     let members = read_stating(sheet(template).as_bytes(), members, shares).ok()?;
     Some(members.iter().map(|member| member.shares).collect())
+}
+
+fn read_with(
+    bytes: &[u8],
+    options: &Options,
+    retired: &[marrowgate_treasury::Former],
+) -> Result<Vec<Member>, SheetErrors> {
+    marrowgate_treasury::sheet::read_with(bytes, options, retired).map(|it| it.iter().collect())
 }
 
 #[test]
@@ -423,7 +430,9 @@ fn members_without_addresses_load_only_as_the_stated_totals_say() {
         assert_eq!(rows, [("a", UNSTATED, 1), ("Suma", UNSTATED, 2)], "{text}");
         assert!(read_stating(text.as_bytes(), 3, 3).is_err());
     }
-    let present = Options { present: ["a".into(), "Suma".into()].into(), ..Options::default() };
+    let mut ids = marrowgate_treasury::IdSet::default();
+    ["a", "Suma"].into_iter().for_each(|id| ids.insert(id));
+    let present = Options { present: ids.into(), ..Options::default() };
     assert_eq!(read_with(b"member,shares\na,1\nSuma,2\n", &present, &[]).unwrap().len(), 2);
 }
 

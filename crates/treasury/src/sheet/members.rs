@@ -1,6 +1,6 @@
 //! One reading of a table's rows as members, with its mistakes and its doubts.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use marrowgate_types::Address;
 
@@ -8,7 +8,7 @@ use super::{BadRow, COLUMNS, Doubt, Doubts, Mistake, Options, SheetErrors, Table
 use crate::export::Recogniser;
 use crate::table::number::{self, DECIMAL_MARKS, Marks};
 use crate::table::{ABSENT, DELIMITERS, Flaw, Header, Row, Table, shape, unescape};
-use crate::{Former, Member, NEW_ACCOUNT, UNSTATED};
+use crate::{Former, IdSet, Member, NEW_ACCOUNT, Roster, UNSTATED};
 
 /// One way to read a whole sheet. None mixes two ways, since among the many mixtures some wrong
 /// one might have the right sum.
@@ -61,7 +61,7 @@ impl Reading {
 }
 
 pub(super) struct Outcome {
-    pub(super) members: Result<Vec<Member>, SheetErrors>,
+    pub(super) members: Result<Roster, SheetErrors>,
     pub(super) doubts: Doubts,
 }
 
@@ -78,11 +78,10 @@ pub(super) fn read(
         last_keyless: None,
         delimiter: table.delimiter(),
         retired: retired.iter().map(|it| (it.address, it)).collect(),
-        good: Vec::new(),
+        roster: Roster::default(),
         bad_rows: Vec::new(),
         doubts: Doubts::default(),
-        id_lines: HashMap::new(),
-        address_lines: HashMap::new(),
+        lines: Vec::new(),
         marks: Marks::default(),
         export: Recogniser::new(header.row.filled()),
         has_unlike_lengths: false,
@@ -100,18 +99,19 @@ pub(super) fn read(
 
 struct Members<'a> {
     reading: Reading,
-    present: &'a HashSet<String>,
+    present: &'a IdSet,
     /// A row with no address that is a member if another member follows.
     last_keyless: Option<Row>,
     header: Header<3>,
     /// Only a CSV file has one.
     delimiter: Option<char>,
     retired: HashMap<Address, &'a Former>,
-    good: Vec<Member>,
+    /// A bad row is here too, with its sound cells, so that a repeat of those is found.
+    roster: Roster,
     bad_rows: Vec<BadRow>,
     doubts: Doubts,
-    id_lines: HashMap<String, usize>,
-    address_lines: HashMap<Address, usize>,
+    /// The line of each row of the roster.
+    lines: Vec<u32>,
     marks: Marks,
     export: Recogniser,
     /// Whether some member's row has more or fewer cells than the header.
@@ -200,7 +200,7 @@ impl Members<'_> {
     }
 
     fn is_listed(&self, address: Option<Address>) -> bool {
-        address.is_some_and(|address| self.address_lines.contains_key(&address))
+        address.is_some_and(|address| self.roster.with_address(address).is_some())
     }
 
     fn finish(mut self) -> Outcome {
@@ -219,10 +219,10 @@ impl Members<'_> {
             Doubt::ShiftedShares(_) => !self.has_unlike_lengths,
             _ => false,
         });
-        let members = match (self.bad_rows.is_empty(), self.good.is_empty()) {
+        let members = match (self.bad_rows.is_empty(), self.lines.is_empty()) {
             (false, _) => Err(SheetErrors::BadRows(self.bad_rows)),
             (true, true) => Err(SheetErrors::NoMembers),
-            (true, false) => Ok(self.good),
+            (true, false) => Ok(self.roster),
         };
         Outcome { members, doubts: self.doubts }
     }
@@ -259,15 +259,14 @@ impl Members<'_> {
         {
             return self.refuse(line, Mistake::AddressElsewhere);
         }
-        let id = self.cell(row, 0).and_then(|cell| self.new_id(line, cell));
-        let address = self.cell(row, 1).and_then(|cell| self.new_address(line, cell));
-        match (id, address, self.cell(row, 2).and_then(|cell| self.shares(row, cell))) {
-            (Ok(id), Ok(address), Ok(shares)) => self.good.push(Member { id, address, shares }),
-            (id, address, shares) => {
-                let mistakes = [id.err(), address.err(), shares.err()].into_iter().flatten();
-                mistakes.for_each(|mistake| self.refuse(line, mistake));
-            }
-        }
+        let id = self.cell(row, 0).and_then(|cell| self.new_id(cell));
+        let address = self.cell(row, 1).and_then(|cell| self.new_address(cell));
+        let shares = self.cell(row, 2).and_then(|cell| self.shares(row, cell));
+        let id = id.map_err(|mistake| self.refuse(line, mistake)).unwrap_or_default();
+        let address = address.map_err(|mistake| self.refuse(line, mistake)).unwrap_or(UNSTATED);
+        let shares = shares.map_err(|mistake| self.refuse(line, mistake)).unwrap_or_default();
+        self.roster.push(&Member { id, address, shares });
+        self.lines.push(line.try_into().unwrap_or(u32::MAX));
     }
 
     /// The position of the row's address, if it has one. That is in its place, so only the cells to
@@ -333,13 +332,15 @@ impl Members<'_> {
         Ok(number.value)
     }
 
-    fn new_id(&mut self, line: usize, cell: &str) -> Result<String, Mistake> {
+    fn new_id(&self, cell: &str) -> Result<String, Mistake> {
         let id = id::read(cell)?;
-        let first_line = *self.id_lines.entry(id.clone()).or_insert(line);
-        if first_line == line { Ok(id) } else { Err(Mistake::RepeatedId { id, first_line }) }
+        match self.roster.with_id(&id).map(|row| self.lines[row as usize] as usize) {
+            Some(first_line) => Err(Mistake::RepeatedId { id, first_line }),
+            None => Ok(id),
+        }
     }
 
-    fn new_address(&mut self, line: usize, cell: &str) -> Result<Address, Mistake> {
+    fn new_address(&self, cell: &str) -> Result<Address, Mistake> {
         if cell.is_empty() || is_new(cell) {
             return Ok(if cell.is_empty() { UNSTATED } else { NEW_ACCOUNT });
         }
@@ -347,11 +348,9 @@ impl Members<'_> {
         if let Some(&retired) = self.retired.get(&address) {
             return Err(Mistake::RetiredAddress(retired.clone()));
         }
-        let first_line = *self.address_lines.entry(address).or_insert(line);
-        if first_line == line {
-            Ok(address)
-        } else {
-            Err(Mistake::RepeatedAddress { address, first_line })
+        match self.roster.with_address(address).map(|row| self.lines[row as usize] as usize) {
+            Some(first_line) => Err(Mistake::RepeatedAddress { address, first_line }),
+            None => Ok(address),
         }
     }
 }

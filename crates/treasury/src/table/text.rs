@@ -17,7 +17,11 @@ pub(super) fn decode(bytes: &[u8]) -> Cow<'_, str> {
     if !(text.starts_with('\u{feff}') || text.contains('\r')) {
         return text;
     }
-    text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n").into()
+    let mut plain = String::with_capacity(text.len());
+    for (at, part) in text.trim_start_matches('\u{feff}').split('\r').enumerate() {
+        plain.extend([if at == 0 || part.starts_with('\n') { "" } else { "\n" }, part]);
+    }
+    plain.into()
 }
 
 /// Bytes that are not UTF-8 are unknown, but for the two with which Windows groups digits.

@@ -3,7 +3,7 @@
 use anyhow::Context;
 use marrowgate_client::api::Level;
 use marrowgate_treasury::{
-    self as treasury, BadMembers, BatchPlan, Decision, Difference, ImportPlan,
+    self as treasury, BadMembers, BatchPlan, Decision, Difference, IdSet, ImportPlan,
 };
 use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
 use marrowgate_types::{Address, Call};
@@ -90,8 +90,9 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     }
     let present = async || {
         let client = args.wait.connect(global).await?.at(Level::Confirmed);
-        let members = Reader::open(&client, args.treasury).await?.members().await?;
-        Ok(members.into_iter().map(|it| it.id).collect())
+        let (reader, mut ids) = (Reader::open(&client, args.treasury).await?, IdSet::default());
+        reader.each_member(|member| ids.insert(&member.id)).await?;
+        Ok(ids)
     };
     let members = args.sheet.read_for_import(present).await?;
     let client = args.wait.connect(global).await?.at(Level::Confirmed);
@@ -114,7 +115,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     let mut notes = Notes::default();
     notes.add("treasury", args.treasury.to_string());
     let Some(plan) = plan? else {
-        review::note(Difference::default(), &Review::unchanged(&members), &mut notes);
+        review::note(Difference::default(), &Review::unchanged(members.totals()), &mut notes);
         if !args.consent.dry_run {
             let decision = Decision::AlreadyDone(reader.summary().await?);
             await_what_was_read(&Session::open(global, &args.wait).await?, client.height()).await?;

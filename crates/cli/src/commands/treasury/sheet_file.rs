@@ -1,14 +1,14 @@
 //! The sheet that `create` and `import` are given, its options, and the question for its totals.
 
-use std::collections::HashSet;
 use std::io::{self, BufRead, IsTerminal};
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::sheet::changes::{self, Wished};
 use marrowgate_treasury::sheet::{self, Options, SheetErrors, Stated};
-use marrowgate_treasury::{Former, Member, Totals};
+use marrowgate_treasury::{Former, IdSet, Roster, Totals};
 
 #[derive(clap::Args)]
 pub(super) struct Sheet {
@@ -35,7 +35,7 @@ pub(super) struct Sheet {
     total_shares: Option<u128>,
     /// The ids of the register's members, if the sheet has rows without an address.
     #[arg(skip)]
-    present: HashSet<String>,
+    present: Arc<IdSet>,
 }
 
 /// When to ask, on a terminal, for the totals that were not given.
@@ -49,7 +49,7 @@ pub(super) enum Ask {
 
 impl Sheet {
     /// The members. The totals that are typed in answer are kept, as if they had been options.
-    pub(super) fn read(&mut self, ask: Ask) -> anyhow::Result<Vec<Member>> {
+    pub(super) fn read(&mut self, ask: Ask) -> anyhow::Result<Roster> {
         let is_terminal = io::stdin().is_terminal() && io::stderr().is_terminal();
         self.read_asking(ask, is_terminal.then(|| io::stdin().lock()))
     }
@@ -57,23 +57,19 @@ impl Sheet {
     /// The same for an import, where a row with no address may be that of a `present` member.
     pub(super) async fn read_for_import(
         &mut self,
-        present: impl AsyncFnOnce() -> anyhow::Result<HashSet<String>>,
-    ) -> anyhow::Result<Vec<Member>> {
+        present: impl AsyncFnOnce() -> anyhow::Result<IdSet>,
+    ) -> anyhow::Result<Roster> {
         match sheet::read_with(&self.bytes()?, &self.options(), &[]) {
             Ok(members) => return Ok(members),
             Err(SheetErrors::Doubtful(doubts)) if doubts.may_be_of_present_members() => {
-                self.present = present().await?;
+                self.present = present().await?.into();
             }
             Err(_) => {}
         }
         self.read(Ask::InDoubt)
     }
 
-    fn read_asking(
-        &mut self,
-        ask: Ask,
-        terminal: Option<impl BufRead>,
-    ) -> anyhow::Result<Vec<Member>> {
+    fn read_asking(&mut self, ask: Ask, terminal: Option<impl BufRead>) -> anyhow::Result<Roster> {
         let bytes = self.bytes()?;
         let members = sheet::read_with(&bytes, &self.options(), &[]);
         let Some(mut terminal) = terminal.filter(|_| !self.options().stated.is_complete()) else {
@@ -189,7 +185,7 @@ mod tests {
             worksheet,
             members,
             total_shares,
-            present: HashSet::new(),
+            present: Arc::default(),
         }
     }
 
@@ -203,7 +199,7 @@ mod tests {
             worksheet: Some("B".into()),
             members: Some(2),
             total_shares: Some(30),
-            present: HashSet::new(),
+            present: Arc::default(),
         };
         let words = r"'Ann'\''s list.xlsx' --member-column=No. --address-column=Wallet --shares-column='Shares 2027' --worksheet=B --members=2 --total-shares=30";
         assert_eq!(sheet.arguments(), words);
@@ -216,7 +212,7 @@ mod tests {
             let text = format!("member;address;shares\na;{};{cell}\n", Address([1; 32]));
             std::fs::write(&file, text).unwrap();
             let members = plain(file.path().into()).read_asking(ask, typed.map(str::as_bytes));
-            members.map(|members| members[0].shares).ok()
+            members.map(|members| members.member(0).shares).ok()
         };
         assert_eq!(shares("7", Ask::Always, Some("one\n1\n7\n")), Some(7));
         assert_eq!(shares("7", Ask::Always, Some("1\n8\n")), None);
