@@ -168,6 +168,42 @@ fn so_do_four_that_restore_the_copies_which_formats_1_and_2_called_backups() {
     }
 }
 
+/// A list, a day's change, an election and a cash-out, none of which the old release had.
+fn use_the_new_features(
+    run: &(impl Fn(&str, &str) -> Value + Sync),
+    dir: &Path,
+    treasury: Address,
+) {
+    let run = |key, verb: &str, rest: &str| run(key, &format!("treasury {verb} {treasury} {rest}"));
+    let decide =
+        |verb, rest: &str| ["key", "bob"].map(|officer| run(officer, verb, rest))[1].take();
+    let id = run("m2", "statement", "")["member"].take();
+    let row = format!("member,amount,candidate,name,iban\n{id},2,Ada,Ada,DE89370400440532013000\n");
+    fs::write(dir.join("one.csv"), row).unwrap();
+    fs::write(dir.join("day.csv"), "member,shares\njoiner,1\n").unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let slate = "--candidates one.csv --candidate-column candidate";
+            decide("ballot open", &format!("--id board Whom? {slate} --one-member-one-vote"));
+            run("m3", "ballot vote", "--id board Ada");
+            decide("ballot close", "--id board");
+            assert_eq!(run("bob", "ballot tally", "--id board")["chosen"], json!(["Ada"]));
+        });
+        scope.spawn(|| {
+            let list = "one.csv --id refund --rows 1 --total 2 --ignore-column iban";
+            assert_eq!(decide("pay", list)["paid"], "2000000");
+            assert_eq!(decide("import", "day.csv --changes")["decision"], "done");
+        });
+        run("bob", "bank offer", "--currency EUR");
+        run("m2", "cash-out", "0.5");
+        let payer = "--payer Us --iban DE89370400440532013000";
+        assert_eq!(
+            run("bob", "bank export", &format!("one.csv --id r --out r.xml {payer}"))["total"],
+            "500000"
+        );
+    });
+}
+
 /// Finishes what the old release began, and demands exact balances and the same `old_blocks`. The
 /// audit at the end replays every block from the genesis, and compares each state root.
 fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
@@ -220,6 +256,7 @@ fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
     assert_eq!(balances.balances, amounts);
 
     assert_the_past_is_served(devnet, dir, old_blocks, balances.height);
+    use_the_new_features(&run, dir, treasury);
     let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
     let dividends = audit["dividends"].as_array().unwrap().iter();
     let dividends = dividends.map(|it| (it["amount"].clone(), it["each_paid_once"].clone()));

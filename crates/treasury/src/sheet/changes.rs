@@ -139,6 +139,8 @@ fn wished(row: &Row, positions: [usize; 3]) -> Result<Wished, Mistake> {
         return Err(Mistake::Empty("member"));
     } else if address.is_empty() && id::may_label_total(id) {
         return Err(Mistake::MayBeTotal);
+    } else if address.is_empty() && id::may_stand_for_none(id) {
+        return Err(Mistake::Placeholder(id.into()));
     }
     let parsed = |text: &str| match text {
         _ if is_new(text) => Ok(NEW_ACCOUNT),

@@ -108,6 +108,8 @@ pub enum Mistake {
     RepeatedCandidate { name: String, first_line: usize },
     #[error("{0}")]
     BankAccount(crate::pain001::BadAccount),
+    #[error("{} may stand for a missing id: write the id, or give the member's address", quoted(.0))]
+    Placeholder(String),
     #[error("the file may have at most {0} rows")]
     TooManyRows(usize),
     #[error("the {0} is not in UTF-8: save the file as \"CSV UTF-8\" or as .xlsx")]

@@ -38,3 +38,10 @@ pub(super) fn may_label_total(cell: &str) -> bool {
     let is_label = |word: &str| TOTALS.iter().any(|label| label.eq_ignore_ascii_case(word));
     cell.split(|c: char| !c.is_alphabetic()).any(is_label)
 }
+
+/// Whether the cell is what a program or a clerk writes for a value that is missing.
+pub(super) fn may_stand_for_none(cell: &str) -> bool {
+    const WORDS: [&str; 9] =
+        ["n/a", "na", "nan", "null", "nil", "none", "undefined", "unknown", "tbd"];
+    !cell.contains(char::is_alphanumeric) || WORDS.iter().any(|it| it.eq_ignore_ascii_case(cell))
+}

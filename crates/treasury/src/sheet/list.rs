@@ -63,6 +63,7 @@ pub fn read(bytes: &[u8], options: &ListOptions) -> Result<Listed, SheetErrors> 
             skipped: Vec::new(),
             has_skipped_total: false,
             has_doubtful_mark: false,
+            sound_amounts: 0,
             has_unlike_lengths: false,
             split: None,
             settled: &settled,
@@ -120,6 +121,8 @@ struct Rows<'a> {
     /// The first lines that were not taken for payments.
     skipped: Vec<usize>,
     has_skipped_total: bool,
+    /// How many cells of money could be read with this mark.
+    sound_amounts: u64,
     /// Whether some cell is another sound number by the other mark.
     has_doubtful_mark: bool,
     /// Whether some row has more or fewer cells than the header, as rows that are typed by hand do.
@@ -212,6 +215,9 @@ impl Rows<'_> {
     fn cell<'r>(&self, row: &'r Row, column: usize) -> Result<&'r str, Mistake> {
         let at = self.header.positions[column];
         match row.flaw(at) {
+            _ if column > 0 && row.value(at).contains(char::REPLACEMENT_CHARACTER) => {
+                Err(Mistake::NotUtf8(LIST_COLUMNS[column].0))
+            }
             Some(Flaw::Fraction | Flaw::Formatted) if column > 0 => Ok(row.value(at)),
             Some(flaw) => Err(Mistake::Flawed(LIST_COLUMNS[column].0, flaw)),
             None => Ok(row.value(at)),
@@ -225,6 +231,7 @@ impl Rows<'_> {
         }
         let bad = |why| Mistake::Money(LIST_COLUMNS[column].0, cell.into(), why);
         let value = number::parse_money(cell, self.mark, decimals).map_err(bad)?;
+        self.sound_amounts += 1;
         let is_other = |mark| number::parse_money(cell, mark, decimals).is_ok_and(|it| it != value);
         self.has_doubtful_mark = self.has_doubtful_mark
             || DECIMAL_MARKS.into_iter().filter(|&mark| mark != self.mark).any(is_other);
@@ -248,8 +255,12 @@ impl Rows<'_> {
     }
 
     /// How far it is from what was stated. The closest reading is the one whose faults are told.
-    fn distance(&self) -> (usize, u128) {
-        (self.bad_rows.len(), self.listed.total().0.abs_diff(self.options.total.0))
+    fn distance(&self) -> (usize, std::cmp::Reverse<u64>, u128) {
+        (
+            self.bad_rows.len(),
+            std::cmp::Reverse(self.sound_amounts),
+            self.listed.total().0.abs_diff(self.options.total.0),
+        )
     }
 
     fn error(self) -> SheetErrors {

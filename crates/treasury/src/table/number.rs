@@ -101,7 +101,10 @@ pub(crate) fn parse(cell: &str, decimal_mark: Option<char>) -> Result<Number, Ba
 /// An amount of money in base units, if `mark` is its decimal mark and a coin has that many `decimals`.
 pub(crate) fn parse_money(cell: &str, mark: char, decimals: u8) -> Result<u128, BadNumber> {
     let cell = cell.trim_matches(|c: char| c.is_whitespace() || CURRENCY_SIGNS.contains(c));
-    if cell.starts_with(['-', '\u{2212}', '(']) || cell.ends_with('-') {
+    // The accounting format shows zero as a dash.
+    if cell == "-" {
+        return Ok(0);
+    } else if cell.starts_with(['-', '\u{2212}', '(']) || cell.ends_with('-') {
         return Err(BadNumber::Negative);
     }
     let (whole, fraction) = cell.split_once(mark).unwrap_or((cell, "0"));

@@ -3,6 +3,7 @@
 //!
 //! `SEEDS=500..9000` runs other stories than the usual. A failure prints its seed and its story.
 
+mod cash_outs;
 #[path = "../sandbox/chain.rs"]
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod chain;
@@ -39,6 +40,9 @@ fn tell(story: &mut Story) -> Checked {
         story.world.check_views()?;
     }
     story.world.settle()?;
+    if story.world.contracts == Contracts::Current {
+        story.world.check_records()?;
+    }
     story.world.check_views()
 }
 
@@ -176,6 +180,23 @@ fn so_does_one_of_the_third() {
 #[test]
 fn so_does_one_that_has_run_under_each() {
     tell_upgrades(Rules::FIRST, &[Rules::SECOND, Rules::THIRD], 80);
+}
+
+#[test]
+fn elections_and_cash_outs_follow_the_docs_in_a_new_treasury_and_an_upgraded_one() {
+    let (new, old) = (World::new(Contracts::Current), World::new(Contracts::Old(Rules::THIRD)));
+    let Told { reached, .. } = tell_all(seeds(0..120), |seed| {
+        let story = if seed % 3 == 0 { upgraded(&old, seed, &[])? } else { begin(&new, seed) };
+        story.with_elections_and_a_bank()
+    });
+    for rule in [Rule::WithdrawnHasNoResult, Rule::AtMostTheSeats, Rule::ReturnIsCredited] {
+        assert!(reached.contains(&(rule, false)), "no call was decided by {rule:?}");
+    }
+    for rule in
+        [Rule::MembersCashOut, Rule::CancelledBeforeItsRun, Rule::InOneRun, Rule::CreditedOnce]
+    {
+        assert!(reached.contains(&(rule, true)), "no call that waited was decided by {rule:?}");
+    }
 }
 
 #[test]

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_treasury::{
-    LastVote, Member, NOBODY, Officers, Order, Part, PaymentKind, Quota, Role, ShareTransfer, Terms,
+    BallotRules, CashOutStage, LastVote, Member, NOBODY, Officers, Order, Part, PaymentKind,
+    Quorum, Quota, Role, ShareTransfer, Terms,
 };
 use marrowgate_types::{Address, Amount, Rules};
 
+use crate::cash_outs::{CashOut, CashOuts};
 use crate::register::{Person, Register};
 use crate::terms::{Act, Replaces, Request, Rule, Seen, Verdict};
 use crate::world::BYSTANDERS;
@@ -36,6 +38,7 @@ pub(crate) struct Fund {
     pub(crate) lists: Vec<(Order, Rows)>,
     /// The id and the rows of each dividend and list, oldest first.
     pub(crate) dividends: Vec<(String, Rows)>,
+    pub(crate) cash_outs: CashOuts,
     pub(crate) credits: BTreeMap<Address, Amount>,
 }
 
@@ -52,20 +55,51 @@ pub(crate) struct Ballot {
     closes_ms: Option<u64>,
     is_closed: bool,
     is_tallied: bool,
+    pub(crate) is_withdrawn: bool,
+    rules: BallotRules,
     /// Whether an earlier release may have counted a vote for the wrong member, which nothing undoes.
     pub(crate) is_miscounted: bool,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub(crate) struct Vote {
     /// The first release recorded none.
     key: Option<Address>,
     nonce: u64,
     cast_ms: u64,
-    pub(crate) choice: u8,
+    pub(crate) marks: Vec<u16>,
+}
+
+/// How many choices the stories give a ballot with these rules.
+pub(crate) fn choices_under(rules: BallotRules) -> u16 {
+    if rules == BallotRules::PLAIN { 2 } else { 4 }
 }
 
 impl Ballot {
+    /// How many took part and abstained, and the choices that won and that tied, once it is tallied.
+    pub(crate) fn result(&self) -> Option<([u64; 2], [BTreeSet<u16>; 2])> {
+        let weight = |who: &Person| if self.rules.by_shares { self.roll[who].shares } else { 1 };
+        let [cast, all]: [u64; 2] =
+            [self.votes.keys().map(weight).sum(), self.roll.keys().map(weight).sum()];
+        let has_quorum = match self.rules.quorum {
+            Quorum::Members(least) => self.votes.len() as u64 >= least,
+            Quorum::Ppm(ppm) => cast * 1_000_000 >= all * u64::from(ppm),
+        };
+        let votes = |choice: u16| -> u64 {
+            self.votes.iter().filter(|it| it.1.marks.contains(&choice)).map(|it| weight(it.0)).sum()
+        };
+        let (choices, seats) = (0..choices_under(self.rules), usize::from(self.rules.seats));
+        let mut places = [BTreeSet::new(), BTreeSet::new()];
+        for choice in choices.clone().filter(|&it| has_quorum && votes(it) > 0) {
+            let above = |least| choices.clone().filter(|&it| votes(it) >= least).count();
+            if above(votes(choice) + 1) < seats {
+                places[usize::from(above(votes(choice)) > seats)].insert(choice);
+            }
+        }
+        let abstained = self.votes.values().filter(|it| it.marks.is_empty()).count();
+        self.is_tallied.then_some(([self.votes.len() as u64, abstained as u64], places))
+    }
+
     fn is_open_at(&self, ms: u64) -> bool {
         !self.is_closed && self.closes_ms.is_none_or(|closes_ms| ms <= closes_ms)
     }
@@ -269,19 +303,44 @@ impl Model {
                     false => (Verdict::Revoked(false), Rule::RevocationComesFirst),
                 })
             }
-            Request::Vote { ballot, choice, replaces, owner } => {
-                self.vote(ballot, *choice, replaces, *owner, at)
+            &Request::CashOut(amount) => {
+                let person = self.register.owner_of(at.sender).ok_or(Rule::MembersCashOut)?;
+                let (from, stage) = (at.sender, CashOutStage::Asked);
+                self.fund.cash_outs.all.push(CashOut { person, from, amount, stage });
+                Ok((Verdict::Done, Rule::MembersCashOut))
+            }
+            &Request::CancelCashOut(number) => {
+                let CashOut { person, stage, .. } =
+                    self.fund.cash_outs.get(number).ok_or(Rule::MembersCashOut)?;
+                may_propose.or(require(
+                    self.register.address_of(person) == at.sender,
+                    Rule::OnlyOfficers,
+                ))?;
+                require(stage == CashOutStage::Asked, Rule::CreditedOnce)?;
+                self.credit(number, CashOutStage::Cancelled)?;
+                Ok((Verdict::Done, Rule::CancelledBeforeItsRun))
+            }
+            &Request::CloseRun { first, last } => {
+                may_propose?;
+                require(self.fund.cash_outs.close_run(first, last), Rule::InOneRun)?;
+                Ok((Verdict::Done, Rule::InOneRun))
+            }
+            Request::Vote { ballot, marks, replaces, owner } => {
+                self.vote(ballot, marks.clone(), replaces, *owner, at)
             }
             Request::Tally { id, cancels } => {
                 is_officer?;
                 let ballot = self.ballots.opened.get_mut(id).ok_or(Rule::BallotsTime)?;
                 require(!ballot.is_open_at(at.held_ms), Rule::BallotsTime)?;
+                require(!ballot.is_withdrawn, Rule::WithdrawnHasNoResult)?;
                 let stands = ballot.is_tallied || *cancels == self.ballots.approvals.cancels;
                 require(stands, Rule::LapsesWithCancel)?;
                 (ballot.is_closed, ballot.is_tallied) = (true, true);
-                let mut shares = vec![0; 2];
-                for (person, &Vote { choice, .. }) in &ballot.votes {
-                    shares[usize::from(choice)] += u128::from(ballot.roll[person].shares);
+                let mut shares = vec![0; choices_under(ballot.rules).into()];
+                for (person, Vote { marks, .. }) in &ballot.votes {
+                    for &mark in marks {
+                        shares[usize::from(mark)] += u128::from(ballot.roll[person].shares);
+                    }
                 }
                 Ok((Verdict::Tallied(shares), Rule::TallyIsExact))
             }
@@ -368,6 +427,7 @@ impl Model {
                 Rule::ListIsPaid
             }
             (_, Some(_)) => Rule::PaysPresentAddress,
+            _ if matches!(act, Act::Credit { .. }) => Rule::ReturnIsCredited,
             (Some(record), _) if *record != self.register.members => Rule::KeepsRecordDate,
             _ if matches!(act, Act::Move { .. }) && seen.revision != now.revision => {
                 Rule::OutlastsOthersChanges
@@ -449,7 +509,19 @@ impl Model {
                 }
                 require(!self.is_half_loaded || !seen.is_old, Rule::HalfLoaded)
             }
-            Act::Open { id, closes_ms } => {
+            Act::Credit { order, numbers } => {
+                is_new(&order.id, self.fund.paid.keys().collect())?;
+                let stage = |&number: &u64| self.fund.cash_outs.get(number).unwrap().stage;
+                require(
+                    numbers.iter().all(|it| stage(it) == CashOutStage::Exported),
+                    Rule::CreditedOnce,
+                )
+            }
+            Act::Withdraw { id } => {
+                let ballot = self.ballots.opened.get(id).ok_or(Rule::BallotsTime)?;
+                require(ballot.is_open_at(at.held_ms), Rule::BallotsTime)
+            }
+            Act::Open { id, closes_ms, .. } => {
                 is_new(id, self.ballots.opened.keys().collect())?;
                 require(closes_ms.is_none_or(|ms| ms > at.now_ms), Rule::BallotsTime)
             }
@@ -479,7 +551,15 @@ impl Model {
                 require(!self.is_half_loaded || !act.uses_members(), Rule::HalfLoaded)?;
                 self.pay(order, &members);
             }
-            Act::Open { id, closes_ms } => {
+            Act::Credit { order, numbers } => {
+                numbers.iter().try_for_each(|&it| self.credit(it, CashOutStage::Returned))?;
+                self.fund.paid.insert(order.id.clone(), order.clone());
+            }
+            Act::Withdraw { id } => {
+                let ballot = self.ballots.opened.get_mut(id).unwrap();
+                (ballot.is_closed, ballot.is_withdrawn) = (true, true);
+            }
+            Act::Open { id, closes_ms, rules } => {
                 require(!self.is_half_loaded || has_record, Rule::HalfLoaded)?;
                 let ballot = Ballot {
                     roll: members,
@@ -487,6 +567,8 @@ impl Model {
                     closes_ms: *closes_ms,
                     is_closed: false,
                     is_tallied: false,
+                    is_withdrawn: false,
+                    rules: *rules,
                     is_miscounted: false,
                 };
                 self.ballots.opened.insert(id.clone(), ballot);
@@ -528,6 +610,15 @@ impl Model {
                 (self.officers, self.term) = (officers.clone(), self.term + 1)
             }
         }
+        Ok(())
+    }
+
+    fn credit(&mut self, number: u64, stage: CashOutStage) -> Result<(), Rule> {
+        require(!self.is_half_loaded, Rule::HalfLoaded)?;
+        let cash_out = &mut self.fund.cash_outs.all[number as usize - 1];
+        cash_out.stage = stage;
+        let to = self.register.address_of(cash_out.person);
+        *self.fund.credits.entry(to).or_default() += cash_out.amount;
         Ok(())
     }
 
@@ -583,13 +674,15 @@ impl Model {
     fn vote(
         &mut self,
         id: &str,
-        choice: u8,
+        marks: Vec<u16>,
         replaces: &Replaces,
         owner: Option<Person>,
         at: Moment,
     ) -> Judged {
         let (key, ballot) = (at.sender, self.ballots.opened.get_mut(id).ok_or(Rule::BallotsTime)?);
         require(ballot.is_open_at(at.held_ms), Rule::BallotsTime)?;
+        let exist = marks.iter().all(|&mark| mark < choices_under(ballot.rules));
+        require(exist && marks.len() <= ballot.rules.seats.into(), Rule::AtMostTheSeats)?;
         let is_retired = self.register.retired.contains_key(&key);
         let refusal = if is_retired { Rule::RetiredCannotVote } else { Rule::OnlyRollVotes };
         let is_still_theirs = !self.register.has_changed_hands(key, owner);
@@ -603,12 +696,12 @@ impl Model {
             Replaces::Before(None) => (last.is_none() || !is_late, at.held_ms),
             &Replaces::Before(Some(ms)) => {
                 let is_later =
-                    |it: &Vote| it.cast_ms < ms || (it.cast_ms, it.choice) == (ms, choice);
+                    |it: &Vote| it.cast_ms < ms || (it.cast_ms, &it.marks) == (ms, &marks);
                 (!is_late && last.is_none_or(is_later), ms)
             }
         };
         require(replaces, Rule::LatestVoteStands)?;
-        ballot.votes.insert(voter, Vote { key: Some(key), nonce: at.nonce, cast_ms, choice });
+        ballot.votes.insert(voter, Vote { key: Some(key), nonce: at.nonce, cast_ms, marks });
         Ok((Verdict::Done, if is_retired { Rule::VoteHeldBeforeMove } else { Rule::VoteCounts }))
     }
 }

@@ -69,11 +69,10 @@ impl Register {
             .any(|it| self.doubted.contains(it))
     }
 
-    /// Doubts each of `rows` whose member gave up its address, if they came back or another gave it up too.
+    /// Doubts each of `rows` whose member gave up its address, if another gave it up too.
     pub(crate) fn doubt_those_overwritten(&mut self, rows: &BTreeMap<Person, Member>) {
         for (person, Member { address, .. }) in rows {
-            let is_back = self.members.get(person).is_some_and(|now| now.address == *address);
-            if self.givers.get(address).is_some_and(|last| last != person || is_back) {
+            if self.givers.get(address).is_some_and(|last| last != person) {
                 self.doubted.insert(*person);
             }
         }

@@ -2,9 +2,12 @@
 //!
 //! Each story leaves out some kinds of step, so that the rest meet each other often.
 
+mod year;
+
 use marrowgate_treasury::{
-    Basis, BatchPlan, Cause, Change, ImportPlan, ListPlan, ListRow, Listed, Member, Officers,
-    Order, Part, Payee, PaymentKind, Quota, RegisterAction, Replaced, Role, ShareTransfer, Terms,
+    BallotRules, Basis, BatchPlan, Cause, Change, ImportPlan, ListPlan, ListRow, Listed, Member,
+    Officers, Order, Part, Payee, PaymentKind, Quota, RegisterAction, Replaced, Role,
+    ShareTransfer, Terms,
 };
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Rules, Units, encode};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -482,7 +485,8 @@ impl Story {
     /// Loads in the block of the last approval, or with the register half loaded for a while.
     fn load(&mut self, officer: Address, plan: &ImportPlan, sheet: &[Member]) -> Checked {
         let mut chunks: Vec<_> = self.world.chain.treasury.chunks(plan).collect();
-        let is_vote = |request: &Request| matches!(request, Request::Vote { .. });
+        let is_vote =
+            |request: &Request| matches!(request, Request::Vote { .. } | Request::CashOut(_));
         // The docs leave open whom a key stands for while its row is on its way.
         let no_vote_waits = !self.world.open.values().any(|open| is_vote(&open.request));
         // The removals must leave a chunk, or they would finish the import.
@@ -531,7 +535,7 @@ impl Story {
         let closes_ms =
             self.chance(0.5).then(|| self.world.next_ms() + slots * SLOT_MS + SLOT_MS / 2);
         let call = self.world.chain.treasury.open_ballot(&id, &yes_or_no(closes_ms));
-        self.propose(Act::Open { id, closes_ms }, call)
+        self.propose(Act::Open { id, closes_ms, rules: BallotRules::PLAIN }, call)
     }
 
     fn vote(&mut self) -> Checked {
@@ -553,7 +557,7 @@ impl Story {
             (self.world.chain.dated_vote(&ballot, choice, cast_ms), Replaces::Before(Some(cast_ms)))
         };
         let owner = self.world.model.register.owner_of(sender);
-        let request = Request::Vote { ballot, choice, replaces, owner };
+        let request = Request::Vote { ballot, marks: vec![choice.into()], replaces, owner };
         if !is_bare && self.chance(0.2) {
             self.in_the_post.push((sender, call, request));
         } else {
@@ -583,7 +587,10 @@ impl Story {
     fn vote_behind_a_tally(&mut self) -> Checked {
         let (id, treasury) = (format!("t{}", self.acts.len()), self.world.chain.treasury);
         let open = treasury.open_ballot(&id, &yes_or_no(None));
-        self.propose(Act::Open { id: id.clone(), closes_ms: None }, open)?;
+        self.propose(
+            Act::Open { id: id.clone(), closes_ms: None, rules: BallotRules::PLAIN },
+            open,
+        )?;
         self.propose(Act::Close { id: id.clone() }, treasury.close_ballot(&id))?;
         let officer = self.officer();
         self.tally(officer, id);

@@ -1,7 +1,7 @@
 //! The words in which calls are put to the model, and in which it answers.
 
-use marrowgate_treasury::{Officers, Order, Part, PaymentKind, Role, ShareTransfer};
-use marrowgate_types::{Address, Hash};
+use marrowgate_treasury::{BallotRules, Officers, Order, Part, PaymentKind, Role, ShareTransfer};
+use marrowgate_types::{Address, Amount, Hash};
 
 use crate::register::Person;
 
@@ -12,6 +12,15 @@ pub(crate) enum Act {
     Open {
         id: String,
         closes_ms: Option<u64>,
+        rules: BallotRules,
+    },
+    Withdraw {
+        id: String,
+    },
+    /// Credits these cash-outs again.
+    Credit {
+        order: Order,
+        numbers: Vec<u64>,
     },
     Close {
         id: String,
@@ -43,8 +52,8 @@ pub(crate) enum Act {
 impl Act {
     pub(crate) fn part(&self) -> Part {
         match self {
-            Self::Pay(_) => Part::Fund,
-            Self::Open { .. } | Self::Close { .. } => Part::Ballots,
+            Self::Pay(_) | Self::Credit { .. } => Part::Fund,
+            Self::Open { .. } | Self::Close { .. } | Self::Withdraw { .. } => Part::Ballots,
             _ => Part::Register,
         }
     }
@@ -53,6 +62,7 @@ impl Act {
         match self {
             Self::Pay(order) => !matches!(order.kind, PaymentKind::Withdrawal { .. }),
             Self::Close { .. } | Self::SetOfficers(_) | Self::Appoint { .. } => false,
+            Self::Withdraw { .. } | Self::Credit { .. } => false,
             _ => true,
         }
     }
@@ -85,9 +95,15 @@ pub(crate) enum Request {
     /// `owner` had the key when a block first held the vote.
     Vote {
         ballot: String,
-        choice: u8,
+        marks: Vec<u16>,
         replaces: Replaces,
         owner: Option<Person>,
+    },
+    CashOut(Amount),
+    CancelCashOut(u64),
+    CloseRun {
+        first: u64,
+        last: u64,
     },
     /// `cancels` is the count when a block first held it.
     Tally {
@@ -109,6 +125,7 @@ impl Request {
     pub(crate) fn part(&self) -> Part {
         match self {
             Self::Approve { act, .. } | Self::Revoke(act) | Self::RevokeAll(act, _) => act.part(),
+            Self::CashOut(_) | Self::CancelCashOut(_) | Self::CloseRun { .. } => Part::Fund,
             Self::Enter(..) => Part::Register,
             Self::Vote { .. } | Self::Tally { .. } => Part::Ballots,
         }
@@ -165,4 +182,12 @@ pub(crate) enum Rule {
     RegisterEqualsSheet,
     MoneyIsExact,
     BoardCanStop,
+    ResultFollowsRules,
+    WithdrawnHasNoResult,
+    AtMostTheSeats,
+    MembersCashOut,
+    CancelledBeforeItsRun,
+    InOneRun,
+    CreditedOnce,
+    ReturnIsCredited,
 }

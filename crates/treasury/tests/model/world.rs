@@ -10,8 +10,8 @@ use std::convert::Infallible;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_treasury::{
-    Decision, ImportPlan, LastVote, Member, Officers, Part, Payment, ProposalId, Row, Standing,
-    StatementLine, Tally, Treasury, Who,
+    BallotDetails, Decision, ImportPlan, LastVote, Member, Officers, Part, Payment, ProposalId,
+    Row, Standing, StatementLine, Tally, Traced, Treasury, Who,
 };
 use marrowgate_treasury_types::MAX_REPLACED;
 use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units, encode};
@@ -266,7 +266,11 @@ impl World {
         }
         let paid: Amount = self.model.fund.credits.values().copied().sum();
         let balance = self.chain.sandbox.balance(self.chain.treasury.fund);
-        self.expect(Rule::MoneyIsExact, balance, WEALTH - paid)
+        self.expect(
+            Rule::MoneyIsExact,
+            balance,
+            WEALTH + self.model.fund.cash_outs.handed_in(None) - paid,
+        )
     }
 
     fn follow(&mut self, mut open: Open, receipt: &Receipt) -> Checked {
@@ -361,7 +365,10 @@ impl World {
             _ if receipt.failure().is_some() => Verdict::Nothing,
             Request::Revoke(_) => Verdict::Nothing,
             Request::RevokeAll(..) => Verdict::Revoked(borsh::from_slice(output).unwrap()),
-            Request::Vote { .. } => Verdict::Done,
+            Request::Vote { .. }
+            | Request::CashOut(_)
+            | Request::CancelCashOut(_)
+            | Request::CloseRun { .. } => Verdict::Done,
             Request::Tally { .. } => {
                 Verdict::Tallied(borsh::from_slice::<Tally>(output).unwrap().shares)
             }
@@ -402,7 +409,7 @@ impl World {
             self.expect(
                 Rule::MoneyIsExact,
                 (who, self.chain.sandbox.balance(who)),
-                (who, own + paid),
+                (who, own + paid - self.model.fund.cash_outs.handed_in(Some(who))),
             )
         })
     }
@@ -437,6 +444,36 @@ impl World {
         }
         let lines: Vec<(Payment, Option<PaidRow>)> = self.chain.view(fund, "statement", input);
         lines.into_iter().map(|(dividend, row)| (dividend, row, false)).collect()
+    }
+
+    /// Compares each ballot's result, and each cash-out.
+    pub(crate) fn check_records(&self) -> Checked {
+        let Treasury { fund, ballots, .. } = self.chain.treasury;
+        for (id, ballot) in self.model.ballots.opened.iter().filter(|it| !it.1.is_miscounted) {
+            let BallotDetails { withdrawn, result, .. } = self.chain.view(ballots, "details", id);
+            let found = result.map(|it| {
+                (
+                    [it.turnout.members, it.abstained.members],
+                    [it.chosen, it.tied].map(BTreeSet::from_iter),
+                )
+            });
+            let right = (id, ballot.is_withdrawn, ballot.result());
+            self.expect(Rule::ResultFollowsRules, (id, withdrawn, found), right)?;
+        }
+        let (found, register): (Vec<Traced>, _) =
+            (self.chain.view(fund, "cash_outs", Some(0u64)), &self.model.register);
+        self.expect(Rule::MembersCashOut, found.len(), self.model.fund.cash_outs.all.len())?;
+        for ((found, id), right) in found.into_iter().zip(&self.model.fund.cash_outs.all) {
+            // A leaver may have no id, but never that of a member.
+            let holder = id.and_then(|id| register.with_id(&id));
+            let member = Some(right.person).filter(|it| register.members.contains_key(it));
+            self.expect(
+                Rule::CreditedOnce,
+                (found.amount, found.stage, holder),
+                (right.amount, right.stage, member),
+            )?;
+        }
+        Ok(())
     }
 
     /// Compares what the views say of the members, and of each who has left.
@@ -480,7 +517,9 @@ impl World {
                     Who::Address(key) => register.voters(key).collect(),
                 };
                 let may_be_unknown = |&it: &Person| self.may_be_unknown(it, ballot.roll.get(&it));
-                if voters.iter().chain([&person]).any(may_be_unknown)
+                // A key votes for the first who has a row, so nobody after a sure one matters.
+                let is_sure = |it: &&Person| ballot.roll.contains_key(it) && !may_be_unknown(it);
+                if voters.iter().chain([&person]).take_while(|it| !is_sure(it)).any(may_be_unknown)
                     && self.chain.view(treasury.ballots, "standing_is_unknown", (id, &who))
                 {
                     continue;
@@ -490,7 +529,13 @@ impl World {
                     self.chain.view(treasury.ballots, "standing", (id, &who));
                 let found = standing.map(|it| (it.member, known(it.choice)));
                 let right = voters.iter().find_map(|voter| {
-                    let choice = known(ballot.votes.get(voter).map(|it| it.choice));
+                    let choice = known(
+                        ballot
+                            .votes
+                            .get(voter)
+                            .filter(|it| it.marks.len() == 1)
+                            .map(|it| it.marks[0] as u8),
+                    );
                     Some((ballot.roll.get(voter)?.clone(), choice))
                 });
                 self.expect(Rule::VotesFollowPeople, (id, &who, found), (id, &who, right))?;

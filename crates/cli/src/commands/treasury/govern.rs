@@ -17,6 +17,7 @@ use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
 use super::pay::Asked;
 use super::review::{self, Consent, ROWS_SHOWN};
+use super::slips;
 use super::{
     amend, ballot, ballot_words, cash_out, changes, motions, pay, rescue, rows, sheet, staff,
 };
@@ -92,6 +93,9 @@ impl Subject {
             Self::Payment(order) => {
                 if let Some(title) = reader.title(order).await? {
                     notes.add("title", title);
+                }
+                if let Some(warning) = slips::warning(books, order).await? {
+                    notes.add("warning", warning);
                 }
                 if let PaymentKind::Returns { hash, .. } = order.kind {
                     cash_out::describe(books, &reader.returns(hash).await?, notes);

@@ -12,6 +12,7 @@ use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::sheet::{sender, with_progress};
+use super::slips;
 use crate::Global;
 use crate::progress::Progress;
 use crate::send::parse_coins;
@@ -171,6 +172,9 @@ async fn report_dry_run(books: &Books, order: &Order, global: &Global) -> anyhow
     let mut notes = Notes::default();
     notes.add("order", pay::summarise(order, decimals));
     notes.add_money("paid", ahead.cost(order), decimals);
+    if let Some(warning) = slips::warning(books, order).await? {
+        notes.add("warning", warning);
+    }
     let obstacle = match ahead.like(order) {
         Some((other, call)) => Some(pay::taken_by(books, other, *call)),
         None if books.reader.payment(&order.id).await?.is_some() => {

@@ -26,6 +26,7 @@ mod review;
 mod rows;
 mod sheet;
 mod sheet_file;
+mod slips;
 mod staff;
 mod stream;
 mod table_file;

@@ -10,8 +10,8 @@ use marrowgate_types::{Address, Amount, Call, Hash, Params, TxId};
 use super::books::Books;
 use super::desk::SendArgs;
 use super::notes::Notes;
-use super::rows;
 use super::trial::DryRun;
+use super::{rows, slips};
 use crate::Global;
 use crate::send::{parse_coins, parse_title};
 
@@ -221,6 +221,11 @@ pub(super) async fn approval(
         && let Some(what) = strands(&books.client, to).await?
     {
         bail!("nothing was sent: {to} is {what}, and money that is paid to it is stranded");
+    }
+    let is_empty = slips::pays_nobody(books, order).await?;
+    ensure!(!is_empty, "nothing was sent: with this rounding and minimum, no member gets anything");
+    if let Some(warning) = slips::warning(books, order).await? {
+        eprintln!("warning: {warning}");
     }
     let (reader, treasury) = (&books.reader, books.reader.treasury());
     let basis = reader.basis(treasury.fund).await?;

@@ -169,3 +169,32 @@ fn a_dividend_with_terms_and_a_ballot_keep_their_record_date_through_an_import()
     let shown = office.run("ann", &format!("treasury statement {treasury} m00003"));
     assert_eq!(shown["ballots"][0]["weight"], "4");
 }
+
+#[test]
+fn a_treasurers_likely_slips_are_named() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let treasury = office.create(&members(3));
+    let dividend = format!("treasury dividend {treasury} 6 --id d --minimum");
+    office.refuses("ann", &format!("{dividend} 3.01"), "no member gets anything");
+    assert_eq!(office.run("ann", &format!("{dividend} 3"))["paid"], "3000000");
+    office.write("day.csv", "member,shares\nNaN,3\n");
+    office.refuses("ann", &format!("treasury import {treasury} day.csv --changes"), "missing id");
+
+    office.share_with_bob(treasury);
+    let pay = |id: &str| format!("treasury pay {treasury} list.csv --rows 1 --total 4.2 --id {id}");
+    std::fs::write(office.dir().join("list.csv"), b"member;amount;note\nm00001;4,20;R\xfcck\n")
+        .unwrap();
+    office.refuses("ann", &pay("a"), "the note is not in UTF-8: save the file as");
+    office.write("list.csv", "member,amount,withheld\nm00001,4.20, $-   \n");
+    office.run("ann", &pay("a"));
+    office.write("list.csv", "member,amount\nm00002,4.20\n");
+    office.both_run(&pay("a"));
+    assert_eq!(
+        office.run("ann", &format!("treasury proposals {treasury}"))["proposals"],
+        json!([])
+    );
+    let unpaid = office.run("ann", &format!("treasury show {treasury}"))["unpaid_lists"].take();
+    assert_eq!(unpaid, json!([{ "id": "a", "uploaded": 1, "rows": 1 }]));
+    assert!(office.text(&pay("b")).1.contains("pays AGAIN"));
+    assert!(office.text(&format!("treasury proposals {treasury}")).0.contains("pays AGAIN"));
+}
