@@ -260,5 +260,6 @@ fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
     let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
     let dividends = audit["dividends"].as_array().unwrap().iter();
     let dividends = dividends.map(|it| (it["amount"].clone(), it["each_paid_once"].clone()));
-    assert!(dividends.eq(DIVIDENDS.map(|it| (json!(it.to_string()), json!(true)))), "{audit}");
+    let with_the_list = DIVIDENDS.into_iter().chain([2 * COIN]);
+    assert!(dividends.eq(with_the_list.map(|it| (json!(it.to_string()), json!(true)))), "{audit}");
 }

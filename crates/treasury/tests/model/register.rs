@@ -31,6 +31,8 @@ pub(crate) struct Register {
     pub(crate) is_first_release: bool,
     /// Those of whom that release recorded too little to be sure of their past.
     pub(crate) doubted: BTreeSet<Person>,
+    /// Each retired address that was brought back, which erases the record of who had left it.
+    brought_back: BTreeSet<Address>,
     /// Every id that each has had.
     ids: BTreeSet<(Person, String)>,
 }
@@ -69,10 +71,12 @@ impl Register {
             .any(|it| self.doubted.contains(it))
     }
 
-    /// Doubts each of `rows` whose member gave up its address, if another gave it up too.
+    /// Doubts each of `rows` whose member gave up its address, if the record of that is gone.
     pub(crate) fn doubt_those_overwritten(&mut self, rows: &BTreeMap<Person, Member>) {
         for (person, Member { address, .. }) in rows {
-            if self.givers.get(address).is_some_and(|last| last != person) {
+            if self.givers.get(address).is_some_and(|last| last != person)
+                || self.brought_back.contains(address)
+            {
                 self.doubted.insert(*person);
             }
         }
@@ -121,7 +125,7 @@ impl Register {
         let person = self.with_id(id).unwrap();
         let from = self.members[&person].address;
         if from != to {
-            self.retired.remove(&to);
+            self.brought_back.extend(self.retired.remove(&to).map(|_| to));
             self.retired.insert(from, Retired::ByMove);
             self.givers.insert(from, person);
             self.seat(person, Member { address: to, ..self.members[&person].clone() });
@@ -184,7 +188,7 @@ impl Register {
             let returning = returning.or(self.holder_of(row.address).filter(had_both));
             let person = known.get(&row.id).copied().or(returning).unwrap_or(self.people);
             self.people = self.people.max(person + 1);
-            self.retired.remove(&row.address);
+            self.brought_back.extend(self.retired.remove(&row.address).map(|_| row.address));
             self.seat(person, row.clone());
         }
     }

@@ -328,3 +328,20 @@ fn a_reused_id_does_not_gain_its_earlier_holders_row_by_a_later_swap_of_addresse
     assert_is_unknown(&mut chain, OLD);
     assert_needs_a_link(&mut chain, "7", NEW);
 }
+
+#[test]
+fn a_move_back_under_the_second_release_erases_which_release_made_the_first_move() {
+    let records = [Rules::FIRST, Rules::SECOND].map(|first_move| {
+        let mut chain = paid_and_voted();
+        chain.sandbox.go_on_under(first_move);
+        chain.amend(&[moving("007", NEW)]);
+        chain.sandbox.go_on_under(Rules::SECOND);
+        chain.amend(&[Change::MoveBack { id: "007".into(), from: NEW, address: OLD }]);
+        chain.sandbox.upgrade();
+        chain.sandbox.block();
+        let record = chain.register();
+        assert_needs_a_link(&mut chain, "007", OLD);
+        (record.members, record.former)
+    });
+    assert_eq!(records[0], records[1]);
+}

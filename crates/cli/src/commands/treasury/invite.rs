@@ -2,13 +2,15 @@
 //!
 //! The batch's key exists only in this process. The board approves it first, and the links are then
 //! signed and printed a page of the register at a time, so any number fit in memory.
+//!
+//! A batch covers no member who gets no link, since its expiry lets the board empty their account.
 
 use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use marrowgate_client::Invitation;
-use marrowgate_treasury::{Member, Who, account_number, escape_cell};
+use marrowgate_treasury::{Member, NewAccounts, Who, account_number, escape_cell};
 use marrowgate_types::{Address, ChainId, MAX_ORDER_MEMBERS, Order, SecretKey};
 use rayon::prelude::*;
 use serde_json::json;
@@ -51,7 +53,8 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
     let (named, claimed, ranges) = match args.members.is_empty() {
         true => {
             let last = reader.next_account().await? - 1;
-            (None, client.claimed(board.register).await?, vec![(1, last)])
+            let ranges = all_but(NewAccounts::read(reader).await?.proposed_numbers(), last);
+            (None, client.claimed(board.register).await?, ranges)
         }
         false => {
             let named = named_members(&board, &args.members).await?;
@@ -60,6 +63,13 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
             (Some(named), Vec::new(), ranges)
         }
     };
+    ensure!(
+        ranges.len() <= MAX_ORDER_MEMBERS,
+        "nothing was sent, because a batch holds only {MAX_ORDER_MEMBERS} scattered accounts: name fewer at \
+         a time, or none to invite all who have no key"
+    );
+    let is_covered =
+        |number: &u32| ranges.iter().any(|&(first, last)| (first..=last).contains(number));
     let last = ranges.last().map_or(0, |&(_, last)| last);
     let in_ms = |it: Duration| u64::try_from(it.as_millis()).ok().filter(|&ms| ms < 1 << 48);
     let (expires, delay_ms) =
@@ -68,8 +78,12 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
     let mut notes = Notes::default();
     let has_anyone = claimed.len() < last as usize;
     if has_anyone {
-        let order =
-            Order::Invite { inviter: inviter.address(), members: ranges, expires, delay_ms };
+        let order = Order::Invite {
+            inviter: inviter.address(),
+            members: ranges.clone(),
+            expires,
+            delay_ms,
+        };
         notes = board.propose(order).await?;
         notes
             .add("batch", inviter.address().to_string())
@@ -90,7 +104,7 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
                 // The node reads the next page while this one is signed.
                 reading = next.map(read);
                 page.retain(|(number, _)| {
-                    *number <= last && claimed.binary_search(number).is_err()
+                    is_covered(number) && claimed.binary_search(number).is_err()
                 });
                 links.write(&Vec::from_iter(page.into_iter().map(|(_, member)| member)))?;
                 progress.count("accounts", next.unwrap_or(last).into(), last.into());
@@ -126,13 +140,18 @@ async fn named_members(board: &Board<'_>, ids: &[String]) -> anyhow::Result<Vec<
     Ok(members)
 }
 
-/// Ranges that hold the numbers: exactly, unless that takes more than an order may list.
+/// Ranges that hold exactly these numbers.
 fn ranges_of(numbers: impl Iterator<Item = u32>) -> Vec<(u32, u32)> {
     let mut numbers = Vec::from_iter(numbers);
     numbers.sort_unstable();
     let ends = |run: &[u32]| (run[0], run[run.len() - 1]);
-    let runs = Vec::from_iter(numbers.chunk_by(|one, next| next - one == 1).map(ends));
-    if runs.len() <= MAX_ORDER_MEMBERS { runs } else { vec![ends(&numbers)] }
+    numbers.chunk_by(|one, next| next - one == 1).map(ends).collect()
+}
+
+/// Ranges that hold the numbers from 1 to `last`, but for those that are `left_out`.
+fn all_but(left_out: impl Iterator<Item = u32>, last: u32) -> Vec<(u32, u32)> {
+    let gaps = ranges_of(left_out.filter(|&it| 0 < it && it <= last).chain([0, last + 1]));
+    gaps.windows(2).map(|pair| (pair[0].1 + 1, pair[1].0 - 1)).collect()
 }
 
 /// The links on standard output: CSV, or one JSON object that ends with their list.

@@ -367,3 +367,42 @@ fn a_key_with_a_passphrase_signs_only_with_it() {
     assert!(run(&pay, "four calm otters").status.success());
     assert_eq!(office.balance(office.address("member")), Amount(COIN));
 }
+
+#[test]
+fn no_batch_of_links_covers_a_member_who_got_none() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let sheet = String::from_iter((0..2_000).map(|at| format!("m{at},1\n")));
+    office.write("all.csv", &format!("member,shares\n{sheet}"));
+    let created = office.run("ann", "treasury create all.csv --members 2000 --total-shares 2000");
+    let [treasury, register]: [Address; 2] =
+        ["treasury", "register"].map(|it| created[it].as_str().unwrap().parse().unwrap());
+    let invite = format!("treasury invite {treasury} --url https://coop.example");
+    let half = String::from_iter((0..1_000).map(|at| format!(" m{at}")));
+    office.refuses("ann", &format!("{invite}{half}"), "scattered accounts");
+
+    // Two joiners wait for the accounts 2001 and 2002, and the second is revoked.
+    office.share_with_bob(treasury);
+    let [late, never, early] = ["late", "never", "early"].map(|id| {
+        office.write(id, &format!("member,shares\n{id},1\n"));
+        format!("treasury import {treasury} {id} --changes")
+    });
+    office.run("ann", &late);
+    let revoked = office.run("ann", &never)["proposal"].take();
+    office.both_run(&early);
+    office.run("ann", &format!("treasury revoke {treasury} {}", revoked.as_str().unwrap()));
+    let batch = office.run("ann", &invite)["proposal"].take();
+    office.run("bob", &format!("treasury approve {treasury} {}", batch.as_str().unwrap()));
+    office.run("bob", &late);
+    office.write("all.csv", &format!("member,shares\n{sheet}late,1\nearly,1\nother,1\n"));
+    office.both_run(&format!(
+        "treasury import {treasury} all.csv --members 2003 --total-shares 2003"
+    ));
+
+    let batch = block_on(office.network.client(0).invitations(register)).unwrap().remove(0);
+    let covered = ["m7", "early", "late", "other"].map(|id| {
+        let address =
+            office.run("ann", &format!("treasury statement {treasury} {id}"))["address"].take();
+        batch.covers(address.as_str().unwrap().parse::<Address>().unwrap().as_member().unwrap().1)
+    });
+    assert_eq!(covered, [true, true, false, false]);
+}
