@@ -8,16 +8,12 @@ use marrowgate_types::{Address, Amount, Continuation, Fuel, Timestamp};
 
 use crate::engine::ledger::Ledger;
 use crate::engine::procedures::Procedures;
+use crate::engine::scheduler::freezing::Freezing;
 use crate::runtime::effort::Effort;
 use crate::runtime::modules::HeldCode;
 use crate::world::World;
 use crate::world::facts::Halt;
 use crate::{Outcome, Result};
-
-/// A first run can write to every page of its memory, and pays nothing for their hashing. This is
-/// 64 MiB, or 32 pages for each of 500 computations that start together. With large memory, they
-/// have only what the steps leave of the block's pages.
-const NEW_FROZEN_PAGES: usize = 16_384;
 
 /// Up to rules 3, if fewer calls than this were released ahead of the slot, the rest followed the new
 /// transactions, as far as effort lasted.
@@ -51,8 +47,7 @@ pub(crate) struct Block {
     /// The places that calls may still take. One that a cancel frees is free from the next block
     /// on, which bounds the freezing in a block.
     pub(crate) free_places: u64,
-    /// The memory pages that new computations may still freeze. Then no more places are given.
-    pub(crate) pages_to_freeze: usize,
+    pub(crate) freezing: Freezing,
     /// What calls may still take of the pool of memory. It is freed as places are.
     pub(crate) free_pool_bytes: u64,
     pub(crate) effort: Effort,
@@ -81,12 +76,12 @@ impl Block {
         let params = &charter.params;
         (world.height, world.time) =
             (world.height.next(), world.epochs.current().slots.next_start(world.time));
-        let block_pages = world.rulebook.large_memory.as_ref().map(|it| it.block_pages(params));
         Ok(Self {
             ledger: ledger.clone(),
             procedures,
             parent_time,
             effort: Effort::new(&world, 0),
+            freezing: Freezing::new(&world)?,
             world,
             outcome: Outcome::default(),
             continuations: Vec::new(),
@@ -94,8 +89,6 @@ impl Block {
             fees: Amount::ZERO,
             first_step: (procedures.first_run)(params).to_fuel(),
             free_places: 0,
-            pages_to_freeze: block_pages
-                .map_or(NEW_FROZEN_PAGES, |it| NEW_FROZEN_PAGES.min(it as _)),
             free_pool_bytes: 0,
             lines_had: 0,
             ahead_on_bytes: 0,

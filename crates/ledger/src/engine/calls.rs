@@ -141,9 +141,8 @@ impl Block {
     pub(crate) fn make_live(&mut self, call: &Prepaid, execution: Execution) -> Result<()> {
         let progress =
             Progress { started: Some(self.world.height), steps: 0, fuel: execution.fuel_used() };
-        self.pages_to_freeze = self.pages_to_freeze.saturating_sub(execution.dirty_pages());
-        self.free_places =
-            if self.pages_to_freeze == 0 { 0 } else { self.free_places.saturating_sub(1) };
+        let has_pages = self.freezing.count_start(execution.dirty_pages());
+        self.free_places = if has_pages { self.free_places.saturating_sub(1) } else { 0 };
         let pooled_bytes = call.pooled_bytes(&self.world.charter.params);
         self.free_pool_bytes = self.free_pool_bytes.saturating_sub(pooled_bytes);
         let group = self.world.schedule.join();

@@ -21,9 +21,6 @@ use crate::{Entry, Result};
 /// less is on offer.
 const SLICE: Units = Units(2_000);
 
-/// Steps leave this many of the block's pages, so that a few dozen small computations can start.
-const PAGES_KEPT_FOR_STARTS: usize = 256;
-
 /// What came of running a computation.
 pub(crate) struct Stepped {
     /// The new frozen hash, unless it ended.
@@ -123,9 +120,7 @@ impl Block {
         let taken = paid.max(page_fuel.times(execution.touched_pages()).min(offer));
         if large.is_some() && ending.is_none() {
             live.call.needs.unpaid += taken - paid;
-            let kept = self.pages_to_freeze.min(PAGES_KEPT_FOR_STARTS);
-            self.pages_to_freeze =
-                self.pages_to_freeze.saturating_sub(execution.dirty_pages()).max(kept);
+            self.freezing.count_step(execution.dirty_pages());
         }
         Ok(Stepped {
             after: self.commit_step(live, progress, execution, ending)?,

@@ -1,6 +1,6 @@
 //! What work counts as in a block's effort. The `worst` example holds the figures against a clock.
 
-use marrowgate_types::Params;
+use marrowgate_types::{Params, Units};
 
 /// The nanoseconds that each kind of work counts as. They are part of the rules: changing one
 /// changes the block in which a call runs.
@@ -56,6 +56,11 @@ impl Scale {
 
     pub(crate) fn of(params: &Params) -> Self {
         Self(params.ordinary_units.0.max(Self::USUAL_UNITS))
+    }
+
+    /// The part of a block's weight that a chain without scale has no room for.
+    pub(crate) fn excess(weight: Units) -> u64 {
+        weight.0.saturating_sub(Self::USUAL_UNITS)
     }
 
     pub(crate) fn up(self, effort: u64) -> u64 {

@@ -166,9 +166,11 @@ impl Effort {
         )
     }
 
-    pub(crate) fn spend_on_handling(&mut self, transactions: &[&Transaction]) {
+    /// Counts the handling of a block's transactions, and gives its units.
+    pub(crate) fn spend_on_handling(&mut self, transactions: &[&Transaction]) -> Units {
         let units: Units = transactions.iter().map(|it| it.handling()).sum();
         self.spend(self.rates.handling * units.0);
+        units
     }
 
     /// A frozen call holds on to the storage that it reads.

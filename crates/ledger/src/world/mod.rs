@@ -6,6 +6,7 @@ pub(crate) mod accounts;
 pub(crate) mod changes;
 pub(crate) mod charter;
 pub(crate) mod contracts;
+pub(crate) mod debts;
 pub(crate) mod facts;
 pub(crate) mod guardians;
 pub(crate) mod keyrings;

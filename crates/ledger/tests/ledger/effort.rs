@@ -239,6 +239,20 @@ fn at_scale_new_calls_have_what_the_rest_of_the_block_leaves() {
 }
 
 #[test]
+fn at_scale_a_line_gives_way_for_one_block_after_a_heavy_one() {
+    let ordinary_units = Units(24_000_000);
+    let mut chain = Sandbox::with_params(Params { ordinary_units, ..Params::default() });
+    let call = burning(puppets(&mut chain, 1, 0)[0]);
+    let released_after = |calls| {
+        let mut chain = chain.clone();
+        send_many(&mut chain, calls, &call);
+        chain.block();
+        [(); 2].map(|()| (9 * calls_run(&mut chain).1 + MOST_IN_ALL / 2) / MOST_IN_ALL)
+    };
+    assert_eq!([30_000, 120_000].map(released_after), [[6, 6], [2, 6]]);
+}
+
+#[test]
 fn in_a_short_slot_a_ready_line_leaves_a_tipped_step_time_beyond_loading_its_module() {
     let mut chain = Sandbox::with_params(Params { block_time_ms: 100, ..Params::default() });
     let busy = puppets(&mut chain, 1, 0)[0];

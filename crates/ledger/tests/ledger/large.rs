@@ -147,29 +147,47 @@ fn a_call_that_touches_pages_cannot_outbid_others_with_units_that_it_never_pays_
     assert!(blocks < 30 && status(&chain, hog) == &Status::Running, "{blocks} blocks");
 }
 
-/// The most bytes that one of `blocks` makes, while 492 calls of 2 MiB and 8 of 128 MiB start and run.
-fn most_saved(bytes: u32, blocks: usize) -> u64 {
-    let mut chain = Sandbox::new();
-    for (at, contract) in sprawlers(&mut chain, 500).into_iter().enumerate() {
+/// Sends 8 calls of 128 MiB and 492 of 2 MiB, which write `bytes` to each page for ever.
+fn send_crowd(chain: &mut Sandbox, contracts: &[Address], bytes: u32) {
+    for (at, &contract) in contracts.iter().enumerate() {
         match at < 8 {
-            true => send_large(&mut chain, sprawl(contract, 16, ENDLESS, bytes), 128),
-            false => send(&mut chain, bob(), sprawl(contract, 2, ENDLESS, bytes)),
+            true => send_large(chain, sprawl(contract, 16, ENDLESS, bytes), 128),
+            false => send(chain, bob(), sprawl(contract, 2, ENDLESS, bytes)),
         };
     }
-    let made = (0..blocks).map(|_| {
-        let parent = chain.state().clone();
-        let before = parent.ledger().store().dirty_bytes();
-        chain.block();
-        parent.ledger().store().dirty_bytes().saturating_sub(before)
-    });
-    made.max().unwrap()
+}
+
+/// Makes a block, and gives the bytes that it adds.
+fn saved(chain: &mut Sandbox) -> u64 {
+    let parent = chain.state().clone();
+    let before = parent.ledger().store().dirty_bytes();
+    chain.block();
+    parent.ledger().store().dirty_bytes().saturating_sub(before)
 }
 
 #[test]
-fn no_way_of_touching_pages_makes_a_block_save_more_than_24_mb() {
+fn once_every_place_has_been_filled_no_way_of_touching_pages_saves_over_24_mb_in_a_block() {
     for bytes in [0, 320] {
-        let most = most_saved(bytes, 40);
-        println!("{most} bytes with writes of {bytes}");
-        assert!((12_000_000..24_000_000).contains(&most), "{most} bytes with writes of {bytes}");
+        let mut chain = Sandbox::new();
+        let contracts = sprawlers(&mut chain, 500);
+        let assert_bounded = |chain: &mut Sandbox, blocks| {
+            let most = (0..blocks).map(|_| saved(chain)).max().unwrap();
+            assert!((12_000_000..24_000_000).contains(&most), "{most} with writes of {bytes}");
+        };
+        send_crowd(&mut chain, &contracts, bytes);
+        while chain.state().computations().unwrap().len() < contracts.len() {
+            assert!(saved(&mut chain) < 96_000_000);
+        }
+        assert_bounded(&mut chain.clone(), 25);
+
+        // Only the calls that touch each page once have used up the loan.
+        if bytes == 0 {
+            for live in chain.state().computations().unwrap() {
+                chain.send(live.sender, Action::Cancel { nonce: live.nonce });
+            }
+            send_crowd(&mut chain, &contracts, bytes);
+            (0..5).for_each(|_| _ = chain.block());
+            assert_bounded(&mut chain, 20);
+        }
     }
 }

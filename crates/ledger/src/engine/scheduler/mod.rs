@@ -2,6 +2,7 @@
 //! calls leave their lines.
 
 pub(crate) mod estimates;
+pub(crate) mod freezing;
 pub(crate) mod places;
 pub(crate) mod queues;
 pub(crate) mod release;

@@ -4,6 +4,9 @@
 //! and then the steps and the lines, in *helpings*. Every block has one helping, and then the
 //! extensions that its leader had time for. New transactions have what folding and the first helping
 //! leave. Nothing else runs between a proposal and its votes, but for a few calls that a cancel frees.
+//!
+//! At scale, new transactions alone can take over half a slot. What runs ahead of the next slot
+//! begins only after them, so it gives way by as much.
 
 use marrowgate_types::{Params, Transaction, Units};
 
@@ -13,6 +16,7 @@ use crate::engine::block::Block;
 use crate::rules::Scale;
 use crate::runtime::effort::Effort;
 use crate::world::World;
+use crate::world::debts::Debts;
 
 /// A chain with few `ordinary_units` has less effort than its slot: 2 s for the default's.
 const PER_ORDINARY_UNIT: u64 = 400;
@@ -28,7 +32,9 @@ const FREED_AT_ONCE: u64 = 64;
 pub(crate) struct Shares {
     /// The whole block's: nine tenths of the slot.
     block: u64,
-    /// Folding: a sixteenth of the slot, and up to three tenths at scale.
+    /// Folding: a sixteenth of the slot.
+    least_folding: u64,
+    /// The same, and up to three tenths at scale.
     folding: u64,
     /// The steps: four tenths, and down to two at scale, where extensions give them more. Half of that
     /// if calls are ready.
@@ -58,9 +64,11 @@ pub(crate) fn tenth(world: &World) -> u64 {
 impl Shares {
     pub(crate) fn of(world: &World) -> Self {
         let (tenth, scale) = (tenth(world), Scale::of(&world.charter.params));
+        let least_folding = 10 * tenth / 16;
         Self {
             block: 9 * tenth,
-            folding: scale.up(10 * tenth / 16).min(3 * tenth),
+            least_folding,
+            folding: scale.up(least_folding).min(3 * tenth),
             steps: scale.down(4 * tenth).max(2 * tenth),
             helping: 6 * tenth,
             extension: 2 * tenth,
@@ -117,8 +125,13 @@ pub(crate) fn helping(
 
 pub(crate) fn ahead(block: &mut Block) -> Result<()> {
     let shares = Shares::of(&block.world);
-    fold(block, shares.folding)?;
-    helping(block, shares.helping, shares.steps, |it| it.run_continuations(true))?;
+    // The lines give way first, and then folding. Both keep a part, so that neither ever stops.
+    let (debt, of_lines) = (block.world.facts.debts()?.effort, shares.helping - shares.steps);
+    let folding = shares.folding.saturating_sub(debt.saturating_sub(of_lines));
+    fold(block, folding.max(shares.least_folding))?;
+    let at_scale = block.effort.spent().min(shares.folding).saturating_sub(shares.least_folding);
+    let size = shares.helping - of_lines.min(debt + at_scale);
+    helping(block, size, shares.steps, |it| it.run_continuations(true))?;
     block.effort = Effort::new(&block.world, block.effort.spent());
     Ok(())
 }
@@ -142,12 +155,14 @@ pub(crate) fn extend(block: &mut Block) -> Result<()> {
 pub(crate) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
     let (shares, ahead) = (Shares::of(&block.world), block.effort.spent());
     let share = shares.new.min(shares.block.saturating_sub(ahead));
-    block.effort.spend_on_handling(transactions);
+    let weight = block.effort.spend_on_handling(transactions);
     block.effort.offer(share.saturating_sub(block.effort.spent() - ahead).max(shares.new_calls));
     block.apply_all(transactions)?;
     if block.has_cancelled_a_lock {
         block.effort.offer(block.effort.left().min(shares.new_calls));
         release(block, FREED_AT_ONCE)?;
     }
-    Ok(())
+    let World { rulebook, charter, facts, .. } = &mut block.world;
+    let effort = rulebook.rates.handling * Scale::excess(weight.min(charter.params.ordinary_units));
+    facts.set_debts(Debts { pages: block.freezing.debt(), effort })
 }
