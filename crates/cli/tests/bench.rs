@@ -53,6 +53,16 @@ fn every_promise_holds_through_each_kind_of_fault() {
 }
 
 #[test]
+fn a_small_copy_of_the_large_day_pays_its_list_and_replaces_a_producer() {
+    let (report, story) = run("bench tests/large-day.toml");
+    assert_eq!((&report["violations"], &report["balances_checked"]), (&0.into(), &5_000.into()));
+    assert_eq!(report["list"]["rows"], 2_400);
+    assert_eq!(report["waiting"]["longest_line"], 1_000);
+    assert!(report["reads_checked"].as_u64().unwrap() > 1_000, "{report}");
+    assert!(story.contains("Node 5 votes") && story.contains("Node 2 is no longer"), "{story}");
+}
+
+#[test]
 fn a_payout_can_wait_until_the_heaps_beside_it_are_full() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = "seed = 1\nnetwork = { producers = 1, block_time = '100ms' }\n\

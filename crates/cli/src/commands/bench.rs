@@ -47,6 +47,9 @@ pub(crate) struct Args {
     /// Only load the accounts, for one later run with the same --dir. Copy the folder for more runs
     #[arg(long, requires = "dir")]
     prepare: bool,
+    /// With --api, the folder that `devnet --hosts` wrote. Replacing a producer needs its keys
+    #[arg(long, value_name = "DIR")]
+    homes: Option<PathBuf>,
 }
 
 fn parse_part(text: &str) -> Result<(u32, u32), &'static str> {
@@ -78,7 +81,11 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     let nodes = |urls: &String| {
         let urls = urls.split(',').map(str::to_owned).collect();
-        anyhow::Ok(Target::Nodes { urls, key: global.secret_key()?.into() })
+        anyhow::Ok(Target::Nodes {
+            urls,
+            key: global.secret_key()?.into(),
+            homes: args.homes.as_deref(),
+        })
     };
     let nodes = given_nodes.map(nodes).transpose()?;
     if let Some(dir) = args.dir.as_deref().filter(|_| args.prepare) {

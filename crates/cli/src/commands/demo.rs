@@ -66,6 +66,8 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         waiting: None,
         faults: vec![kill],
         loss: None,
+        list: None,
+        replacement: None,
     };
     bench::conclude(&bench::on_devnet(scenario, None).await?, global)
 }

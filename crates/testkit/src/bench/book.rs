@@ -1,7 +1,7 @@
 //! The bench's own arithmetic: what every account must hold after the final blocks seen so far.
 //!
 //! A block is entered under the record's lock, inside everybody's wait. So nothing here takes time
-//! in proportion to the accounts: a dividend is kept as it is, and added when a balance is asked for.
+//! in proportion to the accounts: a payout is kept as it is, and added when a balance is asked for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ const SENDER_FUNDS: Amount = Amount(1_000_000_000_000);
 /// What each member has had from the grant of `paid_before`.
 pub(super) const EARLIER_GRANT: Amount = Amount(1);
 
-/// What a dividend gives each account, in base units.
+/// What a payout gives each account, in base units.
 pub(super) type Pays = Arc<Vec<u64>>;
 
 pub(super) struct Book {
@@ -35,7 +35,7 @@ pub(super) struct Book {
     claimed: VecDeque<Account>,
     /// The fees that their sponsor has paid.
     pub(super) sponsored: Amount,
-    dividend: Option<(Height, Pays)>,
+    payouts: Vec<(Height, Pays)>,
     /// The block that is being entered.
     height: Height,
     watched: Vec<Account>,
@@ -64,7 +64,7 @@ impl Book {
             has_voted: vec![false; shape.signers as usize],
             claimed: VecDeque::new(),
             sponsored: Amount::ZERO,
-            dividend: None,
+            payouts: Vec::new(),
             height: Height::ZERO,
             watched: watched(shape.accounts),
             history: BTreeMap::new(),
@@ -89,9 +89,9 @@ impl Book {
         self.add(account, -amount.0.cast_signed());
     }
 
-    /// Credits every account. A run has one dividend.
+    /// Credits every account.
     pub(super) fn pay(&mut self, pays: Pays) {
-        assert!(self.dividend.replace((self.height, pays)).is_none());
+        self.payouts.push((self.height, pays));
     }
 
     pub(super) fn move_tokens(&mut self, from: Account, to: Account, amount: u32) {
@@ -125,10 +125,10 @@ impl Book {
 
     fn unchanged_balance(&self, height: Height, account: Account) -> i128 {
         let granted = if self.shape.paid_before { EARLIER_GRANT } else { Amount::ZERO };
-        let dividend = self.dividend.as_ref().filter(|(landed, _)| *landed <= height);
+        let landed = self.payouts.iter().filter(|(landed, _)| *landed <= height);
         (funds(&self.shape, account) + granted).0.cast_signed()
             + self.coins[account as usize]
-            + dividend.map_or(0, |(_, pays)| i128::from(pays[account as usize]))
+            + landed.map(|(_, pays)| i128::from(pays[account as usize])).sum::<i128>()
     }
 
     /// The balance at a height that has been entered. It is known if the account is [`watched`], or

@@ -39,16 +39,22 @@ pub(super) fn save_disks(devnet: &Devnet, faults: &[Fault]) -> Result<(), Devnet
     rolled_back.flat_map(|fault| &fault.nodes).try_for_each(|&node| devnet.node(node).save())
 }
 
-/// Gives `None` if the load ends before the fault is due.
+/// Gives `None` if the load ends before the fault is due. On given nodes it only says when their
+/// operator is to cause it.
 pub(super) async fn inflict(
     run: &Arc<Run>,
-    devnet: &Devnet,
+    devnet: Option<&Devnet>,
     fault: &Fault,
 ) -> anyhow::Result<Option<FaultFigures>> {
     if !run.wait_until(fault.at).await {
         return Ok(None);
     }
     let action = fault.action;
+    let Some(devnet) = devnet else {
+        run.say(format!("Fault: it is time for {action:?}, for {:?}.", fault.length));
+        run.load_over.run_until_cancelled(sleep(fault.length)).await;
+        return Ok(None);
+    };
     let nodes =
         if action == Harm::KillLeader { vec![next_leader(run).await] } else { fault.nodes.clone() };
     let each = |act: &dyn Fn(&Node) -> Result<(), DevnetError>| {

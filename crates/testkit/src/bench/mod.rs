@@ -10,10 +10,12 @@ mod closing;
 mod delivery;
 mod faults;
 mod followers;
+mod list;
 mod payout;
 mod population;
 mod reads;
 mod record;
+mod replacement;
 mod report;
 mod roster;
 mod run;
@@ -46,16 +48,20 @@ use self::book::Book;
 use self::claims::Inviter;
 pub use self::faults::FaultFigures;
 pub use self::followers::{BlockLag, FollowerFigures, Lag, LossFigures};
+pub use self::list::ListFigures;
 pub use self::payout::PayoutFigures;
 use self::population::{Origin, Population};
 use self::record::Record;
+use self::replacement::Operators;
+pub use self::replacement::ReplacementFigures;
 pub use self::report::{Report, Waits};
 use self::roster::Roster;
 use self::run::Run;
 pub use self::scenario::{
-    Computations, Fault, Harm, Keys, Load, Loss, Moment, Network, Payout, Scenario, Surge, Waiting,
-    When,
+    Computations, Fault, Harm, Keys, List, Load, Loss, Moment, Network, Payout, Replacement,
+    Scenario, Surge, Waiting, When,
 };
+use self::script::Props;
 use self::senders::Senders;
 use self::setup::{Loaded, Setup};
 pub use self::stages::StageFigures;
@@ -106,6 +112,8 @@ struct Opened {
     client: Client,
     genesis: Genesis,
     operator: Signer,
+    /// If the scenario replaces a producer.
+    operators: Option<Operators>,
 }
 
 async fn open(
@@ -115,15 +123,21 @@ async fn open(
 ) -> anyhow::Result<Opened> {
     scenario.check()?;
     raise_open_file_limit();
-    let Nodes { devnet, urls, key } = block_in_place(|| target.open(scenario, news))?;
+    let Nodes { devnet, urls, key, homes } = block_in_place(|| target.open(scenario, news))?;
+    let homes = scenario.replacement.as_ref().map(|_| {
+        homes.context("a replacement needs the producers' keys: name their folder with --homes")
+    });
+    let homes = homes.transpose()?;
     let clients: Vec<_> = urls.iter().map(|url| Client::new(url)).collect::<Result<_, _>>()?;
-    let senders = Senders::all(&scenario.load, &urls)?;
+    let senders = Senders::all(&scenario.load, &urls[..scenario.at_start(urls.len())])?;
     let first = senders.first().context("the bench needs at least one node")?;
     let client = first.client.clone().with_patience(clients[0].patience());
     Roster::call(&clients, Height::ZERO, scenario, news).await?;
     let genesis = client.genesis().await?.clone();
     let operator = Signer::new(genesis.chain(), key);
-    Ok(Opened { devnet, clients, senders, client, genesis, operator })
+    let operators =
+        homes.map(|dir| Operators::read(&dir, urls.len(), genesis.chain())).transpose()?;
+    Ok(Opened { devnet, clients, senders, client, genesis, operator, operators })
 }
 
 /// Runs `scenario`. It needs a multi-threaded runtime. Broken promises are counted in the report,
@@ -133,7 +147,7 @@ pub async fn run(
     target: Target<'_>,
     news: Arc<dyn Fn(News) + Send + Sync>,
 ) -> anyhow::Result<Report> {
-    let Opened { devnet, clients, senders, ref client, genesis, operator } =
+    let Opened { devnet, clients, senders, ref client, genesis, operator, operators } =
         open(&scenario, target, &*news).await?;
     let setup = Setup { client, operator: &operator, news: &*news };
     let saved = scenario.prepared_dir().map(|dir| Loaded::take(dir, &scenario, genesis.chain()));
@@ -147,6 +161,8 @@ pub async fn run(
     let inviter = Inviter::new();
     let stage = setup.stage(&scenario, &loaded, &inviter).await?;
     let pays = scenario.payout.is_some().then(|| block_in_place(|| payout::amounts(&population)));
+    let rows = scenario.list.as_ref().map(|it| block_in_place(|| list::Rows::new(it, &population)));
+    let props = Props { pays, rows, operators, devnet: devnet.as_ref() };
     if let Some(devnet) = &devnet {
         block_in_place(|| faults::save_disks(devnet, &scenario.faults))?;
     }
@@ -189,7 +205,7 @@ pub async fn run(
     });
     let _listeners = watch::start(&run, streams);
     tokio::select! {
-        report = script::play(&run, client, &stage, pays, devnet.as_ref()) => report,
+        report = script::play(&run, client, &stage, props) => report,
         what = watch::stalled(&run) => Ok(script::cut_short(&run, what)),
     }
 }

@@ -74,6 +74,12 @@ pub(super) fn amounts(population: &Population) -> Pays {
     Arc::new(each)
 }
 
+/// The tip that gets a new computation the spare units.
+pub(super) async fn winning_tip(run: &Run) -> Amount {
+    let (_, queue) = run.ask(run.next_node(), async |client| client.computations().await).await;
+    queue.leading_tip.max(LEAST_TIP)
+}
+
 /// Runs the payout to its end, or cancels it and gives `None` if the load ends first.
 pub(super) async fn pay(
     run: &Arc<Run>,
@@ -99,11 +105,11 @@ pub(super) async fn pay(
     let frozen = async || background::frozen_bytes(run, heaps).await.iter().sum::<u64>();
     let frozen_bytes_at_start = frozen().await;
     let members = run.population.len();
-    let (_, queue) = run.ask(run.next_node(), async |client| client.computations().await).await;
+    let tip = winning_tip(run).await;
     let call = treasury.dividend("bench", dividend(members), members.into());
     let call = on(call, basis);
     let (sent, max_units) = (run.now(), call.max_units);
-    let call = Action::Call(Call { tip: queue.leading_tip.max(LEAST_TIP), ..call });
+    let call = Action::Call(Call { tip, ..call });
     let mut payout = Operation::paying(run, call, Some(pays.clone()));
     let (started, _) = payout.until(|progress| progress.first).await?;
     run.say(format!("Block {started}: one transaction begins to pay {members} members."));

@@ -96,6 +96,11 @@ fn scattered(number: Account, count: Account) -> Account {
     (u128::from(number) * STRIDE % u128::from(count)) as Account
 }
 
+/// A member's id.
+pub(super) fn id(number: u32) -> String {
+    format!("M{number:08}")
+}
+
 pub(super) struct Population {
     pub(super) origin: Origin,
     signers: Vec<(SecretKey, AtomicU64)>,
@@ -176,20 +181,30 @@ impl Population {
         10_000 / (1 + u64::from(u16::from_le_bytes([low, high])) % 200) - u64::from(low % 50)
     }
 
-    /// The sheet, with a row for each account in turn.
+    /// The number in each account's [`id`].
     ///
     /// A treasury numbers the rows that have no address by the hashes of their ids. So the ids are dealt
     /// out in that order, and an account's address needs no table.
-    pub(super) fn members(&self) -> Vec<Member> {
+    pub(super) fn id_numbers(&self) -> Vec<u32> {
+        let mut numbers = Vec::from_iter(0..self.len());
+        numbers[self.addressed() as usize..]
+            .par_sort_by_cached_key(|&it| Hash::of(id(it).as_bytes()));
+        numbers
+    }
+
+    /// How many of the members bring an address.
+    fn addressed(&self) -> Account {
         let Shape { accounts, signers, keyless, .. } = self.origin.shape;
-        let (id, addressed) = (|it| format!("M{it:08}"), if keyless { signers } else { accounts });
-        let mut ids = Vec::from_iter(0..accounts);
-        ids[addressed as usize..].par_sort_by_cached_key(|&it| Hash::of(id(it).as_bytes()));
+        if keyless { signers } else { accounts }
+    }
+
+    /// The sheet, with a row for each account in turn.
+    pub(super) fn members(&self) -> Vec<Member> {
         let member = |(account, number)| {
-            let address = if account < addressed { self.address(account) } else { UNSTATED };
+            let address = if account < self.addressed() { self.address(account) } else { UNSTATED };
             Member { id: id(number), address, shares: self.shares(account) }
         };
-        (0..accounts).into_par_iter().zip(ids).map(member).collect()
+        (0..self.len()).into_par_iter().zip(self.id_numbers()).map(member).collect()
     }
 
     /// Signs `action` with the account's next nonce.

@@ -8,8 +8,10 @@ use serde::Serialize;
 use super::background::WaitingFigures;
 use super::faults::FaultFigures;
 use super::followers::FollowerFigures;
+use super::list::ListFigures;
 use super::payout::PayoutFigures;
 use super::record::{Ms, Record};
+use super::replacement::ReplacementFigures;
 use super::stages::{self, StageFigures, Timelines};
 use super::tally::TallyFigures;
 use super::usage::{self, Usage};
@@ -78,6 +80,10 @@ pub struct Report {
     pub generator_lag_ms: u32,
     /// The payout, if one landed.
     pub payout: Option<PayoutFigures>,
+    /// The list, if one was paid.
+    pub list: Option<ListFigures>,
+    /// The replacement of a producer, if there was one.
+    pub replacement: Option<ReplacementFigures>,
     /// The waiting calls, if there were any.
     pub waiting: Option<WaitingFigures>,
     /// The tally, if there was one.
@@ -220,6 +226,18 @@ impl fmt::Display for Report {
                     "         beside {start} MB frozen by others at its start, and {end} MB at its end"
                 )?;
             }
+        }
+        if let Some(ListFigures { rows, reading_s, upload_s, paying_s }) = &self.list {
+            writeln!(
+                f,
+                "list     {rows} members: looked up in {reading_s} s, uploaded in {upload_s} s, paid in {paying_s} s"
+            )?;
+        }
+        if let Some(ReplacementFigures { ready_s, voting_s, done_s }) = &self.replacement {
+            writeln!(
+                f,
+                "newcomer ready after {ready_s} s, voting after {voting_s} s; the leaver gone after {done_s} s"
+            )?;
         }
         if let Some(WaitingFigures { longest_line, parking_s, release_s }) = &self.waiting {
             let parked =

@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const ROUND_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Roster {
-    /// A node that never answered counts as a follower.
+    /// A node that never answered counts as a follower, and a newcomer as a producer.
     pub(super) roles: Vec<Role>,
     /// The followers that the scenario's loss takes, in order.
     pub(super) doomed: Vec<usize>,
@@ -34,8 +34,10 @@ impl Roster {
         scenario: &Scenario,
         news: &(dyn Fn(News) + Send + Sync),
     ) -> anyhow::Result<Self> {
-        let mut roles = vec![Role::Follower; clients.len()];
-        let (mut missing, mut since): (Vec<_>, _) = ((0..clients.len()).collect(), Instant::now());
+        let present = scenario.at_start(clients.len());
+        let mut roles = vec![Role::Follower; present];
+        roles.resize(clients.len(), Role::Producer);
+        let (mut missing, mut since): (Vec<_>, _) = ((0..present).collect(), Instant::now());
         while !missing.is_empty() && since.elapsed() < PATIENCE {
             let asked = std::mem::take(&mut missing).into_iter().map(|node| async move {
                 let once = clients[node].clone().with_patience(Duration::ZERO);

@@ -38,6 +38,8 @@ pub struct Scenario {
     pub surges: Vec<Surge>,
     /// One dividend to every account.
     pub payout: Option<Payout>,
+    /// A payment by list, which follows it.
+    pub list: Option<List>,
     /// Computations that never end.
     pub computations: Option<Computations>,
     /// Calls that wait on a locked contract.
@@ -47,6 +49,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Followers that are lost for good.
     pub loss: Option<Loss>,
+    /// A producer that a new one replaces.
+    pub replacement: Option<Replacement>,
 }
 
 /// A devnet.
@@ -192,6 +196,26 @@ pub struct Payout {
     /// Whether, after the load, every member votes and the ballots are tallied.
     #[serde(default)]
     pub tally: bool,
+}
+
+/// A payment of different amounts to some of the members.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct List {
+    /// When its ids are first looked up, unless the [`Payout`] has yet to land.
+    pub at: When,
+    /// How many members it pays.
+    pub rows: u32,
+}
+
+/// A change of producers. The newcomer is one more node, the last, and does not run until then.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replacement {
+    /// When the newcomer starts.
+    pub at: When,
+    /// The producer that then loses its seat.
+    pub leaver: usize,
 }
 
 /// Computations that start with the load and run until it ends.
@@ -344,6 +368,7 @@ impl Scenario {
         }
         if part > 1 {
             (self.payout, self.computations, self.waiting) = (None, None, None);
+            (self.list, self.replacement) = (None, None);
             self.faults.iter_mut().for_each(|fault| fault.at.moment = Moment::Start);
             self.surges.iter_mut().for_each(|surge| surge.at.moment = Moment::Start);
             self.loss.iter_mut().for_each(|loss| loss.at.moment = Moment::Start);
@@ -393,12 +418,24 @@ impl Scenario {
         ensure!(payout_at <= Some(Moment::Start), "the payout cannot be timed from itself");
         let waiting = self.waiting.iter().flat_map(|waiting| [waiting.at, waiting.release]);
         let losses = self.loss.iter().map(|loss| loss.at);
+        let losses = losses.chain(self.replacement.iter().map(|it| it.at));
         let faults = self.faults.iter().map(|fault| fault.at);
         let surges = self.surges.iter().map(|surge| surge.at);
         let mut times = waiting.chain(losses).chain(faults).chain(surges);
         ensure!(
             payout_at.is_some() || times.all(|when| when.moment == Moment::Start),
             "something is timed from the payout, but the scenario has none"
+        );
+        if let Some(list) = &self.list {
+            ensure!(payout_at.is_some(), "a list follows a payout, but the scenario has none");
+            ensure!(
+                (1..=load.accounts).contains(&list.rows),
+                "`rows` must be from 1 to `accounts`"
+            );
+        }
+        ensure!(
+            self.replacement.as_ref().is_none_or(|it| it.leaver < self.network.producers),
+            "`leaver` must be a producer: they are numbered from 0"
         );
         let nodes = self.network.producers + self.network.followers;
         for fault in &self.faults {
@@ -412,6 +449,11 @@ impl Scenario {
             );
         }
         Ok(())
+    }
+
+    /// How many of a run's `nodes` are there from the start.
+    pub(super) fn at_start(&self, nodes: usize) -> usize {
+        nodes.saturating_sub(self.replacement.is_some().into())
     }
 
     /// The folder that has accounts for this run, if one does.

@@ -3,28 +3,40 @@
 use std::sync::Arc;
 
 use futures_util::FutureExt;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{OptionFuture, join_all, try_join_all};
 use marrowgate_client::Client;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::book::Pays;
 use super::claims::SPONSOR_FUNDS;
 use super::delivery::Operation;
+use super::replacement::{self, Operators};
 use super::run::Run;
 use super::setup::{Setup, Stage};
 use super::traffic::Stream;
 use super::{
-    FaultFigures, FollowerFigures, PayoutFigures, Report, Surge, TallyFigures, WaitingFigures,
+    FaultFigures, FollowerFigures, ListFigures, PayoutFigures, ReplacementFigures, Report, Surge,
+    TallyFigures, WaitingFigures,
 };
-use super::{background, closing, faults, payout, reads, tally, traffic, usage};
+use super::{background, closing, faults, list, payout, reads, tally, traffic, usage};
 use crate::devnet::Devnet;
 
 /// Without a duration, the load goes on for this many blocks after the long work and the faults.
 const TAIL_BLOCKS: u32 = 5;
 
+/// What the long work and the faults need, each if the scenario has it.
+pub(super) struct Props<'a> {
+    pub(super) pays: Option<Pays>,
+    pub(super) rows: Option<list::Rows>,
+    pub(super) operators: Option<Operators>,
+    pub(super) devnet: Option<&'a Devnet>,
+}
+
 /// What came of the long work and the faults.
 struct Events {
     payout: Option<PayoutFigures>,
+    list: Option<ListFigures>,
+    replacement: Option<ReplacementFigures>,
     waiting: Option<WaitingFigures>,
     faults: Vec<FaultFigures>,
 }
@@ -33,25 +45,25 @@ pub(super) async fn play(
     run: &Arc<Run>,
     client: &Client,
     stage: &Stage,
-    pays: Option<Pays>,
-    devnet: Option<&Devnet>,
+    props: Props<'_>,
 ) -> anyhow::Result<Report> {
     let scenario = &run.scenario;
     run.say(format!("The load begins: {} transactions a second.", scenario.load.rate));
     let long_work = async {
         let mut computations = background::start(run, &stage.heaps).await;
         let lock = scenario.waiting.is_some().then(|| computations.remove(0));
-        anyhow::Ok((events(run, stage, pays, devnet, lock).await?, computations))
+        anyhow::Ok((events(run, client, stage, props, lock).await?, computations))
     };
     let usages = (0..run.nodes.len()).map(|node| usage::measure(run.clone(), node));
     let reads = reads::read(run.clone(), scenario.load.reads);
-    let ((Events { payout, waiting, faults }, computations), (), _, nodes, folding_s) = tokio::try_join!(
+    let ((events, computations), (), _, nodes, folding_s) = tokio::try_join!(
         long_work,
         load(run, stage).map(Ok),
         run.load_over.run_until_cancelled(reads).map(Ok),
         join_all(usages).map(Ok),
         payout::folding(run).map(Ok),
     )?;
+    let Events { payout, list, replacement, waiting, faults } = events;
 
     run.say("The load is over. Checking every balance and every node's root.".into());
     background::stop(run, &computations);
@@ -79,6 +91,8 @@ pub(super) async fn play(
         balances_checked: run.population.len(),
         followers: FollowerFigures::new(&record, &run.roster, height),
         payout: payout.map(|payout| PayoutFigures { folding_s, ..payout }),
+        list,
+        replacement,
         waiting,
         faults,
         lost_with_disk,
@@ -128,31 +142,39 @@ async fn surge(run: &Arc<Run>, stage: &Stage, plan: &Surge, number: u64) {
 /// Carries out the long work and the faults, each at its time. Waiting calls wait behind `lock`.
 async fn events(
     run: &Arc<Run>,
+    client: &Client,
     stage: &Stage,
-    pays: Option<Pays>,
-    devnet: Option<&Devnet>,
+    Props { pays, rows, operators, devnet }: Props<'_>,
     lock: Option<Operation>,
 ) -> anyhow::Result<Events> {
     let scenario = &run.scenario;
     let pay = async {
         let Some(((plan, treasury), pays)) = scenario.payout.as_ref().zip(stage.treasury).zip(pays)
         else {
-            return Ok(None);
+            return Ok((None, None));
         };
         let rush = payout::rush(run, plan).map(Ok);
-        anyhow::Ok(tokio::try_join!(payout::pay(run, plan, treasury, stage, pays), rush)?.0)
+        let due = OptionFuture::from(scenario.list.as_ref().map(|list| run.wait_until(list.at)));
+        let (payout, (), is_due) =
+            tokio::try_join!(payout::pay(run, plan, treasury, stage, pays), rush, due.map(Ok))?;
+        let Some(rows) = rows.filter(|_| is_due == Some(true)) else { return Ok((payout, None)) };
+        let list = list::pay(run, client, treasury, rows).await;
+        anyhow::Ok((payout, or_violation(run, "the list", list)))
     };
     let wait = async {
         let Some((plan, lock)) = scenario.waiting.as_ref().zip(lock) else { return Ok(None) };
         background::fill_and_release(run, plan, stage.heaps[0], lock).await.map(Some)
     };
-    let inflict = devnet
-        .iter()
-        .flat_map(|devnet| scenario.faults.iter().map(|fault| faults::inflict(run, devnet, fault)));
+    let replace = async {
+        let plan = scenario.replacement.as_ref().zip(operators.as_ref())?;
+        or_violation(run, "the replacement", replacement::replace(run, client, devnet, plan).await)
+    };
+    let inflict = scenario.faults.iter().map(|fault| faults::inflict(run, devnet, fault));
     let surges =
         scenario.surges.iter().zip(1..).map(|(plan, number)| surge(run, stage, plan, number));
-    let (payout, waiting, faults, (), _) = tokio::try_join!(
+    let ((payout, list), replacement, waiting, faults, (), _) = tokio::try_join!(
         pay,
+        replace.map(Ok),
         wait,
         try_join_all(inflict),
         faults::lose_followers(run, devnet),
@@ -162,7 +184,18 @@ async fn events(
         sleep(TAIL_BLOCKS * run.block_time()).await;
         run.end_load();
     }
-    Ok(Events { payout, waiting, faults: faults.into_iter().flatten().collect() })
+    Ok(Events {
+        payout,
+        list,
+        replacement,
+        waiting,
+        faults: faults.into_iter().flatten().collect(),
+    })
+}
+
+/// Counts work that has failed as a violation, so that a long run still gives its other figures.
+fn or_violation<T>(run: &Run, what: &str, done: anyhow::Result<Option<T>>) -> Option<T> {
+    done.inspect_err(|error| run.violation(format!("{what} failed: {error:#}"))).ok()?
 }
 
 /// Tallies the load's votes, and holds the ballot that may follow a payout. Gives the last tally.

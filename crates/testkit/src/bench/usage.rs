@@ -50,6 +50,10 @@ pub(super) fn unfolded(metrics: &str) -> Option<u64> {
     metric(metrics, "marrowgate_unfolded_credits").map(|credits| credits as u64)
 }
 
+pub(super) fn is_voting(metrics: &str) -> bool {
+    metric(metrics, "marrowgate_voting") == Some(1.0)
+}
+
 async fn sample(run: &Run, node: usize) -> Option<Sample> {
     let text = timeout(REQUEST_TIMEOUT, run.nodes[node].metrics()).await.ok()?.ok()?;
     let metric = |name: &str| metric(&text, name);

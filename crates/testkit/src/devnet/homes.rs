@@ -71,7 +71,7 @@ pub(super) const MANIFEST_FILE: &str = "devnet.json";
 pub(super) const GENESIS_FILE: &str = "genesis.json";
 pub(super) const KEY_FILE: &str = "key.json";
 
-pub(super) fn home(dir: &Path, index: usize) -> Home {
+pub(crate) fn home(dir: &Path, index: usize) -> Home {
     Home::new(dir.join(format!("node{index}")))
 }
 

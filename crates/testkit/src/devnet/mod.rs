@@ -21,6 +21,7 @@ use marrowgate_types::{Genesis, SecretKey};
 
 use self::error::at;
 pub use self::error::{DevnetError, Result};
+pub(crate) use self::homes::home;
 use self::homes::{GENESIS_FILE, KEY_FILE, MANIFEST_FILE, Place};
 pub use self::homes::{Manifest, ManifestNode, Role, write_homes};
 pub use self::node::Node;

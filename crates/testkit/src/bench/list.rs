@@ -1,0 +1,116 @@
+//! A payment by list, made as a treasurer's command makes it: the ids are looked up, the rows are
+//! uploaded, and one call pays them.
+
+use std::sync::Arc;
+
+use marrowgate_client::api::{Level, TxStatus};
+use marrowgate_client::{Client, Wait};
+use marrowgate_treasury::{ListPlan, ListRow, Listed, NOBODY, Order, Reader, Sender, Treasury};
+use marrowgate_types::{Action, Amount, Call};
+use serde::Serialize;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+
+use super::book::Pays;
+use super::delivery::Operation;
+use super::population::{self, Population};
+use super::record::Ms;
+use super::run::Run;
+use super::scenario::List;
+use super::{News, payout};
+
+/// What the list took, in seconds for each stage.
+#[derive(Debug, Clone, Serialize)]
+pub struct ListFigures {
+    /// How many members it paid.
+    pub rows: u64,
+    /// Looking up their ids, and making the chunks.
+    pub reading_s: f64,
+    /// Uploading those.
+    pub upload_s: f64,
+    /// From then until the payment was seen final.
+    pub paying_s: f64,
+}
+
+/// The rows of a list, and what they give each account.
+pub(super) struct Rows {
+    listed: Listed,
+    pays: Pays,
+}
+
+impl Rows {
+    /// Rows for members from the whole range of ids, in the order of those, as a till's export has them.
+    pub(super) fn new(plan: &List, population: &Population) -> Self {
+        let members = population.len();
+        let mut accounts = vec![0; members as usize];
+        for (account, number) in (0..).zip(population.id_numbers()) {
+            accounts[number as usize] = account;
+        }
+        let (mut listed, mut pays) = (Listed::default(), vec![0; members as usize]);
+        for line in 0..plan.rows {
+            let number = (u64::from(line) * u64::from(members) / u64::from(plan.rows)) as u32;
+            let paid = 1_000 + u64::from(number) * 7_919 % 9_000_000;
+            pays[accounts[number as usize]] = paid;
+            let (amount, [withheld, retained]) = (Amount(paid.into()), [Amount::ZERO; 2]);
+            let row = ListRow { address: NOBODY, amount, withheld, retained, note: &[] };
+            listed.push(line, &population::id(number), row);
+        }
+        Self { listed, pays: Arc::new(pays) }
+    }
+}
+
+/// Pays the list through `client`, or gives `None` if the load ends first.
+pub(super) async fn pay(
+    run: &Arc<Run>,
+    client: &Client,
+    treasury: Treasury,
+    Rows { listed, pays }: Rows,
+) -> anyhow::Result<Option<ListFigures>> {
+    let (rows, deposit) =
+        (listed.rows(), Action::Transfer { to: treasury.fund, amount: listed.total() });
+    Operation::send(run, deposit).end().await?;
+    run.say(format!("A list of {rows} members is begun."));
+    let (reader, began) = (Reader::new(&client.at(Level::Confirmed), treasury), run.now());
+    // Sorting and hashing millions of rows must not hold up the load, which shares this task.
+    let uploading = run.load_over.child_token();
+    let _ends_with_the_run = uploading.clone().drop_guard();
+    let uploaded = spawn_blocking({
+        let (run, client, reader) = (run.clone(), client.clone(), reader.clone());
+        move || {
+            Handle::current()
+                .block_on(uploading.run_until_cancelled(upload(&run, &client, &reader, &listed)))
+        }
+    });
+    let Some((order, read)) = uploaded.await?.transpose()? else { return Ok(None) };
+
+    let (uploaded, call) = (run.now(), treasury.pay(&order, run.population.len().into()));
+    let call = Call { tip: payout::winning_tip(run).await, ..reader.bind(call).await? };
+    let mut payment = Operation::paying(run, Action::Call(call), Some(pays));
+    if run.load_over.run_until_cancelled(payment.end()).await.is_none() {
+        payment.cancel(run);
+    }
+    let (height, outcome) = payment.end().await?;
+    if outcome.status != TxStatus::Succeeded {
+        run.expect(run.load_over.is_cancelled(), || format!("the list failed: {outcome:?}"));
+        return Ok(None);
+    }
+    run.say(format!("Block {height}: the list lands."));
+    let [reading_s, upload_s, paying_s] =
+        [read - began, uploaded - read, run.now() - uploaded].map(|ms| f64::from(ms) / 1_000.0);
+    Ok(Some(ListFigures { rows, reading_s, upload_s, paying_s }))
+}
+
+/// Gives the list's order, and when its upload began.
+async fn upload(
+    run: &Run,
+    client: &Client,
+    reader: &Reader,
+    listed: &Listed,
+) -> anyhow::Result<(Order, Ms)> {
+    let progress = |what| move |done, total| (run.news)(News::Progress { what, done, total });
+    let plan = ListPlan::read(reader, "purchases", listed, progress("looking up the list")).await?;
+    let sender = Sender { client, signer: &run.operator, wait: Wait::FINAL };
+    let began = run.now();
+    plan.upload(sender, reader, progress("uploading the list")).await?;
+    Ok((plan.order().clone(), began))
+}
