@@ -89,3 +89,8 @@ The rest of the profile is flat, and lies in the store: reading, checking and ha
 At 25 million, an export took 307 s and a dry run in JSON 317 s, side by side on one node with default settings. Each took 1.4 GB.
 
 `treasury import` of a whole sheet still compares it with the whole register in memory, and so does resuming an interrupted `create`.
+
+## Sixty producers on separate machines
+
+The question is whether 60 producers of 2 cores hold 160,000 transfers a second on fast links, and 20,000 on ordinary ones, with a p99 within 3 s, and what gives way first.
+One machine of 32 cores cannot say. Every producer checks every signature, so that rate needs about 60 cores, and this kernel cannot delay packets.

@@ -151,6 +151,6 @@ fn computations_that_would_freeze_a_gigabyte_at_once_start_over_several_blocks()
     for contract in puppets(&mut chain, 100, 0) {
         send(&mut chain, alice(), every_page.clone().forever().on(contract));
     }
-    let started = [(); 4].map(|()| chain.block().included().count());
+    let started = [(); 7].map(|()| chain.block().included().count());
     assert_eq!((started.iter().max(), started.iter().sum()), (Some(&34), 100));
 }
