@@ -3,8 +3,11 @@
 //! It can be interrupted anywhere. Importing the same sheet again sends only what is missing.
 
 use std::collections::HashSet;
+use std::sync::Mutex;
 
 use borsh::BorshDeserialize;
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
 use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units, encode};
@@ -19,8 +22,10 @@ use crate::{
     Roster, Summary, Totals, Treasury, approval_nonce, on,
 };
 
-/// How many chunks are signed and in flight at once. The largest fill four blocks, and 80 MB.
-const WINDOW_CHUNKS: usize = 20_000;
+/// How many chunks are signed and sent together. The largest fill two blocks, and 40 MB.
+const WINDOW_CHUNKS: usize = 10_000;
+/// How many windows are in flight, so that the chain has one to work on while the next is sent.
+const WINDOWS: usize = 2;
 /// A released register returns 200 pieces at once, and runs out of memory at 512 KB of them.
 const PIECE_BYTES: usize = MAX_PIECE_BYTES / 2;
 
@@ -72,15 +77,27 @@ impl Sender<'_> {
         &self,
         stages: &[usize],
         mut calls: impl Iterator<Item = Call>,
-        mut progress: impl FnMut(u64, u64),
+        progress: impl FnMut(u64, u64),
     ) -> Result<(), Error> {
-        let (mut sent, total) = (0, stages.iter().sum::<usize>() as u64);
+        let (total, told) = (stages.iter().sum::<usize>() as u64, &Mutex::new((0, progress)));
+        let send = async |window: Vec<Transaction>| {
+            let mut counted = 0;
+            let hear = |ended| {
+                let (all, progress) = &mut *told.lock().expect("telling progress does not panic");
+                *all = *all + ended - std::mem::replace(&mut counted, ended);
+                progress(*all as u64, total);
+            };
+            self.send_all(&window, hear).await
+        };
         for &stage in stages {
+            let mut open = FuturesUnordered::new();
             for done in (0..stage).step_by(WINDOW_CHUNKS) {
-                let window = self.sign(calls.by_ref().take(WINDOW_CHUNKS.min(stage - done)))?;
-                self.send_all(&window, |ended| progress((sent + ended) as u64, total)).await?;
-                sent += window.len();
+                if open.len() == WINDOWS {
+                    open.try_next().await?;
+                }
+                open.push(send(self.sign(calls.by_ref().take(WINDOW_CHUNKS.min(stage - done)))?));
             }
+            open.try_collect::<()>().await?;
         }
         Ok(())
     }
