@@ -33,6 +33,8 @@ pub(crate) struct Rates {
     least_byte: u64,
     /// For each chunk that is counted. If this is 0, far chunks end no run either.
     pub(crate) chunk: u64,
+    /// The same for a chunk of contracts' storage on a chain without [`Scale`], whose nodes have small caches.
+    unscaled_chunk: u64,
     /// For each credit that folding passes.
     pub(crate) credit: u64,
     /// For each row that lies among the credits that are folded.
@@ -43,6 +45,11 @@ impl Rates {
     /// What a byte counts as on a chain with these parameters.
     pub(crate) fn byte_under(&self, params: &Params) -> u64 {
         Scale::of(params).down(self.byte).max(self.least_byte)
+    }
+
+    /// The same for a chunk of contracts' storage.
+    pub(crate) fn chunk_under(&self, params: &Params) -> u64 {
+        Scale::of(params).down(self.unscaled_chunk).max(self.chunk)
     }
 }
 
@@ -87,6 +94,7 @@ pub(super) const FIRST: Rates = Rates {
     byte: 0,
     least_byte: 0,
     chunk: 0,
+    unscaled_chunk: 0,
     credit: 0,
     row: 0,
 };
@@ -131,6 +139,8 @@ pub(super) const FOURTH: Rates = Rates {
     least_byte: 12,
     // One that is read from a file, checked and decoded.
     chunk: 4_000,
+    // The same, and making room for it in a full cache.
+    unscaled_chunk: 7_000,
     // Reading a credit, and writing and hashing a new row.
     credit: 700,
     // Reading a row in order, and copying it.

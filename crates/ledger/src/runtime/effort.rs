@@ -30,6 +30,8 @@ pub(crate) struct Effort {
     rates: &'static Rates,
     /// What a byte counts as on this chain.
     byte: u64,
+    /// The same for a chunk.
+    chunk: u64,
     spent: u64,
     /// The count at which the offer is used up.
     until: u64,
@@ -60,6 +62,7 @@ impl Effort {
         Self {
             rates,
             byte,
+            chunk: rates.chunk_under(&world.charter.params),
             visits: world.rulebook.counts_chunks.then(Visits::default),
             spent,
             until,
@@ -131,8 +134,7 @@ impl Effort {
     fn spend_time_or_bytes(&mut self, nanoseconds: u64) -> bool {
         let on_bytes = self.byte * self.footprint.as_mut().map_or(0, Footprint::take_bytes);
         let far_loads = std::mem::take(&mut self.far_loads);
-        let on_depth =
-            self.rates.chunk * self.visits.as_mut().map_or(far_loads, Visits::take_chunks);
+        let on_depth = self.chunk * self.visits.as_mut().map_or(far_loads, Visits::take_chunks);
         self.on_bytes += on_bytes;
         self.unforeseen += on_bytes.max(on_depth);
         self.spend((nanoseconds + on_depth).max(on_bytes));

@@ -168,12 +168,12 @@ fn each_chunk_counts_as_if_it_missed_the_cache_unless_the_block_has_taken_it() {
         80 * calls_run(&mut chain).0.len() as u64
     };
     let [scattered, repeated] = [|index| 80 * index, |_| 0].map(reads_in_a_block);
-    // A new bucket counts 4 µs, beside about 5 for the read's fuel and the puppet's own work.
-    assert!((1_000_000 / 11..1_000_000 / 6).contains(&scattered), "{scattered}");
+    // A new bucket counts 7 µs, beside its branches, the read's fuel and the puppet's own work.
+    assert!((1_000_000 / 19..1_000_000 / 12).contains(&scattered), "{scattered}");
     assert!(2 * repeated > 5 * scattered, "{repeated} against {scattered}");
-    // New calls have a second, and a bucket that was taken before counts a sixteenth of its 4 µs.
+    // New calls have a second, and a bucket that was taken before counts a sixteenth of its 7 µs.
     let [dear, cheap] = [scattered, repeated].map(|reads| 1_000_000_000 / reads);
-    assert!(dear >= cheap + 4_000 - 4_000 / 16, "{dear} ns against {cheap}");
+    assert!(dear >= cheap + 7_000 - 7_000 / 16, "{dear} ns against {cheap}");
 }
 
 #[test]

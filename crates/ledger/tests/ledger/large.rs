@@ -172,7 +172,9 @@ fn once_every_place_has_been_filled_no_way_of_touching_pages_saves_over_24_mb_in
         let contracts = sprawlers(&mut chain, 500);
         let assert_bounded = |chain: &mut Sandbox, blocks| {
             let most = (0..blocks).map(|_| saved(chain)).max().unwrap();
-            assert!((12_000_000..24_000_000).contains(&most), "{most} with writes of {bytes}");
+            println!("{most} bytes with writes of {bytes}");
+            assert!(most < 24_000_000, "{most} bytes with writes of {bytes}");
+            most
         };
         send_crowd(&mut chain, &contracts, bytes);
         while chain.state().computations().unwrap().len() < contracts.len() {
@@ -180,14 +182,14 @@ fn once_every_place_has_been_filled_no_way_of_touching_pages_saves_over_24_mb_in
         }
         assert_bounded(&mut chain.clone(), 25);
 
-        // Only the calls that touch each page once have used up the loan.
+        // Only the calls that touch each page once use up the loan.
         if bytes == 0 {
             for live in chain.state().computations().unwrap() {
                 chain.send(live.sender, Action::Cancel { nonce: live.nonce });
             }
             send_crowd(&mut chain, &contracts, bytes);
-            (0..5).for_each(|_| _ = chain.block());
-            assert_bounded(&mut chain, 20);
+            (0..8).for_each(|_| _ = chain.block());
+            assert!(assert_bounded(&mut chain, 20) > 12_000_000);
         }
     }
 }

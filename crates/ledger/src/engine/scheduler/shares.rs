@@ -34,7 +34,7 @@ pub(crate) struct Shares {
     block: u64,
     /// Folding: a sixteenth of the slot.
     least_folding: u64,
-    /// The same, and up to three tenths at scale.
+    /// The same, and up to three tenths at scale, or half of that if calls are ready.
     folding: u64,
     /// The steps: four tenths, and down to two at scale, where extensions give them more. Half of that
     /// if calls are ready.
@@ -127,10 +127,9 @@ pub(crate) fn ahead(block: &mut Block) -> Result<()> {
     let shares = Shares::of(&block.world);
     // The lines give way first, and then folding. Both keep a part, so that neither ever stops.
     let (debt, of_lines) = (block.world.facts.debts()?.effort, shares.helping - shares.steps);
-    let folding = shares.folding.saturating_sub(debt.saturating_sub(of_lines));
-    fold(block, folding.max(shares.least_folding))?;
-    let at_scale = block.effort.spent().min(shares.folding).saturating_sub(shares.least_folding);
-    let size = shares.helping - of_lines.min(debt + at_scale);
+    let folding = if block.world.lines.has_ready()? { shares.folding / 2 } else { shares.folding };
+    fold(block, folding.saturating_sub(debt.saturating_sub(of_lines)).max(shares.least_folding))?;
+    let size = shares.helping - of_lines.min(debt);
     helping(block, size, shares.steps, |it| it.run_continuations(true))?;
     block.effort = Effort::new(&block.world, block.effort.spent());
     Ok(())
