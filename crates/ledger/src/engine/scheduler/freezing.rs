@@ -38,9 +38,9 @@ impl Freezing {
         })
     }
 
-    /// Steps leave a few pages in any case, so that a few dozen small computations can start.
+    /// Steps leave a few pages in any case, so that two full computations or many small ones can start.
     pub(crate) fn count_step(&mut self, pages: usize) {
-        const KEPT_FOR_STARTS: u64 = 256;
+        const KEPT_FOR_STARTS: u64 = 768;
         self.unused =
             self.unused.saturating_sub(pages as u64).max(self.unused.min(KEPT_FOR_STARTS));
     }
