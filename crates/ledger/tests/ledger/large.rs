@@ -147,11 +147,11 @@ fn a_call_that_touches_pages_cannot_outbid_others_with_units_that_it_never_pays_
     assert!(blocks < 30 && status(&chain, hog) == &Status::Running, "{blocks} blocks");
 }
 
-/// Sends 8 calls of 128 MiB and 492 of 2 MiB, which write `bytes` to each page for ever.
-fn send_crowd(chain: &mut Sandbox, contracts: &[Address], bytes: u32) {
+/// Sends 8 calls of 128 MiB with this `tip`, and 492 of 2 MiB, which write `bytes` to each page for ever.
+fn send_crowd(chain: &mut Sandbox, contracts: &[Address], bytes: u32, tip: u128) {
     for (at, &contract) in contracts.iter().enumerate() {
         match at < 8 {
-            true => send_large(chain, sprawl(contract, 16, ENDLESS, bytes), 128),
+            true => send_large(chain, tipped(sprawl(contract, 16, ENDLESS, bytes), tip), 128),
             false => send(chain, bob(), sprawl(contract, 2, ENDLESS, bytes)),
         };
     }
@@ -165,31 +165,42 @@ fn saved(chain: &mut Sandbox) -> u64 {
     parent.ledger().store().dirty_bytes().saturating_sub(before)
 }
 
+/// Makes blocks until all 500 have started, and gives what each added.
+fn until_started(chain: &mut Sandbox) -> Vec<u64> {
+    let mut each = vec![saved(chain)];
+    while chain.state().computations().unwrap().len() < 500 {
+        each.push(saved(chain));
+    }
+    each
+}
+
 #[test]
-fn once_every_place_has_been_filled_no_way_of_touching_pages_saves_over_24_mb_in_a_block() {
-    for bytes in [0, 320] {
+fn no_way_of_touching_pages_makes_a_blocks_steps_save_more_than_24_mb() {
+    let most = [0, 320].map(|bytes| {
         let mut chain = Sandbox::new();
         let contracts = sprawlers(&mut chain, 500);
-        let assert_bounded = |chain: &mut Sandbox, blocks| {
-            let most = (0..blocks).map(|_| saved(chain)).max().unwrap();
-            println!("{most} bytes with writes of {bytes}");
-            assert!(most < 24_000_000, "{most} bytes with writes of {bytes}");
-            most
-        };
-        send_crowd(&mut chain, &contracts, bytes);
-        while chain.state().computations().unwrap().len() < contracts.len() {
-            assert!(saved(&mut chain) < 96_000_000);
-        }
-        assert_bounded(&mut chain.clone(), 25);
+        send_crowd(&mut chain, &contracts, bytes, 1);
+        let starts = until_started(&mut chain);
+        assert!(starts.len() < 30 && starts.iter().all(|&it| it < 96_000_000), "{starts:?}");
+        println!("{starts:?} with writes of {bytes}");
+        (0..25).map(|_| saved(&mut chain)).max().unwrap()
+    });
+    assert!((8_000_000..24_000_000).contains(&most[0].max(most[1])), "{most:?}");
+}
 
-        // Only the calls that touch each page once use up the loan.
-        if bytes == 0 {
-            for live in chain.state().computations().unwrap() {
-                chain.send(live.sender, Action::Cancel { nonce: live.nonce });
-            }
-            send_crowd(&mut chain, &contracts, bytes);
-            (0..8).for_each(|_| _ = chain.block());
-            assert!(assert_bounded(&mut chain, 20) > 12_000_000);
+#[test]
+fn computations_that_are_started_again_and_again_are_held_to_24_mb_a_block() {
+    let mut chain = Sandbox::new();
+    let contracts = sprawlers(&mut chain, 500);
+    let [first, second] = [(); 2].map(|()| {
+        for live in chain.state().computations().unwrap() {
+            chain.send(live.sender, Action::Cancel { nonce: live.nonce });
         }
-    }
+        send_crowd(&mut chain, &contracts, 0, 0);
+        until_started(&mut chain)
+    });
+    let beyond: u64 = first.iter().chain(&second).map(|it| it.saturating_sub(24_000_000)).sum();
+    assert!(beyond < 500 * (2 << 20), "{beyond}");
+    let most_at_last = second.iter().rev().take(20).max().unwrap();
+    assert!((4_000_000..24_000_000).contains(most_at_last), "{second:?}");
 }
