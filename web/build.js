@@ -6,14 +6,7 @@ import { build } from "esbuild";
 
 const root = import.meta.dirname;
 const outdir = join(root, "../crates/http/console");
-const bundled = [
-  "preact",
-  "@noble/ciphers",
-  "@noble/curves",
-  "@noble/hashes",
-  "@scure/base",
-  "uqr",
-];
+const bundled = ["preact", "@noble/ciphers", "@noble/curves", "@noble/hashes", "@scure/base", "qr"];
 
 async function notice(name) {
   return `${name}\n\n${await readFile(join(root, "node_modules", name, "LICENSE"), "utf8")}`;

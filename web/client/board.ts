@@ -10,6 +10,8 @@ import { Refused } from "./errors.ts";
 import { strandsMoney } from "./recipient.ts";
 import {
   type Ballot,
+  type BallotRules,
+  type CashOut,
   listOf,
   type Member,
   type PaymentOrder,
@@ -48,7 +50,10 @@ export type RegisterAction =
   | { Appoint: { address: Address; role: Role | null; after: number } };
 
 export type BallotAction =
-  { Open: { id: string; question: Ballot["question"] } } | { Close: { id: string } };
+  | { Open: { id: string; question: Ballot["question"] } }
+  | { OpenWith: { id: string; question: Ballot["question"]; rules: BallotRules } }
+  | { Close: { id: string } }
+  | { Withdraw: { id: string } };
 
 /** Something that waits for more approvals. One that the staff made has no approver yet. */
 export type Proposal = { id: Hex; approvers: Address[] } & (
@@ -80,7 +85,7 @@ export interface RowChange {
 }
 
 // What an approval prepays. These lie above the commands' closer figures, and the rest is refunded.
-const UNITS = { any: 7_000, row: 11, move: 6, laterMove: 30, change: 200 };
+const UNITS = { any: 7_000, row: 11, move: 6, laterMove: 30, change: 200, returned: 80 };
 /** A payout offers at most this many times the unit price as its tip. */
 const TIP_CAP = 10n;
 const IDS_PER_VIEW = 500;
@@ -146,6 +151,11 @@ export class Board {
     limit: number,
   ): Promise<{ items: Row[]; next: Address | null }> {
     return view(this.treasury.fund, "rows_to_pay", { order, from, limit });
+  }
+
+  /** The cash-outs that a payment of the kind `Returns` would credit again. */
+  returns(hash: Hex): Promise<CashOut[]> {
+    return view(this.treasury.fund, "returns", { hash });
   }
 
   /** The changes of an amendment or a batch, as far as they have been uploaded. */
@@ -250,6 +260,9 @@ export class Board {
     }
     if (proposal.part !== "fund") return 0;
     const { order } = proposal.action;
+    if (typeof order.kind === "object" && "Returns" in order.kind) {
+      return order.kind.Returns.count * UNITS.returned;
+    }
     const { record, is_fixed, moves, later_moves } = await this.#prospect(order);
     const rows = is_fixed ? Number(listOf(order)?.rows ?? record.members) : 0;
     const atMost = (count: string) => Math.min(Number(count), rows);

@@ -27,6 +27,9 @@ export class Funds {
   async shortage(transaction: Transaction, signal?: AbortSignal): Promise<Refused | null> {
     // A cancel may be paid from what it frees.
     if (transaction.action.type === "cancel") return null;
+    // An objection to the board may be free, which the node judges.
+    const { action } = transaction;
+    if (action.type === "keys" && action.change.type === "object") return null;
     const limit = AbortSignal.any([AbortSignal.timeout(CHECK_MS), ...(signal ? [signal] : [])]);
     return this.#find(transaction, limit).catch(() => null);
   }

@@ -46,7 +46,8 @@ export interface PaymentOrder {
     | "Grant"
     | { Withdrawal: { to: Address } }
     | { DividendWith: Terms }
-    | { List: List };
+    | { List: List }
+    | { Returns: { hash: string; count: number } };
   amount: Amount;
 }
 
@@ -107,6 +108,56 @@ export interface Ballot {
   tally: { shares: string[]; voters: string[] } | null;
 }
 
+/** A list of candidates, by its hash. */
+export interface Slate {
+  root: string;
+  candidates: number;
+}
+
+export interface BallotRules {
+  /** Otherwise each member has one vote. */
+  by_shares: boolean;
+  quorum: { Members: string } | { Ppm: number };
+  /** How many choices win, and how many a member may mark. */
+  seats: number;
+  slate: Slate | null;
+}
+
+/** Choices are named by their index. */
+export interface BallotResult {
+  turnout: { members: string; shares: string };
+  abstained: { members: string; shares: string };
+  has_quorum: boolean;
+  chosen: number[];
+  tied: number[];
+}
+
+/** A ballot with its rules and result. Its choices and tally include a slate's candidates. */
+export interface DetailedBallot extends Ballot {
+  rules: BallotRules;
+  withdrawn: boolean;
+  result: BallotResult | null;
+}
+
+/** The indexes of the choices that a vote is for. An abstention has none. */
+export type Marks = number[];
+
+export interface CashOutTerms {
+  currency: string;
+  step: Amount;
+  minimum: Amount;
+}
+
+export interface CashOut {
+  number: string;
+  member: string;
+  address: Address;
+  amount: Amount;
+  currency: string;
+  time_ms: string;
+  stage: "Asked" | "Cancelled" | "Exported" | "Returned";
+}
+
 export interface Standing {
   /** As they were when the ballot was opened. Their shares then are their weight. */
   member: Member;
@@ -149,6 +200,8 @@ async function all<T>(
 }
 
 export class Treasury {
+  readonly #slates = new Map<string, string[]>();
+
   private constructor(
     private readonly client: Client,
     readonly fund: Contract,
@@ -235,6 +288,52 @@ export class Treasury {
     return this.ballotBox.view("ballot", { id }, level);
   }
 
+  async detailedBallot(id: string, level?: Level): Promise<DetailedBallot | null> {
+    const ballot = await this.ballot(id, level);
+    if (!ballot) return null;
+    // Read after the ballot, so that a tally never comes without its result.
+    const [details, tally] = await Promise.all([
+      this.ballotBox.view<Omit<DetailedBallot, keyof Ballot>>("details", { id }, level),
+      ballot.tally && this.ballotBox.view<Ballot["tally"]>("counts", { id }, level),
+    ]);
+    const { slate } = details.rules;
+    const choices = slate ? await this.candidates(slate) : ballot.question.choices;
+    return { ...ballot, ...details, tally, question: { ...ballot.question, choices } };
+  }
+
+  /** A slate's names, as far as they have been uploaded. A whole slate is read only once. */
+  async candidates(slate: Slate): Promise<string[]> {
+    const names =
+      this.#slates.get(slate.root) ??
+      (await all<string>(this.ballotBox, "candidates", { slate }, "confirmed"));
+    if (names.length === slate.candidates) this.#slates.set(slate.root, names);
+    return names;
+  }
+
+  /** A member's whole vote, or null if they have cast none. */
+  marks(ballot: string, who: Who, level?: Level): Promise<Marks | null> {
+    return this.ballotBox.view("marks", { ballot, who }, level);
+  }
+
+  /** Null if the treasury offers no cash-outs. */
+  cashOutTerms(): Promise<CashOutTerms | null> {
+    return this.fund.view("cash_out_terms");
+  }
+
+  cashOutsOf(who: Who, level?: Level): Promise<CashOut[]> {
+    return all(this.fund, "cash_outs_of", { who }, level);
+  }
+
+  /** A call to sign, which hands in `amount` to be paid to the member's bank account. */
+  prepareCashOut(member: Address, amount: Amount): Promise<PreparedCall> {
+    return this.fund.prepare(member, "cash_out", {}, { value: amount });
+  }
+
+  /** A call to sign, which takes back a cash-out that is in no bank run yet. */
+  prepareCancelCashOut(member: Address, number: string): Promise<PreparedCall> {
+    return this.fund.prepare(member, "cancel_cash_out", { number });
+  }
+
   /** Every ballot, oldest first. */
   ballots(level?: Level): Promise<Ballot[]> {
     return all(this.ballotBox, "ballots", {}, level);
@@ -256,17 +355,20 @@ export class Treasury {
   }
 
   /**
-   * A vote to sign, for the choice with this index. It `replaces` only the votes with these nonces,
+   * A vote to sign, for one choice or for some `Marks`. It `replaces` only the votes with these nonces,
    * by default the key's that stand or wait now, and so no later one however late it arrives.
    */
   async prepareVote(
     voter: Address,
     ballot: string,
-    choice: number,
+    choice: number | Marks,
     replaces?: string[],
   ): Promise<PreparedCall> {
     replaces ??= await this.#earlierVotes(voter, ballot);
-    return this.ballotBox.prepare(voter, "cast_vote", { ballot, choice, replaces });
+    const marks = [choice].flat().sort((one, other) => one - other);
+    return marks.length === 1
+      ? this.ballotBox.prepare(voter, "cast_vote", { ballot, choice: marks[0], replaces })
+      : this.ballotBox.prepare(voter, "cast_marks", { ballot, marks, replaces });
   }
 
   /** A key's vote that stands, and then its latest that wait. */
@@ -302,7 +404,7 @@ export class Treasury {
   async #waitingVotes(voter: Address, ballot: string): Promise<SeenVote[]> {
     const { calls, height } = await this.client.openCalls(voter);
     const box = this.ballotBox.info.address;
-    const isVote = (method: string) => ["cast_vote", "vote", "cast"].includes(method);
+    const isVote = (method: string) => ["cast_marks", "cast_vote", "vote", "cast"].includes(method);
     const read = calls
       .filter(({ contract, method }) => contract === box && isVote(method))
       .map(async ({ id, nonce }) => {

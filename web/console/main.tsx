@@ -7,6 +7,7 @@ import { BoardPage, ProposalPage } from "./board/pages.tsx";
 import { useKey } from "./device.ts";
 import { shorten } from "./format.ts";
 import { Banner, useHealth } from "./health.tsx";
+import { CashOutPage } from "./member/cashout.tsx";
 import { ClaimPage, JoinPage } from "./member/claim.tsx";
 import { AddKeyPage, DevicesPage } from "./member/devices.tsx";
 import { HomePage } from "./member/home.tsx";
@@ -40,6 +41,18 @@ function memberPage(page: string | undefined, parts: string[], hash: string) {
       return <ForMember>{(it) => <HomePage key={it.account} member={it} />}</ForMember>;
     case "devices":
       return <ForMember>{(it) => <DevicesPage member={it} />}</ForMember>;
+    case "cash-out":
+      return (
+        <ForMember>
+          {(it) => (
+            <InTreasury fund={it.treasury}>
+              {(treasury) => (
+                <CashOutPage member={it} treasury={treasury} coins={subject} occasion={id} />
+              )}
+            </InTreasury>
+          )}
+        </ForMember>
+      );
     case "add-key":
       return <ForMember>{(it) => <AddKeyPage member={it} added={subject} />}</ForMember>;
     case "pay":

@@ -8,6 +8,7 @@ export const routes = {
   overview: to("chain"),
   member: to("member"),
   devices: to("devices"),
+  cashOut: (...terms: string[]) => to("cash-out", ...terms),
   addKey: (key: string) => to("add-key", key),
   join: (fund: string, id = "") => to("join", fund, id),
   pay: (...terms: (string | undefined)[]) => to("pay", ...terms.map((term) => term ?? "")),

@@ -31,8 +31,8 @@ interface Note {
   subject: string;
   id: Hex;
   nonce?: string;
-  /** The index of a vote's choice. */
-  choice?: number;
+  /** The indexes of a vote's choices. Earlier releases stored a single one. */
+  choice?: number | number[];
   /** Its final status, which a node that deletes old blocks would forget. */
   ended?: TransactionInfo;
   /** Why no node took it. */

@@ -62,6 +62,48 @@ test("a treasury's page lists withdrawals, tells ballots apart, and keeps the me
   await see("1–25");
 });
 
+test("at 320 px no page is wider than the phone, and a banner stays in view", async (t) => {
+  const narrow = { ...PHONE, viewport: { width: 320, height: 480 } };
+  const { open, see, page } = await visit(t, browser, net.api, narrow);
+  for (const route of [
+    ["dividend", treasury, "spring"],
+    ["treasury", treasury],
+  ]) {
+    await open(...route);
+    await see(route[0] === "treasury" ? "rent" : "1–25");
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320);
+    const lines = await page.locator(".figure > :first-child").evaluateAll((labels) =>
+      labels.map((label) => {
+        const text = document.createRange();
+        text.selectNodeContents(label);
+        return text.getClientRects().length;
+      }),
+    );
+    assert.deepEqual([...new Set(lines)], [1]);
+  }
+  await page.route(/\/v1\//, (route) => route.abort());
+  const banner = page.locator(".banners .notice").first();
+  await banner.waitFor();
+  await page.locator("footer").scrollIntoViewIfNeeded();
+  const [scrolled = 0, top = -1] = await banner.evaluate((it) => [
+    scrollY,
+    it.getBoundingClientRect().top,
+  ]);
+  assert.ok(scrolled > 400 && top >= 0 && top < 50, `${top} px after scrolling ${scrolled}`);
+});
+
+test("a running dividend has its name, also with terms and after an approval", async (t) => {
+  const slow = await Devnet.start(1, "--set", "block_units=500", "--set", "max_live=20");
+  t.after(() => slow.stop());
+  const fund = await slow.createTreasury(crowd(2_500));
+  const clerk = await slow.clerkOf(fund);
+  const terms = ["--id", "autumn", "--round-to", "0.01", "--key", clerk];
+  const { proposal = "" } = await slow.run("treasury", "dividend", fund, "900", ...terms);
+  const { open, see } = await visit(t, browser, slow.api);
+  await open("chain");
+  await Promise.all([slow.run("treasury", "approve", fund, proposal), see("Dividend autumn")]);
+});
+
 test("a retired key is told that it was replaced, and a new one shows its address", async (t) => {
   const { open, see, press, useKey } = await visit(t, browser, net.api);
   await open("key");
@@ -93,4 +135,17 @@ test("a failure's base units and milliseconds are shown as money and a date", ()
     readable("it expired at 1800000000000 ms, before", 6),
     /^it expired at .*2027.*, before$/,
   );
+});
+
+test("the producers' page shows a proposed change of the chain until it is decided", async (t) => {
+  const pair = await Devnet.start(2);
+  t.after(() => pair.stop());
+  const as = (index: number) => ["--key", `${pair.node(index).home}/key.json`];
+  const { proposal = "" } = await pair.run("chain", "propose", "--set", "unit_price=2", ...as(0));
+  const { open, see, page } = await visit(t, browser, pair.api, PHONE);
+  await open("producers");
+  for (const text of [/^Change unit_price from 1 to 2\.$/, "1 of 2: node0", proposal])
+    await see(text);
+  await pair.run("chain", "approve", proposal, ...as(1));
+  await page.getByText("A proposed change of the chain").waitFor({ state: "detached" });
 });

@@ -87,6 +87,14 @@ export class Devnet {
     return this.described.nodes[0].api;
   }
 
+  /** Appoints a new clerk, and gives the path of their key file. */
+  async clerkOf(treasury: string): Promise<string> {
+    const [key, file] = [await this.user("100"), join(this.dir, "clerk.json")];
+    await writeFile(file, key.toFile(), { mode: 0o600 });
+    await this.run("treasury", "appoint", treasury, key.address, "--clerk");
+    return file;
+  }
+
   node(index: number): Node {
     return this.described.nodes[index] ?? assert.fail(`there is no node ${index}`);
   }

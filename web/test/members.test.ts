@@ -4,13 +4,13 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { after, before, type TestContext, test } from "node:test";
+import { after, before, test } from "node:test";
 import { promisify } from "node:util";
 import type { Browser } from "playwright-core";
 import { Invitation, Key } from "../client/index.ts";
-import { launch, PHONE, type Visit, visit } from "./browser.ts";
+import { launch, type Visit } from "./browser.ts";
 import { Devnet, ROOT, until } from "./devnet.ts";
-import { nginx } from "./proxies.ts";
+import { claim, phone, site } from "./phone.ts";
 
 let net: Devnet;
 let browser: Browser;
@@ -38,31 +38,6 @@ async function invite(member: string, ...options: string[]): Promise<string> {
   return (links as unknown as [{ link: string }])[0].link;
 }
 
-async function site(t: TestContext): Promise<string> {
-  const server = `location / { proxy_pass ${net.api}; proxy_http_version 1.1; }`;
-  return `https://${(await nginx(t, net, { server, tls: true })).host}`;
-}
-
-async function phone(t: TestContext, url: string, hasPrf: boolean) {
-  const seen = await visit(t, browser, url, PHONE);
-  const tools = await seen.page.context().newCDPSession(seen.page);
-  await tools.send("WebAuthn.enable");
-  const abilities = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true };
-  const options = { protocol: "ctap2", ctap2Version: "ctap2_1", transport: "internal" } as const;
-  await tools.send("WebAuthn.addVirtualAuthenticator", {
-    options: { ...options, ...abilities, hasPrf },
-  });
-  const follow = (link: string) =>
-    seen.open(...decodeURIComponent(link.split("#/")[1] ?? "").split("/"));
-  return { ...seen, tools, follow };
-}
-
-async function claim(device: Visit & { follow: (link: string) => unknown }, link: string) {
-  await device.follow(link);
-  await device.press("Set up my account");
-  await device.see("Your money");
-}
-
 const shownLink = async ({ page }: Visit) =>
   (await page.locator(".qr").getAttribute("data-link")) ?? "";
 const balance = async (address: string) => (await net.client.account(address)).balance;
@@ -72,7 +47,10 @@ for (const [member, hasPrf] of [
   ["ben", false],
 ] as const) {
   test(`a member claims, votes and pays once, ${hasPrf ? "with" : "without"} PRF`, async (t) => {
-    const [device, link] = [await phone(t, await site(t), hasPrf), await invite(member)];
+    const [device, link] = [
+      await phone(t, browser, await site(t, net), hasPrf),
+      await invite(member),
+    ];
     const [{ account }, shop] = [new Invitation(link), Key.generate().address];
     await device.follow(link);
     await device.see(`Member ${member}`);
@@ -121,7 +99,7 @@ for (const [member, hasPrf] of [
 }
 
 test("a link that is cut, used, voided or expired says which", async (t) => {
-  const device = await phone(t, await site(t), true);
+  const device = await phone(t, browser, await site(t, net), true);
   const [voided, expired] = [await invite("cy"), await invite("di", "--expires", "8s")];
   await board("void", "cy");
   const used = await invite("cy");
@@ -141,11 +119,11 @@ test("a link that is cut, used, voided or expired says which", async (t) => {
 });
 
 test("a member adds a device, stops the board, and gets a new key when all is lost", async (t) => {
-  const [url, link] = [await site(t), await invite("ed", "--delay", "20s")];
+  const [url, link] = [await site(t, net), await invite("ed", "--delay", "20s")];
   const [first, second, third] = [
-    await phone(t, url, true),
-    await phone(t, url, false),
-    await phone(t, url, true),
+    await phone(t, browser, url, true),
+    await phone(t, browser, url, false),
+    await phone(t, browser, url, true),
   ];
   const keys = async () => (await net.client.accountKeys(new Invitation(link).account)).keys;
   await claim(first, link);
@@ -184,7 +162,7 @@ test("a member adds a device, stops the board, and gets a new key when all is lo
 });
 
 test("a phone first sees its balance, over 1 Mbit/s with 150 ms of delay, from few bytes", async (t) => {
-  const device = await phone(t, await site(t), true);
+  const device = await phone(t, browser, await site(t, net), true);
   await claim(device, await invite("flo"));
   await device.tools.send("Network.enable");
   const link = {

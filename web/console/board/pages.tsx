@@ -13,7 +13,7 @@ import { PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
 import { useAttempts } from "../sent.ts";
 import { Answer, isOver, Outcome } from "./answer.tsx";
-import { ChangedRows, PaymentRows } from "./rows.tsx";
+import { CandidateRows, ChangedRows, PaymentRows, ReturnedRows } from "./rows.tsx";
 import { inWords } from "./words.ts";
 
 function useBoard(treasury: Treasury) {
@@ -118,6 +118,11 @@ function Details({
 
 function Rows({ board, proposal }: { board: Board; proposal: Proposal }) {
   const record = useLoad(() => board.recordDate(proposal), [proposal.id], SETTLED).value;
+  const kind = proposal.part === "fund" && proposal.action.order.kind;
+  if (typeof kind === "object" && "Returns" in kind)
+    return <ReturnedRows board={board} hash={kind.Returns.hash} />;
+  const slate = "OpenWith" in proposal.action && proposal.action.OpenWith.rules.slate;
+  if (slate) return <CandidateRows board={board} slate={slate} />;
   if (proposal.part === "fund" && record) {
     return <PaymentRows board={board} order={proposal.action.order} members={record.members} />;
   }

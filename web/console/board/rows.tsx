@@ -8,6 +8,7 @@ import {
   listOf,
   type PaymentOrder,
   type Row,
+  type Slate,
 } from "../../client/index.ts";
 import { count } from "../format.ts";
 import { SETTLED, useLoad } from "../node.ts";
@@ -56,6 +57,49 @@ export function PaymentRows({
         turn={rows.value && turn}
       />
       <Loaded from={rows}>{({ items }) => <Table items={items} columns={columns} />}</Loaded>
+    </Card>
+  );
+}
+
+export function CandidateRows({ board, slate }: { board: Board; slate: Slate }) {
+  const columns: Column<string>[] = [{ name: "Name", cell: (name) => <Text>{name}</Text> }];
+  return (
+    <Card title="Candidates">
+      <Loaded from={useLoad(() => board.treasury.candidates(slate), [], SETTLED)}>
+        {(names) => (
+          <PagedTable
+            items={names}
+            columns={columns}
+            size={ROWS_PER_PAGE}
+            empty="None has been uploaded."
+          />
+        )}
+      </Loaded>
+    </Card>
+  );
+}
+
+export function ReturnedRows({ board, hash }: { board: Board; hash: string }) {
+  return (
+    <Card title="Rows">
+      <Loaded from={useLoad(() => board.returns(hash), [], SETTLED)}>
+        {(items) => (
+          <PagedTable
+            items={items}
+            size={ROWS_PER_PAGE}
+            empty="None has been uploaded."
+            columns={[
+              { name: "Cash-out", cell: ({ number }) => number },
+              { name: "Member", cell: ({ member }) => <Text>{member}</Text> },
+              {
+                name: "Amount",
+                kind: "number",
+                cell: ({ amount }) => <Coins amount={amount} bare />,
+              },
+            ]}
+          />
+        )}
+      </Loaded>
     </Card>
   );
 }

@@ -1,6 +1,7 @@
 // A proposal as a sentence. Each address and amount is whole, since an officer approves exactly that.
 
 import {
+  type BallotAction,
   type Change,
   memberOf,
   type Proposal,
@@ -14,14 +15,15 @@ import {
   type PaymentOrder,
   type Terms,
 } from "../../client/index.ts";
-import { coins, count, counted, duration, moment } from "../format.ts";
+import { CURRENCY, coins, count, counted, duration, moment } from "../format.ts";
+import { quorum, weights } from "../parts/rules.ts";
 
 type Money = (amount: Amount) => string;
 
 const quoted = (text: string) => `“${text}”`;
 
 export function inWords(proposal: Proposal, decimals: number): string {
-  const money = (amount: Amount) => `${coins(amount, decimals)} coins`;
+  const money = (amount: Amount) => `${coins(amount, decimals)} ${CURRENCY}`;
   switch (proposal.part) {
     case "fund":
       return payment(proposal.action.order, money);
@@ -29,14 +31,25 @@ export function inWords(proposal: Proposal, decimals: number): string {
       return registerAction(proposal.action, money);
     case "accounts":
       return motion(proposal.action, money);
-    case "ballots": {
-      if ("Close" in proposal.action)
-        return `Close the ballot ${quoted(proposal.action.Close.id)}.`;
-      const { id, question } = proposal.action.Open;
-      const end = question.closes_ms === null ? "the board closes it" : moment(question.closes_ms);
-      return `Open the ballot ${quoted(id)} until ${end}: ${quoted(question.text)} The choices are ${question.choices.map(quoted).join(", ")}.`;
-    }
+    case "ballots":
+      return ballotAction(proposal.action);
   }
+}
+
+function ballotAction(action: BallotAction): string {
+  if ("Close" in action) return `Close the ballot ${quoted(action.Close.id)}.`;
+  if ("Withdraw" in action) {
+    return `Withdraw the ballot ${quoted(action.Withdraw.id)}, so that it never has a result.`;
+  }
+  const { id, question, rules } =
+    "Open" in action ? { ...action.Open, rules: null } : action.OpenWith;
+  const end = question.closes_ms === null ? "the board closes it" : moment(question.closes_ms);
+  const choices = rules?.slate
+    ? counted(rules.slate.candidates, "candidate")
+    : question.choices.map(quoted).join(", ");
+  const opening = `Open the ballot ${quoted(id)} until ${end}: ${quoted(question.text)} The choices are ${choices}.`;
+  if (!rules) return opening;
+  return `${opening} ${rules.seats} of them can win. ${weights(rules)}. The quorum is ${quorum(rules)}.`;
 }
 
 function payment({ id, kind, amount }: PaymentOrder, money: Money): string {
@@ -47,6 +60,9 @@ function payment({ id, kind, amount }: PaymentOrder, money: Money): string {
   if ("DividendWith" in kind) return [dividend, ...terms(kind.DividendWith, money)].join(" ");
   if ("Withdrawal" in kind)
     return `Pay ${sum} to ${kind.Withdrawal.to}, as the withdrawal ${name}.`;
+  if ("Returns" in kind) {
+    return `Credit ${sum} again for ${counted(kind.Returns.count, "cash-out")} that the bank did not pay, as ${name}.`;
+  }
   const { rows, withheld, retained } = kind.List;
   return `Pay the list ${name}: ${sum} in ${counted(rows, "row")}, of which ${money(withheld)} are withheld and ${money(retained)} retained.`;
 }

@@ -66,15 +66,15 @@ function OpenBallot(props: { treasury: Treasury; ballot: Ballot; member: Members
   const { treasury, ballot, member } = props;
   const who = { Address: member.account };
   const standing = useLoad(() => treasury.standing(ballot.id, who, "confirmed"), [ballot.id], SLOW);
+  const marks = useLoad(() => treasury.marks(ballot.id, who, "confirmed"), [ballot.id], SLOW);
   if (!useTiming(treasury, ballot)?.open || !standing.value) return null;
-  const choice = ballot.question.choices[standing.value.choice ?? -1];
   return (
     <Card title="Open ballot">
       <p class="clamp">
         <Text>{ballot.question.text}</Text>
       </p>
       <a class="button" href={routes.ballot(treasury.address, ballot.id)}>
-        {choice === undefined ? "Vote" : "See or change your vote"}
+        {marks.value ? "See or change your vote" : "Vote"}
       </a>
     </Card>
   );
@@ -91,6 +91,7 @@ export function HomePage({ member }: { member: Membership }) {
     SETTLED,
   ).value;
   const ballots = useLoad(async () => (await treasury?.ballots()) ?? [], [treasury?.address], SLOW);
+  const bank = useLoad(async () => treasury?.cashOutTerms(), [treasury?.address], SETTLED);
   return (
     <>
       <Heading title="Your money" />
@@ -110,6 +111,11 @@ export function HomePage({ member }: { member: Membership }) {
           <a class="button" href={routes.request(account)}>
             Ask for a payment
           </a>
+          {bank.value && (
+            <a class="button" href={routes.cashOut()}>
+              Cash out
+            </a>
+          )}
         </div>
       </Card>
       {treasury &&

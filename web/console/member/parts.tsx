@@ -2,7 +2,7 @@
 
 import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
-import { encode } from "uqr";
+import encodeQR from "qr";
 import { type Address, memberAddress, messageOf, Treasury } from "../../client/index.ts";
 import { confirmed, node } from "../node.ts";
 import { Card, Notice, Reason } from "../parts/basics.tsx";
@@ -41,7 +41,8 @@ export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text
 /** A page of this console, as a QR code that a phone's camera opens, and as a link to copy. */
 export function SharedLink({ route, label }: { route: string; label: string }) {
   const link = new URL(route, location.href).href;
-  const { size, data } = encode(link, { border: 4 });
+  const data = encodeQR(link, "raw", { border: 4, ecc: "low" });
+  const size = data.length;
   const squares = data.flatMap((row, y) =>
     row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : "")),
   );

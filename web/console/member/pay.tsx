@@ -23,11 +23,15 @@ import { parseRoute, routes } from "../routes.ts";
 import { sendAs } from "./membership.ts";
 import { Act, SharedLink, sentence } from "./parts.tsx";
 import type { Membership } from "./passkey.ts";
+import { Scanner } from "./scanner.tsx";
 
 /** As they stand in a link. The `occasion` tells apart payments whose other terms are the same. */
 export type Terms = [to?: string, coins?: string, memo?: string, occasion?: string];
 
-const newOccasion = () => bytesToHex(randomBytes(8));
+export const newOccasion = () => bytesToHex(randomBytes(8));
+
+/** Many phones offer only a comma. With three digits after it, it may mark thousands. */
+export const withPoint = (typed: string) => typed.replace(/,(?=\d\d?$)/, ".");
 
 /** The amount in base units. It throws if any of the terms is wrong. */
 function check([to = "", coins = "", memo = ""]: Terms, decimals: number): string {
@@ -40,6 +44,17 @@ function check([to = "", coins = "", memo = ""]: Terms, decimals: number): strin
   return amount;
 }
 
+function linkedTerms(link: string): Terms | null {
+  const [page, ...terms] = parseRoute(link.slice(link.indexOf("#"))) ?? [];
+  return page === "pay" ? (terms as Terms) : null;
+}
+
+function addressTerms(scanned: string): Terms {
+  if (!/^mg1/i.test(scanned)) throw new BadValue("that code is not a payment");
+  addressBytes(scanned);
+  return [scanned];
+}
+
 function TermsForm(props: { terms: Terms; isPayee?: boolean; take: (terms: Terms) => void }) {
   const { decimals } = useChain().genesis.params;
   const [error, setError] = useState<string | null>(null);
@@ -49,16 +64,10 @@ function TermsForm(props: { terms: Terms; isPayee?: boolean; take: (terms: Terms
     const [to = "", coins = "", memo = ""] = ["to", "coins", "memo"].map((it) =>
       `${form.get(it) ?? ""}`.trim(),
     );
-    const [page, ...linked] = parseRoute(to.slice(to.indexOf("#"))) ?? [];
-    if (page === "pay") return props.take(linked as Terms);
+    const linked = linkedTerms(to);
+    if (linked) return props.take(linked);
     try {
-      // Many phones offer only a comma. With three digits after it, it may mark thousands.
-      const terms: Terms = [
-        to || props.terms[0],
-        coins.replace(/,(?=\d\d?$)/, "."),
-        memo,
-        newOccasion(),
-      ];
+      const terms: Terms = [to || props.terms[0], withPoint(coins), memo, newOccasion()];
       check(terms, decimals);
       setError(null);
       props.take(terms);
@@ -104,16 +113,20 @@ async function earlier(
   }
 }
 
+export function useEarlier(account: Address, nonce: number) {
+  return useLoad(
+    async () => ({ info: await earlier(account, nonce) }) as const,
+    [nonce],
+    ({ info }) => (info === "forgotten" || info?.final ? null : LIVE()),
+  );
+}
+
 function Payment({ member, terms }: { member: Membership; terms: Terms }) {
   const { genesis, moving } = useChain();
   const [to = "", coins, memo = "", occasion = ""] = terms;
   const amount = check(terms, genesis.params.decimals);
   const nonce = nonceOf(JSON.stringify([to.toLowerCase(), amount, memo, occasion]));
-  const { reload, ...sent } = useLoad(
-    async () => ({ info: await earlier(member.account, nonce) }) as const,
-    [nonce],
-    ({ info }) => (info === "forgotten" || info?.final ? null : LIVE()),
-  );
+  const { reload, ...sent } = useEarlier(member.account, nonce);
   const balance = useLoad(() => confirmed.account(member.account), [], SLOW).value?.balance;
   const isShort = balance !== undefined && BigInt(balance) < BigInt(amount);
   const action = { type: "transfer", to, amount, ...(memo && { memo }) } as const;
@@ -198,7 +211,7 @@ export function PayPage({ member, terms }: { member: Membership; terms: Terms })
         <Payment member={member} terms={terms} />
       ) : (
         <Card title="New payment">
-          <p class="soft">To pay a QR code, scan it with your phone's camera.</p>
+          <Scanner take={(text) => review(linkedTerms(text) ?? addressTerms(text))} />
           <TermsForm terms={terms} take={review} />
         </Card>
       )}

@@ -1,42 +1,19 @@
 // One ballot: its question, the member's vote, and the tally.
 
-import type { Ballot, Treasury } from "../../client/index.ts";
-import { counted, moment, percent, share } from "../format.ts";
+import type { DetailedBallot, Treasury } from "../../client/index.ts";
+import { counted, moment } from "../format.ts";
 import { useActor } from "../member/membership.ts";
 import { SLOW, useLoad } from "../node.ts";
-import { Bar, BlockLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
+import { BlockLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
+import { Result } from "../parts/result.tsx";
+import { quorum, weights } from "../parts/rules.ts";
 import { asShown, Stage, useTiming } from "../parts/stage.tsx";
+import { Paged } from "../parts/table.tsx";
 import { Vote } from "../parts/vote.tsx";
 import { TreasuryLink } from "./treasury.tsx";
 
-function Result({ ballot, tally }: { ballot: Ballot; tally: NonNullable<Ballot["tally"]> }) {
-  const cast = tally.shares.reduce((sum, shares) => sum + BigInt(shares), 0n);
-  return (
-    <Card title="Result" aside={`${share(cast, BigInt(ballot.total_shares))} of all shares voted`}>
-      {ballot.question.choices.map((choice, index) => {
-        const shares = tally.shares[index] ?? "0";
-        const part = percent(BigInt(shares), cast);
-        return (
-          <div class="measure" key={choice}>
-            <div>
-              <strong>
-                <Text>{choice}</Text>
-              </strong>
-              <strong>{share(BigInt(shares), cast)}</strong>
-            </div>
-            <Bar percent={part} label="Part of the shares that voted" />
-            <div class="soft">
-              {counted(shares, "share")}, of {counted(tally.voters[index] ?? 0, "member")}
-            </div>
-          </div>
-        );
-      })}
-    </Card>
-  );
-}
-
-function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
+function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBallot }) {
   const [key, timing] = [useActor(), useTiming(treasury, ballot)];
   const open = timing?.open === true;
   const { text, choices, closes_ms } = ballot.question;
@@ -45,8 +22,11 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
       <p class="question">
         <Text>{text}</Text>
       </p>
-      {ballot.tally && <Result ballot={ballot} tally={ballot.tally} />}
-      {timing && !open && !ballot.tally && (
+      <Result ballot={ballot} />
+      {ballot.withdrawn && (
+        <Notice tone="warn">The board has withdrawn this ballot, so it has no result.</Notice>
+      )}
+      {timing && !open && !ballot.tally && !ballot.withdrawn && (
         <Notice tone="plain">
           Voting has ended. The result shows here once an officer has had it tallied.
         </Notice>
@@ -68,13 +48,17 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
         <Card title="Details">
           <dl>
             <Fact name="Choices">
-              <ul>
-                {choices.map((choice) => (
-                  <li key={choice}>
-                    <Text>{choice}</Text>
-                  </li>
-                ))}
-              </ul>
+              <Paged items={choices} size={16} empty="None">
+                {(page) => (
+                  <ul>
+                    {page.map((choice) => (
+                      <li key={choice}>
+                        <Text>{choice}</Text>
+                      </li>
+                    ))}
+                  </ul>
+                )}
+              </Paged>
             </Fact>
             <Fact name="Deadline">
               {closes_ms === null ? "None: the officers close it" : moment(closes_ms)}
@@ -86,8 +70,10 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
               {counted(ballot.members, "member")}, with {counted(ballot.total_shares, "share")}
             </Fact>
             <Fact name="Weights">
-              Shares as of block <BlockLink height={ballot.height} />
+              {ballot.rules.by_shares ? "Shares" : `${weights(ballot.rules)},`} as of block{" "}
+              <BlockLink height={ballot.height} />
             </Fact>
+            <Fact name="Quorum">{quorum(ballot.rules)}</Fact>
             <Fact name="Votes">Public. A later vote replaces an earlier one.</Fact>
           </dl>
         </Card>
@@ -97,8 +83,8 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
 }
 
 async function find(treasury: Treasury, id: string) {
-  const final = await treasury.ballot(id);
-  const confirmed = final?.closed ? final : await treasury.ballot(id, "confirmed");
+  const final = await treasury.detailedBallot(id);
+  const confirmed = final?.closed ? final : await treasury.detailedBallot(id, "confirmed");
   return confirmed && asShown(confirmed, final);
 }
 

@@ -4,6 +4,7 @@ import type { ProducerInfo, Producers } from "../../client/index.ts";
 import { count, duration } from "../format.ts";
 import { LIVE, node, useChain, useLoad } from "../node.ts";
 import { Badge, Card, Figure, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
+import { ProposedChanges } from "../parts/changes.tsx";
 import { type Column, Table } from "../parts/table.tsx";
 
 const UNKNOWN = "unknown";
@@ -91,6 +92,7 @@ export function ProducersPage() {
   return (
     <>
       <Heading title="Producers" />
+      <ProposedChanges />
       <Loaded from={seen}>{(producers) => <Report {...producers} />}</Loaded>
     </>
   );

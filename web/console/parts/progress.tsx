@@ -20,9 +20,10 @@ async function orderName({ id, method, contract }: Computation): Promise<string>
     return pending?.find((it) => `${it.id}` === `${args?.proposal}`)?.action.order;
   };
   const order = args?.order ?? (await approved().catch(() => undefined));
-  const named =
-    (order?.kind === "Dividend" || order?.kind === "Grant") && typeof order.id === "string";
-  return named ? `${order.kind} ${order.id?.slice(0, 64)}` : method;
+  // The arguments may be any contract's, so nothing about their form is assumed.
+  const kind = order?.kind instanceof Object ? Object.keys(order.kind)[0] : order?.kind;
+  const word = /^(Dividend|Grant|List)(With)?$/.exec(`${kind}`)?.[1];
+  return word && typeof order?.id === "string" ? `${word} ${order.id.slice(0, 64)}` : method;
 }
 
 /** A slot has time for this many units at the worst. */

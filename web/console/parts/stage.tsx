@@ -19,7 +19,10 @@ export interface ShownBallot extends Ballot {
  * Votes run on the confirmed state, so that says whether a ballot exists and takes them. A result is
  * shown only once it is final.
  */
-export function asShown(confirmed: Ballot, final: Ballot | null | undefined): ShownBallot {
+export function asShown<T extends Ballot>(
+  confirmed: T,
+  final: T | null | undefined,
+): T & ShownBallot {
   return {
     ...confirmed,
     tally: final?.tally ?? null,

@@ -6,8 +6,9 @@
 import { useEffect, useState } from "preact/hooks";
 import {
   type Address,
-  type Ballot,
+  type DetailedBallot,
   MAX_REPLACED,
+  type Marks,
   maxFee,
   memberNumber,
   messageOf,
@@ -18,6 +19,7 @@ import { count, share } from "../format.ts";
 import { confirmed, node, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, signAndSend, useAttempts } from "../sent.ts";
 import { AccountLink, Coins, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
+import { Choice, Choices, isSame } from "./choices.tsx";
 import { Deliberate } from "./deliberate.tsx";
 import { Place } from "./progress.tsx";
 
@@ -30,19 +32,13 @@ const CHANGE_MAY_BE_WAITING =
 
 interface Props {
   treasury: Treasury;
-  ballot: Ballot;
+  ballot: DetailedBallot;
   voter: Address;
   open: boolean;
 }
 
-function Choice({ ballot, index }: { ballot: Ballot; index: number | undefined }) {
-  return (
-    <strong>
-      <Text>{ballot.question.choices[index ?? -1] ?? ""}</Text>
-    </strong>
-  );
-}
-
+const marksOf = (attempt?: Attempt) =>
+  attempt?.choice === undefined ? null : [attempt.choice].flat();
 const isOver = ({ refusal, info }: Attempt) => refusal !== undefined || info?.final === true;
 const failure = ({ refusal, info }: Attempt) => refusal ?? info?.failure?.message;
 
@@ -50,18 +46,27 @@ const failure = ({ refusal, info }: Attempt) => refusal ?? info?.failure?.messag
  * Without the votes that no node is known to have and that can no longer count. One that turns up
  * replaces no later vote, and none changes a tally.
  */
-function withoutLost(attempts: Attempt[], ballot: Ballot): Attempt[] {
+function withoutLost(attempts: Attempt[], ballot: DetailedBallot): Attempt[] {
   const lastGood = attempts.findLastIndex((it) => it.info?.final && failure(it) === undefined);
   const isMoot = (index: number) => index < lastGood || ballot.tally !== null;
   return attempts.filter((it, index) => it.info || isOver(it) || !isMoot(index));
 }
 
-function Outcome({ ballot, attempt, open }: { ballot: Ballot; attempt: Attempt; open: boolean }) {
-  const { id, info, choice, sending, unheard } = attempt;
+function Outcome({
+  ballot,
+  attempt,
+  open,
+}: {
+  ballot: DetailedBallot;
+  attempt: Attempt;
+  open: boolean;
+}) {
+  const { id, info, sending, unheard } = attempt;
+  const choice = marksOf(attempt);
   const [link, trouble] = [<TransactionLink key={id} id={id} />, failure(attempt)];
   const yours = (
     <>
-      Your vote for <Choice ballot={ballot} index={choice} />
+      Your vote for <Choice ballot={ballot} marks={choice} />
     </>
   );
   if (trouble !== undefined) {
@@ -115,7 +120,7 @@ interface CastProps extends Props {
   /** The nonces of the latest votes that this browser has signed, which no node may show yet. */
   signed: string[];
   /** The choice that was last signed or counted. */
-  cast: number | null;
+  cast: Marks | null;
   /** Told why nothing was signed. This form goes at the deadline, and the reason must stay. */
   onTrouble: (reason: string | null) => void;
 }
@@ -123,7 +128,7 @@ interface CastProps extends Props {
 function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTrouble }: CastProps) {
   const [signing, setSigning] = useState(false);
   const busy = sending || signing;
-  const [choice, setChoice] = useState<number | null>(null);
+  const [choice, setChoice] = useState<Marks | null>(null);
   const { terms, moving } = useChain();
   const isMember = memberNumber(voter) !== null;
   // The vote is made ready before the press, which then needs no answer from the node. So it names
@@ -144,7 +149,7 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
         sponsorship,
       };
     },
-    [choice, ...signed],
+    [JSON.stringify(choice), ...signed],
     SLOW,
   );
   const fee = quote.value && maxFee(quote.value.action, terms.params.unit_price, isMember);
@@ -165,19 +170,7 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
   };
   return (
     <div class="stack">
-      <fieldset disabled={busy} aria-label="Choices">
-        {ballot.question.choices.map((text, index) => (
-          <label class="choice" key={text}>
-            <input
-              type="radio"
-              name="choice"
-              checked={choice === index}
-              onChange={() => setChoice(index)}
-            />
-            <Text>{text}</Text>
-          </label>
-        ))}
-      </fieldset>
+      <Choices ballot={ballot} marks={choice} mark={setChoice} disabled={busy} />
       <div class="actions">
         <Deliberate primary press={send} disabled={!affordable || busy || !moving}>
           {cast === null ? "Sign and vote" : "Sign and change vote"}
@@ -197,12 +190,12 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
       <p class="soft">Anyone can see how you vote, under your member id.</p>
       {signing && choice !== null && (
         <Notice tone="plain">
-          Signing your vote for <Choice ballot={ballot} index={choice} />…
+          Signing your vote for <Choice ballot={ballot} marks={choice} />…
         </Notice>
       )}
-      {!signing && choice !== null && choice !== cast && (
+      {!signing && choice !== null && !isSame(choice, cast) && (
         <Notice tone="warn">
-          You have selected <Choice ballot={ballot} index={choice} />, and have not signed it.
+          You have selected <Choice ballot={ballot} marks={choice} />, and have not signed it.
         </Notice>
       )}
       {quote.error && (
@@ -219,7 +212,7 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
   );
 }
 
-function Weight({ ballot, member }: { ballot: Ballot; member: Standing["member"] }) {
+function Weight({ ballot, member }: { ballot: DetailedBallot; member: Standing["member"] }) {
   const part = share(BigInt(member.shares), BigInt(ballot.total_shares));
   return (
     <>
@@ -227,7 +220,13 @@ function Weight({ ballot, member }: { ballot: Ballot; member: Standing["member"]
       <strong>
         <Text>{member.id}</Text>
       </strong>
-      , with a weight of <strong>{count(member.shares)}</strong> ({part} of all shares).
+      {ballot.rules.by_shares ? (
+        <>
+          , with a weight of <strong>{count(member.shares)}</strong> ({part} of all shares).
+        </>
+      ) : (
+        ", and your vote counts as much as any other."
+      )}
     </>
   );
 }
@@ -242,30 +241,33 @@ export function Vote(props: Props) {
     // The line comes first, so that a vote which leaves it meanwhile is seen in one of the two.
     const waiting = (await node.contract(treasury.ballotBox.info.address))?.info.waiting ?? 0;
     const who = { Address: voter };
-    const final = (await treasury.ballot(ballot.id)) && (await treasury.standing(ballot.id, who));
+    const final = (await treasury.ballot(ballot.id)) && (await treasury.marks(ballot.id, who));
     // Read last, so that it is no older than the final one.
-    const standing = await treasury.standing(ballot.id, who, "confirmed");
+    const [standing, latest] = await Promise.all([
+      treasury.standing(ballot.id, who, "confirmed"),
+      treasury.marks(ballot.id, who, "confirmed"),
+    ]);
     const isUnknown = !standing && (await treasury.standingIsUnknown(ballot.id, who, "confirmed"));
     const isRetired = !standing && (await treasury.isRetired(voter));
-    return { ended, waiting, final, standing, isUnknown, isRetired };
+    return { ended, waiting, final, latest, standing, isUnknown, isRetired };
   };
   const { reload, ...loaded } = useLoad(load, [voter], SLOW);
   useEffect(reload, [ended]);
-  const counted = loaded.value?.final?.choice ?? null;
-  const latest = loaded.value?.standing?.choice ?? null;
+  const counted = loaded.value?.final ?? null;
+  const latest = loaded.value?.latest ?? null;
   const last = attempts.at(-1);
   // Neither is it news that a vote was replaced from elsewhere, nor that one failed whose choice stands.
-  const isNews = (it: Attempt) => (failure(it) === undefined) === (it.choice === counted);
+  const isNews = (it: Attempt) => (failure(it) === undefined) === isSame(marksOf(it), counted);
   const shown = attempts.filter((it) => !isOver(it) || (it === last && isNews(it)));
   const settled = attempts.every(isOver) && loaded.value?.ended === ended;
-  const cast = attempts.findLast((it) => !isOver(it))?.choice ?? latest;
+  const cast = marksOf(attempts.findLast((it) => !isOver(it))) ?? latest;
   const member = ({ member }: Standing) => (
     <>
       <p>
         <Weight ballot={ballot} member={member} />{" "}
         {counted !== null ? (
           <>
-            You voted <Choice ballot={ballot} index={counted} />.{" "}
+            You voted <Choice ballot={ballot} marks={counted} />.{" "}
             {settled && !ballot.tally && !!loaded.value?.waiting && CHANGE_MAY_BE_WAITING}
           </>
         ) : (
@@ -273,9 +275,9 @@ export function Vote(props: Props) {
           latest === null &&
           (loaded.value?.waiting ? MAY_BE_WAITING : "You have not voted.")
         )}{" "}
-        {settled && latest !== null && latest !== counted && (
+        {settled && latest !== null && !isSame(latest, counted) && (
           <>
-            Your vote for <Choice ballot={ballot} index={latest} /> is not final yet.
+            Your vote for <Choice ballot={ballot} marks={latest} /> is not final yet.
           </>
         )}
       </p>

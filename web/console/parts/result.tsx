@@ -1,0 +1,58 @@
+// What a ballot decided, and the votes for each choice.
+
+import type { DetailedBallot } from "../../client/index.ts";
+import { counted, percent, share } from "../format.ts";
+import { Bar, Card, Notice } from "./basics.tsx";
+import { Choice } from "./choices.tsx";
+import { quorum } from "./rules.ts";
+import { Paged } from "./table.tsx";
+
+export function Result({ ballot }: { ballot: DetailedBallot }) {
+  const { tally, result, rules } = ballot;
+  if (!tally || !result) return null;
+  const unit = rules.by_shares ? "shares" : "members";
+  const weights = (rules.by_shares ? tally.shares : tally.voters).map(BigInt);
+  const electorate = BigInt(rules.by_shares ? ballot.total_shares : ballot.members);
+  const turnout = BigInt(result.turnout[unit]);
+  const cast = turnout - BigInt(result.abstained[unit]);
+  const lines = [...weights.entries()];
+  if (rules.slate) lines.sort(([, one], [, other]) => Number(other - one));
+  const line = ([index, weight]: [number, bigint]) => (
+    <div class="measure" key={index}>
+      <div>
+        <Choice ballot={ballot} marks={[index]} />
+        <strong>{share(weight, cast)}</strong>
+      </div>
+      <Bar percent={percent(weight, cast)} label={`Part of the ${unit} that voted`} />
+      <div class="soft">
+        {rules.by_shares && `${counted(`${weight}`, "share")}, of `}
+        {counted(tally.voters[index] ?? 0, "member")}
+      </div>
+    </div>
+  );
+  return (
+    <Card title="Result" aside={`${share(turnout, electorate)} of all ${unit} voted`}>
+      {!result.has_quorum && (
+        <Notice tone="warn">
+          Nothing is decided, because the quorum of {quorum(rules)} was not reached.
+        </Notice>
+      )}
+      {result.chosen.length > 0 && (
+        <Notice tone="good">
+          Chosen: <Choice ballot={ballot} marks={result.chosen} />
+        </Notice>
+      )}
+      {result.tied.length > 0 && (
+        <Notice tone="warn">
+          Tied, and so not chosen: <Choice ballot={ballot} marks={result.tied} />
+        </Notice>
+      )}
+      <Paged items={lines} size={16} empty="">
+        {(page) => page.map(line)}
+      </Paged>
+      {result.abstained.members !== "0" && (
+        <p class="soft">{counted(result.abstained.members, "member")} abstained.</p>
+      )}
+    </Card>
+  );
+}
