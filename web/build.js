@@ -9,7 +9,8 @@ const outdir = join(root, "../crates/http/console");
 const bundled = ["preact", "@noble/ciphers", "@noble/curves", "@noble/hashes", "@scure/base", "qr"];
 
 async function notice(name) {
-  return `${name}\n\n${await readFile(join(root, "node_modules", name, "LICENSE"), "utf8")}`;
+  const licence = name === "qr" ? "LICENSE-MIT" : "LICENSE";
+  return `${name}\n\n${await readFile(join(root, "node_modules", name, licence), "utf8")}`;
 }
 
 const notices = await Promise.all(bundled.map(notice));
@@ -18,12 +19,14 @@ const { outputFiles } = await build({
   entryPoints: [
     { in: "console/main.tsx", out: "console" },
     { in: "console/styles/index.css", out: "console" },
+    { in: "console/member/decoder.ts", out: "decoder" },
     "console/index.html",
     "console/icon.svg",
   ],
   entryNames: "[name]",
   loader: { ".html": "copy", ".svg": "copy" },
   bundle: true,
+  external: ["./decoder.js"],
   minify: true,
   lineLimit: 400,
   format: "esm",

@@ -6,7 +6,7 @@
 import type { Action, Address, Amount, Hex, Motion } from "./api.ts";
 import type { Client } from "./client.ts";
 import type { Contract } from "./contract.ts";
-import { Refused } from "./errors.ts";
+import { Refused, WouldFail } from "./errors.ts";
 import { strandsMoney } from "./recipient.ts";
 import {
   type Ballot,
@@ -212,9 +212,7 @@ export class Board {
     if ("Import" in action) {
       return "this import is too large to be checked and loaded in a browser. Approve it with `marrowgate treasury approve`";
     }
-    if ("Recover" in action) {
-      return "a recovery takes two calls. Approve it with `marrowgate treasury approve`";
-    }
+    if ("Recover" in action) return this.#strands([action.Recover.to]);
     try {
       await this.rehearse(action);
     } catch (error) {
@@ -253,6 +251,18 @@ export class Board {
     return this.#contract(proposal.part).call("revoke_all", { proposal: proposal.id }, UNITS.any);
   }
 
+  /** The second call of an approved recovery, which moves the ballots' part. Null if none is due. */
+  async restOfRecovery(officer: Address): Promise<Action | null> {
+    const { ballotBox } = this.treasury;
+    if ((await this.#client.account(ballotBox.info.address)).balance === "0") return null;
+    try {
+      return (await ballotBox.prepare(officer, "recover", {})).action;
+    } catch (error) {
+      if (error instanceof WouldFail) return null;
+      throw error;
+    }
+  }
+
   /** The units of the loop that the last approval runs. */
   async #work(proposal: Proposal): Promise<number> {
     if (proposal.part === "register" && "Batch" in proposal.action) {
@@ -272,7 +282,7 @@ export class Board {
   async #leadingTip(): Promise<Amount> {
     const [{ leading_tip }, { params }] = await Promise.all([
       this.#client.computations(),
-      this.#client.genesis(),
+      this.#client.chain(),
     ]);
     const [leading, cap] = [BigInt(leading_tip) || 1n, BigInt(params.unit_price) * TIP_CAP];
     return String(leading < cap ? leading : cap);

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
 import type { Browser } from "playwright-core";
 import encodeQR from "qr";
-import { Invitation, Key } from "../client/index.ts";
+import { Invitation, Key, Treasury } from "../client/index.ts";
 import { launch, PHONE, visit } from "./browser.ts";
 import { Devnet, until } from "./devnet.ts";
 import { claim, phone, site } from "./phone.ts";
@@ -18,7 +18,7 @@ let clerk: string;
 
 /** Runs a command of the treasury. No word of either argument holds a space. */
 const run = (command: string, rest: string) =>
-  net.run("treasury", ...command.split(" "), treasury, ...rest.split(" "));
+  net.run("treasury", ...command.split(" "), treasury, ...rest.trim().split(" "));
 
 async function file(name: string, lines: string[]): Promise<string> {
   await writeFile(join(net.dir, name), `${lines.join("\n")}\n`);
@@ -56,6 +56,7 @@ async function approve(t: TestContext, command: string, rest: string, words: (st
   await officer.shoot(command);
   await officer.press("Sign and approve");
   await officer.see("is final");
+  return officer;
 }
 
 test("members elect 3 of 2,000 candidates with one vote each, and one abstains", async (t) => {
@@ -212,4 +213,23 @@ test("a member with no money and no sponsor stops the board from replacing their
   assert.equal((await net.client.account(di.account)).balance, "0");
   await di.press("Stop it");
   await until(async () => (await net.client.accountKeys(di.account)).has_objected);
+});
+
+test("the board recovers money that was sent to the register and the ballots", async (t) => {
+  const { register, ballotBox } = (await Treasury.open(net.client, treasury)) ?? assert.fail();
+  const held = async () => BigInt((await net.client.account(treasury)).balance);
+  const before = await held();
+  // Only another program makes this mistake, since the client refuses to.
+  for (const { info } of [register, ballotBox]) {
+    const body = JSON.stringify(
+      net.signer.sign({ type: "transfer", to: info.address, amount: "3000000" }),
+    );
+    const headers = { "content-type": "application/json" };
+    const reply = await fetch(`${net.api}/v1/transactions`, { method: "POST", headers, body });
+    assert.ok(reply.ok, await reply.text());
+    await until(async () => (await net.client.account(info.address)).balance !== "0");
+  }
+  const officer = await approve(t, "recover", "", ["Move 3.00 EUR from the register and 3.00 EUR"]);
+  await officer.press("Finish the recovery");
+  await until(async () => (await held()) === before + 6_000_000n);
 });

@@ -21,9 +21,10 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
     require-trusted-types-for 'script'";
 
 /// Each file's path, media type and content.
-const FILES: [(&str, &str, &str); 4] = [
+const FILES: [(&str, &str, &str); 5] = [
     ("/", "text/html; charset=utf-8", include_str!("../console/index.html")),
     ("/console.js", "text/javascript; charset=utf-8", include_str!("../console/console.js")),
+    ("/decoder.js", "text/javascript; charset=utf-8", include_str!("../console/decoder.js")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../console/console.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../console/icon.svg")),
 ];

@@ -72,7 +72,7 @@ interface Props {
 }
 
 export function Answer({ board, proposal, officer, threshold, subject, busy }: Props) {
-  const { genesis, moving } = useChain();
+  const { terms, moving } = useChain();
   const [trouble, setTrouble] = useState<string | null>(null);
   const [signing, setSigning] = useState(false);
   const hasApproved = proposal.approvers.includes(officer);
@@ -110,7 +110,7 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
     hasOpenCall,
   }: Awaited<ReturnType<typeof load>>) => {
     // An order about members' accounts is no call, and pays only for its size.
-    const fee = approval.type === "call" ? maxFee(approval, genesis.params.unit_price) : null;
+    const fee = approval.type === "call" ? maxFee(approval, terms.params.unit_price) : null;
     const isAffordable = BigInt(balance) >= BigInt(fee ?? 1);
     return (
       <>

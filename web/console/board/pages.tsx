@@ -13,6 +13,7 @@ import { PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
 import { useAttempts } from "../sent.ts";
 import { Answer, isOver, Outcome } from "./answer.tsx";
+import { RestOfRecovery } from "./recovery.tsx";
 import { CandidateRows, ChangedRows, PaymentRows, ReturnedRows } from "./rows.tsx";
 import { inWords } from "./words.ts";
 
@@ -27,7 +28,7 @@ function useBoard(treasury: Treasury) {
 }
 
 export function BoardPage({ treasury }: { treasury: Treasury }) {
-  const [{ pending }, key, { decimals }] = [
+  const [{ board, pending }, key, { decimals }] = [
     useBoard(treasury),
     useKey(),
     useChain().genesis.params,
@@ -35,6 +36,7 @@ export function BoardPage({ treasury }: { treasury: Treasury }) {
   return (
     <>
       <Heading above={<TreasuryLink treasury={treasury} />} title="Proposals" />
+      <RestOfRecovery board={board} />
       <Loaded from={pending}>
         {([proposals, { threshold }]) => (
           <Card title="Waiting for approval">
@@ -175,6 +177,7 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
   return (
     <>
       <Heading above={above} title="Proposal" id={id} />
+      <RestOfRecovery board={board} />
       <Loaded from={pending}>
         {([proposals, { addresses, threshold }]) => {
           const proposal = proposals.find((it) => it.id === id);

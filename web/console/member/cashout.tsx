@@ -108,7 +108,7 @@ function Earlier({ member, treasury }: Props) {
   const cancel = async (number: string) =>
     sendAs(member, (await treasury.prepareCancelCashOut(member.account, number)).action);
   const line = ({ number, amount, stage, time_ms }: CashOut) => (
-    <div key={number}>
+    <div key={number} class="stack">
       <div class="entry">
         <span>
           {STAGES[stage]}

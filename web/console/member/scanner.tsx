@@ -1,7 +1,6 @@
 // Reading a QR code with the camera. No picture leaves the page, and the camera is on only while it is shown.
 
 import { useEffect, useRef, useState } from "preact/hooks";
-import decodeQR from "qr/decode.js";
 import { messageOf } from "../../client/index.ts";
 import { Notice, Text } from "../parts/basics.tsx";
 import { sentence } from "./parts.tsx";
@@ -13,19 +12,6 @@ const NO_CAMERA =
 /** Is given a code's text. If it throws, the reason is shown and scanning goes on. */
 type Take = (text: string) => void;
 
-function codeIn(video: HTMLVideoElement, canvas: HTMLCanvasElement): string | null {
-  [canvas.width, canvas.height] = [video.videoWidth, video.videoHeight];
-  const pen = canvas.getContext("2d", { willReadFrequently: true });
-  if (!pen || canvas.width === 0) return null;
-  pen.drawImage(video, 0, 0);
-  try {
-    return decodeQR(pen.getImageData(0, 0, canvas.width, canvas.height));
-  } catch {
-    // Most frames hold no readable code.
-    return null;
-  }
-}
-
 function Camera({ take, report }: { take: Take; report: (trouble: string) => void }) {
   const video = useRef<HTMLVideoElement>(null);
   useEffect(() => {
@@ -36,9 +22,11 @@ function Camera({ take, report }: { take: Take; report: (trouble: string) => voi
       if (stream && video.current) video.current.srcObject = stream;
     });
     const canvas = document.createElement("canvas");
-    const timer = setInterval(() => {
-      const text = video.current && codeIn(video.current, canvas);
+    const decoder = import("./decoder.js");
+    const timer = setInterval(async () => {
       try {
+        const { codeIn } = await decoder;
+        const text = video.current && codeIn(video.current, canvas);
         if (text) take(text);
       } catch (error) {
         report(messageOf(error));
