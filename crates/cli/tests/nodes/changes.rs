@@ -61,7 +61,8 @@ impl Operators {
         let (hash, seed, api) = (&self.hash, self.ports[2 * seed], self.ports[2 * node + 1]);
         let settings = format!(
             "--setting api.listen=127.0.0.1:{api} --setting chain.keep_blocks=8 \
-             --setting chain.checkpoint_blocks=8"
+             --setting chain.checkpoint_blocks=8 --setting peers.listen=127.0.0.1:{}",
+            self.ports[2 * node]
         );
         let options = format!("--home {node} --hash {hash} --seeds 127.0.0.1:{seed} {settings}");
         json(self.dir(), &format!("genesis join genesis.json {options}"));
@@ -226,7 +227,11 @@ fn a_stolen_key_loses_its_seat_within_five_blocks_while_the_thief_uses_it() {
 #[test]
 fn prices_the_pace_and_the_steward_change_and_a_bad_change_is_refused() {
     let net = Operators::start(4, 1, "200ms");
-    let refused = |node, words: &str| refusal(net.dir(), &net.chain(node, words));
+    let refused = |node, words: &str| {
+        let said = refusal(net.dir(), &net.chain(node, words));
+        assert!(!said.contains("may still take effect"), "{said}");
+        said
+    };
     assert!(refused(0, "propose --set block_units=250").contains("steps can be due"));
     assert!(refused(0, "propose --set decimals=2").contains("fixed for the life"));
     assert!(refused(0, "propose --remove nobody").contains("no producer is called"));
@@ -237,7 +242,10 @@ fn prices_the_pace_and_the_steward_change_and_a_bad_change_is_refused() {
     let ran =
         Ran::success(command(net.dir(), &net.chain(0, "propose --set unit_price=3")).arg("--json"));
     let approve = format!("approve {}", text(&ran.json()["proposal"]));
+    json(net.dir(), &net.chain(1, "propose --remove 3"));
     let second = Ran::success(&mut command(net.dir(), &net.chain(1, &approve)));
+    assert!(second.err.contains("takes back your approval to take the seat"), "{}", second.err);
+    assert!(second.err.contains("fewer than four"), "{}", second.err);
     assert!(second.err.contains("change unit_price from 1 to 3"), "{}", second.err);
     assert!(second.out.contains("approved by 2 of the 3"), "{}", second.out);
     assert_eq!(net.pay(0), fee, "two of four change nothing");
@@ -292,4 +300,17 @@ fn new_rules_start_once_enough_producers_have_them_and_a_node_that_lacks_them_st
     net.pay(3);
     net.until_healthy(3);
     json(net.dir(), &format!("audit --genesis genesis.json --api {}", net.api(3)));
+}
+
+#[test]
+fn the_last_long_slot_before_a_shorter_block_time_is_not_taken_for_a_stop() {
+    let net = Operators::start(1, 0, "5s");
+    net.change(0..1, "--set block_time_ms=100");
+    let status = || block_on(client(&net.api(0)).status()).unwrap();
+    let last = status().confirmed_height;
+    until("the next block", || {
+        let status = status();
+        assert_eq!(status.reason, None);
+        (status.confirmed_height > last).then_some(())
+    });
 }

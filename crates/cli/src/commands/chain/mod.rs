@@ -8,8 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{ChainInfo, ErrorCode, TransactionInfo};
+use marrowgate_ledger::Obstacle;
 use marrowgate_node::{Profile, assign, genesis_params};
-use marrowgate_types::{Action, Address, Change, ChangeStep, Hash, Params, Producer};
+use marrowgate_types::{
+    Action, Address, Change, ChangeStep, Epochs, Genesis, Hash, Height, Params, Producer,
+};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -151,13 +154,42 @@ async fn chain_when(
     }
 }
 
+/// The chain's epochs, but for their slots. They let a change be refused before it is signed, since
+/// a node's refusal of a signed one leaves open whether another node has taken it.
+fn epochs_of(genesis: &Genesis, chain: &ChainInfo) -> anyhow::Result<Epochs> {
+    let begun = chain.changes.iter().filter(|it| it.first_height.is_some());
+    (1..).map(Height).zip(begun).try_fold(Epochs::new(genesis), |epochs, (height, it)| {
+        if matches!(it.change, Change::Params(_)) {
+            it.change.check(epochs.current()).context("the node shows a change that cannot be")?;
+        }
+        Ok(epochs.followed_by(height, genesis.time, &it.change))
+    })
+}
+
+/// Says so if finality would depend on a newcomer alone, whose node may have died since it last spoke.
+async fn warn_of_margin(session: &Session<'_>, chain: &ChainInfo, change: &Change) {
+    let Some(open) = chain.proposals.iter().find(|it| it.change == *change) else { return };
+    let Ok(seen) = session.client.producers().await else { return };
+    let healthy = chain.final_quorum.saturating_add_signed(seen.margin as isize);
+    if change.newcomer().is_some() && healthy < open.ready_needed {
+        eprintln!(
+            "warning: {healthy} producers are healthy, and {} will be needed. If the newcomer is not \
+             running, nothing will be final, and it cannot be removed again",
+            open.ready_needed
+        );
+    }
+}
+
 async fn propose(args: Propose, global: &Global) -> anyhow::Result<()> {
     let session = Session::open(global, &args.wait).await?;
     // A change that is decided takes effect within a block or two, and this one must build on it.
     let chain = chain_when(&session, |it| it.changes.len() as u64 == it.epoch).await?;
     let change = args.change(&chain)?;
+    let epochs = epochs_of(session.client.genesis().await?, &chain)?;
+    change.check(epochs.current()).context("this change is refused, and nothing was sent")?;
     eprintln!("proposing to {}", Words(&chain, &change));
-    take(&session, &chain, ChangeStep::Propose { epoch: chain.epoch, change }).await
+    take(&session, global.sender()?, &chain, ChangeStep::Propose { epoch: chain.epoch, change })
+        .await
 }
 
 async fn approve(proposal: Hash, wait: &WaitArgs, global: &Global) -> anyhow::Result<()> {
@@ -179,12 +211,26 @@ async fn approve(proposal: Hash, wait: &WaitArgs, global: &Global) -> anyhow::Re
     if change.newcomer().is_some() {
         let has_spoken = |it: &ChainInfo| !Progress::of(it, proposal).lacks_newcomer();
         chain = chain_when(&session, has_spoken).await?;
+        ensure!(has_spoken(&chain), "nothing was sent, because {}", Obstacle::NewcomerNotReady);
     }
-    take(&session, &chain, ChangeStep::Approve { proposal }).await
+    warn_of_margin(&session, &chain, &change).await;
+    take(&session, global.sender()?, &chain, ChangeStep::Approve { proposal }).await
 }
 
-async fn take(session: &Session<'_>, before: &ChainInfo, step: ChangeStep) -> anyhow::Result<()> {
+async fn take(
+    session: &Session<'_>,
+    key: Address,
+    before: &ChainInfo,
+    step: ChangeStep,
+) -> anyhow::Result<()> {
     let proposal = step.proposal(session.client.genesis().await?.chain());
+    let seat = before.producers.iter().find(|it| it.key == key);
+    let seat = seat.with_context(|| format!("nothing was sent, because {}", Obstacle::NoSeat))?;
+    for other in before.proposals.iter().filter(|it| it.proposal != proposal) {
+        if other.approvals.contains(&seat.id) {
+            eprintln!("this takes back your approval to {}", Words(before, &other.change));
+        }
+    }
     let sent = session.send(Action::Change(step)).await;
     let code =
         sent.as_ref().err().and_then(|it| it.downcast_ref::<marrowgate_client::Error>()?.code());

@@ -8,6 +8,9 @@ use serde_json::{Map, Value};
 
 use crate::show::printable;
 
+const FEWER_THAN_FOUR: &str =
+    ". With fewer than four, one that lies or is away can be enough to fork or stop finality";
+
 /// What a change would do to a chain, as the rest of a sentence that begins "proposing to".
 pub(super) struct Words<'a>(pub(super) &'a ChainInfo, pub(super) &'a Change);
 
@@ -41,7 +44,12 @@ impl Display for Words<'_> {
             }
             &Change::RemoveProducer(key) => {
                 let left = size.saturating_sub(1);
-                write!(f, "take the seat of {}, which leaves {left} producers", name_of(chain, key))
+                write!(
+                    f,
+                    "take the seat of {}, which leaves {left} producers",
+                    name_of(chain, key)
+                )?;
+                f.write_str(if left < 4 { FEWER_THAN_FOUR } else { "" })
             }
             Change::Params(params) => {
                 let (old, new) = (fields(&chain.params), fields(params));
