@@ -108,7 +108,7 @@ plant pledging-minority ../../types/src/handover.rs 's/if found < majority/if fo
     model three_of_five_go_on_and 'conflicting'
 plant hidden-locks ../../types/src/handover.rs 's/| signed > shown/& \&\& false/' \
     model three_of_five_go_on_and 'conflicting'
-plant pledged-locks machine/handover.rs '/raise(&mut self.record\./d' \
+plant pledged-locks machine/handover.rs 's/self.committees.pledged_locks().clone()/Locks::default()/' \
     model three_of_five_go_on_and 'conflicting'
 plant votes-before-a-restart rules.rs 's/round >= first/(& || true)/' \
     model three_of_five_go_on_and 'conflicting'

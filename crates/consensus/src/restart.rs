@@ -184,6 +184,11 @@ impl Restart {
         }
     }
 
+    /// Whether another process votes with its key.
+    pub(crate) fn has_twin(&self) -> bool {
+        matches!(self.state, State::Halted)
+    }
+
     /// Whether it has no recovery ahead of it.
     pub(crate) fn is_sure(&self) -> bool {
         matches!(self.state, State::Trusting | State::Recovered(_) | State::Overruled)

@@ -175,9 +175,15 @@ impl Run {
     /// Empties the disk of a producer of either committee, if both have enough others to be witnesses.
     fn wipe_in_handover(&mut self) -> bool {
         let committee = self.cluster.seated();
-        let Some(id) =
-            committee.ids().choose(&mut self.cluster.random).filter(|_| committee.size() > 2)
-        else {
+        // A newcomer that was down at its handover has an empty disk too, until it has recovered.
+        let newcomers = committee.ids().filter(|id| id.index() >= self.cluster.setup.producers);
+        let empty: Vec<_> =
+            newcomers.filter(|&id| !self.cluster.audit.has_ever_voted(id)).collect();
+        let can_spare = |id: &ProducerId| {
+            let others = empty.iter().filter(|&it| it != id).count();
+            committee.size() > 2 && others + 1 < committee.majority()
+        };
+        let Some(id) = committee.ids().choose(&mut self.cluster.random).filter(can_spare) else {
             return false;
         };
         self.cluster.replace_disk(id.index(), marrowgate_disk::MemDisk::new());

@@ -258,7 +258,7 @@ impl Consensus {
 
     /// Sends a reply, unless `to` has just had one of its kind, so that requests cannot flood.
     fn reply(&mut self, to: ProducerId, kind: Reply, message: impl FnOnce(&Self) -> Message) {
-        if self.restart.standing(&self.record) != Standing::Halted
+        if !self.restart.has_twin()
             && self.peers[to].may_get(kind, self.clock.ms, self.timing.beat_ms / 4)
         {
             self.actions.push(Action::Send { to, message: message(self) });

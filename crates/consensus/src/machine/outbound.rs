@@ -41,7 +41,7 @@ impl Consensus {
             && self.asked <= self.round()
             && matches!(tip, Holding::Held { .. })
             && (finalized == confirmed || !self.finality_is_possible());
-        let quiet = self.standing() == Standing::Halted || self.settled && !self.status_changed;
+        let quiet = self.restart.has_twin() || self.settled && !self.status_changed;
         if quiet || !self.status_changed && !self.reached(self.due.status) {
             return;
         }

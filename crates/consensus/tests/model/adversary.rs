@@ -34,6 +34,13 @@ impl Adversary {
         let signers = |committee: &Committee, honest: &BTreeSet<ProducerId>, quorum| {
             let liars = liars().filter(|&liar| committee.has(liar));
             let mut signers: Vec<_> = liars.chain(honest.iter().copied()).collect();
+            // Who signed matters only to pacing and to restarts. Naming the same ones spares many states.
+            if signers.len() >= quorum
+                && world.bounds.forged_asks
+                && world.bounds.restarts.is_empty()
+            {
+                signers = committee.ids().collect();
+            }
             signers.sort_by_key(|&signer| signer == target);
             signers.get(..quorum).map(|chosen| chosen.iter().copied().collect::<BTreeSet<_>>())
         };

@@ -78,7 +78,7 @@ fn a_disk_that_is_lost_at_any_moment_of_an_emergency_undoes_no_block() {
 #[ignore = "a larger search"]
 fn large_three_of_five_go_on_though_one_crashes_or_is_copied() {
     for restarts in [&[Disk::Copy], &[Disk::Good]] {
-        search::check(Bounds { restarts, restarter: Some(0), forged_asks: false, ..OF_FIVE }, BOTH);
+        search::check(Bounds { restarts, restarter: Some(0), ..OF_FIVE }, BOTH);
     }
 }
 
@@ -128,7 +128,7 @@ impl Rival<'_> {
 }
 
 /// Whether both restarts get their pledges, if each producer tries them in its one of the `orders`.
-/// It panics if each could then get a majority of its committee, with no producer in both.
+/// It panics if each could then get a majority of its committee to vote.
 fn both_begin(rivals: [&Rival<'_>; 2], orders: impl Iterator<Item = &'static [usize]>) -> bool {
     let (mut joined, mut last) = ([None, None], Vec::new());
     for (me, order) in (0..).map(ProducerId).zip(orders) {
@@ -144,14 +144,11 @@ fn both_begin(rivals: [&Rival<'_>; 2], orders: impl Iterator<Item = &'static [us
     let [Some(a), Some(b)] = [0, 1].map(|it| rivals[it].begin(joined[it].take())) else {
         return false;
     };
-    let voters = |it: &Committees| -> Vec<_> {
+    let has_majority = |it: &Committees| {
         let is_free = |id: &ProducerId| last[id.index()].as_ref().is_none_or(|p| !p.is_open(it));
-        it.latest().ids().filter(is_free).collect()
+        it.latest().ids().filter(is_free).count() >= it.latest().majority()
     };
-    for some in subsets(&voters(&a)).iter().filter(|it| it.len() == a.latest().majority()) {
-        let rest = voters(&b).into_iter().filter(|id| !some.contains(id));
-        assert!(rest.count() < b.latest().majority(), "counterexample: two chains after {last:?}");
-    }
+    assert!(!(has_majority(&a) && has_majority(&b)), "counterexample: two chains after {last:?}");
     true
 }
 

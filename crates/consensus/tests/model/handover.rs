@@ -103,5 +103,6 @@ fn large_final_blocks_survive_a_liar_while_a_fifth_joins() {
 #[ignore = "a larger search"]
 fn large_a_wiped_disk_undoes_no_block_of_either_epoch() {
     let bounds = Bounds { producers: 2, changes: &[Join], rounds: &[1, SECOND + 2], ..WIPED };
-    search::check(bounds, &["final", "final after a change", "recovery"]);
+    let seen = &["final", "final after a change", "recovery"];
+    search::check(Bounds { restarter: Some(1), ..bounds }, seen);
 }

@@ -251,6 +251,11 @@ fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), 
     let mut cast = BTreeSet::new();
     for output in signed {
         if let Output::Vote(vote) = output
+            && !world.setup.voters(vote.block.round).has(vote.voter)
+        {
+            return Err(format!("a vote without a seat: {vote:?}"));
+        }
+        if let Output::Vote(vote) = output
             && !cast.insert((vote.voter, vote.block.round, vote.phase))
             && count(Disk::Old) == 0
         {

@@ -247,3 +247,9 @@ fn a_node_refuses_an_unsound_change_with_the_reason_and_takes_few_free_steps_at_
     assert_eq!(judge(Change::Steward(alice()), 7), Ok(Amount(1)));
     assert_eq!(judge(Change::Steward(alice()), 8), Err(Refusal::StepsPending));
 }
+
+#[test]
+fn an_emergency_restart_cannot_be_proposed() {
+    let restart = Change::Restart(vec![ProducerId(3)]);
+    assert_eq!(approve(&mut four(Params::default()), 0, &restart), Err(Obstacle::Unsound));
+}

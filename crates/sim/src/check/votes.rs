@@ -11,7 +11,7 @@ use super::{Checked, demand};
 #[derive(Default)]
 pub(super) struct Votes {
     /// Each producer's votes.
-    cast: BTreeMap<ProducerId, BTreeMap<(Round, Phase), BlockRef>>,
+    pub(super) cast: BTreeMap<ProducerId, BTreeMap<(Round, Phase), BlockRef>>,
     /// The round of each producer's last confirm or finalize vote on its present disk.
     locks: BTreeMap<ProducerId, Round>,
     proposed: BTreeMap<BlockHash, Arc<Block>>,

@@ -71,8 +71,9 @@ fn seats_and_parameters_change_among_the_faults() {
 
 #[test]
 fn a_chain_that_loses_a_site_is_restarted_and_keeps_every_confirmed_block() {
-    let sweep = passes((FIRST_SEED_WITH_EMERGENCY..).take(50), None);
-    assert_eq!(sweep.seeds[Seen::Restart], 50);
+    let once_failed = [82, 126, 154].map(|it| FIRST_SEED_WITH_EMERGENCY + it);
+    let sweep = passes((FIRST_SEED_WITH_EMERGENCY..).take(50).chain(once_failed), None);
+    assert_eq!(sweep.seeds[Seen::Restart], 53);
     for seen in Seen::OF_EMERGENCIES {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
@@ -94,6 +95,11 @@ fn a_seed_with_60_producers_passes() {
 #[test]
 fn the_seeds_that_once_found_bugs_pass() {
     passes([482, 2_135, 9_342, 11_670, 13_625, 21_615, 33_882, 48_264].into_iter(), None);
+}
+
+#[test]
+fn a_wiped_node_keeps_its_link_though_it_is_shown_handovers_that_it_cannot_check_yet() {
+    passes([3_011_039, 3_015_307].into_iter(), None);
 }
 
 #[test]
