@@ -87,7 +87,8 @@ impl<'a> Payout<'a> {
         for (address, shares) in self.then.shares() {
             let part = share_of(amount, shares, total_shares);
             self.send(&address, part);
-            paid += part;
+            // The parts come to at most the amount.
+            paid.0 = paid.0.wrapping_add(part.0);
         }
         paid
     }

@@ -49,3 +49,6 @@ pub use submit::{
 
 /// The media type of a borsh request or reply.
 pub const BINARY: &str = "application/octet-stream";
+
+/// How an archive begins to say that its histories are behind. It goes on with "HEIGHT of FINAL".
+pub const INDEX_LAGS: &str = "the index by account is at block";

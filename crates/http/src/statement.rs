@@ -81,7 +81,7 @@ async fn final_index(api: &Api) -> Reply<Arc<Statements>> {
     }
     let (branch, target) = api.snapshot().map(|it| (it.branch, it.height(Level::Final)))?;
     let statements = api.accounts.reaching(branch, target, PATIENCE).await.map_err(|height| {
-        freshness::not_ready(&format!("the index by account is at block {height} of {target}"))
+        freshness::not_ready(&format!("{} {height} of {target}", marrowgate_api::INDEX_LAGS))
     })?;
     Ok(statements)
 }

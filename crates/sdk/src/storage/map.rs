@@ -156,7 +156,7 @@ pub struct Entries<K, V, const WHOLE: bool = true> {
 impl<K: Key, V: BorshDeserialize, const WHOLE: bool> Iterator for Entries<K, V, WHOLE> {
     type Item = (K, V);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<(K, V)> {
         let len = host::iter_next(self.iterator, &mut self.buffer)?;
         if len > self.buffer.len() {

@@ -18,6 +18,8 @@ pub fn read(source: Source<'_>, heading: Option<&str>) -> Result<Vec<String>, Sh
         let name = record.text(0)?;
         if let Err(why) = check_text(&name, MAX_CHOICE_BYTES) {
             return Err(Mistake::Candidate(name, why));
+        } else if !name.contains(char::is_alphanumeric) {
+            return Err(Mistake::NoName(name));
         }
         let first_line = *lines.entry(skeleton(&name)).or_insert(record.line());
         if first_line != record.line() {

@@ -1,10 +1,10 @@
 //! `books` and `totals`: what a treasurer needs to close a year.
 
 use anyhow::ensure;
-use marrowgate_client::api::{Change, Level};
-use marrowgate_treasury::PaymentKind;
+use marrowgate_client::api::{Change, ErrorCode, INDEX_LAGS, Level};
 use marrowgate_treasury::books::{self, Period};
 use marrowgate_treasury::totals::{self, MemberTotals};
+use marrowgate_treasury::{Error, PaymentKind, Reader};
 use marrowgate_types::{Address, Amount};
 
 use super::books::Books;
@@ -31,9 +31,29 @@ impl Args {
     }
 }
 
+/// An archive's index falls behind after a large payout, so this waits for as long as that advances.
+async fn read_books(reader: &Reader, period: Period) -> Result<books::Books, Error> {
+    let mut last_cause = String::new();
+    loop {
+        match books::Books::read(reader, period).await {
+            Err(Error::Client(error)) if error.code() == Some(ErrorCode::NotReady) => {
+                let message = error.to_string();
+                let cause =
+                    message.find(INDEX_LAGS).and_then(|at| message[at..].split_once(" of "));
+                match cause.filter(|(cause, _)| *cause != last_cause) {
+                    Some((cause, _)) => last_cause = cause.into(),
+                    None => return Err(error.into()),
+                }
+                eprintln!("waiting for the archive: {last_cause}");
+            }
+            read => return read,
+        }
+    }
+}
+
 pub(super) async fn books(args: Args, global: &Global) -> anyhow::Result<()> {
     let (Books { reader, params, .. }, period) = args.open(global).await?;
-    let (books, mut notes) = (books::Books::read(&reader, period).await?, Notes::default());
+    let (books, mut notes) = (read_books(&reader, period).await?, Notes::default());
     let sum = |is_counted: fn(&Change) -> bool| -> Amount {
         books.lines.iter().map(|line| line.entry.amount).filter(is_counted).map(Change::size).sum()
     };
