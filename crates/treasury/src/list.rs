@@ -12,6 +12,7 @@ use futures_util::{StreamExt, stream};
 use marrowgate_treasury_types::{ListRows, MAX_LIST_CHUNK_BYTES};
 use marrowgate_types::{Address, Amount, Call, Hash, Units};
 
+use crate::accounts::in_order_of_joining;
 use crate::merkle::Tree;
 use crate::sheet::{BadRows, Mistake, SheetErrors};
 use crate::{
@@ -105,7 +106,7 @@ impl<'a> ListPlan<'a> {
         first_run: Units,
     ) -> Result<Self, SheetErrors> {
         let mut placing = Placing::of(listed);
-        placing.add(payees);
+        placing.add((0..).zip(payees));
         placing.finish(id, revision, first_run)
     }
 
@@ -153,21 +154,23 @@ impl<'a> ListPlan<'a> {
         upload: Option<&Order>,
         progress: &mut impl FnMut(u64, u64),
     ) -> Result<Self, Error> {
-        let ask = |starts: &[usize]| {
-            let ids = Vec::from_iter(starts.iter().map(|&start| listed.id(start)));
-            async move { Ok::<_, Error>((ids.len(), reader.payees(upload, &ids).await?)) }
+        let id_of = |row: u32| listed.id(listed.starts[row as usize]);
+        // In the register's own order, a node reads each part of it once.
+        let rows = Vec::from_iter(in_order_of_joining(&id_of, 0..listed.rows() as u32));
+        let ask = |rows: &[u32]| {
+            let (ids, rows) = (Vec::from_iter(rows.iter().copied().map(id_of)), rows.to_vec());
+            async move { Ok::<_, Error>((rows, reader.payees(upload, &ids).await?)) }
         };
-        let mut answers =
-            stream::iter(listed.starts.chunks(IDS_PER_VIEW)).map(ask).buffered(VIEWS_AT_ONCE);
+        let mut answers = stream::iter(rows.chunks(IDS_PER_VIEW)).map(ask).buffered(VIEWS_AT_ONCE);
         let (mut placing, mut first_revision) = (Placing::of(listed), None);
         while let Some(answer) = answers.next().await {
             let (asked, (revision, payees)) = answer?;
             if *first_revision.get_or_insert(revision) != revision {
                 return Err(Error::KeepsChanging);
-            } else if payees.len() != asked {
+            } else if payees.len() != asked.len() {
                 return Err(Error::BadReply("payees".into()));
             }
-            placing.add(payees);
+            placing.add(asked.into_iter().zip(payees));
             progress(placing.placed as u64, listed.rows());
         }
         let first_run = reader.client().params().await?.first_run_units();
@@ -266,13 +269,14 @@ impl<'a> Placing<'a> {
         Self { listed, placed: 0, rows, bad_rows: BadRows::default() }
     }
 
-    fn add(&mut self, payees: impl IntoIterator<Item = Payee>) {
+    fn add(&mut self, payees: impl Iterator<Item = (u32, Payee)>) {
         let listed = self.listed;
-        for (payee, &start) in payees.into_iter().zip(&listed.starts[self.placed..]) {
+        for (row, payee) in payees {
+            let start = listed.starts[row as usize];
             self.placed += 1;
             let (line, id) = (listed.line(start), || listed.id(start).into());
             match payee {
-                Payee::At(address) => self.rows.push(address, self.placed - 1),
+                Payee::At(address) => self.rows.push(address, row as usize),
                 Payee::Unknown => self.bad_rows.add(line, Mistake::UnknownMember(id())),
                 Payee::Untraced => self.bad_rows.add(line, Mistake::Untraced(id())),
             }
