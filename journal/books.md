@@ -16,7 +16,7 @@ payout that runs over the last midnight, and the books' column `began` shows it.
 It shares the code that formats a line and that sums the totals, so it would not catch a bug there. It takes deposits, payments and balances from its own replay.
 
 **Measured** twice at 400,000 members, on four producers in the fast profile, on a machine whose load was two to four times its cores. The commands were those of
-[a cooperative's year](../docs/year.md), without the ballot and the withdrawal, and with approvals by command. Nothing was measured at a larger size.
+[a cooperative's year](../docs/tasks/treasurer.md), without the ballot and the withdrawal, and with approvals by command. Nothing was measured at a larger size.
 
 | Command | First run | Second run | Most memory |
 | --- | --- | --- | --- |

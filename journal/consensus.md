@@ -3,7 +3,7 @@
 ## The problem
 
 Computations must advance with 31 of 60 producers connected, and finality must survive liars, which
-takes 41. So there are three votes a round and two locks (docs/consensus.md). The five voting rules
+takes 41. So there are three votes a round and two locks (docs/internals/consensus.md). The five voting rules
 had passed a search of an abstract model in an earlier trial. Pacing had only been reviewed on paper.
 
 Times below are virtual, from `crates/consensus/tests/committee`: links of 1 to 20 ms, syncs of 1 to
@@ -54,7 +54,7 @@ growing time-outs make a run of them costly. With 19 neighbours doing so, over 6
 | 1, 2, 3, ... leaders at a time | 57 | 9.1 s |
 
 Liars who ask for the very next round can undo this, since an entry opens the lowest round that its
-majority allows. That cost 114 s until [failures were counted by the leaders passed](bug-neighbouring-liars-and-twins.md).
+majority allows. That cost 114 s until [failures were counted by the leaders passed](bugs/neighbouring-liars-and-twins.md).
 
 **The wait for finality is needed.** With 6 of 10 producers fast, 4 taking 500 ms a block and 200 ms
 slots, nothing more became final in two minutes without it. With it the longest gap was 10 s. The

@@ -55,7 +55,7 @@ A scan follows frames and never searches, since a record found by searching may 
 The first guess was that the next `fsync` kept failing. It was the next *read*: ext4 leaves the page's extent unwritten and gives EIO
 for it until the file system is mounted again, even with `O_DIRECT` and after the cache is dropped. After a remount it reads as zeros.
 Taking such a page for zeros let the node start, and lost intact data whenever the error was one that passed.
-[What replaced it](bug-read-error-taken-for-damage.md) leaves the file as it is.
+[What replaced it](bugs/read-error-taken-for-damage.md) leaves the file as it is.
 
 ## Backups
 

@@ -1,6 +1,6 @@
 # Effort: bounding a block's time without raising a fee
 
-[docs/ledger.md](../docs/ledger.md#effort) has the rule, and [runs-of-the-first-release.md](runs-of-the-first-release.md#the-slowest-blocks) the figures.
+[docs/internals/ledger.md](../docs/internals/ledger.md#effort) has the rule, and [runs-of-the-first-release.md](runs-of-the-first-release.md#the-slowest-blocks) the figures.
 This entry describes the first rules. [Fair shares](fair-shares.md) replaced their turns, and [the leader's cut](leaders-cut.md) made the count a floor.
 
 ## The problem

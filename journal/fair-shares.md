@@ -1,7 +1,7 @@
 # Fair shares: bounds that a stranger cannot raise
 
-[docs/ledger.md](../docs/ledger.md#waiting) has the rules. `crates/ledger/tests/ledger/fairness.rs` holds each of them on the ledger,
-`crates/cli/tests/nodes/api/strangers.rs` on four real producers, and [the simulator](../docs/simulator.md) under faults.
+[docs/internals/ledger.md](../docs/internals/ledger.md#waiting) has the rules. `crates/ledger/tests/ledger/fairness.rs` holds each of them on the ledger,
+`crates/cli/tests/nodes/api/strangers.rs` on four real producers, and [the simulator](../docs/internals/simulator.md) under faults.
 
 ## The problem
 

@@ -47,7 +47,7 @@ The trial is in `experiments/near-pieces`.
 
 ## A batch named on its first piece
 
-It was not built. A leader that has only a piece knows neither the batch's weight nor which cancels must go with it, and [naming what voters had not checked](bug-leader-names-unchecked-batches.md) has lost rounds before.
+It was not built. A leader that has only a piece knows neither the batch's weight nor which cancels must go with it, and [naming what voters had not checked](bugs/leader-names-unchecked-batches.md) has lost rounds before.
 Its gain would be a later last batch. Sealing later without it raised the p99 by 46 to 82 ms.
 
 ## Votes checked together

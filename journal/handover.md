@@ -1,6 +1,6 @@
 # Handing a running chain over to other producers
 
-[docs/changes.md](../docs/changes.md) says what operators do, and [docs/consensus.md](../docs/consensus.md#handing-over) has the rules. This is why they are as they are.
+[docs/tasks/changes.md](../docs/tasks/changes.md) says what operators do, and [docs/internals/consensus.md](../docs/internals/consensus.md#handing-over) has the rules. This is why they are as they are.
 
 ## Which committee counts
 

@@ -1,6 +1,6 @@
 # Helpings: one way to share out a block's effort
 
-[docs/ledger.md](../docs/ledger.md#effort) has the rule, and `crates/ledger/src/rules2/shares.rs` all of its code.
+[docs/internals/ledger.md](../docs/internals/ledger.md#effort) has the rule, and `crates/ledger/src/rules2/shares.rs` all of its code.
 
 ## The problem
 

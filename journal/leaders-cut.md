@@ -1,6 +1,6 @@
 # The leader's cut: running calls by the clock
 
-[docs/ledger.md](../docs/ledger.md#extensions) has the rule.
+[docs/internals/ledger.md](../docs/internals/ledger.md#extensions) has the rule.
 
 ## The problem
 

@@ -47,7 +47,7 @@ The total covers only `amount`. Two slips could change a deduction unseen, so bo
 
 ## A trial of the year
 
-A trial followed docs/year.md with 12,000 members, using only the docs and the program. Every row of a dividend and of the totals was worked out separately, and none differed.
+A trial followed docs/tasks/treasurer.md with 12,000 members, using only the docs and the program. Every row of a dividend and of the totals was worked out separately, and none differed.
 97 variants of a list gave no misread amount. It did find these faults:
 
 | Found | Cause | Now |

@@ -12,7 +12,7 @@ and two blocks before that, is the least that this layout allows on this machine
 ## What was changed
 
 The counts are from `cargo run -p marrowgate-treasury --example costs`, whose ledger runs no
-[extensions](../docs/ledger.md#effort). They are the same on every machine.
+[extensions](../docs/internals/ledger.md#effort). They are the same on every machine.
 
 | | Chunks | Weight, million units | Blocks |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A transaction whose nonce was used paid nothing. So a sender could pair each call of 64 KiB with its own cancel, and 7 MB of blocks cost 3,960 base units ([F117](bug-rivals-fill-blocks-for-free.md)).
+A transaction whose nonce was used paid nothing. So a sender could pair each call of 64 KiB with its own cancel, and 7 MB of blocks cost 3,960 base units ([F117](bugs/rivals-fill-blocks-for-free.md)).
 Charging every such transaction is no fix: a copy of an old winner looks the same, and anyone can send one.
 
 ## The options
@@ -64,7 +64,7 @@ So a fix must give up one of the three. None of these was built, and their costs
 | The leader leaves out what cannot pay, and nodes drop it | (2) | This works, and is what most chains do. Blocks name whole batches and are run after they are proposed, so both would change. A dropped transaction never ends, and can still be paid when money arrives. |
 | Take the fee from whoever was paid by the key, or from the producer | (3) | A final payment could shrink, or a stranger could drain a producer. |
 
-Small losers and copies are free too, within the bounds that [the limits](../docs/limits.md#what-has-no-bound) give.
+Small losers and copies are free too, within the bounds that [the limits](../docs/reference/limits.md#what-has-no-bound) give.
 
 ## An independent try
 

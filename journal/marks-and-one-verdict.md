@@ -8,7 +8,7 @@ volume, which restores them all. On real nodes, three of four producers on a sna
 copies from before the first start (F50).
 
 Treating every start as unproven had been tried. It halts three sound producers of four, and still misses a rollback of all
-([F2](bug-volume-snapshots-vote-twice.md)).
+([F2](bugs/volume-snapshots-vote-twice.md)).
 
 ## The verdict
 
@@ -85,7 +85,7 @@ to finalize needed an anchor, on which a witness is locked. Without a horizon th
 | --- | --- | --- |
 | the homes' loop device put back, the system's kept, after a power cut of both | final block replaced | the three wait, and name the reason |
 | the same with nothing put back | go on | go on |
-| both devices put back | final block replaced | the same: see the [fault model](../docs/consensus.md#what-no-node-can-notice) |
+| both devices put back | final block replaced | the same: see the [fault model](../docs/internals/consensus.md#what-no-node-can-notice) |
 | copies from before the first start, on the same machine or a day later on others | the chain begins again | wait |
 | a copy and two restarted producers of four, on `--trust-disk` | no block in 80 s | go on |
 

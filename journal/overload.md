@@ -1,6 +1,6 @@
 # Overload that outlives its cause
 
-**The problem.** A network that had been overloaded did not always recover. Sixty idle producers lost every slot after 15 s on a third of their processor, and sixty machines [fell to half their rate](bug-overload-collapses.md) near their capacity. The rules of admission were in three crates, some of them behind HTTP. The simulator ran none of those, and its work was free, so no seed could show such a failure.
+**The problem.** A network that had been overloaded did not always recover. Sixty idle producers lost every slot after 15 s on a third of their processor, and sixty machines [fell to half their rate](bugs/overload-collapses.md) near their capacity. The rules of admission were in three crates, some of them behind HTTP. The simulator ran none of those, and its work was free, so no seed could show such a failure.
 
 ## One controller
 

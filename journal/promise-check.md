@@ -50,7 +50,7 @@ repeat whose nonce is unused, is now a violation. The good record was made anew,
 **The second `waiting`** was the ledger's receipt for a released call that finds no place. The simulator checks the order of lines
 by it, so the ledger keeps it and the API leaves it out. A status gives the reason for waiting from the state, as before.
 
-**The docs** gained `docs/transactions.md`, whose vector a test checks, and the meaning of `history_unavailable` on a resend.
+**The docs** gained `docs/reference/transactions.md`, whose vector a test checks, and the meaning of `history_unavailable` on a resend.
 
 ## Wrong guesses in the checker
 

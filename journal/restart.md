@@ -3,7 +3,7 @@
 ## The problem
 
 A producer that forgets a vote can cast a conflicting one, and an old disk looks like a good one. The
-rule (docs/consensus.md) had only been reviewed on paper. It must also let all producers restart at
+rule (docs/internals/consensus.md) had only been reviewed on paper. It must also let all producers restart at
 once, and let 31 of 60 go on with one of them wiped.
 
 ## What the paper version lacked

@@ -173,7 +173,7 @@ from other work, which shared those cores. There was no violation.
 
 | Nodes | Longest gap between blocks, s | Ordinary p50, s | p99, s |
 | --- | --- | --- | --- |
-| `0ab65dd`, which had no bound on [effort](../docs/ledger.md#effort) | 25.9; 40.7; 39.5 | 21.4; 25.0; 24.9 | 32.9; 40.7; 39.4 |
+| `0ab65dd`, which had no bound on [effort](../docs/internals/ledger.md#effort) | 25.9; 40.7; 39.5 | 21.4; 25.0; 24.9 | 32.9; 40.7; 39.4 |
 | with it: a block in every slot | 3.2; 3.6; 3.1 | 1.9; 2.0; 1.8 | 3.3; 3.7; 3.4 |
 | with it, on a 32-core AMD EPYC (Zen 3) that ran nothing else | 2.7; 2.8; 2.8 | 1.6; 1.5; 1.5 | 2.9; 3.0; 3.0 |
 
@@ -398,7 +398,7 @@ was ready in 2.0 to 2.7 s, and again 0.13 to 0.17 s after a restart.
 
 ## A rolling restart
 
-Four producers and a follower, set up as [separate operators](../docs/operating.md#a-network-of-separate-operators) on that machine, took 2,000 transfers a second for a minute from
+Four producers and a follower, set up as [separate operators](../docs/tasks/operator.md#a-network-of-separate-operators) on that machine, took 2,000 transfers a second for a minute from
 `marrowgate bench --api`. The producers got SIGTERM and were started again in turn, one every 3 s or so, 12 times in all. In one run no slot was lost, the longest gap between blocks
 was 2,033 ms, p99 was 2,107 ms and the longest wait 7.8 s, with no violation.
 

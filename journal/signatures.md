@@ -88,8 +88,8 @@ The first version asked only for the overlap of two final quorums. A reviewer sa
 
 ### Why it was taken out
 
-It was made [off by default](bug-shared-checks-by-default.md), and even then every new message between producers had to be ordered behind the batches that awaited word, which
-[a flush was not](bug-flush-overtakes-its-cancels.md). Its gain was a quarter of a core at 120,000 a second, and least under overload or faults. Checking everything allows about 500,000 a second
+It was made [off by default](bugs/shared-checks-by-default.md), and even then every new message between producers had to be ordered behind the batches that awaited word, which
+[a flush was not](bugs/flush-overtakes-its-cancels.md). Its gain was a quarter of a core at 120,000 a second, and least under overload or faults. Checking everything allows about 500,000 a second
 on two cores, which is twice the target. The code is in [experiments/shared-checks](../experiments/shared-checks/README.md).
 
 ## What it costs

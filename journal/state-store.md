@@ -141,4 +141,4 @@ lines are loads that miss the processor's cache. Two designs were not built:
 Eleven bugs were planted one at a time, and each failed at least one test: a reused or a new chunk not flagged during marking, one bit
 for both flags, a missing sync, a pack removed before the manifest, live handles ignored, a sync during marking ignored, presence taken
 for wholeness, a tag taken for a hash, buckets not merged, and a shortened pack unnoticed. One golden root was also reproduced by a
-JavaScript program that follows the rule in `docs/state.md`, and that page's verifier was run on 2,858 keys of a real proof.
+JavaScript program that follows the rule in `docs/internals/state.md`, and that page's verifier was run on 2,858 keys of a real proof.

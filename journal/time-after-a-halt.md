@@ -2,7 +2,7 @@
 
 ## The problem
 
-Waiting calls leave their lines before their block is proposed, so they see the earliest time that it may have. After a halt of an hour, that is an hour ago ([F18](bug-early-time-and-unchecked-ids.md)).
+Waiting calls leave their lines before their block is proposed, so they see the earliest time that it may have. After a halt of an hour, that is an hour ago ([F18](bugs/early-time-and-unchecked-ids.md)).
 It had been judged unfixable, since running all of them after the proposal would slow every line. But only the first block after a halt is wrong by much.
 
 ## The options

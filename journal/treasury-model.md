@@ -8,7 +8,7 @@ waited, an approval after a cancel. Each feature had tests, and their meetings h
 ## Design
 
 `crates/treasury/tests/model` tells seeded stories of 80 steps on the real ledger. A model written from
-docs/treasury.md judges each call when it begins, and keeps its effect when it ends. It learns from the
+docs/reference/treasury.md judges each call when it begins, and keeps its effect when it ends. It learns from the
 ledger only that order and the fees, so it does not depend on the scheduler.
 
 | Question | Chosen, and why |

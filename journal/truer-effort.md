@@ -1,6 +1,6 @@
 # A truer count of effort
 
-[docs/ledger.md](../docs/ledger.md#effort) has the rule. [Effort](effort.md), [helpings](helpings.md) and [the leader's cut](leaders-cut.md) describe the designs that it builds on.
+[docs/internals/ledger.md](../docs/internals/ledger.md#effort) has the rule. [Effort](effort.md), [helpings](helpings.md) and [the leader's cut](leaders-cut.md) describe the designs that it builds on.
 
 ## The problem
 

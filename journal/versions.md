@@ -1,6 +1,6 @@
 # Versions: changing the rules of a chain that is running
 
-[docs/ledger.md](../docs/ledger.md#versions) has the rule.
+[docs/internals/ledger.md](../docs/internals/ledger.md#versions) has the rule.
 
 ## The problem
 

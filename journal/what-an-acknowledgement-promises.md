@@ -3,8 +3,8 @@
 ## The problem
 
 The docs said that a cancel "loses only to a block that was proposed before it came". About twenty bugs were filed against that sentence, and several fixes caused the next one
-([F302](bug-cancels-hold-up-a-batch.md), [F374](bug-passed-on-cancels-choke-a-link.md)). Each added a quota or a path. The sentence cannot be made true, as the argument below shows.
-Likewise `accepted` read as "safe", when it often meant one disk ([F3](bug-acknowledged-on-one-disk.md)).
+([F302](bugs/cancels-hold-up-a-batch.md), [F374](bugs/passed-on-cancels-choke-a-link.md)). Each added a quota or a path. The sentence cannot be made true, as the argument below shows.
+Likewise `accepted` read as "safe", when it often meant one disk ([F3](bugs/acknowledged-on-one-disk.md)).
 
 ## What is promised now
 
@@ -18,7 +18,7 @@ Likewise `accepted` read as "safe", when it often meant one disk ([F3](bug-ackno
 **A cancel.** Take a node N that acknowledges a cancel, and whose messages then do not arrive for a while. The other producers see exactly what they would see if N had died without any cancel.
 A majority must go on making blocks when N has died, and must put what they acknowledged into them. So they propose the target in both cases. N cannot know beforehand that its link will fail,
 so refusing while it is cut off would not close the gap. It would only turn away cancels that win today whenever the link returns in time.
-A thin link, a lane that lags, and an author that dies before it has flushed are the same case with a shorter delay. So this covers [F280](bug-cancel-out-of-reach.md), and what was left of [F346](bug-cancel-dies-with-its-author.md) and F374.
+A thin link, a lane that lags, and an author that dies before it has flushed are the same case with a shorter delay. So this covers [F280](bugs/cancel-out-of-reach.md), and what was left of [F346](bugs/cancel-dies-with-its-author.md) and F374.
 
 One design escapes it: acknowledge a cancel only once a majority of producers holds it. That costs a round trip across the tree and the mesh, fails in every halt, which is when people cancel, and still loses to a block that is already proposed.
 Waiting for the cancel's status gives a stronger answer in about the same time.
@@ -37,7 +37,7 @@ Waiting for the cancel's status gives a stronger answer in about the same time.
 The bit is set a block before the node must drop anything. That block is for cancels that are acknowledged while the bit travels. More can be acknowledged in that time, or by followers that are cut off.
 Those are forwarded again until they end, which a test shows with 23 followers, and they may lose.
 
-The first try set the bit at 3 blocks and kept the bound at 4. That refused cancels which used to win, and broke the case of [F361](bug-restart-doubles-cancels.md), which needs 3.6.
+The first try set the bit at 3 blocks and kept the bound at 4. That refused cancels which used to win, and broke the case of [F361](bugs/restart-doubles-cancels.md), which needs 3.6.
 So the bit is set at 4 blocks, where dropping used to begin, and the bound is 5. Leaders still keep 6 of each author, which leaves one block for their lag where there were two.
 
 It costs this: a stranger who fills one producer with 4 blocks of cancels makes its followers refuse cancels until blocks have drained some.

@@ -1,4 +1,4 @@
-// The host functions that this contract uses. docs/host-interface.md lists them all.
+// The host functions that this contract uses. docs/reference/host-interface.md lists them all.
 
 @external("marrowgate", "input")
 export declare function input(out: usize, cap: i32): i32;

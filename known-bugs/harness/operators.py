@@ -54,7 +54,7 @@ class Operators(Net):
         self.json(*self.join_words(i, settings))
 
     def prometheus(self) -> Callable[[], list[str]]:
-        """Starts Prometheus as docs/operating.md says, and gives a function that lists the firing alerts."""
+        """Starts Prometheus as the manual says, and gives a function that lists the firing alerts."""
         port, file = free_ports(1), WORK / "prometheus.yml"
         targets = {
             "targets": [self.api(i)[7:] for i in range(self.producers)],

@@ -1,4 +1,4 @@
-"""Transactions as docs/transactions.md gives them."""
+"""Transactions as docs/reference/transactions.md gives them."""
 
 import itertools
 import json

@@ -1,4 +1,4 @@
-"""The treasury's three contracts as `docs/treasury.md` describes them.
+"""The treasury's three contracts as `docs/reference/treasury.md` describes them.
 
 Books are never changed, only replaced. So a call is worked out on the books of its start, and takes effect
 by being put in their place. Where the docs do not say whether a call that can do nothing is refused, its

@@ -1,10 +1,10 @@
-//! Generates `docs/cli.md` from the definitions that parse the command line.
+//! Generates `docs/reference/cli.md` from the definitions that parse the command line.
 
 use clap::{Arg, Command, CommandFactory};
 
 use crate::Cli;
 
-const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/cli.md");
+const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/cli.md");
 const UPDATE: &str = "UPDATE_DOCS=1 cargo test -p marrowgate --bin marrowgate";
 
 fn page() -> String {
@@ -69,5 +69,8 @@ fn the_reference_is_current() {
     if std::env::var_os("UPDATE_DOCS").is_some() {
         std::fs::write(PAGE, page()).unwrap();
     }
-    assert!(std::fs::read_to_string(PAGE).unwrap() == page(), "docs/cli.md is stale: run {UPDATE}");
+    assert!(
+        std::fs::read_to_string(PAGE).unwrap() == page(),
+        "docs/reference/cli.md is stale: run {UPDATE}"
+    );
 }

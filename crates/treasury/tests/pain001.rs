@@ -25,7 +25,7 @@ fn details_that_a_bank_would_refuse_are_refused() {
 }
 
 #[test]
-#[ignore = "needs xmllint, and the schemas in the folder $ISO20022_SCHEMAS: see docs/testing.md"]
+#[ignore = "needs xmllint, and the schemas in the folder $ISO20022_SCHEMAS: see docs/internals/testing.md"]
 fn each_version_is_valid_by_its_schema() {
     let folder = std::env::var("ISO20022_SCHEMAS").expect("set ISO20022_SCHEMAS");
     let is_valid = |number: &str, xml: &str| {

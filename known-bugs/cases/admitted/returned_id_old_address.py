@@ -1,9 +1,9 @@
 """The register lets a member be given the address that their id left with, so a dividend goes to a lost key.
 
 Member 7 is removed, and comes back at a new address. A sheet that gives them the old one "is refused as if it
-were retired" (docs/treasury.md), but only the present command checks that. An officer who still has the
-commands of 0.1.0 imports last year's sheet, and the next dividend is paid to the old key. With --control that
-officer has the present commands.
+were retired" (docs/reference/treasury.md), but only the present command checks that. An officer who still has
+the commands of 0.1.0 imports last year's sheet, and the next dividend is paid to the old key. With --control
+that officer has the present commands.
 """
 
 from harness.addresses import sheet, someone

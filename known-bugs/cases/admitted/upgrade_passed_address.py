@@ -2,9 +2,9 @@
 member's old address.
 
 Ann goes to a new address, and the same import gives her old one to Dan, a newcomer with 1 share and an id of
-his own. Ann leaves in a later import. A newcomer inherits nothing, and docs/treasury.md lists no exception
-for this. But the upgraded register takes Dan for Ann under a corrected id: his statement has her dividend,
-and his no replaces her 90 shares of yes. With --control the upgrade comes before the two imports.
+his own. Ann leaves in a later import. A newcomer inherits nothing, and docs/reference/treasury.md lists no
+exception for this. But the upgraded register takes Dan for Ann under a corrected id: his statement has her
+dividend, and his no replaces her 90 shares of yes. With --control the upgrade comes before the two imports.
 """
 
 from harness.addresses import sheet, someone

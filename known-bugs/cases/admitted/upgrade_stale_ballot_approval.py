@@ -2,9 +2,9 @@
 other roll.
 
 Ann approves the opening. An import then gives a newcomer nine tenths of the shares. After the upgrade Ann's
-approval should have lapsed, as a dividend's does, and docs/treasury.md lists no exception for it. But it is
-listed, and Bob alone opens the ballot. With --control the upgrade comes before the import, and the approval
-lapses.
+approval should have lapsed, as a dividend's does, and docs/reference/treasury.md lists no exception for it.
+But it is listed, and Bob alone opens the ballot. With --control the upgrade comes before the import, and the
+approval lapses.
 """
 
 from harness.addresses import crowd, sheet, someone

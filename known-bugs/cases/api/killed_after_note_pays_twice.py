@@ -3,8 +3,8 @@
 The command has two nodes, the first by name, and the name server is down. It moves to the second node, pays,
 prints, and removes its note of the payment. Then it does not exit: dropping the runtime waits for the name
 lookup, 10 s with the resolver's defaults. A script that runs it under `timeout 6` sees it killed, runs it
-again as docs/api.md allows, and finds no note. With --control the name server answers (that there is no such
-name). It makes its own namespaces, with a name server of its own on loopback.
+again as docs/reference/api.md allows, and finds no note. With --control the name server answers (that there
+is no such name). It makes its own namespaces, with a name server of its own on loopback.
 """
 
 import socket

@@ -3,9 +3,9 @@ the node's disk and are paid.
 
 The chain halts for 40 s under a payroll of 150,000 transfers (the project's own example, `bulk`). The node
 takes the first chunks and then is full. After 30 s the error is the node's `busy`, as `Refused` or
-`Rejected`, and not `OutcomeUnknown`: doubt is tracked for one chunk only. A caller who follows docs/api.md
-takes that to mean that nothing can take effect, and signs the payroll anew. With --control there is no halt.
-It builds the example with cargo.
+`Rejected`, and not `OutcomeUnknown`: doubt is tracked for one chunk only. A caller who follows
+docs/reference/api.md takes that to mean that nothing can take effect, and signs the payroll anew. With
+--control there is no halt. It builds the example with cargo.
 """
 
 import os

@@ -1,9 +1,9 @@
 """An event stream at a follower that has lost its link never ends, and so misses every later deposit in
 silence.
 
-docs/api.md says that the stream ends if the node falls behind, which is what sends an EventSource back to its
-balancer. The follower falls 130 blocks behind and says so at /v1/health, but the stream goes on with its
-comments. With --control the link is not cut.
+docs/reference/api.md says that the stream ends if the node falls behind, which is what sends an EventSource
+back to its balancer. The follower falls 130 blocks behind and says so at /v1/health, but the stream goes on
+with its comments. With --control the link is not cut.
 """
 
 import threading

@@ -1,10 +1,10 @@
 """With no --timeout, a command whose call is running never gives up while the node is current and makes no
 blocks.
 
-docs/api.md: it stops "by default after 2 minutes without progress". cli/src/send.rs counts every look at a
-running or waiting call as progress. It was found with a lone producer whose clock was set back, which no
-longer stops its blocks. So here a cache in front of the node keeps giving the first status in which the call
-runs. With --control it keeps the status in which the call is pending.
+docs/reference/api.md: it stops "by default after 2 minutes without progress". cli/src/send.rs counts every
+look at a running or waiting call as progress. It was found with a lone producer whose clock was set back,
+which no longer stops its blocks. So here a cache in front of the node keeps giving the first status in which
+the call runs. With --control it keeps the status in which the call is pending.
 """
 
 import socket

@@ -1,8 +1,9 @@
 """`/v1/balances?at=confirmed` refuses a state that it holds as soon as its block leaves the node's window,
 though no fork has undone it.
 
-docs/api.md promises that state for 30 s. Pins::find (crates/index/src/pins.rs) takes a block that it
-cannot read for one that was undone. The window here is 20 blocks of 200 ms. With --control it is the default.
+docs/reference/api.md promises that state for 30 s. Pins::find (crates/index/src/pins.rs) takes a block that
+it cannot read for one that was undone. The window here is 20 blocks of 200 ms. With --control it is the
+default.
 """
 
 import time

@@ -1,7 +1,7 @@
 """`heads` with a struct that names a later field builds, and reads the first field in its place.
 
-docs/contracts.md says that the build fails unless the stored type begins with the fields that are asked
-for. The check ignores their names, so `OnlyDeposit { deposit }` gets `Account`'s `debt`. --control has
+docs/reference/contracts.md says that the build fails unless the stored type begins with the fields that are
+asked for. The check ignores their names, so `OnlyDeposit { deposit }` gets `Account`'s `debt`. --control has
 `debt` in it too.
 """
 

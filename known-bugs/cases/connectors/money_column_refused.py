@@ -1,10 +1,10 @@
 """A well-formed CSV is refused if a column of money follows the shares. So is the treasury's own export.
 
-docs/sheets.md reads `5,125.00` as two cells "if all rows are as long, and the next column has a heading and
-some number that could not end another". Here all of that holds, by 50.00 and 2500.00. But only a cell of bare
-digits counts as such a number, so a column with decimals never does, and any member with under 1,000 shares
-and an amount from 100.00 to 999.99 stops the sheet. The message advises writing `5,125.00` without its comma.
---control divides the amounts by 100, so that none has three digits before its point.
+docs/reference/sheets.md reads `5,125.00` as two cells "if all rows are as long, and the next column has a
+heading and some number that could not end another". Here all of that holds, by 50.00 and 2500.00. But only a
+cell of bare digits counts as such a number, so a column with decimals never does, and any member with under
+1,000 shares and an amount from 100.00 to 999.99 stops the sheet. The message advises writing `5,125.00`
+without its comma. --control divides the amounts by 100, so that none has three digits before its point.
 `5,125.00` may be one number, so the totals are stated for the sheet that is not an export.
 """
 

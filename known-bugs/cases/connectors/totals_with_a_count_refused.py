@@ -1,9 +1,9 @@
 """A workbook from openpyxl is refused if its row of totals also counts the members.
 
-docs/sheets.md: "A row of totals with no result is skipped." That holds only if the formula is under the
-shares. With `Total | =COUNTA(...) | =SUM(...)`, the row is taken for a member whose address has no result,
-before its label is looked at. Release 96606b1 reads the file. --control leaves the count out.
-A row of totals may be a member, so the totals are stated.
+docs/reference/sheets.md: "A row of totals with no result is skipped." That holds only if the formula is under
+the shares. With `Total | =COUNTA(...) | =SUM(...)`, the row is taken for a member whose address has no
+result, before its label is looked at. Release 96606b1 reads the file. --control leaves the count out. A row
+of totals may be a member, so the totals are stated.
 """
 
 import openpyxl

@@ -1,9 +1,10 @@
 """Two ditto marks side by side in one row shift its cells, and another number is loaded as the shares.
 
-docs/sheets.md says that ditto marks are refused. That holds only if the pair spans a line break. A member who
-has the street and the town of the row above is written `2,ADDRESS,",",10,2028`, which reads as one cell that
-holds a comma. The row is one cell narrower than the header and all others, and its year becomes its shares.
-It is caught only if some other row has a plain number after its shares. --control spells both cells out.
+docs/reference/sheets.md says that ditto marks are refused. That holds only if the pair spans a line break. A
+member who has the street and the town of the row above is written `2,ADDRESS,",",10,2028`, which reads as one
+cell that holds a comma. The row is one cell narrower than the header and all others, and its year becomes its
+shares. It is caught only if some other row has a plain number after its shares. --control spells both cells
+out.
 """
 
 import json

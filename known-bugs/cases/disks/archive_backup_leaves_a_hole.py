@@ -1,10 +1,11 @@
 """An archive's full backup, put back at that follower, leaves the restored producers with a hole for good.
 
-docs/storage.md: "A follower gives the producers the state and the blocks in its log, and older ones only if
-it is an archive". But once the chain is longer than the follower's window, the producers jump to its last
-checkpoint, and take no earlier block from its log. If that checkpoint lies inside a segment, as on any chain
-that writes much state, the segment can never be sealed, and a follower gives only sealed ones. Every producer
-answers 410, keeps `lacking_segments` at 1, and fails `audit` and `backup`, beside an archive that has it all.
+docs/internals/storage.md: "A follower gives the producers the state and the blocks in its log, and older ones
+only if it is an archive". But once the chain is longer than the follower's window, the producers jump to its
+last checkpoint, and take no earlier block from its log. If that checkpoint lies inside a segment, as on any
+chain that writes much state, the segment can never be sealed, and a follower gives only sealed ones. Every
+producer answers 410, keeps `lacking_segments` at 1, and fails `audit` and `backup`, beside an archive that
+has it all.
 
 --control puts the backup in a producer's home.
 """

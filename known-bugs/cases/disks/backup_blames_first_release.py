@@ -3,7 +3,7 @@
 0.1.0 deleted nothing here. Long after the upgrade, the producers are restored from an old backup and a
 follower's state, which leaves a hole among blocks of rules 3. The follower's next `backup` exits 0 without
 the blocks before the hole, says that "no producer gives" them and that 0.1.0 deleted them, though every
-producer serves them. docs/storage.md says that it must fail.
+producer serves them. docs/internals/storage.md says that it must fail.
 
 With --control no disk is lost.
 """

@@ -1,9 +1,10 @@
 """`backup` leaves out early blocks that a producer in reach serves, exits 0, and says that none gives them.
 
-Under 0.1.0 three of four producers set `keep_blocks`, and the fourth keeps all. docs/storage.md lets a copy
-begin later only if the blocks were deleted "from every producer". The fix of F175 infers that from its own
-node's failure to fetch them, but blocks with no seal cannot be fetched from a minority (docs/history.md). The
-operator is told that the blocks are gone, while their only copy is on a disk that has no backup.
+Under 0.1.0 three of four producers set `keep_blocks`, and the fourth keeps all. docs/internals/storage.md
+lets a copy begin later only if the blocks were deleted "from every producer". The fix of F175 infers that
+from its own node's failure to fetch them, but blocks with no seal cannot be fetched from a minority
+(docs/internals/history.md). The operator is told that the blocks are gone, while their only copy is on a disk
+that has no backup.
 
 --control backs up the fourth producer.
 """

@@ -1,10 +1,10 @@
 """`backup` of a running, current node exits 0 without final blocks, if its last log file is damaged.
 
-The first sector of that file has become zeros. docs/storage.md says that the copy "holds every block that
-was final when the command began, or the command fails", and that a damaged block is fetched again. But the
-command takes its last height from the damaged copy, and never compares it with what the node has said. It
-reports `current`, and ends at the checkpoint. After a restore from it, a payment that was final before the
-backup began is gone.
+The first sector of that file has become zeros. docs/internals/storage.md says that the copy "holds every
+block that was final when the command began, or the command fails", and that a damaged block is fetched again.
+But the command takes its last height from the damaged copy, and never compares it with what the node has
+said. It reports `current`, and ends at the checkpoint. After a restore from it, a payment that was final
+before the backup began is gone.
 
 With --tail the last sectors are damaged instead. With --control none is.
 """

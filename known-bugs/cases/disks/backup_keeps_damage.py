@@ -1,9 +1,9 @@
 """`backup` says that its copy holds every block, though one is damaged in it and peers have a sound copy.
 
-One sector of producer 0's block log has become zeros, as docs/storage.md has an operator leave a bad sector.
-All four producers run. `backup` exits 0 with "It holds every block up to N, of which 0 were fetched": it only
-asks the index and the file names, and reads no block. Then all disks are lost, which "one full backup can"
-restore. The final blocks in that sector are gone for good.
+One sector of producer 0's block log has become zeros, as docs/internals/storage.md has an operator leave a
+bad sector. All four producers run. `backup` exits 0 with "It holds every block up to N, of which 0 were
+fetched": it only asks the index and the file names, and reads no block. Then all disks are lost, which "one
+full backup can" restore. The final blocks in that sector are gone for good.
 
 Right: the command fetches those blocks, or fails. With --control no sector is damaged.
 """

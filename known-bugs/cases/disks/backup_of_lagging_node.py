@@ -1,8 +1,8 @@
 """`backup` of a running node that is cut off exits 0, and its copy lacks blocks that were final long before.
 
-docs/storage.md: "The copy holds every block that was final when the command began, or the command fails."
-It takes the last final block from the copy's own log, and never asks a node, not even one that `--api`
-names. Here a firewall cuts a follower off, which says so at /v1/health. A payment becomes final, the
+docs/internals/storage.md: "The copy holds every block that was final when the command began, or the command
+fails." It takes the last final block from the copy's own log, and never asks a node, not even one that
+`--api` names. Here a firewall cuts a follower off, which says so at /v1/health. A payment becomes final, the
 follower is backed up, every disk is lost, and the chain is restored from that full backup.
 
 --wiped backs up a producer whose disk has just been replaced, before it reaches the others: the copy "holds

@@ -3,9 +3,9 @@
 A lone producer is killed, and a sector of its last log file becomes zeros. At its next start it waits for
 ever, "catching up" to a block that its running follower holds, and names neither the damage nor a way out.
 With --trust-disk it should wait for followers, go on from their latest block, and log that block
-(docs/consensus.md, "Too few witnesses"). It is ready at once instead, warns of nothing, and makes other
-final blocks at those heights. The follower, which has the only copy of the true ones, exits with 78 and is
-to be emptied.
+(docs/internals/consensus.md, "Too few witnesses"). It is ready at once instead, warns of nothing, and makes
+other final blocks at those heights. The follower, which has the only copy of the true ones, exits with 78 and
+is to be emptied.
 
 The control also makes `data/chain/COPY`.
 """

@@ -1,8 +1,8 @@
 """An archive never mends, or even mentions, a damaged file of its dictionary.
 
-docs/history.md says that a node reads through all that it holds and makes any damaged file again. But a
-damaged `addresses-D-N` is passed over for its twin in silence, and stays damaged, in backups too. The twin
-is then the only copy of what every later whole of that dictionary needs. --control damages a whole
+docs/internals/history.md says that a node reads through all that it holds and makes any damaged file again.
+But a damaged `addresses-D-N` is passed over for its twin in silence, and stays damaged, in backups too. The
+twin is then the only copy of what every later whole of that dictionary needs. --control damages a whole
 instead.
 """
 

@@ -1,9 +1,9 @@
 """One flipped bit in a block that 0.1.0 wrote loses the block, where no peer has another copy.
 
 A producer has deleted its old blocks under 0.1.0, and a follower keeps all: "Those who have them keep and
-serve them for good" (docs/history.md). One bit of a receipt flips at the follower. Since the fix of F4 every
-node but a lone producer refuses that correction and waits for a peer's copy, though there is none. The block
-and its transaction are gone. Release 0.2.0 corrects it (--second), as S5 promises.
+serve them for good" (docs/internals/history.md). One bit of a receipt flips at the follower. Since the fix of
+F4 every node but a lone producer refuses that correction and waits for a peer's copy, though there is none.
+The block and its transaction are gone. Release 0.2.0 corrects it (--second), as S5 promises.
 
 With --control no bit flips.
 """

@@ -1,8 +1,8 @@
 """A full backup of a follower, restored as the documents say, restarts the chain at block 0.
 
-docs/storage.md says that one full backup can restore a chain whose disks are all lost, that an archive gives
-it soonest, and that it goes back to HOME/data. The producers, on --trust-disk, take no notice of the follower
-that is linked to them. They finalize another block 1, and the follower stops with status 78.
+docs/internals/storage.md says that one full backup can restore a chain whose disks are all lost, that an
+archive gives it soonest, and that it goes back to HOME/data. The producers, on --trust-disk, take no notice
+of the follower that is linked to them. They finalize another block 1, and the follower stops with status 78.
 
 With --control the backup is put into a producer's home, which no page or message suggests.
 """

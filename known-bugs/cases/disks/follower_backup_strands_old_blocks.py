@@ -1,11 +1,11 @@
 """After a restore from a follower's full backup, the blocks of 0.1.0 never reach the other producers.
 
 A chain begins on 0.1.0, deletes nothing, and is upgraded. A follower with default settings joins, and is
-backed up in full. Every disk is lost, and the backup goes into a producer's home, as docs/storage.md
-says. It has the blocks and no seals, and one producer's word is not taken for a block of rules 1. So
-three producers answer 410 for good, though they are ready, and one disk has the only copy. Their next
-`backup` exits 0 without those blocks, and says that `keep_blocks` deleted them. --control restores a
-producer's backup.
+backed up in full. Every disk is lost, and the backup goes into a producer's home, as
+docs/internals/storage.md says. It has the blocks and no seals, and one producer's word is not taken for a
+block of rules 1. So three producers answer 410 for good, though they are ready, and one disk has the only
+copy. Their next `backup` exits 0 without those blocks, and says that `keep_blocks` deleted them. --control
+restores a producer's backup.
 """
 
 import shutil

@@ -1,6 +1,6 @@
 """A follower that is no archive deletes the old blocks of a full backup as it starts on it.
 
-docs/storage.md says that one full backup restores a chain whose disks are all lost, also through a
+docs/internals/storage.md says that one full backup restores a chain whose disks are all lost, also through a
 follower. But a follower drops every whole that has a seal, before it has met any producer and with no word
 in its log. Its own backups have seals once it has been restored before, as in a drill. The producers then
 go on from its state, and every node answers 410 for the blocks that the backup was said to hold.

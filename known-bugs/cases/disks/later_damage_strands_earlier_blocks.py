@@ -1,8 +1,8 @@
 """Damage in one segment of a follower's backup keeps every sound segment before it from the producers.
 
-docs/history.md: a producer salvages a segment from any directly linked follower "that has all 64 blocks",
-which "needs every earlier block". But headers are traced downward, so it needs every later one too. Here 64
-bytes of the last segment file are lost. The follower serves block 1, and no producer ever gets it.
+docs/internals/history.md: a producer salvages a segment from any directly linked follower "that has all 64
+blocks", which "needs every earlier block". But headers are traced downward, so it needs every later one too.
+Here 64 bytes of the last segment file are lost. The follower serves block 1, and no producer ever gets it.
 
 With --first the first segment is damaged instead, and the second must reach them.
 With --control nothing is damaged.

@@ -1,7 +1,7 @@
 """The fix of F223 does not work if the operator takes the manual's steps in their order.
 
 A chain begins on 0.1.0, deletes nothing, and is upgraded. Every disk is lost, and a follower's full backup
-goes into a producer's home. docs/operating.md says: 1. start every producer, 2. restart them with
+goes into a producer's home. docs/tasks/operator.md says: 1. start every producer, 2. restart them with
 --trust-disk. In step 1 the empty ones fetch the state, so in step 2 their disks are not empty and get no
 `began-trusting`. They answer 410 for the blocks of 0.1.0 for good, log that too few kept them "under release
 0.1.0", and show `lacking_segments` 0, which lets the operator replace the one disk that has them.

@@ -1,10 +1,10 @@
 """Final blocks that a running follower has in its log are lost for good in a restore.
 
 Every producer's disk is lost. One gets yesterday's full backup, and a follower that never stopped has every
-later block in its window, so together they have the whole chain. docs/storage.md: "A follower gives the
-producers the state and the blocks in its log". But only the one producer that it happens to dial may run its
-blocks. If that is an empty one, it jumps to the follower's state, and the restored one jumps after it. Nobody
-can ask the follower later, and it deletes the blocks as its window moves on.
+later block in its window, so together they have the whole chain. docs/internals/storage.md: "A follower gives
+the producers the state and the blocks in its log". But only the one producer that it happens to dial may run
+its blocks. If that is an empty one, it jumps to the follower's state, and the restored one jumps after it.
+Nobody can ask the follower later, and it deletes the blocks as its window moves on.
 
 Here the follower's seed is an empty producer. With --control it is the restored one.
 """

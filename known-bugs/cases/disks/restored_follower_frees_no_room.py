@@ -1,9 +1,9 @@
 """A restored follower whose disk fills as it catches up cannot be given room by its settings.
 
 An archive follower is restored from its backup, and exits on a full disk before it has caught up. The
-operator does what docs/history.md says: "turning `chain.archive` off frees room at the next start, on a full
-disk too". But on a backup a follower now keeps every whole until it has caught up, and it cannot catch up
-without room. So it exits at each start, and advises `chain.keep_blocks`, which is already low. The
+operator does what docs/internals/history.md says: "turning `chain.archive` off frees room at the next start,
+on a full disk too". But on a backup a follower now keeps every whole until it has caught up, and it cannot
+catch up without room. So it exits at each start, and advises `chain.keep_blocks`, which is already low. The
 producer is up all the while, and has every block. Before the fix of F400 it was ready at once, with 1 MB.
 
 With --control the disk is the follower's own, and no backup.

@@ -1,9 +1,9 @@
 """A follower still deletes the old blocks of a full backup, if one producer's disk has survived.
 
 Three disks of four are lost, which leaves one piece of each segment, and two are needed. A full backup goes
-into the home of a follower that is no archive, as docs/storage.md allows. Since the fix of F400 it keeps each
-whole until a producer gives the seal again. The survivor gives every seal at once, so the follower deletes
-every whole, and no node has those blocks. Losing the fourth disk too would have lost nothing.
+into the home of a follower that is no archive, as docs/internals/storage.md allows. Since the fix of F400 it
+keeps each whole until a producer gives the seal again. The survivor gives every seal at once, so the follower
+deletes every whole, and no node has those blocks. Losing the fourth disk too would have lost nothing.
 
 With --control all four disks are lost. With --archive the follower is an archive.
 """

@@ -1,9 +1,9 @@
 """A producer with under 256 MiB free calls itself ready and healthy without its share, however small.
 
-docs/history.md: "A lost disk counts as lost until its producer is ready again". Since the fix of F401 such a
-producer asks for no stripe, takes its own silence for "no node that is linked can give", and excuses every
-segment. Three disks of four are replaced one by one, each once the last is ready and `healthy`. The old
-blocks, a few kB in all, are then gone. `lacking_segments` and the log do warn.
+docs/internals/history.md: "A lost disk counts as lost until its producer is ready again". Since the fix of
+F401 such a producer asks for no stripe, takes its own silence for "no node that is linked can give", and
+excuses every segment. Three disks of four are replaced one by one, each once the last is ready and `healthy`.
+The old blocks, a few kB in all, are then gone. `lacking_segments` and the log do warn.
 
 With --mend one such producer skips 700 blocks, and an older piece of it is then damaged. The mending waits
 behind the segments that it will not ask for, 60 s each. With --control the disks have room.

@@ -4,8 +4,9 @@ A lone producer has run 0.1.0 with `keep_blocks = 100000`, so all its log is ins
 full. The new release says how much room it needs, and is given that. It then converts the home, seals the log
 beside itself and stops on the full disk, at every start. 0.1.0 refuses the home.
 
-Right: "the node says by how much and exits with status 1 before it changes anything" (docs/history.md), and
-that much is enough. With --control `keep_blocks` is not set, so it asks for more, and gets through.
+Right: "the node says by how much and exits with status 1 before it changes anything"
+(docs/internals/history.md), and that much is enough. With --control `keep_blocks` is not set, so it asks for
+more, and gets through.
 """
 
 import shutil

@@ -1,7 +1,7 @@
 """Behind a balancer that passes a failed POST to the next node, a transfer that is on a node's disk is
 reported as refused, and a rerun pays twice.
 
-docs/api.md says that any request may be repeated, so nginx has `proxy_next_upstream error timeout
+docs/reference/api.md says that any request may be repeated, so nginx has `proxy_next_upstream error timeout
 non_idempotent`. The producer stores the transfer and crashes before its reply leaves. nginx repeats the
 request at the second node, which has just started and answers `not_ready`. The client takes that for a plain
 refusal, and the command deletes its note. The producer comes back and pays, and so does the rerun. A relay

@@ -1,4 +1,5 @@
-"""Five followers join four producers by the steps in docs/operating.md, with one seed and default settings.
+"""Five followers join four producers by the steps in docs/tasks/operator.md, with one seed and default
+settings.
 
 The fifth never gets a block. Each producer has one place, though settings.toml says that "a node feeds at
 least two", and a follower without `--advertise` feeds nobody. Its log and status say only "connecting", and

@@ -1,7 +1,7 @@
 """A node gets SIGHUP, as from logrotate or a closed terminal.
 
-It dies at once: no line in its log, no hand-over, and not the status 0 that docs/operating.md gives for a
-signal. `--control` sends SIGTERM.
+It dies at once: no line in its log, no hand-over, and not the status 0 that docs/tasks/operator.md gives for
+a signal. `--control` sends SIGTERM.
 """
 
 import signal

@@ -1,5 +1,5 @@
-"""A follower that is restarted during a state sync does not go on with the same state, as docs/catching-up.md
-says that it does.
+"""A follower that is restarted during a state sync does not go on with the same state, as
+docs/internals/catching-up.md says that it does.
 
 Its first question after the restart is for the peer's latest state. That moves its one lease there, so the
 peer drops the state that it was fetching. The chunks that both states share are kept. With --control there is

@@ -3,7 +3,7 @@
 Under 0.1.0 a stranger deploys 40,000 small contracts, and starts a computation in each of 200 blocks. The
 chain is upgraded. The audit asks each of those old states about a contract, which makes the move from
 rules 1, and that writes every contract's row anew. It holds each such state until the computation ends.
-docs/audit.md states under 700 MiB. --control does the same under 0.2.0, whose rows need no change.
+docs/reference/audit.md states under 700 MiB. --control does the same under 0.2.0, whose rows need no change.
 """
 
 import resource

@@ -2,8 +2,8 @@
 
 The check tells collections apart by the place that declares them. Two that one place makes with the same
 types leave one record. That is refused only if the place is outside a `const`. So it misses a constant of a
-trait, and a #[track_caller] const fn (which docs/contracts.md recommends) that makes two. Here a debt then
-reads as a deposit. --control gives the second collection a prefix of its own.
+trait, and a #[track_caller] const fn (which docs/reference/contracts.md recommends) that makes two. Here a
+debt then reads as a deposit. --control gives the second collection a prefix of its own.
 """
 
 import os

@@ -1,9 +1,9 @@
 """A genesis that is accepted lets plain calls make every block many times slower than its slot.
 
-docs/ledger.md: "no parameter makes a block slower than its slot". But neither a first run (8 x step_units)
-nor a guaranteed step is ever cut short, and step_units may be 1,000,000. Here ten calls that only count take
-5 billion fuel in each block of 2 s, and the start of each takes 4 billion. --control has the same block_units
-and the default step_units.
+docs/internals/ledger.md: "no parameter makes a block slower than its slot". But neither a first run (8 x
+step_units) nor a guaranteed step is ever cut short, and step_units may be 1,000,000. Here ten calls that only
+count take 5 billion fuel in each block of 2 s, and the start of each takes 4 billion. --control has the same
+block_units and the default step_units.
 """
 
 import itertools

@@ -3,7 +3,7 @@
 A stranger locks a contract of their own, and parks 2,400 calls of 64 KiB behind the lock. They then add
 one unit to each of those calls in every block, for 34 units each. A waiting call is one value with its
 input, so each top-up makes 64 KiB of new state. A block of them makes 157 MB for 0.1 coins, where
-docs/ledger.md says that a block makes 120 MB at the most, and that new transactions have a quarter
+docs/internals/ledger.md says that a block makes 120 MB at the most, and that new transactions have a quarter
 of that. Control: the waiting calls have no input.
 """
 

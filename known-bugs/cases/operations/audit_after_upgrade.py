@@ -1,10 +1,10 @@
 """`audit` fails a good chain for ever, if a treasury was busy when the network was upgraded from 0.1.0.
 
 The changelog allows an upgrade in mid-payout. The first block of rules 2 mends the storage of a released
-treasury, as docs/ledger.md says. The audit's check P2 does not know of that, and reports "the storage of …
-changes though no call succeeds" if that contract is locked or has a call waiting at that moment. Here two of
-three officers pay a dividend, while two proposals for one invoice, with different amounts, are pending. The
-upgrade lapses those.
+treasury, as docs/internals/ledger.md says. The audit's check P2 does not know of that, and reports "the
+storage of … changes though no call succeeds" if that contract is locked or has a call waiting at that moment.
+Here two of three officers pay a dividend, while two proposals for one invoice, with different amounts, are
+pending. The upgrade lapses those.
 
 --control lets the payout land before the upgrade.
 """

@@ -2,13 +2,14 @@
 others.
 
 Each operator runs `backup` at an hour of their own. The window is four hours at 2,000 transactions a second;
-here it is 100 blocks. All four are then restored, and started with --trust-disk as docs/operating.md says.
+here it is 100 blocks. All four are then restored, and started with --trust-disk as docs/tasks/operator.md
+says.
 
-Right: "The copy holds every block that was final when the command began" (docs/storage.md), and "Whatever any
-of them holds is kept", so the chain goes on from the newest backup. Wrong: the newest backup has only a half
-of each block behind its window, and `backup` does not say so. Those final blocks are in no backup. The other
-three cannot link their last block to the newest state, so they stay where they are, and the chain never goes
-on.
+Right: "The copy holds every block that was final when the command began" (docs/internals/storage.md), and
+"Whatever any of them holds is kept", so the chain goes on from the newest backup. Wrong: the newest backup
+has only a half of each block behind its window, and `backup` does not say so. Those final blocks are in no
+backup. The other three cannot link their last block to the newest state, so they stay where they are, and the
+chain never goes on.
 
 --control keeps the default window, which this short chain does not fill.
 """

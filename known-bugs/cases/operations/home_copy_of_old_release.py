@@ -5,10 +5,10 @@ Step 1 of the upgrade is "Stop every node, and copy each home". Such a copy has 
 which names no file, and no file STARTED. Four producers upgrade, and a payment becomes final. Then the
 machines go down, and three homes are put back from those copies with `cp -a`. Nobody gives --trust-disk.
 
-Right (docs/consensus.md, "Copies"): a producer takes a `cp -r` into a new folder for a copy, so the three
-make no block, and go on from the fourth's chain once they are told to. Wrong: they vote at once, and make
-other final blocks at heights that were final. The payment is gone, and the producer that has it stops with
-status 78 when it returns.
+Right (docs/internals/consensus.md, "Copies"): a producer takes a `cp -r` into a new folder for a copy, so the
+three make no block, and go on from the fourth's chain once they are told to. Wrong: they vote at once, and
+make other final blocks at heights that were final. The payment is gone, and the producer that has it stops
+with status 78 when it returns.
 
 --control takes the copies a moment later, after the new release's first start.
 """

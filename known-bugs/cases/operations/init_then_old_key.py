@@ -6,8 +6,8 @@ UNUSED-KEY, which does not say which key it is about. Three of four producers lo
 fourth is down. Each operator makes a home as the first time, and puts the saved key.json in place of the new
 one before `genesis join`.
 
-Right (docs/consensus.md): any number of empty disks cost no safety, and the three wait for --trust-disk.
-Wrong: they start the chain again from block 1 at once, with other final blocks.
+Right (docs/internals/consensus.md): any number of empty disks cost no safety, and the three wait for
+--trust-disk. Wrong: they start the chain again from block 1 at once, with other final blocks.
 
 --control puts the saved key in place after `genesis join`.
 """

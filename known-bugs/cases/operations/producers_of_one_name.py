@@ -6,7 +6,7 @@ on every machine. `genesis assemble` takes cards of one name without a word, and
 `producer_*` metrics are labelled by name alone, so /metrics lists one series several times, and Prometheus
 keeps only the first.
 
-Right (docs/operating.md): a slow disk raises MarrowgateSlowSyncs within a minute. Wrong: it never fires.
+Right (docs/tasks/operator.md): a slow disk raises MarrowgateSlowSyncs within a minute. Wrong: it never fires.
 
 --control gives each producer a name of its own.
 """

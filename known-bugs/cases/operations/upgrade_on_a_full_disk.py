@@ -1,11 +1,11 @@
 """An upgrade by the changelog's steps does not get through on a full disk with a log of over 300 MB, and
 often no setting frees it afterwards.
 
-docs/history.md: the old receipt index's room "is enough for a log of 300 MB with 4 producers". But a home of
-0.1.0 with default settings becomes an archive with a window of 4 GiB, so it writes wholes, pieces and a new
-index into that room and may delete nothing. It stops with status 1. The operator then does what the log and
-the documents say, and lowers `keep_blocks` and `window_bytes` and turns `archive` off. Often that frees
-nothing either: no segment has been shared yet, and each start dies on a new write before one is.
+docs/internals/history.md: the old receipt index's room "is enough for a log of 300 MB with 4 producers". But
+a home of 0.1.0 with default settings becomes an archive with a window of 4 GiB, so it writes wholes, pieces
+and a new index into that room and may delete nothing. It stops with status 1. The operator then does what the
+log and the documents say, and lowers `keep_blocks` and `window_bytes` and turns `archive` off. Often that
+frees nothing either: no segment has been shared yet, and each start dies on a new write before one is.
 
 Right: the producer comes back, if need be with the room that it asks for before it changes anything.
 Wrong: it exits with status 1 at every start with its own settings.

@@ -1,7 +1,7 @@
 """A payout that waits because others hold every place is stalled, locks nothing, and raises no alert.
 
-docs/treasury.md names this as the way in which strangers stall an unreserved payout (every treasury is so
-after the upgrade). `marrowgate_urgent_computations` counts only live calls (http/src/metrics.rs), and
+docs/reference/treasury.md names this as the way in which strangers stall an unreserved payout (every treasury
+is so after the upgrade). `marrowgate_urgent_computations` counts only live calls (http/src/metrics.rs), and
 LongLines needs 100,000 calls. Real Prometheus, with deploy/alerts.yml at 15 s. --control stalls the same
 payout the other way, by outbidding it, and the alert fires.
 """

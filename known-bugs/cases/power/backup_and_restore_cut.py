@@ -1,4 +1,4 @@
-"""A backup and a restore by the steps of docs/backups.md, with a power cut after each step.
+"""A backup and a restore by the steps of docs/tasks/backups.md, with a power cut after each step.
 
 The earlier restore was a copy by hand, which a cut undid in part unless the operator ran `sync`. Here the
 backup and the restored home each lie on a disk of their own. With --control no power is cut.

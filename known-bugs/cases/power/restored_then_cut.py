@@ -1,12 +1,12 @@
-"""A producer that was restored as docs/storage.md says calls new blocks final on top of files that nobody has
-synced.
+"""A producer that was restored as docs/internals/storage.md says calls new blocks final on top of files that
+nobody has synced.
 
 The backup is copied to HOME/data with `cp`, and the node is started. It syncs only the files that it appends
 to, so its checkpoint and its older blocks are still only in the page cache. A payment becomes final, and the
 power fails within half a minute of the copy. --control runs `sync` after the copy, which the documents do not
-ask for. --move moves the stopped home with `mv` instead (docs/operating.md), which leaves no other copy of
-the chain. --producers=4 does it to four producers at once. --late has slower blocks, and cuts 20 s after the
-copy.
+ask for. --move moves the stopped home with `mv` instead (docs/tasks/operator.md), which leaves no other copy
+of the chain. --producers=4 does it to four producers at once. --late has slower blocks, and cuts 20 s after
+the copy.
 """
 
 import sys

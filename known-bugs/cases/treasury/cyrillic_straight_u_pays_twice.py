@@ -1,6 +1,6 @@
 """Since the fix of F343, an id with the Cyrillic straight U for a Latin Y is paid again.
 
-The two capitals have one shape, and docs/treasury.md says that such ids are the same.
+The two capitals have one shape, and docs/reference/treasury.md says that such ids are the same.
 --control has a Cyrillic A for the Latin one instead.
 """
 

@@ -1,10 +1,10 @@
 """Payment ids that differ only in spacing, or only in case, are both paid.
 
-docs/treasury.md says that the fund refuses an id which differs from a paid one "only in case, spacing, ...".
-`likeness` only folds runs of spaces, so "2027 Q1" and "2027Q1", or "2027-Q2" and "2027 - Q2", pass. And it
-lowers letter by letter, so Greek with a final sigma and Turkish with a dotless i differ from their own
-capitals. --control retypes each id in a way that is caught.
-Release 0.3.0 makes the first payment, since no new one has such a name.
+docs/reference/treasury.md says that the fund refuses an id which differs from a paid one "only in case,
+spacing, ...". `likeness` only folds runs of spaces, so "2027 Q1" and "2027Q1", or "2027-Q2" and "2027 - Q2",
+pass. And it lowers letter by letter, so Greek with a final sigma and Turkish with a dotless i differ from
+their own capitals. --control retypes each id in a way that is caught. Release 0.3.0 makes the first payment,
+since no new one has such a name.
 """
 
 # The look-alike letters are the point.

@@ -1,9 +1,9 @@
 """Ids that differ only in ways that the manual lists as alike are both paid.
 
-docs/treasury.md names the kind of a quotation mark, raised letters, and Cyrillic letters that look like
-Latin ones. But German and French quotation marks, the raised letters of "1ᵉʳ" and "4ᵗʰ", and "Ё" pass.
-`transfer --id` misses those quotation marks too. And docs/api.md excepts 0.2.0's names only if they had
-spaces, but its "Straße1" is paid again as "Straße 1". --control retypes each id in a way that is caught.
+docs/reference/treasury.md names the kind of a quotation mark, raised letters, and Cyrillic letters that look
+like Latin ones. But German and French quotation marks, the raised letters of "1ᵉʳ" and "4ᵗʰ", and "Ё" pass.
+`transfer --id` misses those quotation marks too. And docs/reference/api.md excepts 0.2.0's names only if they
+had spaces, but its "Straße1" is paid again as "Straße 1". --control retypes each id in a way that is caught.
 Earlier releases make the first payments, since no new one has such a name.
 """
 

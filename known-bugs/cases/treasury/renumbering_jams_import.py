@@ -5,7 +5,7 @@ Each correction of an id lengthens that member's list of aliases, which every la
 writes whole. A chunk prepays a fixed amount, and `import` has no --max-units. So the removals load, the
 additions run out of units, and resuming fails in the same way every time. No dividend, grant, ballot or move
 works until the officers give the sheet up. Here ten members' ids shift by one in each import, as
-docs/treasury.md allows. --control changes their shares in each import instead.
+docs/reference/treasury.md allows. --control changes their shares in each import instead.
 """
 
 from pathlib import Path

@@ -1,9 +1,9 @@
 """One long call, for 0.15 coins, makes `audit` take gigabytes, for ever after.
 
 Check P6 runs each computation again in one piece, and holds all that it writes in memory. Nodes wrote it to
-disk a step at a time, and freed it when the call failed. docs/audit.md gives the audit a cache of 256 MiB,
-128 MiB of new state and six blocks. Here it has 1 GiB, as the node had. --control cancels the call just
-before its end, so that it is not run again.
+disk a step at a time, and freed it when the call failed. docs/reference/audit.md gives the audit a cache of
+256 MiB, 128 MiB of new state and six blocks. Here it has 1 GiB, as the node had. --control cancels the call
+just before its end, so that it is not run again.
 """
 
 import subprocess

@@ -5,9 +5,10 @@ Under 0.1.0 Ann, id 7, has 900 shares when a ballot opens and Q1 is paid. Her id
 is moved to a new key. A later import gives id 7 to Carol, a newcomer with 1 share. Under 0.2.0 Carol is moved
 to a new key. Then the nodes upgrade.
 
-Right (docs/treasury.md: a member has a row "only if that row's address is tied to theirs"): Carol has no
-vote. Wrong: she votes with Ann's 900 shares. Id 7 has no `Past`, since Ann's move replaced its only departure
-and `take_over` skips dated ones. `first_row_in` then takes any row with the id, if the member `has_moved`.
+Right (docs/reference/treasury.md: a member has a row "only if that row's address is tied to theirs"): Carol
+has no vote. Wrong: she votes with Ann's 900 shares. Id 7 has no `Past`, since Ann's move replaced its only
+departure and `take_over` skips dated ones. `first_row_in` then takes any row with the id, if the member
+`has_moved`.
 
 --control moves Carol after the last upgrade instead.
 """

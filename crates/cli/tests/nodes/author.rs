@@ -56,7 +56,7 @@ fn with_key(network: Network) -> Network {
 #[test]
 #[ignore = "it compiles a project, and needs `rustup target add wasm32-unknown-unknown`"]
 fn the_guide_works_as_it_is_written() {
-    let guide = std::fs::read_to_string(format!("{ROOT}/docs/guide.md")).unwrap();
+    let guide = std::fs::read_to_string(format!("{ROOT}/docs/tasks/author.md")).unwrap();
     let (script, examples) = read_guide(&guide);
     let network = with_key(Network::launch(3, 0, |_| ()));
     let programs = Path::new(PROGRAM).parent().unwrap().display();

@@ -102,7 +102,7 @@ fn transactions_have_the_listed_bytes_ids_and_signatures() {
 
 #[test]
 fn the_manuals_vector_is_a_listed_one() {
-    let page = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/transactions.md");
+    let page = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/transactions.md");
     let page = std::fs::read_to_string(page).unwrap();
     let block = |tag| page.split_once(tag).unwrap().1.split_once("```").unwrap().0;
     let (body, signature) =

@@ -8,7 +8,8 @@ use marrowgate_types::{Amount, BYTES_PER_UNIT, Call, FUEL_PER_UNIT, Fuel, Params
 use crate::puppet::*;
 
 fn page(name: &str) -> String {
-    std::fs::read_to_string(format!("{}/../../docs/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+    std::fs::read_to_string(format!("{}/../../docs/reference/{name}", env!("CARGO_MANIFEST_DIR")))
+        .unwrap()
 }
 
 #[test]
@@ -43,7 +44,7 @@ fn the_published_costs_are_those_in_the_code() {
         format!("| {NONCE_WORD_UNITS} units |"),
     ];
     for line in rows.iter().chain(&facts) {
-        assert!(page.contains(line), "docs/costs.md lacks: {line}");
+        assert!(page.contains(line), "docs/reference/costs.md lacks: {line}");
     }
 }
 
@@ -56,7 +57,10 @@ fn the_published_limits_are_those_in_the_code() {
     for limit in
         bytes.into_iter().chain([EventNameBytes, EventBytes, AllEventBytes, Iterators, Snapshots])
     {
-        assert!(page.contains(&limit.to_string()), "docs/host-interface.md lacks: {limit}");
+        assert!(
+            page.contains(&limit.to_string()),
+            "docs/reference/host-interface.md lacks: {limit}"
+        );
     }
 }
 

@@ -8,7 +8,8 @@ use crate::puppet::*;
 
 /// The chunks on the path to [`DEEP_KEY`], at least.
 const DIVE: u64 = 490;
-/// What docs/ledger.md states: a chunk for each 40 fuel of a guaranteed step, and one lookup more.
+/// What docs/internals/ledger.md states: a chunk for each 40 fuel of a guaranteed step, and one
+/// lookup more.
 const DIVES_IN_A_STEP: u64 = 250 * 500 / 40 / DIVE + 1;
 
 /// Two puppets. The first has a shallow key just before its deepest one, and a snapshot of both.

@@ -9,7 +9,8 @@ use proptest::test_runner::RngSeed;
 
 use crate::puppet::*;
 
-/// What docs/ledger.md states for this slot: 12 MB for each 200 ms, and the runs that end a share.
+/// What docs/internals/ledger.md states for this slot: 12 MB for each 200 ms, and the runs that
+/// end a share.
 const MOST_BYTES: u64 = 12_000_000 + 4 * 2_000_000;
 
 /// A puppet in whose storage [`DEEP_KEY`] lies deep, if `is_deep`.

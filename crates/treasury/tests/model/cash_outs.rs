@@ -1,4 +1,4 @@
-//! The model's cash-outs, after docs/cash-outs.md.
+//! The model's cash-outs, after docs/tasks/cash-outs.md.
 
 use marrowgate_treasury::CashOutStage::{self, Asked, Exported};
 use marrowgate_types::{Address, Amount};

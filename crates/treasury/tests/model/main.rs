@@ -1,5 +1,5 @@
 //! Random stories of imports, moves, approvals, cancels, ballots and payouts, with calls waiting,
-//! in which the contracts must do what a simple model of docs/treasury.md does.
+//! in which the contracts must do what a simple model of docs/reference/treasury.md does.
 //!
 //! `SEEDS=500..9000` runs other stories than the usual. A failure prints its seed and its story.
 

@@ -1,4 +1,4 @@
-//! What docs/treasury.md says that each call does. It shares no logic with the contracts.
+//! What docs/reference/treasury.md says that each call does. It shares no logic with the contracts.
 //!
 //! A call is judged on the model as it is when the call begins, and gives the model that follows.
 //! Only its own contract's part of that is kept, and only when the call ends.

@@ -1,4 +1,4 @@
-//! The model's members, after "Members" and "The sheet" in docs/treasury.md.
+//! The model's members, after "Members" and "The sheet" in docs/reference/treasury.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -13,7 +13,7 @@ use wasmparser::Parser;
 
 use crate::driver::{Call, Ending};
 
-/// A frozen state, as docs/vm.md lays it out.
+/// A frozen state, as docs/internals/vm.md lays it out.
 #[derive(Debug, PartialEq, Eq, BorshDeserialize, borsh::BorshSerialize)]
 pub(crate) struct Frozen {
     pub(crate) version: u8,
