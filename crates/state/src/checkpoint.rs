@@ -47,6 +47,7 @@ impl Store {
         let roots: Vec<_> = trees.iter().map(|tree| tree.root()).collect();
         let links: Vec<_> = trees.iter().flat_map(|tree| tree.0.links_in(self)).collect();
         self.0.running.change(1);
+        self.wait_for_late_pruning();
         self.0.cache.forget_the_dead();
         let saved = self.write(|writer| {
             let (waiting, chunk) = Default::default();

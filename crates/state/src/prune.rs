@@ -96,6 +96,15 @@ impl Store {
         Ok(pruned)
     }
 
+    /// Waits for a pruning that has fallen behind. It gets the writer only between checkpoints, so on a
+    /// slow disk, where one follows another, it would never end and the packs would fill the disk.
+    pub(crate) fn wait_for_late_pruning(&self) {
+        let due = self.0.packs.prune_at_bytes.load(SeqCst);
+        if self.0.packs.bytes.load(SeqCst) >= due + (due / 4).max(2 * self.least_growth_bytes()) {
+            drop(self.0.pruning.lock());
+        }
+    }
+
     fn least_growth_bytes(&self) -> u64 {
         2 * u64::from(self.0.options.pack_bytes)
     }

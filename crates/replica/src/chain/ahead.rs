@@ -12,9 +12,9 @@ use std::sync::{Arc, OnceLock};
 use marrowgate_ledger::{Begun, State};
 use marrowgate_types::{BlockHash, BlockRef, Continuation, MAX_EXTENSIONS, Timestamp, Units};
 
-use super::{Around, Chain, job};
+use super::{Around, Chain};
 use crate::chain::tree::{Candidate, Stage};
-use crate::{Action, Halt, JobKind};
+use crate::{Halt, JobKind};
 
 /// A leader names the extensions that had ended within this percentage of the *window*, which lasts from
 /// the start of running ahead until the slot. So a node that is half as fast still votes in time. After a
@@ -60,7 +60,7 @@ impl Beginnings {
         let extends = self.0.iter().map_while(OnceLock::get).last().is_some_and(Begun::can_extend);
         let weight = u64::from(extends) * EXTENSION_UNITS_PER_MS * parent.params().block_time_ms;
         let work = move || self.advance(&parent, extensions).map(|()| self);
-        around.io.act(Action::Run(job(JobKind::Begin, work, then).weighing(Units(weight))));
+        around.run_block(JobKind::Begin, Units(weight), work, then);
     }
 }
 

@@ -1,14 +1,15 @@
 //! When to write state to disk, and when to free old state.
 //!
 //! Every node checkpoints the first final block of each period, so a joiner finds the same state on
-//! many peers. A node also checkpoints whenever its memory or the time to replay its log calls for
-//! it, and then takes the confirmed state as well if finality lags.
+//! many peers. While blocks are slow to run, a node halves its period until a restart could replay one
+//! in good time, so its checkpoints still include those of faster nodes. It also checkpoints whenever its
+//! memory or the size of its log calls for it, and then takes the confirmed state as well if finality lags.
 
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_store::CheckpointList;
-use marrowgate_types::{Height, Params};
+use marrowgate_types::Height;
 
 use super::{Around, Chain};
 use crate::chain::plan::Plan;
@@ -27,8 +28,32 @@ const SMALL_BLOCK_BYTES: u64 = 2 << 20;
 const MOST_TIMES_AS_MUCH: u64 = 4;
 /// Blocks wait for a checkpoint that has fallen behind by twice as much, but never for less than this.
 const LEAST_BACKLOG_BYTES: u64 = 128 << 20;
-/// An extension takes about as long to replay as this many changed bytes for each millisecond of a slot.
-const EXTENSION_BYTES_PER_MS: u64 = 700;
+/// The time that the blocks of one period may take to run, and so to replay.
+const REPLAY_MS: u64 = 10_000;
+/// A checkpoint of scattered changes writes much the same chunks however short its period. So a node
+/// that is short of time would only lose more by halving it further.
+const MOST_HALVINGS: u32 = 3;
+
+/// The time that this node has spent running blocks since its last checkpoint. It is measured, since
+/// the same block takes ten times as long over a large state as over a small one.
+#[derive(Default)]
+struct Work {
+    blocks: u64,
+    ms: u64,
+    last_ended_ms: u64,
+}
+
+impl Work {
+    /// The period for blocks like these, given the `longest`.
+    fn period(&self, longest: u64) -> u64 {
+        // A few slow blocks say little about the next.
+        let fits = |period: u64| {
+            2 * self.ms < REPLAY_MS || period.saturating_mul(self.ms) <= REPLAY_MS * self.blocks
+        };
+        let mut periods = (0..MOST_HALVINGS).map(|halvings| longest >> halvings);
+        periods.find(|&period| fits(period)).unwrap_or(longest >> MOST_HALVINGS).max(1)
+    }
+}
 
 pub(super) struct Checkpoints {
     manifest: CheckpointList,
@@ -36,10 +61,9 @@ pub(super) struct Checkpoints {
     log_start: Height,
     writing: bool,
     pruning: bool,
-    /// What a restart would replay, counted as changed bytes.
+    /// What a restart would read from the log, counted as changed bytes.
     logged_bytes: u64,
-    /// The same for the extensions of those blocks.
-    extended_bytes: u64,
+    work: Work,
     /// The size of the last block's batches. One small block among large ones only halves it.
     block_bytes: u64,
     /// Whether the state has changed since its size was last looked at.
@@ -64,7 +88,7 @@ impl Checkpoints {
             writing: false,
             pruning: false,
             logged_bytes,
-            extended_bytes: 0,
+            work: Work::default(),
             block_bytes: 0,
             moved: false,
             most_backlog_bytes: backlog_bytes.max(LEAST_BACKLOG_BYTES),
@@ -79,10 +103,15 @@ impl Checkpoints {
         (self.manifest, self.log_start) = (manifest, log_start);
     }
 
-    pub(super) fn count(&mut self, block: &LoggedBlock, params: &Params) {
-        self.logged_bytes += replay_bytes(&block.batches, params);
-        let extended_ms = u64::from(block.block.extensions) * params.block_time_ms;
-        self.extended_bytes += extended_ms * EXTENSION_BYTES_PER_MS;
+    /// Counts a job that ran a block or a part of one. Such jobs wait for each other.
+    pub(super) fn count_job(&mut self, queued_ms: u64, ended_ms: u64) {
+        let began_ms = queued_ms.max(std::mem::replace(&mut self.work.last_ended_ms, ended_ms));
+        self.work.ms += ended_ms - began_ms;
+    }
+
+    pub(super) fn count(&mut self, block: &LoggedBlock) {
+        self.logged_bytes += replay_bytes(&block.batches);
+        self.work.blocks += 1;
         self.block_bytes = HeldBatch::total_bytes(&block.batches).max(self.block_bytes / 2);
         self.moved = true;
     }
@@ -118,7 +147,8 @@ impl Chain {
         }
         let Some(plan) = self.plan_checkpoint(settings, leased) else { return };
         self.checkpoints.writing = true;
-        (self.checkpoints.logged_bytes, self.checkpoints.extended_bytes) = (0, 0);
+        self.checkpoints.logged_bytes = 0;
+        (self.checkpoints.work.blocks, self.checkpoints.work.ms) = (0, 0);
         let (disk, store) = (disk.clone(), self.ledger.store().clone());
         let blocks = blocks.clone();
         let write = move || {
@@ -139,20 +169,18 @@ impl Chain {
     }
 
     fn plan_checkpoint(&mut self, settings: &Settings, leased: Option<Height>) -> Option<Plan> {
-        let Checkpoints { manifest, logged_bytes, extended_bytes, block_bytes, moved, .. } =
+        let Checkpoints { manifest, logged_bytes, work, block_bytes, moved, .. } =
             &mut self.checkpoints;
-        let period = settings.checkpoint_blocks.max(1);
+        let longest = settings.checkpoint_blocks.max(1);
+        let period = work.period(longest);
         let (finalized, confirmed) = (self.tree.trunk.finalized(), self.tree.trunk.confirmed());
         let (final_height, height) = (finalized.block.height.0, confirmed.block.height.0);
         let most_bytes = settings.checkpoint_bytes;
         let passing = DIRTY_PER_BLOCK_BYTE * block_bytes.saturating_sub(SMALL_BLOCK_BYTES);
         let most_dirty =
             most_bytes + passing.min(most_bytes.saturating_mul(MOST_TIMES_AS_MUCH - 1));
-        // Long work that has changed much is slow to replay, even where the cache has room for it.
-        let store = self.ledger.store();
-        let extended_bytes = if store.dirty_bytes() >= most_dirty { *extended_bytes } else { 0 };
         let heavy = std::mem::take(moved)
-            && (store.excess_bytes() >= most_dirty || *logged_bytes + extended_bytes >= most_bytes);
+            && (self.ledger.store().excess_bytes() >= most_dirty || *logged_bytes >= most_bytes);
         let lagging = height > final_height + USUAL_LEAD_BLOCKS;
         let new_period = final_height / period > manifest.final_height().0 / period;
         let save_confirmed = lagging && (heavy || height >= manifest.height().0 + period);
@@ -160,7 +188,7 @@ impl Chain {
             final_height > manifest.final_height().0 && (new_period || heavy || save_confirmed);
         // One failed proposal must not make every restart read the log from there on.
         let forgettable = |it: &Candidate| {
-            it.is_dormant() && it.certificate.is_none() && it.block.height.0 + period < height
+            it.is_dormant() && it.certificate.is_none() && it.block.height.0 + longest < height
         };
         let side = self.tree.candidates().filter(|(_, candidate)| !forgettable(candidate));
         let side = side.filter_map(|(_, candidate)| candidate.stored.location());

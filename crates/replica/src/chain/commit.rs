@@ -143,8 +143,7 @@ impl Chain {
                 self.tree.certify(&certificate)?;
             }
             around.batches.confirm(block.height, &logged.block.batches);
-            let epoch = self.epochs().at(logged.reference.height).clone();
-            self.checkpoints.count(&logged, &epoch.params);
+            self.checkpoints.count(&logged);
             confirmed.push(logged);
         }
         let finalized = commit.finalized.map(|(certificate, state)| {

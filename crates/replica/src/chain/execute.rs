@@ -8,10 +8,10 @@ use marrowgate_store::intact;
 use marrowgate_types::{Block, BlockHash, BlockRef, Height, Units};
 
 use super::ahead::{Ahead, Beginnings, Lagging};
-use super::{Around, Chain, job};
+use super::{Around, Chain};
 use crate::chain::recovery::restore;
 use crate::chain::tree::{Candidate, Executed, Stage, Stored, agree};
-use crate::{Action, Halt, HeldBatch, JobKind};
+use crate::{Halt, HeldBatch, JobKind};
 
 /// How many blocks may hold batches in memory on their way to the chain. The window is wide while
 /// blocks are light, so that catching up is not paced by round trips.
@@ -173,7 +173,7 @@ impl Chain {
             ledger.store().wait_for_room(most_bytes);
             execute(&ledger, &parent, &beginnings, &block, batches)
         };
-        let job = job(JobKind::Execute, work, move |chain, _, stage| {
+        around.run_block(JobKind::Execute, self.execution.last_weight, work, move |chain, _, stage| {
             let Some(candidate) = chain.tree.get_mut(hash) else { return };
             if let Stage::Invalid(reason) = stage {
                 let Block { round, producer, .. } = *candidate.block;
@@ -183,7 +183,6 @@ impl Chain {
                 candidate.stage = stage;
             }
         });
-        around.io.act(Action::Run(job.weighing(self.execution.last_weight)));
     }
 
     /// The state after a block, if it is in memory. An old one of the chain is recomputed first.

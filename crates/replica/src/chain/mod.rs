@@ -29,7 +29,7 @@ use std::collections::BTreeSet;
 
 use marrowgate_ledger::Ledger;
 use marrowgate_store::CheckpointList;
-use marrowgate_types::{BlockHash, BlockRef, Epochs, Height};
+use marrowgate_types::{BlockHash, BlockRef, Epochs, Height, Units};
 
 use self::capacity::{Capacity, Timed};
 use self::checkpoint::Checkpoints;
@@ -75,6 +75,22 @@ impl<'a> Around<'a> {
         then: impl FnOnce(&mut Chain, &mut Around<'_>, T) + Send + 'static,
     ) {
         self.io.act(Action::Run(job(kind, work, then)));
+    }
+
+    /// The same for work on a block, which a restart would have to do again.
+    fn run_block<T: Send + 'static>(
+        &mut self,
+        kind: JobKind,
+        weight: Units,
+        work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
+        then: impl FnOnce(&mut Chain, &mut Around<'_>, T) + Send + 'static,
+    ) {
+        let queued_ms = self.io.uptime_ms;
+        let job = job(kind, work, move |chain, around, result| {
+            chain.checkpoints.count_job(queued_ms, around.io.uptime_ms);
+            then(chain, around, result);
+        });
+        self.io.act(Action::Run(job.weighing(weight)));
     }
 }
 

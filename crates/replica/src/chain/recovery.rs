@@ -16,7 +16,7 @@ use marrowgate_state::{Options, StateError, Store};
 use marrowgate_store::segments::Location;
 use marrowgate_store::{Checkpoint, CheckpointList, has_vote_record};
 use marrowgate_store::{Entry, intact};
-use marrowgate_types::{BYTES_PER_UNIT, Block, BlockRef, Height, Params, ProducerId};
+use marrowgate_types::{Block, BlockRef, Height, ProducerId};
 
 use crate::chain::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
 use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
@@ -234,7 +234,7 @@ fn replay(
         };
         let found = entry.map(|entry| entry.block).zip(logged).or_else(archived);
         let Some((reference, (block, batches))) = found else { return Ok(bytes) };
-        bytes += replay_bytes(&batches, state.params());
+        bytes += replay_bytes(&batches);
         let state = run(ledger, &state, &block, &batches, reference)?;
         // Only a start without a checkpoint replays enough to matter.
         if ledger.store().excess_bytes() > 2 * settings.checkpoint_bytes {
@@ -263,18 +263,13 @@ fn restore_finality(chain: &mut Trunk, ledger: &Ledger, log: &BlockLog) -> Resul
     Ok(())
 }
 
-/// Transfers replay quickly, so this many of their logged bytes count as one changed byte. By
-/// default a restart then replays 4 million at most.
-const TRANSFER_BYTES_PER_BYTE: u64 = 8;
-/// Each unit of weight beyond a transaction's size counts as this many. That is 180,000 calls.
-const BYTES_PER_FURTHER_UNIT: u64 = 8;
+/// So many logged bytes count as one changed byte. By default a restart then reads 4 million
+/// transfers at most.
+const LOGGED_BYTES_PER_BYTE: u64 = 8;
 
-/// The work of replaying `batches`, as the changed bytes that call for a checkpoint just as much.
-pub(crate) fn replay_bytes(batches: &[HeldBatch], params: &Params) -> u64 {
-    let bytes = HeldBatch::total_bytes(batches);
-    let weight: u64 = batches.iter().map(|batch| batch.weight(params).0).sum();
-    let further_units = weight.saturating_sub(bytes / BYTES_PER_UNIT as u64);
-    bytes / TRANSFER_BYTES_PER_BYTE + BYTES_PER_FURTHER_UNIT * further_units
+/// The work of reading `batches` again, as the changed bytes that call for a checkpoint just as much.
+pub(crate) fn replay_bytes(batches: &[HeldBatch]) -> u64 {
+    HeldBatch::total_bytes(batches) / LOGGED_BYTES_PER_BYTE
 }
 
 type Loaded = (Arc<Block>, Vec<HeldBatch>);
