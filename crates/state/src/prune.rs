@@ -37,6 +37,9 @@ const MARKED_AT_ONCE: usize = 1 << 17;
 /// A pack is compacted whenever one part in this many of it is live at most.
 const NEARLY_EMPTY: u64 = 16;
 
+/// A pruning is late once the packs have grown by one part in this many since it began.
+const LATE_GROWTH: u64 = 8;
+
 /// What one pruning did.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Pruned {
@@ -68,6 +71,7 @@ impl Store {
     /// [`StateSync`](crate::StateSync) it does nothing, since the sync may need any chunk.
     pub fn prune(&self) -> Result<Pruned> {
         let _alone = self.0.pruning.lock();
+        self.0.pruning_began_at_bytes.store(self.0.packs.bytes.load(SeqCst), SeqCst);
         let Some(syncs) = self.syncs_if_idle() else { return Ok(Pruned::default()) };
         let (roots, pins) = self.write(|_| {
             self.0.packs.index.clear(MARKED | FRESH);
@@ -99,8 +103,9 @@ impl Store {
     /// Waits for a pruning that has fallen behind. It gets the writer only between checkpoints, so on a
     /// slow disk, where one follows another, it would never end and the packs would fill the disk.
     pub(crate) fn wait_for_late_pruning(&self) {
-        let due = self.0.packs.prune_at_bytes.load(SeqCst);
-        if self.0.packs.bytes.load(SeqCst) >= due + (due / 4).max(2 * self.least_growth_bytes()) {
+        let before = self.0.pruning_began_at_bytes.load(SeqCst);
+        let growth_bytes = self.0.packs.bytes.load(SeqCst).saturating_sub(before);
+        if growth_bytes >= (before / LATE_GROWTH).max(self.least_growth_bytes()) {
             drop(self.0.pruning.lock());
         }
     }

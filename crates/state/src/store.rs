@@ -75,6 +75,8 @@ pub(crate) struct Shared {
     pub(crate) pins: Pins,
     pub(crate) running: Running,
     pub(crate) pruning: Mutex<()>,
+    /// The size of the packs when the last pruning began.
+    pub(crate) pruning_began_at_bytes: AtomicU64,
     /// `None` once a write has failed.
     writer: Mutex<Option<Writer>>,
     /// Roots that are whole on disk, oldest first.
@@ -105,6 +107,7 @@ impl Store {
             pins: Pins::default(),
             running: Running::default(),
             pruning: Mutex::default(),
+            pruning_began_at_bytes: 0.into(),
             writer: Mutex::new(Some(writer)),
             kept: Mutex::new(roots),
             syncs_begun: 0.into(),

@@ -1,6 +1,6 @@
 //! Things that happen in the middle of pruning's marking, forced at each of its first reads.
 
-use std::{fmt, io, sync::Arc};
+use std::{fmt, io, sync::Arc, thread, time::Duration};
 
 use marrowgate_disk::{Disk, File, Identity, MemDisk};
 use marrowgate_state::Store;
@@ -138,4 +138,29 @@ fn a_whole_sync_may_reuse_chunks_that_were_dead_when_marking_began() {
         assert_eq!(sync::run(live.tree.store().sync(old.tree.root()), &peer), 0);
         old
     });
+}
+
+#[test]
+fn checkpoints_do_not_fill_the_disk_while_a_pruning_is_held_up() {
+    let disk = Interrupted(MemDisk::new(), Arc::default());
+    let store = Store::new(Arc::new(disk.clone()), SMALL).unwrap();
+    let mut live = World::new(&store, 2);
+    live.advance(3000);
+    let before = store.stats().disk_bytes;
+
+    let ((done, result), watched) = (std::sync::mpsc::channel(), store.clone());
+    let hold_up = move || {
+        let saver = thread::spawn(move || {
+            (0..100).for_each(|_| live.advance(30));
+            live
+        });
+        thread::sleep(Duration::from_secs(1));
+        done.send((watched.stats().disk_bytes, saver)).unwrap();
+    };
+    *disk.1.lock() = Some((0, Box::new(hold_up)));
+    store.prune().unwrap();
+    let (meanwhile, saver) = result.try_recv().unwrap();
+    saver.join().unwrap().check_in(&open(&disk.0.crash(0)));
+    assert!(meanwhile < 2 * before, "{before} bytes grew to {meanwhile}");
+    assert!(store.stats().disk_bytes > 3 * before);
 }
