@@ -59,11 +59,12 @@ struct Checked {
 impl Checked {
     /// Keeps from the replica those whose action `is_barred`.
     fn bar(&mut self, api: &Api, problem: &Problem, is_barred: impl Fn(&Action) -> bool) {
-        let mut provisional = self.verdicts.iter_mut().filter(|it| it.verdict == Verdict::Accepted);
+        let provisional = self.verdicts.iter_mut().filter(|it| it.verdict == Verdict::Accepted);
+        let mut provisional = provisional.zip(TxSummary::of_each(api, &self.valid));
         self.valid.retain(|transaction| {
-            let one = provisional.next().expect("each has a verdict");
+            let (one, summary) = provisional.next().expect("each has a verdict");
             if is_barred(&transaction.body().action) {
-                one.verdict = TxSummary::of(api, transaction).put_off(problem.clone());
+                one.verdict = summary.put_off(problem.clone());
             }
             one.verdict == Verdict::Accepted
         });
@@ -230,7 +231,7 @@ async fn hand_over(
     transactions: Vec<Transaction>,
     doubt: Option<Problem>,
 ) -> Vec<(Verdict, Option<u8>)> {
-    let summaries: Vec<_> = transactions.iter().map(|it| TxSummary::of(api, it)).collect();
+    let summaries = TxSummary::of_each(api, &transactions);
     let before = funds::Before::now(api);
     let mut answers = gather::take(api, transactions).await;
     if doubt.is_none() {

@@ -21,6 +21,7 @@ mod lanes;
 mod member;
 mod numbers;
 mod peer;
+mod positions;
 mod ranges;
 mod signature;
 mod transaction;
@@ -45,6 +46,7 @@ pub use numbers::{
     ProducerId, Round, Timestamp, Units,
 };
 pub use peer::Peer;
+pub use positions::Positions;
 pub use ranges::Ranges;
 pub use signature::{Claim, SecretKey, Signature, Statement};
 pub use transaction::{

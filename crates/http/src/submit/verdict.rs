@@ -39,10 +39,11 @@ fn in_doubt(cause: &str, retry_after_ms: u64) -> Verdict {
 }
 
 impl TxSummary {
-    pub(super) fn of(api: &Api, transaction: &Transaction) -> Self {
-        let Body { sender, nonce, expires, .. } = *transaction.body();
-        let id = transaction.id();
-        Self { id, sender, nonce, expires, was_held: api.node.pool().contains(id) }
+    pub(super) fn of_each(api: &Api, transactions: &[Transaction]) -> Vec<Self> {
+        api.node.pool().look_up(transactions, |transaction, held| {
+            let Body { sender, nonce, expires, .. } = *transaction.body();
+            Self { id: transaction.id(), sender, nonce, expires, was_held: held.is_some() }
+        })
     }
 
     /// The verdict when this request is not taken, for a `problem` that will pass.

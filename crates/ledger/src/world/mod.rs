@@ -17,7 +17,6 @@ mod paid;
 pub(crate) mod parked;
 pub(crate) mod prepaid;
 pub(crate) mod request;
-mod row_index;
 pub(crate) mod rows;
 pub(crate) mod schedule;
 pub(crate) mod storage;

@@ -4,19 +4,17 @@
 //! does not read its row: that pass adds it to whatever it finds. So a block of transfers looks up
 //! only its senders, and a recipient's bucket is fetched once. The block's weight bounds the table.
 
-use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::BorshSerialize;
 use hashbrown::DefaultHashBuilder;
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Amount};
+use marrowgate_types::{Address, Amount, Positions};
 
 use crate::Result;
 use crate::world::accounts::AccountRow;
 use crate::world::namesakes;
-use crate::world::row_index::RowIndex;
 use crate::world::table::decode;
 
 /// A credit touches only the first of its two cache lines.
@@ -61,7 +59,7 @@ pub(crate) struct Rows {
     pub(crate) namesakes_written: u64,
     /// In the order in which they were first named, so no hash order shows.
     slots: Vec<Slot>,
-    index: RowIndex,
+    index: Positions,
     hasher: DefaultHashBuilder,
     /// The slot that was last asked for, since a transaction asks for its sender's several times.
     last: usize,
@@ -94,9 +92,7 @@ impl Rows {
 
     #[inline]
     fn tag(&self, address: &Address) -> u32 {
-        let halves = address.0.as_chunks().0;
-        self.hasher.hash_one((u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1])))
-            as u32
+        Positions::tag(&self.hasher, &address.0)
     }
 
     /// The position of an account's slot, which is made if it has none.
@@ -111,7 +107,7 @@ impl Rows {
     #[inline]
     fn look_up(&mut self, address: Address) -> usize {
         let (tag, slots) = (self.tag(&address), &mut self.slots);
-        let at = self.index.find_or_add(tag, |at| slots[at].address == address);
+        let at = self.index.find_or_add(tag, slots.len(), |at| slots[at].address == address);
         if at == slots.len() {
             let row = AccountRow::default();
             slots.push(Slot { address, is_read: false, is_changed: false, row });

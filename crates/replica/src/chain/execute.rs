@@ -173,16 +173,21 @@ impl Chain {
             ledger.store().wait_for_room(most_bytes);
             execute(&ledger, &parent, &beginnings, &block, batches)
         };
-        around.run_block(JobKind::Execute, self.execution.last_weight, work, move |chain, _, stage| {
-            let Some(candidate) = chain.tree.get_mut(hash) else { return };
-            if let Stage::Invalid(reason) = stage {
-                let Block { round, producer, .. } = *candidate.block;
-                tracing::warn!(%round, %producer, reason, "a block is invalid");
-            }
-            if matches!(candidate.stage, Stage::Executing(_)) {
-                candidate.stage = stage;
-            }
-        });
+        around.run_block(
+            JobKind::Execute,
+            self.execution.last_weight,
+            work,
+            move |chain, _, stage| {
+                let Some(candidate) = chain.tree.get_mut(hash) else { return };
+                if let Stage::Invalid(reason) = stage {
+                    let Block { round, producer, .. } = *candidate.block;
+                    tracing::warn!(%round, %producer, reason, "a block is invalid");
+                }
+                if matches!(candidate.stage, Stage::Executing(_)) {
+                    candidate.stage = stage;
+                }
+            },
+        );
     }
 
     /// The state after a block, if it is in memory. An old one of the chain is recomputed first.

@@ -7,13 +7,16 @@
 //! keys cost nothing. So half of the bytes go to the oldest *light* call, whatever its lane: one of the
 //! first few of its sender. Nothing that comes later passes it there, and the inbox bounds what came before.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use marrowgate_types::{Address, Transaction, Units};
 
-use crate::pool::inbox::{Class, Pending};
+use crate::pool::inbox::{Class, Pending, warm};
 
 type Lane = Option<Address>;
+
+/// A transaction is fetched from memory this many turns before its own.
+const WARMED_AHEAD: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -36,10 +39,17 @@ pub(super) struct Queue {
 
 #[derive(Default)]
 struct Queued {
-    /// By arrival, each with the uptime at which it came.
-    pending: BTreeMap<u64, (u64, Pending)>,
+    /// By arrival. The first has not been taken.
+    arrivals: VecDeque<Arrival>,
     /// What `served` will be once the first has gone.
     turn: u64,
+}
+
+struct Arrival {
+    number: u64,
+    uptime_ms: u64,
+    /// A light call that is taken out of turn leaves its place empty.
+    pending: Option<Pending>,
 }
 
 impl Queue {
@@ -49,7 +59,7 @@ impl Queue {
         let bytes = pending.transaction.size_bytes();
         (self.weight, self.bytes) = (self.weight + pending.weight, self.bytes + bytes);
         let queued = self.lanes.entry(lane).or_default();
-        if queued.pending.is_empty() {
+        if queued.arrivals.is_empty() {
             queued.turn = self.served + bytes as u64;
             self.turns.insert((queued.turn, lane));
         }
@@ -57,7 +67,8 @@ impl Queue {
         if lane.is_some() && pending.is_light {
             self.light.insert(self.arrivals, lane);
         }
-        queued.pending.insert(self.arrivals, (now_ms, pending));
+        let (number, pending) = (self.arrivals, Some(pending));
+        queued.arrivals.push_back(Arrival { number, uptime_ms: now_ms, pending });
     }
 
     fn pop_if(&mut self, fits: impl FnOnce(&Pending) -> bool) -> Option<Pending> {
@@ -65,23 +76,24 @@ impl Queue {
         let light = light.map(|(&arrival, &lane)| (arrival, lane));
         let lane = light.map_or(self.turns.first()?.1, |(_, lane)| lane);
         let queued = self.lanes.get_mut(&lane).expect("a lane that has a turn exists");
-        let first = *queued.pending.first_key_value()?.0;
-        let arrival = light.map_or(first, |(arrival, _)| arrival);
-        if !fits(&queued.pending[&arrival].1) {
-            return None;
+        let arrivals = &mut queued.arrivals;
+        let at = light.map_or(0, |(light, _)| arrivals.partition_point(|it| it.number < light));
+        let pending = arrivals[at].pending.take_if(|it| fits(it))?;
+        if let Some(later) = arrivals.get(WARMED_AHEAD).and_then(|it| it.pending.as_ref()) {
+            warm(&*later.transaction);
         }
-        let (_, pending) = queued.pending.remove(&arrival)?;
         let bytes = pending.transaction.size_bytes() as i64;
-        self.light.remove(&arrival);
+        self.light.remove(&arrivals[at].number);
         self.owed_to_light += if light.is_some() { -bytes } else { bytes };
         self.owed_to_light *= i64::from(!self.light.is_empty());
-        if arrival == first {
+        if at == 0 {
+            while arrivals.pop_front_if(|it| it.pending.is_none()).is_some() {}
             self.turns.remove(&(queued.turn, lane));
             if light.is_none() {
                 self.served = queued.turn;
             }
-            match queued.pending.first_key_value() {
-                Some((_, (_, next))) => {
+            match arrivals.front().and_then(|it| it.pending.as_ref()) {
+                Some(next) => {
                     let begins = queued.turn.saturating_sub(light.map_or(0, |_| bytes as u64));
                     queued.turn = self.served.max(begins + next.transaction.size_bytes() as u64);
                     self.turns.insert((queued.turn, lane));
@@ -109,14 +121,14 @@ impl Queue {
             (self.weight, self.bytes) = (self.weight - next.weight, self.bytes - size_bytes);
             if wanted(&next.transaction) {
                 (weight, bytes) = (weight + next.weight, bytes + size_bytes);
-                taken.push(Transaction::clone(&next.transaction));
+                taken.push(next.transaction);
             }
         }
-        taken
+        taken.iter().map(|it| Transaction::clone(it)).collect()
     }
 
     pub(super) fn into_pending(self) -> impl Iterator<Item = Pending> {
-        self.lanes.into_values().flat_map(|it| it.pending.into_values()).map(|(_, pending)| pending)
+        self.lanes.into_values().flat_map(|it| it.arrivals).filter_map(|it| it.pending)
     }
 
     /// Whether to send now, given whether that is `due` and whether the window has room.
@@ -129,7 +141,7 @@ impl Queue {
 
     /// How long the oldest has waited.
     pub(super) fn waited_ms(&self, now_ms: u64) -> u64 {
-        let firsts = self.lanes.values().filter_map(|it| it.pending.values().next());
-        firsts.map(|(since_ms, _)| now_ms - since_ms).max().unwrap_or(0)
+        let firsts = self.lanes.values().filter_map(|it| it.arrivals.front());
+        firsts.map(|first| now_ms - first.uptime_ms).max().unwrap_or(0)
     }
 }

@@ -287,7 +287,8 @@ impl Verifier {
     /// Checks the chain id of transactions, and returns their signatures for the caller to check.
     /// Those that the pool holds are left out.
     pub fn transactions(&self, transactions: &[Transaction]) -> Claims {
-        self.claims_of(transactions.iter().filter(|transaction| !self.pool.holds(transaction)))
+        let is_new = self.pool.look_up(transactions, |it, held| held != Some(it));
+        self.claims_of(transactions.iter().zip(is_new).filter_map(|(it, new)| new.then_some(it)))
     }
 
     fn claims_of<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>) -> Claims {

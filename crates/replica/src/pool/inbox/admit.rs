@@ -8,6 +8,7 @@ use marrowgate_types::{Action, Amount, BatchKind, Height, Timestamp, Transaction
 
 use super::journal::Held;
 use super::pool::{Contents, Share, Standing};
+use super::table::WARMED_KEYS;
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
 use crate::limits::{MAX_RIVALS, relayed_cancel_blocks_left, urgent_pool_weight};
 use crate::pool::overload::Budgets;
@@ -92,16 +93,19 @@ impl Inbox {
         let (acknowledged, kept, report) = Default::default();
         let mut sitting = Sitting { admission, now, room, record, acknowledged, kept, report };
         for Submission { source, transactions } in submissions {
-            self.pool.lock().warm(&transactions);
+            let transactions = Vec::from_iter(transactions.into_iter().map(Arc::new));
             let mut answer = Answer { source, verdicts: Vec::new(), waiting: Vec::new() };
-            for (at, transaction) in transactions.into_iter().map(Arc::new).enumerate() {
-                let waits = self.consider(&transaction, source, &mut sitting)?;
+            for (at, transaction) in transactions.iter().enumerate() {
+                if at % WARMED_KEYS == 0 {
+                    self.pool.lock().warm(&transactions[at..]);
+                }
+                let waits = self.consider(transaction, source, &mut sitting)?;
                 if let (Err(Refusal::Full { retry_after_ms }), Source::Client(_)) = (&waits, source)
                     && !Door::has_own_share(&transaction.body().action)
                 {
                     sitting.report.full_for_ms = Some(*retry_after_ms);
                 }
-                answer.waiting.extend((waits == Ok(true)).then_some((at, transaction)));
+                answer.waiting.extend((waits == Ok(true)).then(|| (at, transaction.clone())));
                 answer.verdicts.push(waits.map(drop));
             }
             sitting.report.answers.push(answer);

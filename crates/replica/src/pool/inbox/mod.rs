@@ -16,7 +16,9 @@
 
 mod admit;
 mod journal;
+mod nonces;
 mod pool;
+mod table;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -34,6 +36,7 @@ use self::journal::{Held, Journal};
 pub use self::pool::Pool;
 use self::pool::Standing;
 pub(crate) use self::pool::{BULKY_BYTES, Class, Load, Pending};
+pub(crate) use self::table::warm;
 use crate::chain::batches::waiting_bytes_per_block;
 use crate::limits::{blocks_in, unpaid_weight};
 use crate::{Halt, LogError, LoggedBlock, Peer, Refusal};

@@ -1,7 +1,9 @@
 //! The pool: the transactions that this node has taken and that no confirmed block holds yet.
+//!
+//! A usual transaction takes a row of its own and shares its sender's, and leaves by one lookup. Only
+//! cancels, rivals and calls that wait reach the other maps.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -13,6 +15,8 @@ use marrowgate_types::{
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
+use super::nonces::NearNonces;
+use super::table::{Table, WARMED_KEYS, warm};
 use crate::limits::MAX_RIVALS;
 
 /// A transaction on its way to a block.
@@ -123,17 +127,28 @@ impl Pool {
     /// A nonce above every counted one that the sender's pending transactions use or cancel. It is
     /// zero if none is pending.
     pub fn next_nonce(&self, sender: Address) -> Nonce {
-        self.0.read().senders.get(&sender).map_or(Nonce::ZERO, |sender| sender.next_nonce)
+        self.0.read().senders.get(&sender.0).map_or(Nonce::ZERO, |sender| sender.next_nonce)
     }
 
-    /// Whether this very transaction, signature and all, awaits a block here.
-    pub(crate) fn holds(&self, transaction: &Transaction) -> bool {
-        self.0.read().get(transaction.id()).is_some_and(|it| *it.transaction == *transaction)
+    /// What `tell` makes of each of `transactions` and of the pool's copy, whose signature may differ.
+    pub fn look_up<T>(
+        &self,
+        transactions: &[Transaction],
+        tell: impl Fn(&Transaction, Option<&Transaction>) -> T,
+    ) -> Vec<T> {
+        let mut told = Vec::with_capacity(transactions.len());
+        for group in transactions.chunks(WARMED_KEYS) {
+            let pool = self.0.read();
+            pool.by_id.warm(group.iter().map(|it| it.id().0));
+            let copy = |id| pool.get(id).map(|pending| &*pending.transaction);
+            told.extend(group.iter().map(|it| tell(it, copy(it.id()))));
+        }
+        told
     }
 
     /// All that awaits a block, each sender's by nonce.
     pub(crate) fn all(&self) -> Vec<Pending> {
-        let mut all: Vec<_> = self.0.read().by_id.values().cloned().collect();
+        let mut all: Vec<_> = self.0.read().by_id.values().map(|it| it.pending.clone()).collect();
         all.sort_by_cached_key(|it| (it.transaction.body().nonce, it.transaction.id()));
         all
     }
@@ -172,6 +187,17 @@ struct Sender {
     /// The part of that which cancels have.
     reserved_by_cancels: Amount,
     next_nonce: Nonce,
+    /// Nonces that have one target beyond those in [`Contents::claims`].
+    targets: NearNonces,
+    /// How many of their claims are there.
+    listed_claims: u32,
+}
+
+#[derive(Debug)]
+struct Row {
+    pending: Pending,
+    /// The position of its sender's row.
+    sender: usize,
 }
 
 /// How many pending transactions have to do with one nonce of a sender.
@@ -195,8 +221,9 @@ struct Caller {
 
 #[derive(Debug, Default)]
 pub(super) struct Contents {
-    by_id: HashMap<TxId, Pending>,
-    senders: HashMap<Address, Sender>,
+    by_id: Table<Row>,
+    senders: Table<Sender>,
+    /// All but those that the senders' rows hold.
     claims: HashMap<(Address, Nonce), Claims>,
     /// How many pending cancels of a sender have the one nonce and name the other. Each is counted
     /// in both directions.
@@ -217,20 +244,23 @@ pub(super) struct Contents {
 
 impl Contents {
     pub(super) fn get(&self, id: TxId) -> Option<&Pending> {
-        self.by_id.get(&id)
+        self.by_id.get(&id.0).map(|row| &row.pending)
     }
 
     /// The most that the sender's pending transactions can take.
     pub(super) fn reserved(&self, sender: Address) -> Amount {
-        self.senders.get(&sender).map_or(Amount::ZERO, |sender| sender.reserved)
+        self.senders.get(&sender.0).map_or(Amount::ZERO, |sender| sender.reserved)
     }
 
     pub(super) fn reserved_by_cancels(&self, sender: Address) -> Amount {
-        self.senders.get(&sender).map_or(Amount::ZERO, |sender| sender.reserved_by_cancels)
+        self.senders.get(&sender.0).map_or(Amount::ZERO, |sender| sender.reserved_by_cancels)
     }
 
     pub(super) fn claims(&self, sender: Address, nonce: Nonce) -> Claims {
-        self.claims.get(&(sender, nonce)).copied().unwrap_or_default()
+        let Some(row) = self.senders.get(&sender.0) else { return Claims::default() };
+        let listed = (row.listed_claims > 0).then(|| self.claims.get(&(sender, nonce))).flatten();
+        let listed = listed.copied().unwrap_or_default();
+        Claims { targets: listed.targets + u32::from(row.targets.contains(nonce)), ..listed }
     }
 
     /// Whether a new cancel names a pending cancel or is named by one, and that joins more cancels
@@ -284,7 +314,7 @@ impl Contents {
 
     /// Whether a transaction is large, or must not overtake a large one.
     pub(super) fn is_bulky(&self, transaction: &Transaction) -> bool {
-        let sender = self.senders.get(&transaction.body().sender);
+        let sender = self.senders.get(&transaction.body().sender.0);
         transaction.size_bytes() > BULKY_BYTES || sender.is_some_and(|sender| sender.bulky > 0)
     }
 
@@ -293,20 +323,18 @@ impl Contents {
         self.records.keys().next().copied()
     }
 
-    /// Has the processor fetch the places of these transactions. The cache misses overlap here, as
-    /// they do not when each is followed by its work.
-    pub(super) fn warm(&self, transactions: &[Transaction]) {
-        for transaction in transactions {
-            let reserved = self.reserved(transaction.body().sender);
-            std::hint::black_box((self.by_id.contains_key(&transaction.id()), reserved));
-        }
+    /// Has the processor fetch the places of a few transactions that are about to be judged.
+    pub(super) fn warm(&self, transactions: &[Arc<Transaction>]) {
+        self.by_id.warm(transactions.iter().map(|it| it.id().0));
+        self.senders.warm(transactions.iter().map(|it| it.body().sender.0));
     }
 
     /// Adds a transaction that is not in the pool.
     pub(super) fn insert(&mut self, pending: Pending) {
-        self.count(&pending);
-        self.tally(&pending, 1);
-        self.by_id.insert(pending.transaction.id(), pending);
+        let sender = self.senders.find_or_add(pending.transaction.body().sender.0, Sender::default);
+        self.count(&pending, sender, 1);
+        self.tally(&pending, sender, 1);
+        self.by_id.find_or_add(pending.transaction.id().0, || Row { pending, sender });
     }
 
     /// Changes a transaction, if it is in the pool, and returns what it has become.
@@ -315,29 +343,48 @@ impl Contents {
         id: TxId,
         change: impl FnOnce(&mut Pending),
     ) -> Option<Pending> {
-        let pending = self.by_id.get_mut(&id)?;
+        let at = self.by_id.position(&id.0)?;
+        let Row { ref mut pending, sender } = self.by_id[at];
         let before = pending.clone();
         change(pending);
         let after = pending.clone();
-        let next_nonce = self.senders[&before.transaction.body().sender].next_nonce;
-        self.discount(&before.transaction, &before);
-        self.count(&after).next_nonce = next_nonce;
+        self.count(&before, sender, -1);
+        self.count(&after, sender, 1);
         Some(after)
     }
 
     /// Drops those of `transactions` that are in the pool.
     pub(super) fn remove(&mut self, transactions: &[Transaction]) {
-        // Short loops, for the reason given at `warm`.
-        let removed = transactions.iter().filter_map(|it| Some((it, self.by_id.remove(&it.id())?)));
-        let removed: Vec<_> = removed.collect();
-        removed.iter().for_each(|(transaction, pending)| self.discount(transaction, pending));
-        removed.iter().for_each(|(_, pending)| self.tally(pending, -1));
+        let mut removed = Vec::new();
+        // Each loop is short, so that its cache misses overlap.
+        for group in transactions.chunks(WARMED_KEYS) {
+            self.by_id.warm(group.iter().map(|it| it.id().0));
+            removed.extend(group.iter().filter_map(|it| {
+                let row = self.by_id.remove(self.by_id.position(&it.id().0)?);
+                warm(&*row.pending.transaction);
+                Some(row)
+            }));
+            self.senders.warm(removed.iter().map(|it| it.pending.transaction.body().sender.0));
+            for &Row { ref pending, sender } in &removed {
+                self.count(pending, sender, -1);
+                self.tally(pending, sender, -1);
+            }
+            removed.clear();
+        }
     }
 
     /// Counts what no update changes, as a transaction comes or goes.
-    fn tally(&mut self, pending: &Pending, sign: i32) {
-        let body = pending.transaction.body();
+    fn tally(&mut self, pending: &Pending, at: usize, sign: i32) {
+        let (body, sender) = (pending.transaction.body(), &mut self.senders[at]);
+        let is_bulky = pending.transaction.size_bytes() > BULKY_BYTES;
+        sender.transactions = sender.transactions.strict_add_signed(sign);
+        sender.bulky = sender.bulky.strict_add_signed(sign * i32::from(is_bulky));
+        let cancelled = if let Action::Cancel { nonce } = body.action { nonce } else { body.nonce };
+        for nonce in [body.nonce, cancelled].into_iter().filter(|it| it.0 < COUNTED_NONCES) {
+            sender.next_nonce = sender.next_nonce.max(nonce.next());
+        }
         let mut claim = |nonce, count: fn(&mut Claims) -> &mut u32| {
+            sender.listed_claims = sender.listed_claims.strict_add_signed(sign);
             change(&mut self.claims, (body.sender, nonce), |it| {
                 *count(it) = count(it).strict_add_signed(sign);
             });
@@ -353,7 +400,13 @@ impl Contents {
                 }
             }
         } else {
-            claim(body.nonce, |it| &mut it.targets);
+            let near = if sign > 0 { NearNonces::insert } else { NearNonces::remove };
+            if !near(&mut sender.targets, body.nonce) {
+                claim(body.nonce, |it| &mut it.targets);
+            }
+        }
+        if sender.transactions == 0 {
+            self.senders.remove(at);
         }
         if let Some(contract) = pending.awaited() {
             let bytes = i64::from(sign) * pending.transaction.size_bytes() as i64;
@@ -381,52 +434,26 @@ impl Contents {
         }
     }
 
-    fn count(&mut self, pending: &Pending) -> &mut Sender {
-        let (transaction, body) = (&pending.transaction, pending.transaction.body());
-        self.load.transactions += 1;
-        self.load.bytes += transaction.size_bytes() as u64;
-        self.weigh(pending, 1);
+    /// Counts what an update may change.
+    fn count(&mut self, pending: &Pending, sender: usize, sign: i64) {
+        let bytes = sign * pending.transaction.size_bytes() as i64;
+        self.load.transactions = self.load.transactions.strict_add_signed(sign);
+        self.load.bytes = self.load.bytes.strict_add_signed(bytes);
+        self.weigh(pending, sign);
         if let Some(record) = pending.record {
-            *self.records.entry(record).or_default() += 1;
-        }
-        let sender = self.senders.entry(body.sender).or_default();
-        sender.transactions += 1;
-        sender.bulky += u32::from(transaction.size_bytes() > BULKY_BYTES);
-        sender.reserved += pending.reserved;
-        sender.reserved_by_cancels += reserved_as_cancel(pending);
-        let cancelled = if let Action::Cancel { nonce } = body.action { nonce } else { body.nonce };
-        for nonce in [body.nonce, cancelled].into_iter().filter(|it| it.0 < COUNTED_NONCES) {
-            sender.next_nonce = sender.next_nonce.max(nonce.next());
-        }
-        sender
-    }
-
-    fn discount(&mut self, transaction: &Transaction, pending: &Pending) {
-        if let hash_map::Entry::Occupied(mut sender) = self.senders.entry(transaction.body().sender)
-        {
-            sender.get_mut().transactions -= 1;
-            sender.get_mut().bulky -= u32::from(transaction.size_bytes() > BULKY_BYTES);
-            sender.get_mut().reserved -= pending.reserved;
-            sender.get_mut().reserved_by_cancels -= reserved_as_cancel(pending);
-            if sender.get().transactions == 0 {
-                sender.remove();
+            let count = self.records.entry(record).or_default();
+            *count = count.strict_add_signed(sign);
+            if *count == 0 {
+                self.records.remove(&record);
             }
         }
-        self.load.transactions -= 1;
-        self.load.bytes -= transaction.size_bytes() as u64;
-        self.weigh(pending, -1);
-        if let Some(Entry::Occupied(mut count)) = pending.record.map(|at| self.records.entry(at)) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
+        let add = |sum| if sign > 0 { sum + pending.reserved } else { sum - pending.reserved };
+        let sender = &mut self.senders[sender];
+        sender.reserved = add(sender.reserved);
+        if matches!(pending.transaction.body().action, Action::Cancel { .. }) {
+            sender.reserved_by_cancels = add(sender.reserved_by_cancels);
         }
     }
-}
-
-fn reserved_as_cancel(pending: &Pending) -> Amount {
-    let is_cancel = matches!(pending.transaction.body().action, Action::Cancel { .. });
-    if is_cancel { pending.reserved } else { Amount::ZERO }
 }
 
 /// Changes a count in a map that keeps none of zero.
