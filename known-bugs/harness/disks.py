@@ -29,11 +29,11 @@ def move_to_small_disk(folder: Path, limits: str) -> None:
 
 
 class Disk:
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, megabytes: int = 600) -> None:
         require_namespaces()
         self.image, self.path = WORK / f"{name}.img", WORK / name
         self.path.mkdir()
-        sh("truncate", "-s", "600M", self.image)
+        sh("truncate", "-s", f"{megabytes}M", self.image)
         sh("mkfs.ext4", "-q", self.image)
         sh("mount", "-o", "loop", self.image, self.path)
         atexit.register(sh, "umount", "--lazy", self.path)

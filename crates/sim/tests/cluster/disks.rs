@@ -144,3 +144,19 @@ fn restarts_do_not_put_off_the_checkpoint_that_a_long_log_calls_for() {
     // counts towards the next.
     assert_eq!(checkpoints, 4);
 }
+
+#[test]
+fn a_node_whose_blocks_are_slow_to_run_leaves_fewer_of_them_to_a_restart() {
+    let mut net = Net::with(4, 0, |_, settings| {
+        (settings.checkpoint_blocks, settings.checkpoint_bytes) = (256, 96 << 20);
+    });
+    // A transfer takes it 250 ms, so 40 blocks take as long as a restart may.
+    net.nodes[3].processor.unit_ns = 250_000_000 / 43;
+    for _ in 0..140 {
+        let transfer = net.transfers(ALICE, 1);
+        (*net).submit(0, transfer);
+        net.run_slots(1);
+    }
+    let counts = Vec::from_iter(net.views().map(|view| view.counters.checkpoints));
+    assert!(matches!(counts[..], [0, 0, 0, 3..=5]), "{counts:?}");
+}
