@@ -327,6 +327,12 @@ fn middle(changes: &[Change<'_>], depth: usize) -> Option<usize> {
     }
     let half = changes.len() / 2;
     let start = |at| changes.partition_point(|change| slot(change.key(), depth) < at);
-    let nearest = (0..SLOTS).map(start).min_by_key(|start| start.abs_diff(half));
+    let starts: [usize; SLOTS + 1] = std::array::from_fn(start);
+    // Such a slot is parted further down. Its changes may cost far more than the others, as those of
+    // members' accounts do, which share a prefix.
+    if starts.windows(2).any(|it| it[1] - it[0] >= fork::LARGE.max(half / 2)) {
+        return None;
+    }
+    let nearest = starts.into_iter().min_by_key(|start| start.abs_diff(half));
     nearest.filter(|start| start.abs_diff(half) <= half / 2)
 }
