@@ -120,6 +120,16 @@ impl Chain {
         (0..count).map(transfer).collect()
     }
 
+    /// Every other one has a nonce in a later word, so the rest fall below their senders' highest.
+    fn unordered_transfers(&mut self, count: u64) -> Vec<Transaction> {
+        let shift = |(transaction, number): (&Transaction, u64)| {
+            let body = transaction.body().clone();
+            let nonce = Nonce(body.nonce.0 + 256 * (number % 2));
+            Transaction::new(Body { nonce, ..body }, Signature::ZERO).unwrap()
+        };
+        self.transfers(count).iter().zip(0..).map(shift).collect()
+    }
+
     /// The traffic of `marrowgate bench`: one account in twenty sends, four of them a tenth of all,
     /// and recipients follow Zipf's law.
     fn skewed_transfers(&mut self, count: u64) -> Vec<Transaction> {
@@ -308,6 +318,9 @@ fn main() {
     if wanted("transfers") {
         repeat("4,000 transfers", 99, chain.clone(), |chain| chain.transfers(ORDINARY));
         repeat("100,000 transfers", 9, chain.clone(), |chain| chain.transfers(100_000));
+        repeat("the same, nonces out of order", 21, chain.clone(), |it| {
+            it.unordered_transfers(100_000)
+        });
     }
     for (count, blocks) in [(ORDINARY, 99), (100_000, 41), (240_000, 31), (500_000, 15)] {
         if wanted("skewed") || wanted(&count.to_string()) {

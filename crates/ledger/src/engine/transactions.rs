@@ -41,6 +41,7 @@ impl Block {
                 group.iter().fold(0, |all, it| all ^ it.id().0[0] ^ it.size_bytes() as u8),
             );
             self.world.accounts.rows.warm(named.as_flattened());
+            self.world.accounts.prefetch_words(group)?;
             group.iter().try_for_each(|transaction| self.apply(transaction))?;
         }
         Ok(())

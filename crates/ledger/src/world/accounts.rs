@@ -7,7 +7,7 @@
 //! who counts upward changes one row a transaction.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Amount, COUNTED_NONCES, NONCES_PER_WORD, Nonce};
+use marrowgate_types::{Address, Amount, COUNTED_NONCES, NONCES_PER_WORD, Nonce, Transaction};
 
 use crate::world::layers::{Layers, SLICE_CREDITS};
 use crate::world::rows::Rows;
@@ -156,6 +156,18 @@ impl Accounts {
         credits.chunks(SLICE_CREDITS).try_for_each(|slice| self.rows.merge(slice))?;
         let namesakes = self.rows.namesakes_written - namesakes;
         Ok(Folded { span, namesakes, has_come_round: self.layers.is_at_start() })
+    }
+
+    /// Reads together the words of those nonces that lie below their senders' highest.
+    pub(crate) fn prefetch_words(&mut self, transactions: &[&Transaction]) -> Result<()> {
+        let mut older = Vec::new();
+        for body in transactions.iter().map(|it| it.body()) {
+            let number = body.nonce.0 / NONCES_PER_WORD;
+            if self.row(body.sender)?.highest.is_some_and(|(highest, _)| number < highest) {
+                older.push(numbered(body.sender, number));
+            }
+        }
+        if older.is_empty() { Ok(()) } else { self.words.prefetch(older.into_iter()) }
     }
 
     fn word(&mut self, sender: Address, number: u64) -> Result<Option<Word>> {
