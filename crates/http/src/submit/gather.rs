@@ -24,6 +24,10 @@ const FULL_GROUP: usize = 2_048;
 /// grow only above 5,000 requests a second.
 const GATHER_PER_REQUEST: Duration = Duration::from_micros(200);
 const LONGEST_GATHER: Duration = Duration::from_millis(20);
+/// It also has this long for each transaction, up to the second time. Requests of some tens would
+/// otherwise each wake four threads, and then wait for the same sync.
+const GATHER_PER_TRANSACTION: Duration = Duration::from_micros(40);
+const LONGEST_FOR_TRANSACTIONS: Duration = Duration::from_millis(5);
 /// A bad signature is sought among this many at a time, so that it costs its group little.
 const SUSPECTS: usize = 32;
 const RETRY_AFTER_MS: u64 = 100;
@@ -73,6 +77,7 @@ async fn make_groups(api: Arc<Api>, queue: usize) {
             waiting
         };
         let mut left: usize = waiting.iter().map(|it| it.transactions.len()).sum();
+        let for_transactions = LONGEST_FOR_TRANSACTIONS.min(GATHER_PER_TRANSACTION * left as u32);
         let (count, mut waiting) = (waiting.len(), waiting.into_iter().peekable());
         while let Some(came) = waiting.peek().map(|first| first.came) {
             let (mut all, mut answers) =
@@ -84,8 +89,9 @@ async fn make_groups(api: Arc<Api>, queue: usize) {
             left -= all.len();
             tokio::spawn(answer_group(api.clone(), all, answers, came));
         }
-        if count > 1 {
-            sleep(LONGEST_GATHER.min(GATHER_PER_REQUEST * count as u32)).await;
+        if count > 1 || for_transactions >= Duration::from_millis(1) {
+            let for_requests = LONGEST_GATHER.min(GATHER_PER_REQUEST * count as u32);
+            sleep(for_requests.max(for_transactions)).await;
         }
     }
 }
