@@ -9,6 +9,7 @@
 
 mod funds;
 mod gather;
+mod repeats;
 mod verdict;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 pub(super) use self::gather::Queues;
+pub(super) use self::repeats::Screen;
 use self::verdict::{TxSummary, VERDICT_BYTES};
 use super::freshness::not_ready;
 use super::reply::{Encoding, Refused, Reply, ReplyPermit, binary, json};
@@ -115,7 +117,7 @@ pub(super) async fn submit(
 
     // Nothing may fail from here on, since transactions may have been stored.
     let doubt = doubt.or(unmet);
-    let answers = hand_over(&api, valid, doubt.clone()).await;
+    let answers = answer(&api, valid, doubt.clone()).await;
     let provisional = verdicts.iter_mut().filter(|one| one.verdict == Verdict::Accepted);
     provisional.zip(answers).for_each(|(one, answer)| (one.verdict, one.holders) = answer);
     let least_holders = verdicts.iter().filter_map(|one| one.holders).min();
@@ -224,14 +226,36 @@ fn gather_valid(
     Ok(Checked { verdicts, valid })
 }
 
+/// Calls final transactions known, and [hands over](hand_over) the others.
+async fn answer(
+    api: &Arc<Api>,
+    mut transactions: Vec<Transaction>,
+    doubt: Option<Problem>,
+) -> Vec<(Verdict, Option<u8>)> {
+    let mut summaries = TxSummary::of_each(api, &transactions);
+    let are_final = repeats::screen(api, &summaries).await;
+    if let Some(are_final) = &are_final {
+        let all = transactions.into_iter().zip(summaries).zip(are_final);
+        (transactions, summaries) = all.filter(|(_, it)| !**it).map(|(both, _)| both).unzip();
+    }
+    let mut answers = hand_over(api, transactions, summaries, doubt).await;
+    if let Some(are_final) = are_final {
+        let mut others = answers.into_iter();
+        let next = |is_final| if is_final { Some((Verdict::Known, None)) } else { others.next() };
+        answers = are_final.into_iter().filter_map(next).collect();
+    }
+    api.screen.note(answers.len(), answers.iter().filter(|it| it.0 == Verdict::Known).count());
+    answers
+}
+
 /// Gives transactions to the replica, and returns once those that it takes are on disk. Each
 /// accepted one comes with the number of its holders. With a `doubt`, the state that they are judged on may be older than their sender's last receipt.
 async fn hand_over(
     api: &Arc<Api>,
     transactions: Vec<Transaction>,
+    summaries: Vec<TxSummary>,
     doubt: Option<Problem>,
 ) -> Vec<(Verdict, Option<u8>)> {
-    let summaries = TxSummary::of_each(api, &transactions);
     let before = funds::Before::now(api);
     let mut answers = gather::take(api, transactions).await;
     if doubt.is_none() {

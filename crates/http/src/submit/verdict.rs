@@ -90,6 +90,13 @@ impl TxSummary {
         }
     }
 
+    /// Whether the state and the index alone show that a final block holds it.
+    pub(super) fn is_final(self, snapshot: &Snapshot) -> Reply<bool> {
+        let Self { id, sender, nonce, .. } = self;
+        Ok(snapshot.finalized.state.nonce_used(sender, nonce)?
+            && snapshot.has_won(id, sender, nonce)?)
+    }
+
     fn reviewed(
         self,
         snapshot: &Snapshot,

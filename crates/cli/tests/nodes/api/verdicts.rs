@@ -1,7 +1,7 @@
 //! A verdict is true: what is called refused was not stored, and what is called pending is in no block.
 
 use marrowgate_client::api::{ErrorCode, JsonTransaction, TxStatus, Verdict};
-use marrowgate_types::{Action, Body, ChainId, Nonce, Transaction, Units};
+use marrowgate_types::{Action, Body, ChainId, Nonce, Signature, Transaction, Units};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -158,4 +158,22 @@ async fn another_chains_transaction_is_refused_as_that_though_its_nonce_is_used_
         matches!(&verdicts[..], [Verdict::Refused(it)] if it.code == ErrorCode::WrongChain),
         "{verdicts:?}"
     );
+}
+
+#[tokio::test]
+async fn final_repeats_among_other_transactions_leave_each_its_own_verdict() {
+    let net = Network::start(&plan(1, 0));
+    let old = transfers(&net, 20);
+    net.client.try_submit(&old).await.unwrap();
+    net.send(pay(user(1).address(), 1)).await;
+    // The first repeats go the long way, and have the later ones screened.
+    for _ in 0..3 {
+        let new = transfers(&net, 2);
+        let forged = Transaction::new(new[1].body().clone(), Signature::ZERO).unwrap();
+        let sent = [&old[..10], &new[..1], &old[10..], &[forged]].concat();
+        let mut verdicts = net.client.try_submit(&sent).await.unwrap();
+        let Some(Verdict::Refused(why)) = verdicts.pop() else { panic!("a forgery was taken") };
+        assert_eq!((why.code, verdicts.remove(10)), (ErrorCode::BadSignature, Verdict::Accepted));
+        assert_eq!(verdicts, vec![Verdict::Known; 20]);
+    }
 }

@@ -1,0 +1,36 @@
+//! Answering repeats of final transactions before their signatures are checked.
+//!
+//! An id is the hash of all that was signed, so `known` is true whatever signature comes with it. Asking
+//! the history first would cost every first try a read. So it is asked only while repeats are being
+//! found, and a repeat that is not screened gets the same verdict by the long way.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use super::verdict::TxSummary;
+use crate::Api;
+
+/// Each repeat has so many later transactions screened, up to the most.
+const SCREENED_PER_REPEAT: usize = 8;
+const MOST_SCREENED: usize = 1 << 16;
+
+/// How many more transactions are to be screened.
+#[derive(Default)]
+pub(crate) struct Screen(AtomicUsize);
+
+impl Screen {
+    /// Notes a request of `count` transactions, of which so many were `repeats`.
+    pub(super) fn note(&self, count: usize, repeats: usize) {
+        self.0.update(Relaxed, Relaxed, |left| {
+            (left + SCREENED_PER_REPEAT * repeats).saturating_sub(count).min(MOST_SCREENED)
+        });
+    }
+}
+
+/// Which of the transactions are sure to be in a final block, if they are screened.
+pub(super) async fn screen(api: &Arc<Api>, summaries: &[TxSummary]) -> Option<Vec<bool>> {
+    let snapshot = (api.screen.0.load(Relaxed) > 0).then(|| api.history.latest())??;
+    let found =
+        api.look_up_each(snapshot, summaries.to_vec(), |snapshot, it| it.is_final(snapshot));
+    Some(Box::pin(found).await.into_iter().map(|it| it.unwrap_or(false)).collect())
+}
