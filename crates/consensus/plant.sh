@@ -97,7 +97,7 @@ plant unseated-votes rules.rs 's/ && has_seat(round)/ \&\& (has_seat(round) || t
 plant pledged-votes machine.rs 's/if self.pledged.is_some() {/if false {/' \
     model three_of_five_go_on_and 'conflicting'
 plant doubtful-pledges emergency.rs 's/!it.behind && !it.unproven/!it.unproven/' \
-    model one_crashes_or_is_copied 'conflicting'
+    model a_copied_disk_hides 'conflicting'
 plant outdated-pledges emergency.rs 's/\.max(record.reach)//' \
     model wiped_in_a_handover_never 'a pledge to end'
 plant second-pledges emergency.rs 's/open.is_some_and(differs)/& \&\& false/' \

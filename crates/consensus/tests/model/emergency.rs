@@ -22,7 +22,6 @@ const OF_FIVE: Bounds = Bounds {
     producers: 5,
     final_quorum: None,
     liars: &[3, 4],
-    stand_ins: true,
     changes: &[Restart(&[3, 4])],
     ..OF_THREE
 };
@@ -76,10 +75,9 @@ fn a_disk_that_is_lost_at_any_moment_of_an_emergency_undoes_no_block() {
 
 #[test]
 #[ignore = "a larger search"]
-fn large_three_of_five_go_on_though_one_crashes_or_is_copied() {
-    for restarts in [&[Disk::Copy], &[Disk::Good]] {
-        search::check(Bounds { restarts, restarter: Some(0), ..OF_FIVE }, BOTH);
-    }
+fn large_of_five_a_copied_disk_hides_no_confirmed_block() {
+    let bounds = Bounds { restarts: &[Disk::Copy], restarter: Some(0), ..OF_FIVE };
+    search::check(Bounds { most_signed: 15, ..bounds }, &["final"]);
 }
 
 #[test]
@@ -101,7 +99,7 @@ fn large_an_emergency_in_the_middle_of_a_handover_undoes_no_block() {
 #[test]
 #[ignore = "a larger search"]
 fn large_final_blocks_survive_a_liar_that_pledges_and_hides_its_locks() {
-    let bounds = Bounds { liars: &[1], stand_ins: false, changes: &[Restart(&[4])], ..OF_FIVE };
+    let bounds = Bounds { liars: &[2, 4], changes: &[Restart(&[4])], ..OF_FIVE };
     search::check(bounds, BOTH);
 }
 

@@ -24,10 +24,9 @@ use support::Seat;
 struct Bounds {
     producers: usize,
     final_quorum: Option<u16>,
+    /// Those whom an emergency restart leaves out only stand in for honest producers, at less cost.
+    /// They can do no more than those, if they lead no round and their epoch has one round with blocks.
     liars: &'static [u16],
-    /// Whether the liars only stand in for honest producers, at less cost. They can do no more than
-    /// those where they lead no round, and sit in no epoch that has two rounds with blocks.
-    stand_ins: bool,
     /// The change that starts each further epoch.
     changes: &'static [Seat],
     /// Whether the caller reports a change before the epoch before it has made a block final, which
@@ -67,7 +66,6 @@ const THREE: Bounds = Bounds {
     producers: 3,
     final_quorum: Some(2),
     liars: &[],
-    stand_ins: false,
     changes: &[],
     hasty: false,
     rounds: &[1, 2],

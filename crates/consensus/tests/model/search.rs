@@ -237,8 +237,10 @@ fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), 
     let bounds = world.bounds;
     let count = |kind| bounds.restarts.iter().filter(|&&disk| disk == kind).count();
     let old_disks = count(Disk::Old) + count(Disk::TrustedCopy);
+    let stand_ins = bounds.leavers().unwrap_or_default();
+    let liars = bounds.liars.iter().filter(|&&id| !stand_ins.contains(&ProducerId(id))).count();
     for phase in [Phase::Confirm, Phase::Finalize] {
-        let faults = if bounds.stand_ins { 0 } else { bounds.liars.len() } + old_disks;
+        let faults = liars + old_disks;
         let is_lone_old_disk =
             bounds.liars.is_empty() && old_disks == 1 && bounds.changes.is_empty();
         let tolerated = faults == 0
