@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_archive as archive;
-use marrowgate_consensus::Signer;
+use marrowgate_consensus::{Pledged, Signer};
 use marrowgate_state::Options;
 use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
-use marrowgate_types::{Committees, Genesis, Rules, SecretKey, Timestamp};
+use marrowgate_types::{Committees, Genesis, Handover, Hash, Rules, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
-
-use crate::Restarts;
 
 /// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
 pub type Endpoint = String;
@@ -63,6 +62,16 @@ pub struct Config {
     pub rules: Rules,
     /// The latest rules that it has. Only tests differ in this from the program that they run.
     pub latest_rules: Rules,
+}
+
+/// What a node's operator has signed and accepted. It is kept with the key, and outlasts the disk.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Restarts {
+    pub(crate) pledged: Option<Pledged>,
+    /// The hash of each accepted restart's committee.
+    pub(crate) accepted: Vec<Hash>,
+    /// Those from the genesis up to the last restart that was accepted with its pledges.
+    pub(crate) handovers: Vec<Arc<Handover>>,
 }
 
 impl Config {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_consensus::{CannotPledge, Pledged, Pledger, Record};
+use marrowgate_consensus::{CannotPledge, Pledger, Record};
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{BadHandover, handover_claims};
 use marrowgate_store::trust::Trust;
@@ -18,16 +18,6 @@ use crate::chain::recovery::{Reads, recover};
 use crate::producer::judge_disk;
 use crate::succession::Succession;
 use crate::{Config, Halt};
-
-/// What a node's operator has signed and accepted. It is kept with the key, and outlasts the disk.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Restarts {
-    pub(crate) pledged: Option<Pledged>,
-    /// The [hash](Committee::hash) of each accepted restart's committee.
-    pub(crate) accepted: Vec<Hash>,
-    /// Those from the genesis up to the last restart that was accepted with its pledges.
-    pub(crate) handovers: Vec<Arc<Handover>>,
-}
 
 /// One producer's pledge, with all that is needed to check it from the genesis.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -47,8 +47,8 @@ mod time;
 mod view;
 mod wire;
 
-pub use config::{Config, Endpoint, Settings};
-pub use emergency::{BadPledges, Restarts, SignedPledge, Stopped};
+pub use config::{Config, Endpoint, Restarts, Settings};
+pub use emergency::{BadPledges, SignedPledge, Stopped};
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Event};
 pub use job::{Done, Job, JobKind, Queue};

@@ -10,7 +10,7 @@ const LEDGER: [&str; 12] = [
     "chain", "query", "sandbox",
 ];
 
-const REPLICA: [&str; 22] = [
+const REPLICA: [&str; 23] = [
     "testing",
     "time",
     "limits",
@@ -32,6 +32,7 @@ const REPLICA: [&str; 22] = [
     "freshness",
     "health",
     "producer",
+    "emergency",
     "replica",
 ];
 

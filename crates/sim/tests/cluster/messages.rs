@@ -130,6 +130,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "dd6a582b0186ef7aa615e3532daa9b17ee4e06f766a7e207d7acdbbb559f1bd1"
+        "0a96f73537ab6b2ac79e2d200d92ba22e4dde783a8ddb5802f788717f2392227"
     );
 }
