@@ -1,0 +1,38 @@
+# The treasury's commands at 25 million members
+
+These are single runs of the development build, on a machine whose load was two to three times its 32 cores. The node was not held to 2 cores, and its home was in memory. No member had an address of their own.
+
+| On one producer in the large profile | Took | Most memory | Before |
+| --- | --- | --- | --- |
+| `create`, up to its first 11,000 chunks | | 1.15 GB | 3.24 GB |
+| 3,000 changes | 6.0 s | 28 MB | |
+| a list of 12 million, from the command to final | 252 s | 576 MB | over 8 minutes for the lookups alone, by their rate |
+| `books`, just after that list; later | 47 s; 0.1 s | 19 MB | it gave up after 30 s |
+| `totals` of that list | 219 s | 0.95 GB, in a second run that was stopped at 98% | |
+| a dry run of `import` with the whole sheet, and no stated totals | stopped unfinished after 10 minutes | 1.7 GB after 8 minutes | not measured |
+
+**A sheet is packed.** Each row had been a struct and a string, with the id copied into a map. Now the ids lie end to end, and the tables hold positions. A CSV file is still read whole, so one with 25 million addresses would take over 2 GB.
+
+**An import drops the members who have no bearing on it,** as the register's pages arrive. A property test shows that the plan is the same. Changing millions of rows still takes memory for each.
+
+**A list's ids are looked up in the order of their hashes,** which is the register's own. In the file's order the node answered 26,000 a second, and now about 120,000.
+
+A list of 400,000, on four producers in the fast profile, took 7.3 s to accounts. To members' own addresses, whose rows are six times as long, it took 15.6, 11.3 and 8.4 s.
+
+## The price of a payout
+
+Building the fund for size had made a dividend 2.3% dearer. Each row adds to the one above, at 40,000 members.
+
+| Change | Units |
+| --- | --- |
+| none | 307,359 |
+| no check for overflow on the sum of the parts | 306,159 |
+| a second loop for when nobody has moved, which was not kept | 305,519 |
+| the iterator's step inlined | 297,920 |
+
+The first guess was the check for moved members, and forcing that inline gained nothing. A dividend to 400,000 now costs 2,983,439 units, against 3,001,770 under 0.3.0.
+
+## Where the model accepts "unknown"
+
+It had excused anyone who was back at their address under 0.2.0. Without that excuse one story failed: a move back erases the departure, so the record is the same whether 0.1.0 or 0.2.0 made the first move.
+The model now excuses only a retired address that was brought back, and a directed test shows both histories.
