@@ -45,7 +45,7 @@ The prototype passed a page-bound step's spare units on to other calls. That was
 It has a price. A call that touches pages at random takes an offer and pays for a sliver of it, so a high tip would be nearly free. Its tip is therefore ranked at the part that it pays for.
 
 First runs have a budget of their own, which is what the steps left, and at least 256 pages. This costs something too: a block now starts 9 computations
-that each dirty 480 pages, where it started 34. [A loan of pages]() later undid that.
+that each dirty 480 pages, where it started 34. [A loan of pages](../docs/internals/ledger.md#memory) later undid that.
 
 A fill, a copy or a growth that is dearer than a whole step would never run, and the call would hang. They go in parts of 16 KiB.
 

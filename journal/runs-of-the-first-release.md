@@ -398,7 +398,7 @@ was ready in 2.0 to 2.7 s, and again 0.13 to 0.17 s after a restart.
 
 ## A rolling restart
 
-Four producers and a follower, set up as [separate operators](../docs/tasks/operator.md#a-network-of-separate-operators) on that machine, took 2,000 transfers a second for a minute from
+Four producers and a follower, set up as [separate operators](../docs/tasks/operator.md#2-start-a-network-with-other-operators) on that machine, took 2,000 transfers a second for a minute from
 `marrowgate bench --api`. The producers got SIGTERM and were started again in turn, one every 3 s or so, 12 times in all. In one run no slot was lost, the longest gap between blocks
 was 2,033 ms, p99 was 2,107 ms and the longest wait 7.8 s, with no violation.
 

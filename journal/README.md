@@ -1,0 +1,167 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried, their figures, and the wrong guesses.
+An entry describes the project as it was when the entry was written. The [manual](../docs/README.md) describes it today.
+
+[bugs/](bugs) has a file for each bug, whose title begins with the bug's id. [experiments/](../experiments) has the code of the designs that lost.
+
+## Long calls
+
+| Entry | The question that it settles |
+| --- | --- |
+| [continuations](continuations.md) | How can a plain loop stop in one block, and go on in another with the same result and fee? |
+| [frozen-pages](frozen-pages.md) | How large is a page of frozen memory, and how are pages stored and freed? |
+| [cost-of-a-step](cost-of-a-step.md) | What does it cost to thaw and freeze a call, and how was that cut? |
+| [large-memory](large-memory.md) | How can a call have 128 MiB without making blocks slow? |
+| [landing](landing.md) | How do 400,000 payments appear in one block of ordinary cost? |
+| [scheduling](scheduling.md) | Which of 500 computations get a block's units? |
+| [waiting](waiting.md) | Where do calls to a locked contract wait? |
+| [fair-shares](fair-shares.md) | How are waits bounded so that no stranger can lengthen them? |
+| [time-after-a-halt](time-after-a-halt.md) | What time does a waiting call see after the chain has halted? |
+
+## Fees, and the time that a block takes
+
+| Entry | The question that it settles |
+| --- | --- |
+| [metering](metering.md) | What do host calls cost, and how large is a unit? |
+| [effort](effort.md) | How is a block's time bounded without raising fees? |
+| [leaders-cut](leaders-cut.md) | How can a leader with time to spare run more calls than the worst case allows? |
+| [helpings](helpings.md) | How is a block's effort shared among its parts? |
+| [truer-effort](truer-effort.md) | How was the count of effort brought close to the real time? |
+| [losers-pay](losers-pay.md) | Who pays for a large transaction that has lost its nonce? |
+
+## Contracts
+
+| Entry | The question that it settles |
+| --- | --- |
+| [interpreter](interpreter.md) | How can the interpreter be fast, and still stop at an exact instruction? |
+| [floats](floats.md) | How can floats give the same bits on every machine? |
+| [calls-between-contracts](calls-between-contracts.md) | How can contracts call each other, when a long call holds a lock? |
+| [contract-upgrades](contract-upgrades.md) | How do new code and a long migration take effect together? |
+| [events-without-a-limit](events-without-a-limit.md) | Where do a long call's events go, if no receipt can hold them? |
+| [contract-projects](contract-projects.md) | Where does a new project get the SDK? |
+| [contract-mistakes](contract-mistakes.md) | Which mistakes of authors gave wrong results, and how are they caught? |
+| [collection-records](collection-records.md) | How does a build find two collections with one prefix? |
+| [interface-json](interface-json.md) | Where could a contract's JSON stand for another value? |
+
+## The treasury
+
+| Entry | The question that it settles |
+| --- | --- |
+| [treasury](treasury.md) | Why is it three contracts, and how does a board approve? |
+| [member-identity](member-identity.md) | Who is a member, when both ids and addresses change? |
+| [member-sheets](member-sheets.md) | How is a sheet read, whatever spreadsheet saved it? |
+| [sheet-control-totals](sheet-control-totals.md) | Why do stated totals, and not guesses, settle a sheet with two readings? |
+| [loading-members](loading-members.md) | What limits the loading of 400,000 members? |
+| [import-review](import-review.md) | How do the other officers see what an import changes? |
+| [daily-changes](daily-changes.md) | How are a few rows changed without the whole sheet or the whole board? |
+| [lapsing-approvals](lapsing-approvals.md) | When must an approval stop counting? |
+| [calls-with-context](calls-with-context.md) | Why does an approval or a vote say what its signer had seen? |
+| [record-dates](record-dates.md) | How does a pending dividend survive changes of the register? |
+| [dividend-rows](dividend-rows.md) | Where are the rows of a past dividend kept? |
+| [lists](lists.md) | How is each member paid an amount of their own? |
+| [elections](elections.md) | How did ballots gain seats, quorums and one vote for each member? |
+| [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
+| [books](books.md) | Where do a treasury's books come from? |
+| [treasury-at-size](treasury-at-size.md) | What do its commands cost with 25 million members? |
+| [treasury-model](treasury-model.md) | How are the treasury's features tested together? |
+| [treasury-trial](treasury-trial.md) | What went wrong when it was first used from the docs alone? |
+
+## Members and the console
+
+| Entry | The question that it settles |
+| --- | --- |
+| [members-accounts](members-accounts.md) | How can a member be paid before they have a key, and after they lose it? |
+| [console](console.md) | How does the console stay light, hold a key, and show strangers' text safely? |
+| [board-in-the-console](board-in-the-console.md) | What does an officer read and sign in a browser? |
+| [elections-on-a-phone](elections-on-a-phone.md) | How do elections, cash-outs and QR codes fit a phone? |
+
+## Clients and the API
+
+| Entry | The question that it settles |
+| --- | --- |
+| [what-an-acknowledgement-promises](what-an-acknowledgement-promises.md) | What can a node promise when it accepts a transaction or a cancel? |
+| [nonces-in-clients](nonces-in-clients.md) | How do two programs with one key avoid each other's nonces? |
+| [paying-once](paying-once.md) | How can a payment's command be run again safely? |
+| [payment-names](payment-names.md) | Why does every payment have a plain name? |
+| [freshness](freshness.md) | How does a node know that its answer is not stale? |
+| [failover](failover.md) | How does the Rust client leave a node that has failed? |
+| [typescript-failover](typescript-failover.md) | How does the TypeScript client do so? |
+| [client-legs](client-legs.md) | Which of a client's round trips could be saved? |
+| [connections](connections.md) | How does the API serve more wallets than it has room for? |
+
+## Consensus
+
+| Entry | The question that it settles |
+| --- | --- |
+| [consensus](consensus.md) | Why are there two quorums, and how are rounds paced? |
+| [state-root](state-root.md) | Why is the state root in the votes, and not in the proposal? |
+| [clocks](clocks.md) | How do producers with wrong clocks keep one time? |
+| [time-in-doubt](time-in-doubt.md) | What does a node do when it cannot tell whose clock is wrong? |
+| [restart](restart.md) | When may a restarted producer vote again? |
+| [old-disks](old-disks.md) | How does a producer recognise that its disk is a copy? |
+| [marks-and-one-verdict](marks-and-one-verdict.md) | How does it notice a snapshot of its whole volume? |
+| [epochs](epochs.md) | Which part of the code owns the committee, the parameters and the slots? |
+| [handover](handover.md) | How does a running chain pass to other producers? |
+| [long-stalls](long-stalls.md) | What broke when finality stopped for a long time? |
+
+## The network
+
+| Entry | The question that it settles |
+| --- | --- |
+| [transport](transport.md) | How are votes kept from waiting behind bulk data? |
+| [batches](batches.md) | Why do transactions travel ahead of their block? |
+| [spreading](spreading.md) | How does one producer reach 59 others over a thin link? |
+| [second-holders](second-holders.md) | How does a pending transaction outlive its node? |
+| [followers](followers.md) | How do blocks reach thousands of followers? |
+| [catch-up](catch-up.md) | Should a node that is behind fetch blocks, or a state? |
+| [coming-back](coming-back.md) | How does it fetch a busy chain's state over ordinary links? |
+| [overload](overload.md) | Why did overload outlast its cause, and what controls it now? |
+| [reaching-a-node](reaching-a-node.md) | What failed behind real tunnels, proxies and name servers? |
+| [operators](operators.md) | How can one node name the cause of another's slowness? |
+
+## State, history and versions
+
+| Entry | The question that it settles |
+| --- | --- |
+| [state-store](state-store.md) | Which structure gives roots, forks, snapshots and checkpoints? |
+| [resident-state](resident-state.md) | How does a state of 25 million accounts stay in memory? |
+| [memory](memory.md) | Where does a node's memory go? |
+| [block-log](block-log.md) | What does it cost to store blocks at high rates? |
+| [receipt-index](receipt-index.md) | How is a transaction found by its id? |
+| [history](history.md) | How is every block kept, while each producer keeps little? |
+| [damage](damage.md) | What does a node do about a damaged file? |
+| [restore](restore.md) | Why is a restore an offline command, and how do nodes know who holds what? |
+| [versions](versions.md) | How do the rules change while old blocks still replay? |
+| [room-in-the-formats](room-in-the-formats.md) | How were the encodings made ready for new kinds of transaction? |
+
+## Speed and scale
+
+| Entry | The question that it settles |
+| --- | --- |
+| [bench](bench.md) | How is a sender's wait measured without adding to the load? |
+| [baseline](baseline.md) | What are later versions measured against? |
+| [signatures](signatures.md) | What is the cheapest way to check every signature? |
+| [throughput](throughput.md) | How many transactions a second can two cores carry? |
+| [executing-transfers](executing-transfers.md) | Where does the time of a large block go? |
+| [rate-among-sixty](rate-among-sixty.md) | What limits the rate among 60 producers? |
+| [wait](wait.md) | What makes up a sender's wait, and what limits a short slot? |
+| [fewer-packets](fewer-packets.md) | Which syncs and packets can a short slot do without? |
+| [dividend-day](dividend-day.md) | What happened when the whole day first ran on separate machines? |
+| [large-day](large-day.md) | What does the hardware allow for 25 million members? |
+| [runs-of-the-first-release](runs-of-the-first-release.md) | What were the figures of release 0.1.0, and their methods? |
+
+## The code, and how it is checked
+
+| Entry | The question that it settles |
+| --- | --- |
+| [ledger-layers](ledger-layers.md) | Where do the differences between versions of the rules live? |
+| [replica-parts](replica-parts.md) | How was the replica split into parts that own their state? |
+| [dependencies](dependencies.md) | What does the code assume of its libraries? |
+| [overflow-checks](overflow-checks.md) | How does every build keep its overflow checks? |
+| [simulator](simulator.md) | How can a meeting of faults be repeated from a seed? |
+| [sweeps](sweeps.md) | What did 100,000 seeds find that 1,000 did not? |
+| [audit](audit.md) | What can a replay check from outside? |
+| [promise-check](promise-check.md) | How are the promises checked by code that shares nothing with the node? |
+| [hardening](hardening.md) | What did a second reading of the code and its tests find? |
+| [ci](ci.md) | How does CI fit in 15 minutes? |
