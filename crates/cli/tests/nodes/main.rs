@@ -11,6 +11,7 @@ mod faults;
 mod key;
 mod lenient;
 mod liars;
+mod manual;
 mod old_blocks;
 mod old_data;
 mod opening;
