@@ -103,6 +103,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [marks-and-one-verdict](marks-and-one-verdict.md) | How does it notice a snapshot of its whole volume? |
 | [epochs](epochs.md) | Which part of the code owns the committee, the parameters and the slots? |
 | [handover](handover.md) | How does a running chain pass to other producers? |
+| [emergency-restart](emergency-restart.md) | How does a chain go on when a third of its producers are gone? |
 | [long-stalls](long-stalls.md) | What broke when finality stopped for a long time? |
 
 ## The network

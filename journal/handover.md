@@ -50,14 +50,27 @@ The model check runs the real state machine. These searches found no fork and no
 | 2 to 3 | a wiped founder or newcomer, through its recovery | 278 and 399 |
 | 4 to 3 | a wiped founder, in later rounds of the new committee | 1,281 |
 | 3 to 4, and 4 to 3 | a liar that leads in both epochs, where confirmed blocks do fork | 65,145 and 38,077 |
+| 4 to 5 | the same liar | 5,384,229 |
+| 2 to 3 | a wiped founder, with blocks in both epochs | 4,038 |
 
 `crates/consensus/plant.sh` has ten plants for the five rules. Eight fail a search, and the two that judge a round by the founders fail a test in virtual time. For rule 5 the
-search only checks that a retired producer casts no vote. One that could show the fork did not finish, and neither did those with a liar among five.
-No search has both a wiped disk and blocks in both epochs. Random runs in virtual time and the simulator's seeds do.
+search only checks that a retired producer casts no vote. One that could show the fork did not finish.
+
+The search among five first ran out of 4.5 GB, because certificates that differ only in their signers made different states. Where there are no restarts and no real asks, the adversary now always names the same
+signers. That search then takes under 2 GB and 18 minutes on a busy machine.
 
 Seeds 3,000,000 to 3,006,499 pass. Of them, 430 reached rival changes in confirmed blocks, 1,912 a bare majority across a change, 1,006 a liar, 1,091 a wiped
 disk, and 1,229 a node that slept through two changes. Seed 3,001,520 first forked a final block, because its run went on removing seats beside a twin until three
 were left. That is outside the fault model, so the run now stops at four. Of the seeds that had run by then, only that one's 500 were run again.
+
+Seeds 3,006,500 to 3,019,749 ran later, on three builds, and 13,225 passed. Of those, 827 reached rival changes, 3,853 a bare majority, 1,944 a liar, 2,262 a wiped disk, and 2,469 a node that slept through two changes.
+The profile of a seed is flat, so no way was found to make it cheaper. None of the 25 failures was a fork:
+
+| Seeds | Failure |
+| --- | --- |
+| 3,011,039 and 3,015,307 | A wiped node was shown handovers that it could not check yet, and took that for a malformed message. It now passes over them. |
+| 3,015,493 | The run wiped one of three producers while a newcomer was still recovering, and the chain waited for an operator, as it must. A newcomer that has never voted now counts as an empty disk. |
+| 22 others | They missed the bound on recovering from the closing overload. [overload.md](overload.md#moves-among-two-producers) has the cause of the 14 that still do. |
 
 `scenarios/changes` ran once in each mode on real nodes: 7 producers on a busy machine, 2 s blocks, and 500 transactions a second through one follower.
 
@@ -67,3 +80,6 @@ were left. That is outside the fault model, so the run now stops at four. Of the
 | a rolling restart, the trial rules and the profile `large`, beside a payout to 140,000 | 0 | 2,212 ms | 0 |
 
 Each of the 16 changes took effect one block after the block with its last approval. So did the removal of a key that a thief's node was voting with, in a test of four producers.
+
+A second run of each, all beside a payout to 240,000, again lost no slot and had no violation. The p99 of the worst 10 s was 2,201 ms for the replacement and 2,121 ms for the upgrade.
+With a thief's node voting under the same load it was 2,188 ms, and the key was out one block after the last approval.

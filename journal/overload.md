@@ -72,6 +72,14 @@ None of seeds 0 to 4,999 then missed the bound, nor did 1,000 from three later r
 
 Two more steps were considered, and not built since this one sufficed: leaving only when a spare shows that the chain has moved on, and forwarding only the oldest transactions after a move.
 
+## Moves among two producers
+
+About one in 1,000 of the seeds with changes still misses the bound. Of 19 that were examined, 16 had ended with two producers. While those are overloaded they give no word, so every follower moves up to three times,
+and each move sends its pool again. In seed 3,017,353 each producer checked about 190 signatures for 120 payments. With the moves for lack of word switched off, all 19 recovered in 9 to 17 slots, where 28 are allowed.
+
+**Tried, and dropped:** after a move with no word, sending only cancels at once, and the rest on word or after four blocks. That cured 18 of the 19. But one moment of word releases every pool at once,
+so seed 3,010,891 still took 33 slots, and seed 1,000,227 began to fail. The fault is open. The moves themselves would have to go, and they are what frees a follower from an upstream that withholds everything.
+
 ## A pool that drains too slowly (F662)
 
 The same sweep found that **seed 1881 failed** `Progress`, before its overload begins. After the faults, a producer's pool of 395 transactions drained at two a block. A follower's pool of 234 drained at under one a block, and held 51 when the 490 s were up. Blocks were final throughout, and that follower left its upstream about every 48 s.
