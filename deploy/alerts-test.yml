@@ -47,3 +47,13 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{ labels: '{alertname="MarrowgateFinalityLag",instance="stuck"}', value: 1 }]
+
+  - name: a backup that stays behind pages, and a short outage does not
+    interval: 1m
+    input_series:
+      - { series: 'marrowgate_backup_lag_seconds{instance="stuck"}', values: 1+60x10 }
+      - { series: 'marrowgate_backup_lag_seconds{instance="sound"}', values: 1 1 1 1 30 90 1 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="MarrowgateBackupLag",instance="stuck"}', value: 1 }]

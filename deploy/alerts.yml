@@ -146,6 +146,13 @@ groups:
         annotations:
           summary: A producer has voted twice. The API has the proof.
 
+      - alert: MarrowgateBackupLag
+        expr: marrowgate_backup_lag_seconds > 60
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The continuous backup lacks recent final blocks. The node's log says why.
+
       - alert: MarrowgateDiskLow
         expr: >-
           marrowgate_disk_free_bytes / marrowgate_disk_size_bytes < 0.1

@@ -24,7 +24,7 @@ pub use marrowgate_net::{BadEndpoint, BareLink, Endpoint, Greeting};
 pub use marrowgate_process::{now, raise_open_file_limit, stop_signal};
 pub use marrowgate_store::{Contents, Manifest};
 pub use runtime::{NodeError, Options, run};
-pub use settings::{PeerSettings, ProcessSettings, Settings};
+pub use settings::{BackupSettings, PeerSettings, ProcessSettings, Settings};
 
 /// The latest rules that this program has.
 ///

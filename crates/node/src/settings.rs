@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 
 use marrowgate_http::{ApiSettings, DEFAULT_API_PORT};
 use marrowgate_net::Endpoint;
@@ -20,6 +21,8 @@ pub struct Settings {
     pub peers: PeerSettings,
     /// What the node keeps, and how many followers it feeds.
     pub chain: marrowgate_replica::Settings,
+    /// The continuous backup.
+    pub backup: BackupSettings,
     /// The process itself.
     pub process: ProcessSettings,
 }
@@ -40,6 +43,24 @@ impl Default for PeerSettings {
     fn default() -> Self {
         let listen = (Ipv4Addr::UNSPECIFIED, DEFAULT_API_PORT + 1).into();
         Self { listen, advertise: None, seeds: Vec::new() }
+    }
+}
+
+/// The `[backup]` section.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BackupSettings {
+    /// The folder or the `s3://` URL to which every final block is sent. With it, losing every disk
+    /// loses seconds of blocks. It is off because only an operator can name a place, and should be
+    /// on for two nodes of any real chain. See `journal/continuous-backup.md`.
+    pub to: Option<PathBuf>,
+    /// The blocks from one state that is sent to the next.
+    pub state_blocks: u64,
+}
+
+impl Default for BackupSettings {
+    fn default() -> Self {
+        Self { to: None, state_blocks: 1_024 }
     }
 }
 

@@ -9,10 +9,12 @@
 //! | `merge` | reads several as one chain, and finds out what they hold between them |
 //! | `replay` | runs blocks again, which checks a state and computes receipts |
 //! | `complete` | adds to a new copy the segments that its node had only a piece of |
+//! | `parcel` | packs and unpacks the blocks of a continuous backup |
 //! | `restore` | writes a node's state, log and share of history |
 
 mod complete;
 mod merge;
+mod parcel;
 mod replay;
 mod restore;
 mod source;
@@ -27,6 +29,7 @@ use marrowgate_types::{Address, Genesis, Height, Ranges};
 
 pub use self::complete::{Remote, complete};
 use self::merge::Merged;
+pub use self::parcel::{Item, Unpacker};
 use self::replay::Replay;
 pub use self::restore::{Choices, Restore, Restored};
 pub use self::source::Source;

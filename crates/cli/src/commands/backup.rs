@@ -43,7 +43,7 @@ pub(crate) struct Args {
 enum Command {
     /// Read all of a backup, and fail if anything is damaged or missing. It needs no node and no key
     Verify {
-        /// The folder that `backup` made
+        /// The folder that `backup` made, or the folder or s3:// URL of a continuous backup
         place: PathBuf,
         /// The chain that it must belong to. A backup of release 0.3.0 or earlier needs this
         #[arg(long, value_name = "FILE")]

@@ -22,7 +22,7 @@ pub(crate) struct Args {
     // on when a restore has reported unverified receipts. See `journal/restore.md`.
     #[arg(long)]
     replay: bool,
-    /// The backups, of any nodes of the chain and of any ages
+    /// The backups, as folders or s3:// URLs, of any nodes of the chain and of any ages
     #[arg(required = true, value_name = "PLACE")]
     places: Vec<PathBuf>,
 }

@@ -273,7 +273,7 @@ fn verify_needs_no_home_changes_nothing_and_fails_on_one_flipped_bit_or_lost_fil
     fs::remove_file(place.join(Manifest::NAME)).unwrap();
     assert!(refusal(dir, "backup verify volume").contains("its manifest is missing"));
     assert!(refusal(dir, "backup verify nowhere").contains("holds no backup"));
-    assert!(refusal(dir, "backup verify s3://bucket/chain").contains("is a URL"));
+    assert!(refusal(dir, "backup verify ftp://").contains("s3://BUCKET/PREFIX"));
 }
 
 #[test]

@@ -1,9 +1,12 @@
-//! The offline commands: making a backup, verifying one, restoring a home, and giving up lost blocks.
+//! Making a backup, once or [continuously](continuous), verifying one, restoring a home, and giving
+//! up lost blocks.
 //!
 //! A backup is a copy of a home's `data`, completed with every old block, beside the chain's genesis
 //! and a [`Manifest`]. This module deals with homes and folders. What is in them is the business of
 //! [`marrowgate_archive::backup`].
 
+pub(crate) mod continuous;
+mod objects;
 mod place;
 mod restore;
 mod snapshot;
@@ -15,7 +18,7 @@ use std::{fs, io};
 use marrowgate_archive::backup::{self, Flaw, Remote, Setup, Source};
 use marrowgate_disk::{Disk, FsDisk, if_found, is_folder, sync_name};
 use marrowgate_replica::Config;
-use marrowgate_store::{BadManifest, Contents, Manifest};
+use marrowgate_store::{BadManifest, Contents, LogError, Manifest};
 use marrowgate_types::{Committee, Genesis, Height, Ranges};
 
 pub(crate) use self::place::GENESIS as SAVED_GENESIS;
@@ -41,8 +44,26 @@ pub enum BackupError {
     Occupied(PathBuf),
     #[error("{0} lies inside the data that is to be copied: name a folder outside it")]
     Inside(PathBuf),
-    #[error("{0} is a URL, and a backup lies in a folder: mount or copy it, and name that")]
+    #[error(
+        "{0} is a URL, and this command writes to a folder. For a bucket, set `backup.to` in the node's settings"
+    )]
     Url(PathBuf),
+    #[error("cannot use {0}: {1}")]
+    Unusable(PathBuf, String),
+    #[error("cannot unpack the backup in {0}: {1}. Set TMPDIR to a folder with room for all of it")]
+    Scratch(PathBuf, String),
+    #[error("another node is writing to {0}: give each node a place of its own in `backup.to`")]
+    OtherWriter(PathBuf),
+    #[error(
+        "{0} holds another branch than this node's, and is left as it is: name a new place in `backup.to`"
+    )]
+    OtherBranch(PathBuf),
+    #[error(
+        "{0} can restore no block yet: wait until `marrowgate_backup_height` is above 0 on its node"
+    )]
+    NotBegun(PathBuf),
+    #[error(transparent)]
+    Log(#[from] LogError),
     #[error("the files in {0} change faster than they can be opened: try again")]
     Restless(PathBuf),
     #[error("cannot use {path}, so the backup is incomplete")]
@@ -55,7 +76,7 @@ pub enum BackupError {
     )]
     Incomplete(Flaw),
     #[error(
-        "{0} holds no backup: name the folder that `backup` made, which has a folder `chain` in it"
+        "{0} holds no backup: name the folder that `backup` made, which has a folder `chain` in it, or the place that a node has as `backup.to`"
     )]
     NoBackup(PathBuf),
     #[error(
@@ -181,19 +202,25 @@ pub struct Verified {
 /// given, and otherwise against its own copy of that.
 pub fn verify(path: &Path, genesis: Option<Genesis>) -> Result<Verified> {
     raise_open_file_limit();
-    let place = Place::open(path)?;
-    let manifest = place.manifest()?;
-    let files = manifest.as_ref().map(|it| place.damaged_files(it)).unwrap_or_default();
+    let place = Place::open(path, &std::env::temp_dir())?;
+    let mut manifest = place.manifest()?;
+    let setup = reading(genesis.map_or_else(|| place.genesis(manifest.as_ref()), Ok)?);
+    let files = place.load(&setup, manifest.as_mut())?;
     if !files.is_empty() {
         return Err(BackupError::Damaged { path: path.into(), files });
     }
-    let setup = reading(genesis.map_or_else(|| place.genesis(), Ok)?);
     let promised = manifest.as_ref().map(|it| it.contents.as_ref());
     let source = place.source(&setup, manifest.as_ref())?;
     let committee = source.committee();
     let contents = backup::verify(source, promised != Some(None));
     let contents = contents.map_err(|flaw| BackupError::Unsound(path.into(), flaw))?;
-    if promised.flatten().is_some_and(|promised| *promised != contents) {
+    // A node that sends its blocks one by one does not work out its segments' hashes.
+    let outline = |it: &Contents| (it.final_height, it.checkpoint_height, it.holes.clone());
+    let is_kept = |promised: &Contents| match place.is_continuous() {
+        true => outline(promised) == outline(&contents),
+        false => *promised == contents,
+    };
+    if !promised.flatten().is_none_or(is_kept) {
         return Err(BackupError::Misdescribed(path.into()));
     }
     Ok(Verified { contents, committee, manifest })

@@ -1,4 +1,4 @@
-//! Where a backup lies. That is a folder, on any file system.
+//! Where a backup lies. That is a folder, on any file system. A continuous backup may also be in a bucket.
 //!
 //! Making a backup needs files that can be created, written in order and renamed. It sets no owner
 //! or mode, and takes no lock or link. Reading one needs no right to write.
@@ -12,7 +12,10 @@ use marrowgate_archive::backup::{Flaw, Setup, Source};
 use marrowgate_disk::{FsDisk, if_found, is_folder, replace_file};
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest, StoreError};
 use marrowgate_types::{Genesis, Hash};
+use tempfile::TempDir;
 
+use super::continuous::fetch::{Fetch, is_continuous};
+use super::objects::{Objects, is_url};
 use super::{BackupError, Result, UNFINISHED_MARK, at, snapshot};
 use crate::{DISK_FORMAT, HomeError, read_genesis, write_genesis};
 
@@ -23,21 +26,16 @@ pub(crate) const GENESIS: &str = "genesis.json";
 const VOLUME_FOLDERS: [&str; 5] =
     ["lost+found", "System Volume Information", "$RECYCLE.BIN", "@eaDir", "#recycle"];
 
-fn refuse_url(path: &Path) -> Result<()> {
-    match path.to_string_lossy().contains("://") {
-        true => Err(BackupError::Url(path.into())),
-        false => Ok(()),
-    }
-}
-
 /// Whether a name was put there by the file system, or by a program that browses it.
-fn is_clutter(name: &str) -> bool {
+pub(super) fn is_clutter(name: &str) -> bool {
     name.starts_with('.') || VOLUME_FOLDERS.contains(&name)
 }
 
 /// Checks that `folder` can become a backup of `data`: it is new or empty, and lies outside that.
 pub(super) fn check_new(folder: &Path, data: &Path) -> Result<()> {
-    refuse_url(folder)?;
+    if is_url(folder) {
+        return Err(BackupError::Url(folder.into()));
+    }
     let is_occupied = || {
         if folder.try_exists()? && !is_folder(folder)? {
             return Ok(true);
@@ -52,10 +50,17 @@ pub(super) fn check_new(folder: &Path, data: &Path) -> Result<()> {
     if is_occupied().map_err(at(folder))? {
         return Err(BackupError::Occupied(folder.into()));
     }
+    check_outside(folder, data)
+}
+
+/// Checks that `folder`, which need not exist, lies outside `data`.
+pub(super) fn check_outside(folder: &Path, data: &Path) -> Result<()> {
     let absolute = std::path::absolute(folder).map_err(at(folder))?;
     let existing = absolute.ancestors().find_map(|path| if_found(path.canonicalize()).transpose());
     let existing = existing.transpose().map_err(at(folder))?;
-    if existing.unwrap_or_default().starts_with(data.canonicalize().map_err(at(data))?) {
+    let real = if_found(data.canonicalize()).map_err(at(data))?;
+    if real.map_or(folder.starts_with(data), |data| existing.unwrap_or_default().starts_with(data))
+    {
         return Err(BackupError::Inside(folder.into()));
     }
     Ok(())
@@ -102,11 +107,35 @@ pub(super) struct Place {
     pub(super) data: PathBuf,
     /// Whether it was made with a manifest. Only a backup has the genesis among its data.
     needs_manifest: bool,
+    /// A continuous backup, and the scratch folder that is its `data`.
+    continuous: Option<(Objects, TempDir)>,
 }
 
 impl Place {
-    pub(super) fn open(path: &Path) -> Result<Self> {
-        refuse_url(path)?;
+    /// Opens the backup at `path`. A continuous one will be unpacked in a new folder within `scratch`.
+    pub(super) fn open(path: &Path, scratch: &Path) -> Result<Self> {
+        let has = |name| Ok(is_folder(path)? && is_folder(&path.join(name))?);
+        let has = |name| has(name).map_err(at(path));
+        if !is_url(path) && (has("chain")? || !has("blocks")?) {
+            return Self::open_copy(path);
+        }
+        let objects = Objects::open(path)?;
+        let unpacked = TempDir::with_prefix_in("unpacked-backup-", scratch)
+            .map_err(|error| BackupError::Scratch(scratch.into(), error.to_string()))?;
+        let data = unpacked.path().into();
+        Ok(Self {
+            path: path.into(),
+            data,
+            needs_manifest: true,
+            continuous: Some((objects, unpacked)),
+        })
+    }
+
+    pub(super) fn is_continuous(&self) -> bool {
+        self.continuous.is_some()
+    }
+
+    fn open_copy(path: &Path) -> Result<Self> {
         let has_chain = |data: &Path| {
             let has = || Ok(is_folder(data)? && is_folder(&data.join("chain"))?);
             has().map_err(at(path))
@@ -126,13 +155,29 @@ impl Place {
             None => {
                 let needs_manifest = format >= Some(FIRST_WITH_MANIFEST)
                     && data.join(GENESIS).try_exists().map_err(at(path))?;
-                Ok(Self { path: path.into(), data, needs_manifest })
+                Ok(Self { path: path.into(), data, needs_manifest, continuous: None })
             }
         }
     }
 
     /// Its manifest, unless it is a plain copy or an earlier release made it.
     pub(super) fn manifest(&self) -> Result<Option<Manifest>> {
+        if let Some((objects, _)) = &self.continuous {
+            let path = self.path.clone();
+            let has_begun = |it: &Contents| it.certificate.is_some();
+            return match objects.manifest()? {
+                Some(found) if !is_continuous(&found) => Err(BackupError::Unusable(
+                    path,
+                    "it is not a continuous backup, so copy it to a folder and name that".into(),
+                )),
+                Some(found) if found.contents.as_ref().is_some_and(has_begun) => Ok(Some(found)),
+                Some(_) => Err(BackupError::NotBegun(path)),
+                None if objects.top()?.contains(&"blocks".into()) => {
+                    Err(BackupError::Manifest(path, BadManifest::Missing))
+                }
+                None => Err(BackupError::NoBackup(path)),
+            };
+        }
         let path = self.data.join(Manifest::NAME);
         let bytes = if_found(fs::read(&path)).map_err(at(&path))?;
         let manifest = match bytes {
@@ -143,7 +188,19 @@ impl Place {
     }
 
     /// The genesis that lies in it.
-    pub(super) fn genesis(&self) -> Result<Genesis> {
+    pub(super) fn genesis(&self, manifest: Option<&Manifest>) -> Result<Genesis> {
+        let damaged =
+            || BackupError::Damaged { path: self.path.clone(), files: vec![GENESIS.into()] };
+        let described = manifest.and_then(|it| it.files.iter().find(|file| file.name == GENESIS));
+        if let Some(((objects, _), file)) = self.continuous.as_ref().zip(described) {
+            let (json, path) =
+                (objects.get_sound(file)?.ok_or_else(damaged)?, self.data.join(GENESIS));
+            fs::write(&path, json).map_err(at(&path))?;
+            return Ok(read_genesis(&path)?);
+        }
+        if described.is_some_and(|file| !self.is_sound(file)) {
+            return Err(damaged());
+        }
         let path = self.path.join(GENESIS);
         if !path.try_exists().map_err(at(&path))? {
             return Err(BackupError::NoGenesis(self.path.clone()));
@@ -151,18 +208,30 @@ impl Place {
         Ok(read_genesis(&path)?)
     }
 
-    /// The files that are missing, cannot be read, or are not as `manifest` says.
-    pub(super) fn damaged_files(&self, manifest: &Manifest) -> Vec<String> {
-        let is_sound =
-            |file: &FileHash| hash_file(&self.data, file.name.clone()).is_ok_and(|it| it == *file);
-        manifest.files.iter().filter(|file| !is_sound(file)).map(|file| file.name.clone()).collect()
+    fn is_sound(&self, file: &FileHash) -> bool {
+        hash_file(&self.data, file.name.clone()).is_ok_and(|it| it == *file)
     }
 
-    /// Opens its blocks and states, which must reach as far as `manifest` says.
-    pub(super) fn source(&self, setup: &Setup, manifest: Option<&Manifest>) -> Result<Source> {
-        if manifest.is_some_and(|it| it.genesis != setup.genesis.hash()) {
+    /// Reads every file, and returns those that are missing, cannot be read, or are not as `manifest`
+    /// says. A continuous backup may have grown meanwhile, and `manifest` then follows it.
+    pub(super) fn load(
+        &self,
+        setup: &Setup,
+        manifest: Option<&mut Manifest>,
+    ) -> Result<Vec<String>> {
+        if manifest.as_ref().is_some_and(|it| it.genesis != setup.genesis.hash()) {
             return Err(BackupError::OtherChain(self.path.clone()));
         }
+        if let Some((objects, _)) = &self.continuous {
+            return Fetch { objects, scratch: &self.data }.run(setup, manifest);
+        }
+        let files = manifest.iter().flat_map(|it| &it.files);
+        Ok(files.filter(|file| !self.is_sound(file)).map(|file| file.name.clone()).collect())
+    }
+
+    /// Opens its blocks and states once it is [loaded](Self::load). They must reach as far as
+    /// `manifest` says.
+    pub(super) fn source(&self, setup: &Setup, manifest: Option<&Manifest>) -> Result<Source> {
         let disk = Arc::new(FsDisk::read_only(self.data.join("chain")));
         let mut source = match Source::open(self.path.display().to_string(), disk, setup) {
             Err(Flaw::Store(StoreError::OtherChain { .. })) => {

@@ -24,7 +24,9 @@ const CHOOSE_A_BRANCH: &str = "Name only backups of the branch that is to stand,
 pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Restored> {
     raise_open_file_limit();
     let _lock = home.lock()?;
-    let places = paths.iter().map(|path| Place::open(path)).collect::<Result<Vec<_>>>()?;
+    let scratch = std::env::var_os("TMPDIR").map_or(home.path().into(), PathBuf::from);
+    let places =
+        paths.iter().map(|path| Place::open(path, &scratch)).collect::<Result<Vec<_>>>()?;
     let setup = home.replica_config(&home.settings()?)?.backup_setup();
     let sources = places.iter().map(|place| open(place, &setup, choices)).collect::<Result<_>>()?;
     let disk = home.open_disk()?;
@@ -59,12 +61,12 @@ fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<Source> {
         tracing::warn!("{damage}");
         Ok(())
     };
-    let manifest = match place.manifest() {
+    let mut manifest = match place.manifest() {
         Err(damage @ BackupError::Manifest(..)) => tolerate(damage, false).map(|()| None),
         read => read,
     }?;
+    let files = place.load(setup, manifest.as_mut())?;
     if let Some(manifest) = &manifest {
-        let files = place.damaged_files(manifest);
         if !files.is_empty() {
             tolerate(
                 BackupError::Damaged { path: place.path.clone(), files },

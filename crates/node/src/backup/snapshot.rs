@@ -112,7 +112,7 @@ fn is_listed(name: &str) -> bool {
 }
 
 /// Opens the folder's lists, all that they name and the end of the log, and names the other files.
-fn open_recent(folder: &Path) -> Result<(BTreeMap<String, File>, Vec<String>)> {
+pub(super) fn open_recent(folder: &Path) -> Result<(BTreeMap<String, File>, Vec<String>)> {
     let read = |path: PathBuf| if_found(fs::read(&path)).map_err(at(&path));
     let lists = || LISTS.iter().map(|name| read(folder.join(name))).collect::<Result<Vec<_>>>();
     for _ in 0..ATTEMPTS {

@@ -16,6 +16,7 @@
 //! | `api` | clients' requests | low |
 //! | `api-monitoring` | accepting clients, and their requests for status, health and metrics | low |
 //! | `api-upkeep` | the index, streams of events, and gathering submissions | low |
+//! | `backup`, `backup-upkeep` | the continuous backup, if there is one | low |
 //! | `client-checks` | the signatures of clients' transactions | low |
 //!
 //! A node keeps nothing in memory that it has promised to anyone, so stopping is just ending the
@@ -42,7 +43,7 @@ use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use marrowgate_process::{Checker, Gather, Priority, clocks, ignore_hangups, pool};
 use marrowgate_replica::{
-    Config, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS, Replica,
+    Config, Event, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS, Replica, View,
 };
 use marrowgate_state::StateError;
 use marrowgate_types::Epochs;
@@ -57,6 +58,7 @@ use self::driver::{Driver, Input, Links, Tickets, hand_over};
 use self::jobs::Workers;
 use self::log::Narrator;
 use self::metrics::Gauges;
+use crate::backup::continuous::{self, Origin};
 use crate::crash::Trap;
 use crate::home::{HANDOVER_POLL, HANDOVER_TIME, keep_marks_synced};
 use crate::{
@@ -109,6 +111,8 @@ pub enum NodeError {
     Listen { address: SocketAddr, setting: &'static str, source: io::Error },
     #[error("a follower needs a node to follow: list one in `peers.seeds` in the settings")]
     NoSeeds,
+    #[error("`backup.to` in the settings does not work: {0}")]
+    Backup(crate::BackupError),
     #[error("only a node of a devnet can be told to crash")]
     NotADevnet,
     #[error("the HTTP API has failed")]
@@ -126,7 +130,7 @@ impl NodeError {
             }
             Self::Halt(halt) => !matches!(halt, Halt::Log(_) | Halt::State(_) | Halt::Ledger(_)),
             Self::Home(home) => !matches!(home, HomeError::Io { .. } | HomeError::InUse(_)),
-            Self::NoSeeds | Self::NotADevnet => true,
+            Self::NoSeeds | Self::Backup(_) | Self::NotADevnet => true,
             Self::Listen { .. } | Self::Api(_) | Self::System(_) => false,
         }
     }
@@ -188,7 +192,7 @@ fn stop_token(options: &Options) -> io::Result<CancellationToken> {
 }
 
 fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeError> {
-    let (key, genesis, settings) = (home.key()?, home.genesis()?, home.settings()?);
+    let (key, genesis, mut settings) = (home.key()?, home.genesis()?, home.settings()?);
     home.guard_key();
     if options.crash_at.is_some() && genesis.name != DEVNET_NAME {
         return Err(NodeError::NotADevnet);
@@ -203,6 +207,8 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
         tracing::error!("change `peers.advertise` in the settings: {error}");
     }
     home.prepare_start()?;
+    let place = settings.backup.to.as_ref().map(|to| continuous::destination(home, to));
+    settings.backup.to = place.transpose().map_err(NodeError::Backup)?;
     let mut config = home.replica_config(&settings)?;
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
@@ -300,6 +306,23 @@ async fn serve(
 }
 
 impl Parts<'_> {
+    fn origin(
+        &self,
+        replica: &Replica,
+        views: watch::Receiver<Arc<View>>,
+        inputs: mpsc::Sender<Input>,
+    ) -> Origin {
+        let recall = |needs| marrowgate_http::Input::Event(Event::Recall(needs));
+        Origin {
+            genesis: self.config.genesis.clone(),
+            chain_data: self.home.chain_data(),
+            blocks: replica.block_store(),
+            views,
+            recall: Box::new(move |needs| drop(inputs.send(recall(needs).into()))),
+            state_blocks: self.settings.backup.state_blocks,
+        }
+    }
+
     /// Joins the replica to its workers and links, and to those who watch it.
     fn wire(&self, replica: Replica) -> io::Result<(Driver, Handle, mpsc::Sender<Input>)> {
         let Config { genesis, key, .. } = &self.config;
@@ -344,6 +367,13 @@ impl Parts<'_> {
         let ours = registry.sub_registry_with_prefix("marrowgate");
         transport.register_metrics(ours);
         ours.register_collector(Box::new(Gauges { data: self.home.data(), views: views.clone() }));
+        if let Some(place) = self.settings.backup.to.clone() {
+            continuous::start(
+                self.origin(&replica, views.clone(), input_sender.clone()),
+                place,
+                ours,
+            )?;
+        }
         let trap = self
             .options
             .crash_at

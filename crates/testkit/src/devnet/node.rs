@@ -43,6 +43,7 @@ pub struct Node {
     program: PathBuf,
     /// The folder for the mark of its votes, unless that is the machine's.
     pub(super) marks: Option<PathBuf>,
+    environment: Mutex<Vec<(&'static str, String)>>,
     process: Mutex<Option<Process>>,
 }
 
@@ -56,7 +57,21 @@ impl Node {
     ) -> Self {
         let (api, program) = (format!("http://{api}"), program.into());
         let marks = Some(home.path().with_extension("marks"));
-        Self { index, role, api, home, program, marks, process: Mutex::default() }
+        Self {
+            index,
+            role,
+            api,
+            home,
+            program,
+            marks,
+            environment: Mutex::default(),
+            process: Mutex::default(),
+        }
+    }
+
+    /// Gives these variables to each of its later processes.
+    pub fn set_environment(&self, variables: Vec<(&'static str, String)>) {
+        *self.environment.lock() = variables;
     }
 
     /// The URL of its HTTP API.
@@ -107,6 +122,7 @@ impl Node {
         let mut command = Command::new(&self.program);
         command.args(["node", "--stop-with-stdin", "--home"]).arg(self.home()).args(options);
         command.envs(self.marks.iter().map(|folder| ("MARROWGATE_MARKS", folder)));
+        command.envs(self.environment.lock().clone());
         // In a group of its own, a node is out of reach of the terminal's Ctrl-C, and the system
         // hangs it up if this process dies while it is paused.
         command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);

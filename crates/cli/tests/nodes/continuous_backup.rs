@@ -1,0 +1,269 @@
+//! The continuous backup, to a folder and to a real S3 server.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use marrowgate_client::Wait;
+use marrowgate_node::{Home, genesis_params};
+use marrowgate_testkit::devnet::Plan;
+use marrowgate_types::Height;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::bucket::Bucket;
+use crate::program::{Ran, command};
+use crate::support::{Network, block_on, until};
+
+/// A network whose last node keeps a continuous backup.
+struct BackedUp {
+    network: Network,
+    node: usize,
+    place: &'static str,
+    environment: Vec<(&'static str, String)>,
+}
+
+/// Nodes that keep few blocks, and make a segment in 6 s.
+fn launch(producers: usize, followers: usize) -> Network {
+    let params = genesis_params(Default::default(), Some(Duration::from_millis(100)), &[]);
+    let mut plan = Plan::new(producers, followers, params.unwrap());
+    plan.settings.chain.checkpoint_blocks = 8;
+    plan.settings.chain.keep_blocks = Some(16);
+    Network::start(&plan)
+}
+
+fn pass_blocks(network: &Network, blocks: u64) {
+    let last = network.heights(0).1.0 + blocks;
+    until("later blocks", || (network.heights(0).1.0 >= last).then_some(()));
+}
+
+impl BackedUp {
+    fn begin(
+        network: Network,
+        place: &'static str,
+        environment: Vec<(&'static str, String)>,
+    ) -> Self {
+        let index = network.devnet.nodes().len() - 1;
+        let node = network.devnet.node(index);
+        let mut settings = Home::new(node.home()).settings().unwrap();
+        (settings.backup.to, settings.backup.state_blocks) = (Some(place.into()), 16);
+        fs::write(node.home().join("settings.toml"), toml::to_string(&settings).unwrap()).unwrap();
+        node.set_environment(environment.clone());
+        node.restart().unwrap();
+        Self { network, node: index, place: place.trim_start_matches("../"), environment }
+    }
+
+    fn metric(&self, name: &str) -> f64 {
+        let all = until("metrics", || block_on(self.network.client(self.node).metrics()).ok());
+        let name = format!("marrowgate_backup_{name} ");
+        all.lines().find_map(|it| it.strip_prefix(&name)).unwrap().parse().unwrap()
+    }
+
+    fn catch_up(&self) -> u64 {
+        let last = self.network.heights(0).1.0;
+        until("the backup", || (self.metric("height") >= last.max(1) as f64).then_some(last))
+    }
+
+    fn until_logged(&self, words: &str) {
+        until(words, || self.network.devnet.node(self.node).log().contains(words).then_some(()));
+    }
+
+    fn run(&self, words: &str) -> Ran {
+        let mut command = command(self.network.dir.path(), &format!("{words} {}", self.place));
+        Ran::of(command.envs(self.environment.clone()))
+    }
+
+    #[track_caller]
+    fn json(&self, words: &str) -> Value {
+        let ran = self.run(&format!("{words} --json"));
+        assert!(ran.succeeded, "{words}: {} {}", ran.out, ran.err);
+        ran.json()
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, words: &str, reason: &str) {
+        let ran = self.run(words);
+        assert!(!ran.succeeded && ran.err.contains(reason), "{words}: {} {}", ran.out, ran.err);
+    }
+
+    fn verified_height(&self) -> u64 {
+        self.json("backup verify")["final_height"].as_u64().unwrap()
+    }
+
+    fn lose_every_disk(&self) {
+        let nodes = self.network.devnet.nodes();
+        nodes.iter().for_each(|node| node.kill().unwrap());
+        nodes.iter().for_each(|node| fs::remove_dir_all(node.home().join("data")).unwrap());
+    }
+
+    /// Demands that the chain goes on from the backup alone, with every payment and its first block.
+    fn recover(&mut self, producers: usize) {
+        self.network.pay_through(0, Wait::FINAL);
+        let saved = self.catch_up();
+        self.lose_every_disk();
+        for (index, node) in self.network.devnet.nodes().iter().enumerate() {
+            if index < producers {
+                let restored = self.json(&format!("restore --home node{index}"));
+                assert!(restored["final_height"].as_u64().unwrap() >= saved);
+                assert_eq!(restored["unverified"], serde_json::json!([]));
+                node.start_trusting_disk().unwrap();
+            } else {
+                node.start().unwrap();
+            }
+        }
+        self.network.pay_through(0, Wait::FINAL);
+        self.network.assert_agreement();
+        block_on(self.network.client(0).raw_block(Height(1))).unwrap();
+        // The restored chain carries on the same backup.
+        assert!(self.catch_up() <= self.verified_height());
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.network.dir.path().join(self.place)
+    }
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+#[test]
+fn a_followers_backup_that_began_late_restores_a_chain_that_has_lost_every_disk() {
+    let mut network = launch(4, 1);
+    network.pay_through(0, Wait::FINAL);
+    pass_blocks(&network, 140);
+    assert!(network.devnet.node(4).status().unwrap().first_height > Height(64));
+    BackedUp::begin(network, "../backup", Vec::new()).recover(4);
+}
+
+#[test]
+fn a_backup_is_sound_whenever_its_node_is_killed_and_has_all_that_the_metric_said() {
+    let mut chain = BackedUp::begin(launch(1, 0), "../backup", Vec::new());
+    for round in 0..12 {
+        chain.network.pay_through(0, Wait::FINAL);
+        let saved = chain.catch_up();
+        let (node, folder) = (chain.network.devnet.node(0), chain.folder());
+        // It dies as soon as it has begun an object of this kind, which is before the manifest names that.
+        let kind = folder.join(["blocks/000000", "state", "lists"][round % 3]);
+        let before = until("the folder", || kind.try_exists().unwrap().then(|| files_in(&kind)));
+        let began = std::time::Instant::now();
+        while files_in(&kind) == before {
+            assert!(began.elapsed() < crate::support::PATIENCE);
+        }
+        node.kill().unwrap();
+        assert!(chain.verified_height() >= saved);
+        node.start().unwrap();
+    }
+    chain.recover(1);
+}
+
+#[test]
+fn damage_is_named_and_a_partial_restore_takes_what_is_left() {
+    let chain = BackedUp::begin(launch(1, 0), "../backup", Vec::new());
+    pass_blocks(&chain.network, 70);
+    chain.catch_up();
+    chain.lose_every_disk();
+    let (saved, folder) = (chain.verified_height(), chain.folder());
+    let wipe = || fs::remove_dir_all(chain.network.devnet.node(0).home().join("data")).unwrap();
+
+    let parcel = &files_in(&folder.join("blocks/000000"))[1];
+    let sound = fs::read(parcel).unwrap();
+    fs::write(parcel, &sound[1..]).unwrap();
+    chain.assert_refused("backup verify", parcel.file_name().unwrap().to_str().unwrap());
+    chain.assert_refused("restore --home node0", "missing or damaged");
+    fs::write(parcel, sound).unwrap();
+
+    fs::remove_dir_all(folder.join("state")).unwrap();
+    chain.assert_refused("backup verify", "state/");
+    assert_eq!(chain.json("restore --home node0")["final_height"], saved);
+    wipe();
+
+    fs::remove_file(folder.join("manifest.json")).unwrap();
+    chain.assert_refused("restore --home node0", "manifest is missing");
+    assert!(chain.json("restore --partial --home node0")["final_height"].as_u64() >= Some(saved));
+}
+
+#[test]
+fn a_node_leaves_alone_a_place_with_another_branch_or_other_files() {
+    let mut chain = BackedUp::begin(launch(1, 0), "../backup", Vec::new());
+    chain.catch_up();
+    chain.network.devnet.node(0).save().unwrap();
+    chain.network.pay_through(0, Wait::FINAL);
+    pass_blocks(&chain.network, 5);
+    chain.catch_up();
+    let node = chain.network.devnet.node(0);
+    node.kill().unwrap();
+    let manifest = fs::read(chain.folder().join("manifest.json")).unwrap();
+    node.roll_back().unwrap();
+    node.start_trusting_disk().unwrap();
+    chain.until_logged("holds another branch");
+    assert_eq!(fs::read(chain.folder().join("manifest.json")).unwrap(), manifest);
+    until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
+
+    let papers = chain.network.dir.path().join("papers");
+    fs::create_dir_all(papers.join("state")).unwrap();
+    let chain = BackedUp::begin(chain.network, "../papers", Vec::new());
+    chain.until_logged("is not an empty folder");
+    assert_eq!(files_in(&papers).len(), 1);
+}
+
+#[test]
+fn a_bucket_without_credentials_is_refused_before_any_request() {
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    server.set_nonblocking(true).unwrap();
+    // With one key of the two, the library has no other source to turn to even if the refusal is lost.
+    let environment = vec![
+        ("AWS_ENDPOINT_URL", format!("http://{}", server.local_addr().unwrap())),
+        ("AWS_ACCESS_KEY_ID", "tests".into()),
+        ("AWS_SECRET_ACCESS_KEY", String::new()),
+    ];
+    let chain = BackedUp::begin(launch(1, 0), Bucket::URL, environment);
+    let reason = "AWS_SECRET_ACCESS_KEY is not set";
+    assert_eq!(until("the exit", || chain.network.devnet.node(0).exit_status()).code(), Some(78));
+    chain.until_logged(reason);
+    chain.assert_refused("backup verify", reason);
+    chain.assert_refused("restore --home node0", reason);
+    assert!(server.accept().is_err());
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_real_bucket_that_hangs_and_crashes_holds_up_no_block_and_catches_up() {
+    let mut bucket = Bucket::new();
+    let mut chain = BackedUp::begin(launch(1, 0), Bucket::URL, bucket.environment());
+    chain.catch_up();
+    bucket.signal(Signal::STOP);
+    until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
+    chain.network.pay_through(0, Wait::FINAL);
+    bucket.kill();
+    chain.until_logged("the backup is falling behind");
+    chain.network.pay_through(0, Wait::FINAL);
+    chain.assert_refused("backup verify", "cannot use s3://");
+    bucket.start();
+    until("the lag to end", || (chain.metric("lag_seconds") < 3.0).then_some(()));
+    chain.recover(1);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_real_bucket_that_is_full_stays_sound_and_catches_up_once_it_has_room() {
+    let bucket = Bucket::new();
+    let mut chain = BackedUp::begin(launch(1, 0), Bucket::URL, bucket.environment());
+    chain.catch_up();
+    until("a full bucket", || {
+        let payments = chain.network.payments(2_000);
+        block_on(chain.network.client.send_all(&payments, Wait::FINAL, |_| ())).unwrap();
+        bucket.set_quota(1);
+        chain.network.devnet.node(0).log().contains("the backup is falling behind").then_some(())
+    });
+    until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
+    chain.network.pay_through(0, Wait::FINAL);
+    assert_eq!(chain.verified_height() as f64, chain.metric("height"));
+    bucket.set_quota(1_000);
+    chain.recover(1);
+
+    chain.environment[2].1 = "wrong".into();
+    chain.assert_refused("backup verify", "403");
+}

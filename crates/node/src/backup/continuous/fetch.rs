@@ -1,0 +1,138 @@
+//! Reading a continuous backup. It is fetched into a scratch folder, and unpacked there into a
+//! node's usual files. Its node may go on writing to it meanwhile.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use marrowgate_archive::backup::{Setup, Unpacker};
+use marrowgate_disk::{Disk, FsDisk};
+use marrowgate_store::{FileHash, Manifest};
+use marrowgate_types::Ranges;
+use parking_lot::Mutex;
+
+use super::catalog::{self, Catalog, heights};
+use crate::backup::objects::Objects;
+use crate::backup::place::GENESIS;
+use crate::backup::{BackupError, Result, at};
+
+/// How many objects are asked for at once.
+const READERS: usize = 8;
+/// How often a reader turns to a later manifest, because objects have been deleted under it.
+const ATTEMPTS: usize = 5;
+
+/// Whether `manifest` is that of a continuous backup.
+pub(in crate::backup) fn is_continuous(manifest: &Manifest) -> bool {
+    manifest.contents.is_some()
+        && manifest.files.iter().all(|it| it.name == GENESIS || catalog::is_tagged(&it.name))
+}
+
+/// A backup on its way to a scratch folder.
+pub(in crate::backup) struct Fetch<'a> {
+    pub(in crate::backup) objects: &'a Objects,
+    pub(in crate::backup) scratch: &'a Path,
+}
+
+impl Fetch<'_> {
+    /// Makes the folder `chain` of the scratch folder, and returns the objects that are missing or
+    /// changed. `manifest` becomes the one that was read, with all the files that it leads to.
+    /// Where it or a list is lost, the parcels are found by their names.
+    pub(in crate::backup) fn run(
+        &self,
+        setup: &Setup,
+        mut manifest: Option<&mut Manifest>,
+    ) -> Result<Vec<String>> {
+        let damaged = manifest.as_deref_mut().map(|it| self.download(it)).transpose()?;
+        let damaged = damaged.unwrap_or_default();
+        let named = manifest.iter().flat_map(|it| &it.files).map(|it| it.name.clone());
+        let mut names: BTreeSet<_> = named.collect();
+        if manifest.is_none() || damaged.iter().any(|it| catalog::stem(it) == catalog::BLOCK_LIST) {
+            for name in self.objects.all_in("blocks")? {
+                if !names.contains(&name)
+                    && let Some(bytes) = self.objects.get(&name, u32::MAX.into())?
+                {
+                    fs::write(self.path(&name), bytes).map_err(self.failed())?;
+                    names.insert(name);
+                }
+            }
+        }
+        names.retain(|name| !damaged.contains(name));
+        let chain = self.scratch.join("chain");
+        let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
+        for (name, (file, offset)) in names.iter().filter_map(|it| Some((it, catalog::part(it)?))) {
+            let file =
+                File::options().write(true).create(true).truncate(false).open(chain.join(file));
+            let bytes = self.take(name)?;
+            file.and_then(|file| file.write_all_at(&bytes, offset)).map_err(self.failed())?;
+        }
+        let held: Ranges = names.iter().filter_map(|name| heights(name)).collect();
+        let contents = manifest.and_then(|it| it.contents.as_ref());
+        let state = contents.map(|it| it.checkpoint_height);
+        let unpacked = |flaw| BackupError::Scratch(self.scratch.into(), format!("{flaw}"));
+        let mut unpacker =
+            Unpacker::new(&disk, setup, held, state.unwrap_or_default()).map_err(unpacked)?;
+        for name in names.iter().filter(|name| heights(name).is_some()) {
+            unpacker.add(&self.take(name)?).map_err(unpacked)?;
+        }
+        contents.map_or(Ok(()), |it| unpacker.forget(&it.holes)).map_err(unpacked)?;
+        unpacker.finish().map_err(unpacked)?;
+        Ok(damaged.into_iter().collect())
+    }
+
+    fn path(&self, name: &str) -> std::path::PathBuf {
+        self.scratch.join(name.replace('/', "-"))
+    }
+
+    fn failed(&self) -> impl Fn(std::io::Error) -> BackupError {
+        |error| BackupError::Scratch(self.scratch.into(), error.to_string())
+    }
+
+    fn take(&self, name: &str) -> Result<Vec<u8>> {
+        let path = self.path(name);
+        fs::read(&path).and_then(|it| fs::remove_file(&path).map(|()| it)).map_err(self.failed())
+    }
+
+    fn download(&self, manifest: &mut Manifest) -> Result<BTreeSet<String>> {
+        let mut attempts = 1..ATTEMPTS;
+        loop {
+            // The manifest's own parcels are the first to be replaced.
+            self.download_all(&manifest.files)?;
+            let Catalog { files, .. } = Catalog::read(self.objects, manifest.files.clone())?;
+            let damaged = self.download_all(&files)?;
+            let may_retry = !damaged.is_empty() && attempts.next().is_some();
+            let later = if may_retry { self.objects.manifest()? } else { None };
+            let Some(later) = later.filter(|later| later != manifest) else {
+                manifest.files = files;
+                return Ok(damaged);
+            };
+            *manifest = later;
+        }
+    }
+
+    /// Fetches those of `files` that are not here yet, and returns the ones that are not sound.
+    fn download_all(&self, files: &[FileHash]) -> Result<BTreeSet<String>> {
+        let (queue, damaged) = (Mutex::new(files.iter()), Mutex::new(BTreeSet::new()));
+        // The state's parts sort last, and are the next to be replaced.
+        let next = || queue.lock().next_back();
+        let read = || {
+            while let Some(file) = next() {
+                let path = self.path(&file.name);
+                if !path.try_exists().map_err(self.failed())? {
+                    match self.objects.get_sound(file)? {
+                        Some(bytes) => fs::write(path, bytes).map_err(self.failed())?,
+                        None => _ = damaged.lock().insert(file.name.clone()),
+                    }
+                }
+            }
+            Ok(())
+        };
+        let read = || -> Result<()> { read().inspect_err(|_| *queue.lock() = [].iter()) };
+        std::thread::scope(|scope| {
+            let readers = [(); READERS].map(|()| scope.spawn(read));
+            readers.into_iter().try_for_each(|it| it.join().expect("a reader does not panic"))
+        })?;
+        Ok(damaged.into_inner())
+    }
+}

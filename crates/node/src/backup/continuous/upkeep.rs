@@ -1,0 +1,195 @@
+//! The slow work of a continuous backup, for which no block waits: sending states, and deleting.
+//!
+//! An object is deleted well after it has left the backup, since somebody may be reading an earlier
+//! manifest. Another sender's object counts as a stray only if this one has gone on replacing the
+//! manifest since it saw that object, and so has not lost the place to the other.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use marrowgate_disk::{Disk, MemDisk};
+use marrowgate_process::Priority;
+use marrowgate_store::{CheckpointList, FileHash, Manifest};
+use marrowgate_types::{BlockRef, Hash, Height};
+
+use super::Origin;
+use super::catalog::{self, Catalog, FOLDERS, Names, STATE_LIST, stem};
+use crate::backup::objects::{Objects, hash};
+use crate::backup::{Result, at, snapshot};
+
+/// The state's files only grow, so of their parts only the last ones change.
+const PART_BYTES: u64 = 4 << 20;
+/// How long a replaced parcel stays. A reader takes those that may be joined first.
+const PARCEL_GRACE: Duration = Duration::from_secs(20);
+/// How long anything else stays. A large state takes long to read.
+const GRACE: Duration = Duration::from_secs(900);
+/// A sender that has lost its place ends at its next commit, or at the one after if two have crossed.
+const SETTLING_COMMITS: usize = 8;
+/// The longest that it deletes at a time, and its pause after a failure.
+const TURN: Duration = Duration::from_secs(5);
+
+/// The sender has replaced the manifest.
+pub(super) struct Commit {
+    pub(super) final_height: Height,
+    pub(super) checkpoint_height: Height,
+    /// The objects that have left the backup.
+    pub(super) replaced: Vec<String>,
+}
+
+/// A state that is all in the place, and that the manifest may name.
+pub(super) struct SentState {
+    pub(super) block: BlockRef,
+    pub(super) list: FileHash,
+    /// What only the state before it needs.
+    pub(super) replaced: Vec<String>,
+}
+
+pub(super) struct Upkeep<'a> {
+    origin: &'a Origin,
+    objects: Objects,
+    names: &'a Names,
+    sent: Sender<SentState>,
+    /// The files of the manifest that the sender began with, until what they do not lead to is known.
+    inherited: Option<Vec<FileHash>>,
+    /// The list of the last state that was sent, and its height.
+    list: Option<FileHash>,
+    height: Height,
+    /// The parts of a state that could not all be sent yet, by their stems and hashes.
+    unlisted: BTreeMap<(String, Hash), FileHash>,
+    /// What seem to be strays, and how many more commits will show that they are.
+    strays: (Vec<String>, usize),
+    /// What is to be deleted, each with the time from which it may be, the earliest first.
+    garbage: VecDeque<(Instant, String)>,
+}
+
+impl<'a> Upkeep<'a> {
+    pub(super) fn new(
+        origin: &'a Origin,
+        place: &Path,
+        names: &'a Names,
+        manifest: &Manifest,
+        sent: Sender<SentState>,
+    ) -> Result<Self> {
+        Ok(Self {
+            objects: Objects::open(place)?,
+            inherited: Some(manifest.files.clone()),
+            list: manifest.files.iter().find(|it| stem(&it.name) == STATE_LIST).cloned(),
+            height: manifest.contents.as_ref().map_or(Height::ZERO, |it| it.checkpoint_height),
+            unlisted: BTreeMap::new(),
+            strays: Default::default(),
+            garbage: VecDeque::new(),
+            origin,
+            names,
+            sent,
+        })
+    }
+
+    /// Works until the sender ends.
+    pub(super) fn run(mut self, commits: &Receiver<Commit>) {
+        Priority::Background.assume();
+        while let Ok(first) = commits.recv() {
+            let mut is_state_due = false;
+            for commit in [first].into_iter().chain(commits.try_iter()) {
+                let step = if self.list.is_some() { self.origin.state_blocks } else { 1 };
+                is_state_due = commit.checkpoint_height == self.height
+                    && commit.final_height.0 >= self.height.0.saturating_add(step);
+                self.discard(commit.replaced);
+            }
+            // Commits that have queued up count as one, since they may be older than the listing.
+            self.strays.1 = self.strays.1.saturating_sub(1);
+            if self.strays.1 == 0 {
+                let strays = std::mem::take(&mut self.strays.0);
+                self.discard(strays);
+            }
+            // Deleting goes on where sending fails, since it may make the room for that.
+            let sent = if is_state_due { self.send_state() } else { Ok(()) };
+            let deleted = self.find_strays().and_then(|()| self.delete());
+            if let Err(error) = sent.and(deleted) {
+                tracing::warn!("the backup's state or tidying must be tried again: {error}");
+                std::thread::sleep(TURN);
+            }
+        }
+    }
+
+    fn discard(&mut self, names: Vec<String>) {
+        for name in names {
+            let grace = if catalog::heights(&name).is_some() { PARCEL_GRACE } else { GRACE };
+            let due = Instant::now() + grace;
+            self.garbage.insert(self.garbage.partition_point(|it| it.0 <= due), (due, name));
+        }
+    }
+
+    fn delete(&mut self) -> Result<()> {
+        let began = Instant::now();
+        while let Some((_, name)) =
+            self.garbage.front().filter(|it| it.0 <= began && began.elapsed() < TURN)
+        {
+            self.objects.delete(name)?;
+            self.garbage.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Notes what earlier senders have left outside the backup. Where a list is damaged, nothing
+    /// shows what that is.
+    fn find_strays(&mut self) -> Result<()> {
+        let Some(files) = self.inherited.clone() else { return Ok(()) };
+        let Catalog { files, damaged } = Catalog::read(&self.objects, files)?;
+        let needed: BTreeSet<_> = files.into_iter().map(|it| it.name).collect();
+        let mut strays = Vec::new();
+        for folder in FOLDERS.iter().filter(|_| damaged.is_empty()) {
+            strays.extend(self.objects.all_in(folder)?);
+        }
+        strays
+            .retain(|it| catalog::is_tagged(it) && !needed.contains(it) && !self.names.is_own(it));
+        (self.inherited, self.strays) = (None, (strays, SETTLING_COMMITS));
+        Ok(())
+    }
+
+    /// Sends those parts of the node's last final checkpoint that the place does not have.
+    fn send_state(&mut self) -> Result<()> {
+        let folder = &self.origin.chain_data;
+        let (mut files, _) = snapshot::open_recent(folder)?;
+        files.retain(|name, _| catalog::is_of_state(name));
+        let block = files.get("checkpoints").and_then(|file| self.last_checkpoint(file));
+        let Some(block) = block.filter(|it| it.height > self.height) else { return Ok(()) };
+
+        let earlier = Catalog::read(&self.objects, Vec::from_iter(self.list.clone()))?.files;
+        let mut earlier: BTreeMap<_, _> =
+            earlier.iter().map(|it| ((stem(&it.name).to_owned(), it.hash), it)).collect();
+        let mut parts = Vec::new();
+        for (name, file) in files {
+            let size = file.metadata().map_err(at(folder))?.len();
+            for offset in (0..size.max(1)).step_by(PART_BYTES as usize) {
+                let mut bytes = vec![0; PART_BYTES.min(size - offset) as usize];
+                file.read_exact_at(&mut bytes, offset).map_err(at(&folder.join(&name)))?;
+                let key = (catalog::part_stem(&name, offset), hash(&bytes));
+                if !earlier.contains_key(&key) && !self.unlisted.contains_key(&key) {
+                    let part = self.objects.put(&self.names.tagged(&key.0), &bytes)?;
+                    self.unlisted.insert(key.clone(), part);
+                }
+                parts.extend(earlier.remove(&key).or(self.unlisted.get(&key)).cloned());
+            }
+        }
+        let list = Manifest { genesis: self.origin.genesis.hash(), contents: None, files: parts };
+        let file = self.objects.put(&self.names.tagged(STATE_LIST), &list.to_json())?;
+        let listed: BTreeSet<_> = list.files.iter().map(|it| &it.name).collect();
+        let unused = std::mem::take(&mut self.unlisted).into_values().map(|it| it.name);
+        let unused = unused.filter(|name| !listed.contains(name));
+        let replaced = earlier.into_values().map(|it| it.name.clone()).chain(unused).collect();
+        (self.list, self.height) = (Some(file.clone()), block.height);
+        // A sender that has ended leaves the parts as strays.
+        _ = self.sent.send(SentState { block, list: file, replaced });
+        Ok(())
+    }
+
+    fn last_checkpoint(&self, mut file: &std::fs::File) -> Option<BlockRef> {
+        let (disk, mut bytes) = (MemDisk::new(), Vec::new());
+        std::io::Read::read_to_end(&mut file, &mut bytes).ok()?;
+        disk.replace("checkpoints", &bytes).ok()?;
+        Some(CheckpointList::load(&disk, &self.origin.genesis).ok()??.finals.last()?.block)
+    }
+}
