@@ -6,7 +6,7 @@
 //! A backup may be anyone's. Its blocks and states are proved by hashes and certificates. Its receipts
 //! are proved by a seal or by running their blocks again, and any that are left are marked as unverified.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
@@ -224,9 +224,16 @@ impl Restore {
         };
         for unproved in kept.within(blocks).without(proved).without(&runs).ranges() {
             let (first, last) = unproved.into_inner();
-            let is_near =
-                |it: &Start| self.replays_all || first - height_of(it).0 <= MOST_BLOCKS_TO_REACH;
-            if let Some(start) = self.start_for(Height(first - 1), Height(last)).filter(is_near) {
+            let start_at = |most: u64| {
+                let is_near =
+                    |it: &Start| self.replays_all || most - height_of(it).0 < MOST_BLOCKS_TO_REACH;
+                self.start_for(Height(most), Height(last)).filter(is_near)
+            };
+            // Where no state comes before these blocks, the first one among them proves the rest.
+            let saved = self.merged.sources.iter().flat_map(|it| &it.checkpoints);
+            let among = saved.map(|it| it.block.height.0).filter(|it| (first..last).contains(it));
+            let heights: BTreeSet<_> = among.chain([first - 1]).collect();
+            if let Some(start) = heights.into_iter().find_map(start_at) {
                 runs.insert(height_of(&start).0 + 1..=last);
                 starts.entry(height_of(&start)).or_insert(start);
             }

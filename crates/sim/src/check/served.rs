@@ -10,7 +10,7 @@ use marrowgate_disk::DiskError;
 use marrowgate_ledger::{Fault, State};
 use marrowgate_replica::{Halt, LogError, LoggedBlock, Replica, Update, View};
 use marrowgate_state::StateError;
-use marrowgate_types::{BlockHash, Height, Transaction, TxId};
+use marrowgate_types::{BlockHash, Height, Ranges, Transaction, TxId};
 
 use super::{Audit, Checked, demand, violation};
 use crate::Seen;
@@ -32,6 +32,8 @@ pub(super) struct Served {
     /// Whether it has voted with its present disk.
     pub(super) has_voted: bool,
     damaged: bool,
+    /// The blocks whose receipts a restore of it has reported as unverified.
+    unverified: Ranges,
     has_lost_disk: bool,
     /// Whether it has been damaged since it last started.
     damage_unmet: bool,
@@ -166,6 +168,11 @@ impl Audit {
         self.lost_disk(at);
     }
 
+    /// Notes the blocks whose receipts a restore has told a node's operator that it could not prove.
+    pub(crate) fn restored_unverified(&mut self, at: usize, heights: &Ranges) {
+        self.nodes[at].unverified.extend(heights.ranges());
+    }
+
     pub(crate) fn is_damaged(&self, at: usize) -> bool {
         self.nodes[at].damaged
     }
@@ -259,6 +266,10 @@ impl Audit {
             let right = match &found {
                 Ok(None) => !log.heights().contains(&height),
                 Ok(found) => *found == self.chain.final_at(height),
+                Err(LogError::Unverified(_)) if self.nodes[at].unverified.contains(height.0) => {
+                    let is_true = |block| self.served_old(at, &block).is_ok();
+                    log.any_block(height).map_or(damaged, |block| block.is_some_and(is_true))
+                }
                 Err(_) => damaged,
             };
             demand!(

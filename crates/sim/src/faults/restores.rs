@@ -59,7 +59,8 @@ impl Run {
             let choices = Choices { is_partial: true, replays_all: false };
             Restore::plan(&(Arc::new(disk.clone()) as _), &setup, backups, choices)?.run()
         };
-        restore().expect("a partial restore takes what it can");
+        let restored = restore().expect("a partial restore takes what it can");
+        self.cluster.audit.restored_unverified(at, &restored.unverified);
         self.cluster.replace_disk(at, disk);
         self.count(Seen::OfflineRestore);
     }

@@ -6,6 +6,7 @@ use marrowgate_archive::backup::{self, Choices, Flaw, Remote, Restore, Restored,
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_replica::{Lookup, Seal};
 use marrowgate_sim::Cluster;
+use marrowgate_store::CheckpointList;
 use marrowgate_types::{Amount, Height, Ranges};
 
 use crate::ALICE;
@@ -316,6 +317,8 @@ fn receipts_that_cannot_be_computed_again_are_restored_and_shared_with_their_mar
     lose_producers(&mut net);
     let restored = restore(&net, 0, &[&backup], PARTIAL).unwrap();
     assert!(restored.lacking == Ranges::from(1..=8) && restored.unverified.covers(9..=40));
+    let saved = CheckpointList::load(&backup, &net.nodes[0].config.genesis).unwrap().unwrap();
+    assert_eq!(restored.unverified.last(), Some(saved.finals[0].block.height.0));
     (0..FOLLOWER).for_each(|at| net.start(at));
     net.until("they are shared", 120_000, |net| net.view(3).history.shared.covers(9..=40));
     assert!([0, 3].iter().all(|&at| (9..=40).all(|it| is_unverified(&mut net, at, it))));
