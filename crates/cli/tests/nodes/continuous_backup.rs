@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use marrowgate_client::Wait;
 use marrowgate_node::{Home, genesis_params};
-use marrowgate_testkit::devnet::Plan;
+use marrowgate_testkit::devnet::{Node, Plan};
 use marrowgate_types::Height;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -37,6 +37,13 @@ fn pass_blocks(network: &Network, blocks: u64) {
     until("later blocks", || (network.heights(0).1.0 >= last).then_some(()));
 }
 
+fn send_backup(node: &Node, place: &str) {
+    let mut settings = Home::new(node.home()).settings().unwrap();
+    (settings.backup.to, settings.backup.state_blocks) = (Some(place.into()), 16);
+    fs::write(node.home().join("settings.toml"), toml::to_string(&settings).unwrap()).unwrap();
+    node.restart().unwrap();
+}
+
 impl BackedUp {
     fn begin(
         network: Network,
@@ -45,11 +52,8 @@ impl BackedUp {
     ) -> Self {
         let index = network.devnet.nodes().len() - 1;
         let node = network.devnet.node(index);
-        let mut settings = Home::new(node.home()).settings().unwrap();
-        (settings.backup.to, settings.backup.state_blocks) = (Some(place.into()), 16);
-        fs::write(node.home().join("settings.toml"), toml::to_string(&settings).unwrap()).unwrap();
         node.set_environment(environment.clone());
-        node.restart().unwrap();
+        send_backup(node, place);
         Self { network, node: index, place: place.trim_start_matches("../"), environment }
     }
 
@@ -145,8 +149,8 @@ fn a_backup_is_sound_whenever_its_node_is_killed_and_has_all_that_the_metric_sai
         chain.network.pay_through(0, Wait::FINAL);
         let saved = chain.catch_up();
         let (node, folder) = (chain.network.devnet.node(0), chain.folder());
-        // It dies as soon as it has begun an object of this kind, which is before the manifest names that.
-        let kind = folder.join(["blocks/000000", "state", "lists"][round % 3]);
+        // It dies as soon as it has begun an object of this kind.
+        let kind = folder.join(["blocks/000000", "state", "lists", "manifests"][round % 4]);
         let before = until("the folder", || kind.try_exists().unwrap().then(|| files_in(&kind)));
         let began = std::time::Instant::now();
         while files_in(&kind) == before {
@@ -180,7 +184,7 @@ fn damage_is_named_and_a_partial_restore_takes_what_is_left() {
     assert_eq!(chain.json("restore --home node0")["final_height"], saved);
     wipe();
 
-    fs::remove_file(folder.join("manifest.json")).unwrap();
+    fs::remove_dir_all(folder.join("manifests")).unwrap();
     chain.assert_refused("restore --home node0", "manifest is missing");
     assert!(chain.json("restore --partial --home node0")["final_height"].as_u64() >= Some(saved));
 }
@@ -207,6 +211,37 @@ fn a_node_leaves_alone_a_place_with_another_branch_or_other_files() {
     let chain = BackedUp::begin(chain.network, "../papers", Vec::new());
     chain.until_logged("is not an empty folder");
     assert_eq!(files_in(&papers).len(), 1);
+}
+
+#[test]
+fn two_nodes_with_one_place_say_so_and_leave_it_sound() {
+    let chain = BackedUp::begin(launch(1, 1), "../backup", Vec::new());
+    chain.catch_up();
+    let nodes = chain.network.devnet.nodes();
+    send_backup(&nodes[0], "../backup");
+    let complaints = || nodes.iter().map(|it| it.log().matches("another node is writing").count());
+    until("several clashes", || (complaints().sum::<usize>() >= 2).then_some(()));
+    pass_blocks(&chain.network, 50);
+    let last = chain.network.heights(0).1.0;
+    until("the backup", || (chain.verified_height() >= last).then_some(()));
+}
+
+#[test]
+fn a_backup_waits_at_blocks_that_are_gone_until_they_are_given_up() {
+    let network = launch(1, 0);
+    pass_blocks(&network, 100);
+    let node = network.devnet.node(0);
+    until("a short log", || node.status().filter(|it| it.first_height > Height(64)));
+    node.kill().unwrap();
+    fs::remove_file(node.home().join("data/chain/whole-000000000")).unwrap();
+    let chain = BackedUp::begin(network, "../backup", Vec::new());
+    until("the lag", || (chain.metric("lag_seconds") > 2.0).then_some(()));
+    chain.assert_refused("backup verify", "can restore no block yet");
+    crate::support::json(chain.network.dir.path(), "history forget --home node0 --from 1 --to 64");
+    chain.catch_up();
+    chain.lose_every_disk();
+    assert_eq!(chain.json("backup verify")["first_height"], 65);
+    chain.json("restore --home node0");
 }
 
 #[test]

@@ -62,6 +62,12 @@ pub enum BackupError {
         "{0} can restore no block yet: wait until `marrowgate_backup_height` is above 0 on its node"
     )]
     NotBegun(PathBuf),
+    #[error("{0} has later blocks than this node")]
+    Ahead(PathBuf),
+    #[error(
+        "no peer has given block {0} yet. If it is gone for good, say so with `marrowgate history forget`"
+    )]
+    Awaited(Height),
     #[error(transparent)]
     Log(#[from] LogError),
     #[error("the files in {0} change faster than they can be opened: try again")]

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt};
-use marrowgate_store::{FileHash, Manifest};
+use futures_util::TryStreamExt;
+use marrowgate_store::FileHash;
 use marrowgate_types::Hash;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -21,7 +21,6 @@ use super::{BackupError, Result, at};
 /// A request may take this long, and a second more for each [`SLOWEST_BYTES_A_SECOND`] that it moves.
 const PATIENCE: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_A_SECOND: u64 = 128 << 10;
-const LISTING_PATIENCE: Duration = Duration::from_secs(3_600);
 
 /// Whether a place is named by a URL, and so is no folder.
 pub(super) fn is_url(place: &Path) -> bool {
@@ -134,12 +133,6 @@ impl Objects {
         Ok(self.get(&file.name, file.bytes)?.filter(|bytes| hash(bytes) == file.hash))
     }
 
-    pub(super) fn manifest(&self) -> Result<Option<Manifest>> {
-        let bytes = self.get(Manifest::NAME, 0)?;
-        let manifest = bytes.map(|bytes| Manifest::from_json(&bytes)).transpose();
-        manifest.map_err(|why| BackupError::Manifest(self.place.clone(), why))
-    }
-
     pub(super) fn delete(&self, name: &str) -> Result<()> {
         self.within(PATIENCE, async {
             match self.store.delete(&name.into()).await {
@@ -158,13 +151,12 @@ impl Objects {
 
     /// The names of all objects in `folder`, at any depth.
     pub(super) fn all_in(&self, folder: &str) -> Result<Vec<String>> {
-        self.within(LISTING_PATIENCE, async {
-            self.store
-                .list(Some(&folder.into()))
-                .map(|it| Ok(String::from(it?.location)))
-                .try_collect()
-                .await
-        })
+        let _inside = self.runtime.enter();
+        let (mut listing, mut names) = (self.store.list(Some(&folder.into())), Vec::new());
+        while let Some(object) = self.within(PATIENCE, listing.try_next())? {
+            names.push(object.location.into());
+        }
+        Ok(names)
     }
 }
 

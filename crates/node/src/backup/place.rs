@@ -14,7 +14,8 @@ use marrowgate_store::{BadManifest, Contents, FileHash, Manifest, StoreError};
 use marrowgate_types::{Genesis, Hash};
 use tempfile::TempDir;
 
-use super::continuous::fetch::{Fetch, is_continuous};
+use super::continuous::catalog::{self, MANIFESTS};
+use super::continuous::fetch::Fetch;
 use super::objects::{Objects, is_url};
 use super::{BackupError, Result, UNFINISHED_MARK, at, snapshot};
 use crate::{DISK_FORMAT, HomeError, read_genesis, write_genesis};
@@ -116,7 +117,7 @@ impl Place {
     pub(super) fn open(path: &Path, scratch: &Path) -> Result<Self> {
         let has = |name| Ok(is_folder(path)? && is_folder(&path.join(name))?);
         let has = |name| has(name).map_err(at(path));
-        if !is_url(path) && (has("chain")? || !has("blocks")?) {
+        if !is_url(path) && (has("chain")? || !has("blocks")? && !has(MANIFESTS)?) {
             return Self::open_copy(path);
         }
         let objects = Objects::open(path)?;
@@ -164,17 +165,17 @@ impl Place {
     pub(super) fn manifest(&self) -> Result<Option<Manifest>> {
         if let Some((objects, _)) = &self.continuous {
             let path = self.path.clone();
-            let has_begun = |it: &Contents| it.certificate.is_some();
-            return match objects.manifest()? {
-                Some(found) if !is_continuous(&found) => Err(BackupError::Unusable(
-                    path,
-                    "it is not a continuous backup, so copy it to a folder and name that".into(),
-                )),
+            let has_begun = |it: &Contents| catalog::restorable(it).0 > 0;
+            return match catalog::latest(objects)?.map(|(_, manifest)| manifest) {
                 Some(found) if found.contents.as_ref().is_some_and(has_begun) => Ok(Some(found)),
                 Some(_) => Err(BackupError::NotBegun(path)),
                 None if objects.top()?.contains(&"blocks".into()) => {
                     Err(BackupError::Manifest(path, BadManifest::Missing))
                 }
+                None if objects.top()?.contains(&"chain".into()) => Err(BackupError::Unusable(
+                    path,
+                    "it is not a continuous backup, so copy it to a folder and name that".into(),
+                )),
                 None => Err(BackupError::NoBackup(path)),
             };
         }

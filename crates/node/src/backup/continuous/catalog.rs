@@ -6,21 +6,23 @@
 //! | `state/FILE_OFFSET_TAG` | a part of one of the state's files |
 //! | `lists/blocks_TAG` | a manifest of older parcels, and of the list before it |
 //! | `lists/state_TAG` | a manifest of a state's parts |
-//! | `manifest.json` | the manifest of `genesis.json`, the latest list of each kind, and the later parcels |
+//! | `manifests/NUMBER_TAG` | a manifest of `genesis.json`, the latest list of each kind, and the later parcels |
 //!
-//! Only `manifest.json` is ever replaced, and the lists keep it small. It is put after all that it
-//! leads to, so a crash at any point leaves a sound backup. No tag is used twice, so an object that
-//! has dropped out of the backup never returns to it, and can be deleted at leisure.
+//! The backup is what the manifest with the highest number leads to. That is put after all of it, so
+//! a crash at any point leaves a sound backup. No name is used twice. So a request that timed out and
+//! arrives late overwrites nothing, and an object that has left the backup can be deleted at leisure.
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use marrowgate_store::{FileHash, Manifest};
+use marrowgate_store::{Contents, FileHash, Manifest};
+use marrowgate_types::Height;
 
-use crate::backup::Result;
 use crate::backup::objects::Objects;
+use crate::backup::{BackupError, Result};
 
-pub(super) const FOLDERS: [&str; 3] = ["blocks", "state", "lists"];
+pub(super) const FOLDERS: [&str; 4] = ["blocks", "state", "lists", MANIFESTS];
+pub(in crate::backup) const MANIFESTS: &str = "manifests";
 pub(super) const BLOCK_LIST: &str = "lists/blocks";
 pub(super) const STATE_LIST: &str = "lists/state";
 const BLOCKS_IN_A_FOLDER: u64 = 50_000;
@@ -84,7 +86,36 @@ fn is_list(name: &str) -> bool {
 
 /// Whether some sender has made this name.
 pub(super) fn is_tagged(name: &str) -> bool {
-    is_list(name) || heights(name).is_some() || part(name).is_some()
+    is_list(name) || number(name).is_some() || heights(name).is_some() || part(name).is_some()
+}
+
+pub(super) fn manifest_stem(number: u64) -> String {
+    format!("{MANIFESTS}/{number:012}")
+}
+
+/// The number of the manifest of this name.
+pub(super) fn number(name: &str) -> Option<u64> {
+    let digits = stem(name).strip_prefix(MANIFESTS)?.strip_prefix('/')?;
+    digits.parse().ok().filter(|_| digits.len() == 12)
+}
+
+/// The name of the latest manifest.
+pub(super) fn latest_name(objects: &Objects) -> Result<Option<String>> {
+    Ok(objects.all_in(MANIFESTS)?.into_iter().filter(|it| number(it).is_some()).max())
+}
+
+/// The latest manifest, with its name.
+pub(in crate::backup) fn latest(objects: &Objects) -> Result<Option<(String, Manifest)>> {
+    let Some(name) = latest_name(objects)? else { return Ok(None) };
+    let manifest = Manifest::from_json(&objects.get(&name, 0)?.unwrap_or_default());
+    let manifest = manifest.map_err(|why| BackupError::Manifest(objects.place.clone(), why))?;
+    Ok(Some((name, manifest)))
+}
+
+/// The last block that a backup with these `contents` can restore. No state leads across a hole.
+pub(in crate::backup) fn restorable(contents: &Contents) -> Height {
+    let has_state = contents.holes.last() <= Some(contents.checkpoint_height.0);
+    if has_state { contents.final_height } else { Height::ZERO }
 }
 
 /// All that some files lead to.

@@ -15,19 +15,12 @@ use parking_lot::Mutex;
 
 use super::catalog::{self, Catalog, heights};
 use crate::backup::objects::Objects;
-use crate::backup::place::GENESIS;
 use crate::backup::{BackupError, Result, at};
 
 /// How many objects are asked for at once.
 const READERS: usize = 8;
 /// How often a reader turns to a later manifest, because objects have been deleted under it.
 const ATTEMPTS: usize = 5;
-
-/// Whether `manifest` is that of a continuous backup.
-pub(in crate::backup) fn is_continuous(manifest: &Manifest) -> bool {
-    manifest.contents.is_some()
-        && manifest.files.iter().all(|it| it.name == GENESIS || catalog::is_tagged(&it.name))
-}
 
 /// A backup on its way to a scratch folder.
 pub(in crate::backup) struct Fetch<'a> {
@@ -102,7 +95,8 @@ impl Fetch<'_> {
             let Catalog { files, .. } = Catalog::read(self.objects, manifest.files.clone())?;
             let damaged = self.download_all(&files)?;
             let may_retry = !damaged.is_empty() && attempts.next().is_some();
-            let later = if may_retry { self.objects.manifest()? } else { None };
+            let later =
+                if may_retry { catalog::latest(self.objects)?.map(|it| it.1) } else { None };
             let Some(later) = later.filter(|later| later != manifest) else {
                 manifest.files = files;
                 return Ok(damaged);

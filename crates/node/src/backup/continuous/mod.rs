@@ -6,15 +6,17 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `catalog` | the objects' names, and which objects make up the backup |
-//! | `sender` | sends blocks, and replaces the manifest |
+//! | `sender` | sends blocks, and then a manifest |
 //! | `upkeep` | sends states, and deletes what has been replaced |
 //! | `fetch` | turns the backup into files that can be verified and restored |
 
-mod catalog;
+pub(super) mod catalog;
 pub(super) mod fetch;
 mod sender;
 mod upkeep;
 
+use std::collections::HashMap;
+use std::mem::{self, Discriminant};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,7 +40,8 @@ use super::{BackupError, Result, at, place};
 use crate::Home;
 
 const RETRY: Duration = Duration::from_secs(1);
-/// A node that finds another writing to its place leaves it alone for this long.
+/// A node that finds another writing to its place leaves it alone for twice as long each time, up
+/// to this. The first time it may just have been the last request of its own earlier process.
 const STAND_BACK: Duration = Duration::from_secs(600);
 /// A trouble that lasts is logged this often.
 const REMINDER: Duration = Duration::from_secs(60);
@@ -67,16 +70,21 @@ pub(crate) struct Origin {
 
 /// Backs up `origin` to `place` for as long as the process lives.
 pub(crate) fn start(origin: Origin, place: PathBuf, registry: &mut Registry) -> io::Result<()> {
-    let standing = Standing { height: Height::ZERO, current_at: Instant::now(), warned_at: None };
+    let standing =
+        Standing { height: Height::ZERO, current_at: Instant::now(), warned_at: HashMap::new() };
     let progress = Progress(Arc::new(Mutex::new(standing)));
     registry.register_collector(Box::new(progress.clone()));
     let work = move || {
         Priority::Background.assume();
+        let mut stand_back = RETRY;
         loop {
             let Err(error) = open(&place).and_then(|it| Sender::run(&origin, &it, &progress));
             progress.warn(&error);
-            let is_shared = matches!(error, BackupError::OtherWriter(_));
-            thread::sleep(if is_shared { STAND_BACK } else { RETRY });
+            if matches!(error, BackupError::OtherWriter(_)) {
+                thread::sleep(stand_back);
+                stand_back = STAND_BACK.min(2 * stand_back);
+            }
+            thread::sleep(RETRY);
         }
     };
     thread::Builder::new().name("backup".into()).spawn(work).map(drop)
@@ -94,12 +102,13 @@ fn open(place: &Path) -> Result<Objects> {
 #[derive(Debug, Clone)]
 struct Progress(Arc<Mutex<Standing>>);
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 struct Standing {
     height: Height,
     /// The backup has every block that was final on this node at this moment.
     current_at: Instant,
-    warned_at: Option<Instant>,
+    /// When each kind of trouble was last logged, since then.
+    warned_at: HashMap<Discriminant<BackupError>, Instant>,
 }
 
 impl Progress {
@@ -109,14 +118,15 @@ impl Progress {
 
     fn was_current(&self, at: Instant) {
         self.0.lock().current_at = at;
-        if self.0.lock().warned_at.take().is_some() {
+        if !mem::take(&mut self.0.lock().warned_at).is_empty() {
             tracing::info!("the backup has caught up");
         }
     }
 
-    fn warn(&self, cause: &dyn fmt::Display) {
-        if self.0.lock().warned_at.is_none_or(|at| at.elapsed() >= REMINDER) {
-            self.0.lock().warned_at = Some(Instant::now());
+    fn warn(&self, cause: &BackupError) {
+        let kind = mem::discriminant(cause);
+        if self.0.lock().warned_at.get(&kind).is_none_or(|at| at.elapsed() >= REMINDER) {
+            self.0.lock().warned_at.insert(kind, Instant::now());
             tracing::warn!("the backup is falling behind, and will be tried again: {cause}");
         }
     }

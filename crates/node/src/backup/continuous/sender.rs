@@ -1,4 +1,4 @@
-//! Sending final blocks, in order, and replacing the manifest after them.
+//! Sending final blocks, in order, and a manifest after them.
 //!
 //! A block is sent only if it is the child of the one before, so a backup is of one branch. Small
 //! parcels are joined, so that a quiet chain makes few objects. A request that fails is repeated
@@ -17,7 +17,6 @@ use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
 use marrowgate_types::{BlockHash, Hash, Height, Ranges, encode};
 
 use super::catalog::{self, BLOCK_LIST, Names, STATE_LIST, heights, stem};
-use super::fetch::is_continuous;
 use super::upkeep::{Commit, SentState, Upkeep};
 use super::{Origin, Progress, RETRY};
 use crate::backup::objects::Objects;
@@ -44,7 +43,8 @@ pub(super) struct Sender<'a> {
     objects: &'a Objects,
     progress: &'a Progress,
     names: &'a Names,
-    /// The manifest that the place has.
+    /// The latest manifest in the place, and its name.
+    committed_name: String,
     committed: Manifest,
     /// What the next manifest will have.
     files: Vec<FileHash>,
@@ -60,16 +60,18 @@ pub(super) struct Sender<'a> {
     unsealed: VecDeque<Height>,
 }
 
-/// The manifest of `objects`, which is first made if the place is empty.
-fn adopt(origin: &Origin, objects: &Objects) -> Result<Manifest> {
+/// The latest manifest of `objects` with its name. If the place is empty, it makes the first.
+fn adopt(origin: &Origin, objects: &Objects, names: &Names) -> Result<(String, Manifest)> {
     let (place, genesis) = (objects.place.clone(), origin.genesis.hash());
-    match objects.manifest()? {
-        Some(found) if found.genesis != genesis => return Err(BackupError::OtherChain(place)),
-        Some(found) if is_continuous(&found) => return Ok(found),
-        _ => {}
+    match catalog::latest(objects)? {
+        Some((_, found)) if found.genesis != genesis => return Err(BackupError::OtherChain(place)),
+        Some(found) => return Ok(found),
+        None => {}
     }
+    let is_foreign =
+        |name: &String| !["", GENESIS, catalog::MANIFESTS].contains(&&**name) && !is_clutter(name);
     let json = serde_json::to_vec_pretty(&*origin.genesis).expect("a genesis is JSON");
-    if objects.top()?.iter().any(|name| name != GENESIS && !name.is_empty() && !is_clutter(name))
+    if objects.top()?.iter().any(is_foreign)
         || objects.get(GENESIS, json.len() as u64)?.is_some_and(|found| found != json)
     {
         return Err(BackupError::Occupied(place));
@@ -85,7 +87,8 @@ fn adopt(origin: &Origin, objects: &Objects) -> Result<Manifest> {
     };
     let files = vec![objects.put(GENESIS, &json)?];
     let manifest = Manifest { genesis, contents: Some(contents), files };
-    objects.put(Manifest::NAME, &manifest.to_json()).map(|_| manifest)
+    let name = names.tagged(&catalog::manifest_stem(0));
+    objects.put(&name, &manifest.to_json()).map(|_| (name, manifest))
 }
 
 /// The last block that has been sent.
@@ -106,10 +109,14 @@ impl Sender<'_> {
         objects: &Objects,
         progress: &Progress,
     ) -> Result<Infallible> {
-        let (committed, names) = (adopt(origin, objects)?, &Names::new());
+        let names = &Names::new();
+        let (committed_name, committed) = adopt(origin, objects, names)?;
         let (last, hash) = last_block(objects, &committed)?;
-        let contents = committed.contents.clone().expect("a continuous backup has contents");
-        progress.reached(contents.final_height);
+        let contents = committed
+            .contents
+            .clone()
+            .ok_or(BackupError::Manifest(objects.place.clone(), BadManifest::Damaged))?;
+        progress.reached(catalog::restorable(&contents));
         let ((commits, heard), (sent, states)) = (mpsc::channel(), mpsc::channel());
         let upkeep = Upkeep::new(origin, &objects.place, names, &committed, sent)?;
         let sender = Sender {
@@ -128,6 +135,7 @@ impl Sender<'_> {
             objects,
             progress,
             names,
+            committed_name,
             committed,
             contents,
         };
@@ -159,11 +167,11 @@ impl Sender<'_> {
                 _ = commits.send(self.commit()?);
             }
             let is_current =
-                self.parent == Some(tip.hash) && self.contents.final_height == tip.height;
+                self.parent == Some(tip.hash) && catalog::restorable(&self.contents) == tip.height;
             if is_current {
                 self.progress.was_current(began);
             } else if self.next > tip.height.next() {
-                self.progress.warn(&"it has later blocks than this node");
+                self.progress.warn(&BackupError::Ahead(self.objects.place.clone()));
             }
             if self.next > tip.height {
                 sleep(if has_news { PACE.saturating_sub(began.elapsed()) } else { POLL });
@@ -219,10 +227,7 @@ impl Sender<'_> {
                 Lookup::Elsewhere(needs) => (self.origin.recall)(needs),
             }
             if began.elapsed() > BLOCK_PATIENCE {
-                self.progress.warn(&format!(
-                    "no peer has given block {height} yet. If it is gone for good, say so with \
-                     `marrowgate history forget`"
-                ));
+                self.progress.warn(&BackupError::Awaited(height));
                 return Ok(None);
             }
             sleep(POLL);
@@ -300,33 +305,25 @@ impl Sender<'_> {
         self.contents.checkpoint_root = block.state_root;
     }
 
-    /// Replaces the manifest, unless another sender has done so.
+    /// Puts the next manifest, unless another sender has put one.
     fn commit(&mut self) -> Result<Commit> {
         let (contents, files) = (Some(self.contents.clone()), self.files.clone());
         let manifest = Manifest { genesis: self.committed.genesis, contents, files };
-        let place = || self.objects.place.clone();
-        // A request that seemed to fail may have arrived all the same.
-        let is_own = |found: &Manifest| *found == self.committed || *found == manifest;
-        self.insist(|| match self.objects.manifest()? {
-            Some(found) if is_own(&found) || self.is_late(&found) => {
-                self.objects.put(Manifest::NAME, &manifest.to_json())
-            }
-            Some(_) => Err(BackupError::OtherWriter(place())),
-            None => Err(BackupError::Manifest(place(), BadManifest::Missing)),
-        })?;
+        let place = self.objects.place.clone();
+        match self.insist(|| catalog::latest_name(self.objects))? {
+            Some(latest) if latest == self.committed_name => {}
+            Some(_) => return Err(BackupError::OtherWriter(place)),
+            None => return Err(BackupError::Manifest(place, BadManifest::Missing)),
+        }
+        let number = catalog::number(&self.committed_name).expect("it is a manifest") + 1;
+        self.committed_name = self.put(&catalog::manifest_stem(number), &manifest.to_json())?.name;
         self.committed = manifest;
-        self.progress.reached(self.contents.final_height);
+        self.progress.reached(catalog::restorable(&self.contents));
         Ok(Commit {
             final_height: self.contents.final_height,
             checkpoint_height: self.contents.checkpoint_height,
+            is_restorable: catalog::restorable(&self.contents) > Height::ZERO,
             replaced: std::mem::take(&mut self.replaced),
         })
-    }
-
-    /// Whether `found` is an earlier manifest of this sender's, which has overtaken a later one.
-    fn is_late(&self, found: &Manifest) -> bool {
-        let is_earlier = |it: &Contents| it.final_height < self.contents.final_height;
-        found.contents.as_ref().is_some_and(is_earlier)
-            && found.files.last().is_some_and(|it| self.names.is_own(&it.name))
     }
 }

@@ -1,8 +1,8 @@
 //! The slow work of a continuous backup, for which no block waits: sending states, and deleting.
 //!
 //! An object is deleted well after it has left the backup, since somebody may be reading an earlier
-//! manifest. Another sender's object counts as a stray only if this one has gone on replacing the
-//! manifest since it saw that object, and so has not lost the place to the other.
+//! manifest. Another sender's object counts as a stray only if this one has gone on putting
+//! manifests since it saw that object, and so has not lost the place to the other.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::fs::FileExt;
@@ -22,7 +22,7 @@ use crate::backup::{Result, at, snapshot};
 
 /// The state's files only grow, so of their parts only the last ones change.
 const PART_BYTES: u64 = 4 << 20;
-/// How long a replaced parcel stays. A reader takes those that may be joined first.
+/// How long a replaced parcel or manifest stays. A reader takes those first.
 const PARCEL_GRACE: Duration = Duration::from_secs(20);
 /// How long anything else stays. A large state takes long to read.
 const GRACE: Duration = Duration::from_secs(900);
@@ -31,10 +31,11 @@ const SETTLING_COMMITS: usize = 8;
 /// The longest that it deletes at a time, and its pause after a failure.
 const TURN: Duration = Duration::from_secs(5);
 
-/// The sender has replaced the manifest.
+/// The sender has put a manifest.
 pub(super) struct Commit {
     pub(super) final_height: Height,
     pub(super) checkpoint_height: Height,
+    pub(super) is_restorable: bool,
     /// The objects that have left the backup.
     pub(super) replaced: Vec<String>,
 }
@@ -93,7 +94,11 @@ impl<'a> Upkeep<'a> {
         while let Ok(first) = commits.recv() {
             let mut is_state_due = false;
             for commit in [first].into_iter().chain(commits.try_iter()) {
-                let step = if self.list.is_some() { self.origin.state_blocks } else { 1 };
+                let step = if self.list.is_some() && commit.is_restorable {
+                    self.origin.state_blocks
+                } else {
+                    1
+                };
                 is_state_due = commit.checkpoint_height == self.height
                     && commit.final_height.0 >= self.height.0.saturating_add(step);
                 self.discard(commit.replaced);
@@ -116,7 +121,11 @@ impl<'a> Upkeep<'a> {
 
     fn discard(&mut self, names: Vec<String>) {
         for name in names {
-            let grace = if catalog::heights(&name).is_some() { PARCEL_GRACE } else { GRACE };
+            let grace = if catalog::heights(&name).is_some() || catalog::number(&name).is_some() {
+                PARCEL_GRACE
+            } else {
+                GRACE
+            };
             let due = Instant::now() + grace;
             self.garbage.insert(self.garbage.partition_point(|it| it.0 <= due), (due, name));
         }
