@@ -199,11 +199,11 @@ fn a_node_leaves_alone_a_place_with_another_branch_or_other_files() {
     chain.catch_up();
     let node = chain.network.devnet.node(0);
     node.kill().unwrap();
-    let manifest = fs::read(chain.folder().join("manifest.json")).unwrap();
+    let manifests = files_in(&chain.folder().join("manifests"));
     node.roll_back().unwrap();
     node.start_trusting_disk().unwrap();
     chain.until_logged("holds another branch");
-    assert_eq!(fs::read(chain.folder().join("manifest.json")).unwrap(), manifest);
+    assert_eq!(files_in(&chain.folder().join("manifests")), manifests);
     until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
 
     let papers = chain.network.dir.path().join("papers");

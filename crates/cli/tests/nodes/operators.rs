@@ -202,7 +202,7 @@ fn any_producer_names_the_one_that_is_starved_of_its_processor() {
 
 #[test]
 fn a_producer_has_every_metric_that_the_alerts_and_the_dashboard_read() {
-    let mut network = Network::launch(2, 0, |_| ());
+    let mut network = Network::launch(2, 0, |plan| plan.settings.backup.to = Some("backup".into()));
     network.pay_through(0, Wait::FINAL);
     let read = [
         include_str!("../../../../deploy/alerts.yml"),
