@@ -291,7 +291,8 @@ fn a_real_bucket_that_is_full_stays_sound_and_catches_up_once_it_has_room() {
         let payments = chain.network.payments(2_000);
         block_on(chain.network.client.send_all(&payments, Wait::FINAL, |_| ())).unwrap();
         bucket.set_quota(1);
-        chain.network.devnet.node(0).log().contains("the backup is falling behind").then_some(())
+        let log = chain.network.devnet.node(0).log();
+        log.contains("Error performing PUT").then_some(())
     });
     until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
     chain.network.pay_through(0, Wait::FINAL);

@@ -1,0 +1,44 @@
+# A continuous backup
+
+## The problem
+
+A backup was a whole copy, made by a command into an empty folder. Losing every disk lost every block since the last one. The target was to lack at most 5 s
+of final blocks, with a folder or an S3 bucket, and never to hold up the chain.
+
+## Options
+
+Only the last was built. The others were only reasoned.
+
+| Option | Why not |
+| --- | --- |
+| Mirror the node's files as they grow | Most nodes delete old blocks and keep only a piece. The log also has abandoned branches, and its file numbers begin again after a wipe, so a restored node could not carry on its backup. |
+| Send the log's end, and then each segment's whole | Every byte is sent twice, and a quiet chain makes two objects for every 64 blocks. |
+| A second process that reads the API | It is one more service with its own metrics, and the API does not give the state. |
+| Threads of the node send final blocks in their packed form, and mirror only the state's files | Chosen. The blocks do not depend on the node. The cost is that reading needs scratch room, since it unpacks them into a node's usual files. In return `verify` and `restore` are the code that they were. |
+
+A parcel of 256 KiB or more is sent once. Smaller ones are joined 32 at a time, and so are sent again until they reach that size. Older parcels move from the manifest to a chain of lists,
+since the manifest is written every second. The state is sent in parts of 4 MiB by another thread, and a part whose hash is already there is skipped.
+Seals are sent too, because without them a restore would run the whole chain to prove its receipts.
+
+Credentials come only from the environment. Without them `object_store` would ask a cloud's metadata address, so the node refuses first. The endpoint must be
+given as well, so that a forgotten variable cannot send one provider's key id to another. That rules out a machine's role.
+
+## What failed
+
+**One `manifest.json`, replaced each time.** In the first test against SeaweedFS, the first request timed out after 10 s while the server was starting. The node tried again and caught
+up. Then the manifest was the first, empty one again, evidently since the server had carried out the old request after all, and the backup could restore nothing. I had guessed that the sender
+could just notice such a thing and write again, but it may be dead by then. Now no name is used twice: manifests are numbered, and readers take the highest. That costs one listing for each
+manifest, which also shows whether another node is writing. Conditional writes were not used, since `object_store` cannot make a conditional replacement in a folder.
+
+**One limit on all warnings** hid "another branch" for a minute behind "later blocks than this node". Each kind now has its own.
+
+## Measured
+
+`experiments/continuous-backup/lose-every-disk` kills four producers at once, at 2 s blocks, 2,000 transactions a second and in a payout to 400,000 members. One of them backs up to SeaweedFS on
+loopback, with its state every 8 blocks. All files were in memory, the build was the dev profile, and the machine was busy.
+
+| Killed after about | Last final block on any node | In the backup | Greatest `backup_lag_seconds` in the second half | `verify` | `restore` |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 30 s | 42 | 42 | 1.0 | 1.6 s | 8.9 s |
+
+Not measured: a bucket across a real network or over TLS, higher rates, and what the backup costs its node. Each parcel takes three requests in a row.
