@@ -133,6 +133,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [history](history.md) | How is every block kept, while each producer keeps little? |
 | [damage](damage.md) | What does a node do about a damaged file? |
 | [restore](restore.md) | Why is a restore an offline command, and how do nodes know who holds what? |
+| [continuous-backup](continuous-backup.md) | How does a backup stay within seconds of the chain, without holding it up? |
 | [versions](versions.md) | How do the rules change while old blocks still replay? |
 | [room-in-the-formats](room-in-the-formats.md) | How were the encodings made ready for new kinds of transaction? |
 
@@ -166,3 +167,4 @@ An entry describes the project as it was when the entry was written. The [manual
 | [promise-check](promise-check.md) | How are the promises checked by code that shares nothing with the node? |
 | [hardening](hardening.md) | What did a second reading of the code and its tests find? |
 | [ci](ci.md) | How does CI fit in 15 minutes? |
+| [manual](manual.md) | How is the manual laid out, and kept true? |

@@ -1,6 +1,6 @@
 """A node gets SIGHUP, as from logrotate or a closed terminal.
 
-It dies at once: no line in its log, no hand-over, and not the status 0 that docs/tasks/operator.md gives for
+It dies at once: no line in its log, no hand-over, and not the status 0 that docs/reference/node.md gives for
 a signal. `--control` sends SIGTERM.
 """
 

@@ -3,7 +3,7 @@ minutes.
 
 The figure is the time that the last *finished* save of a vote took. While a sync hangs, that stays as it was.
 
-Right (docs/tasks/operator.md): `producers` names the disk as the cause, `producer_sync_seconds` is true, and
+Right (docs/reference/node.md): `producers` names the disk as the cause, `producer_sync_seconds` is true, and
 MarrowgateSlowSyncs fires within a minute. Wrong: the slowest disk of all shows a healthy figure, and among
 seven producers nothing fires.
 
