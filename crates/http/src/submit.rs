@@ -87,14 +87,14 @@ pub(super) async fn submit(
     Query(demand): Query<Demand>,
     payload: Payload,
 ) -> Reply {
-    let freshness = api.freshness();
     if !api.node.view().ready || api.history.latest().is_none() {
-        freshness.require_current()?;
+        api.freshness().require_current()?;
     }
+    let full = has_room(&api, payload.bytes.len()).await?;
+    let freshness = api.freshness();
     let doubt = freshness.doubt().map(|cause| not_ready(&cause));
     let unmet = freshness.require(demand, moment()).err().map(Refused::into_problem);
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
-    let full = has_room(&api)?;
     // The payload stays charged for the transactions that were decoded from it.
     let (mut checked, _payload) = if payload.bytes.len() <= INLINE_BYTES {
         (decode(&payload, is_lone)?, payload)
@@ -148,9 +148,8 @@ pub(super) async fn submit(
     Ok(room.fill(response).await)
 }
 
-/// Refuses a request that would only wait, before it has cost anything. Otherwise it gives the
-/// refusal for ordinary transactions, if the door is shut to those.
-fn has_room(api: &Api) -> Reply<Option<Problem>> {
+/// What keeps a request out, and in how many milliseconds to try again.
+fn knock(api: &Api) -> Option<(Shortage, u64)> {
     let Passage { refusal, starts_probe } = api.node.door().pass(moment(), api.checker.backlog());
     if starts_probe {
         let (door, checker) = (api.node.door().clone(), api.checker.clone());
@@ -160,6 +159,19 @@ fn has_room(api: &Api) -> Reply<Option<Problem>> {
             checker.all_hold(Vec::new()).await;
             door.end_probe(moment());
         });
+    }
+    refusal
+}
+
+/// Refuses a request that would only wait, before it has cost anything. Otherwise it gives the
+/// refusal for ordinary transactions, if the door is shut to those.
+async fn has_room(api: &Api, bytes: usize) -> Reply<Option<Problem>> {
+    let mut refusal = knock(api);
+    if let Some((Shortage::Checks | Shortage::Time, retry_after_ms)) = refusal
+        && let Some(ms) = Door::stay_ms(retry_after_ms, bytes)
+    {
+        tokio::time::sleep(Duration::from_millis(ms)).await;
+        refusal = knock(api);
     }
     let Some((shortage, retry_after_ms)) = refusal else { return Ok(None) };
     let busy = |activity| Refused::busy(activity).into_problem().retry_after_ms(retry_after_ms);

@@ -28,6 +28,11 @@ const MANY_UNCHECKED: usize = 256;
 const LEAST_RETRY_MS: u64 = 100;
 const LONGEST_RETRY_MS: u64 = 4_000;
 const SECOND_MS: u64 = 1_000;
+/// A large crowd still comes back too often. So once the time to retry is this long, a request of up
+/// to so many bytes spends some of it at the door, which costs no processor time, and is judged again.
+const THRONGED_RETRY_MS: u64 = 500;
+const LONGEST_STAY_MS: u64 = 1_500;
+const SMALL_REQUEST_BYTES: usize = 1 << 10;
 
 /// A node's door for clients' transactions. Clones share it, so that any thread can ask.
 #[derive(Debug, Clone, Default)]
@@ -88,6 +93,12 @@ impl Door {
         };
         let refusal = shortage.map(|(it, ms)| (it, ms.max(state.count_refusal(now))));
         Passage { refusal, starts_probe }
+    }
+
+    /// For how long a request of `bytes` that was turned away waits for a second try, if it does.
+    pub fn stay_ms(retry_after_ms: u64, bytes: usize) -> Option<u64> {
+        let stays = retry_after_ms >= THRONGED_RETRY_MS && bytes <= SMALL_REQUEST_BYTES;
+        stays.then_some(retry_after_ms.min(LONGEST_STAY_MS))
     }
 
     /// Notes that the probe has come through.
