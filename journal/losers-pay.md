@@ -83,4 +83,6 @@ It compared each status on all five nodes, and the fees with the change in the b
 
 The account's history added up to its balance, and the audit found no violation. Floods of cancels were not tried.
 
-It agrees that a cut-off cancel cannot be made to win (F280). It did not count the emptied key among what no design can fix, since a deposit would stop that. It had not seen the argument above, which nobody but its author has checked yet. Free room loses no data and gives no wrong answer, and stays a known issue.
+It agrees that a cut-off cancel cannot be made to win (F280). It did not count the emptied key among what no design can fix, since a deposit would stop that. It had not seen the argument above.
+
+Another model then checked that argument, and agrees with it: neither node can tell this sender from an honest one. It holds only while all three promises do, so this is a choice and not a law. Counting other nodes' batches at admission would refuse a slow attempt, which a producer could tell, but not a prompt one. Free room loses no data and gives no wrong answer, while dropping what was acknowledged would lose data. So it is stated among the limits.

@@ -15,3 +15,4 @@ Sixteen times, as for the estimate, was tried first, and parked the cheap calls 
 
 **What is open.** Another independent test parked the cheap calls with 400 calls of 6 units, each of which walks 512 branches to learn that it cannot pay for them.
 They look cheaper than the honest ones, so no judgement by units can keep them out. There was no time for another design. `engine/unpaid_reads_park_cheap_calls` shows it.
+Under [the truer count of effort](../truer-effort.md) 400 such calls park none, and the case passed. That was no fix: 3,000 park all 100, so the case now sends that many.

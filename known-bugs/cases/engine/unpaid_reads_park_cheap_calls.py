@@ -1,7 +1,7 @@
 """Calls that cannot pay for one deep read park the cheap calls behind them: F315 again, with tiny calls.
 
 A stranger's contract has a key under 512 branches. A call that prepays 6 units looks that key up to learn
-its price, runs out of units, and pays for 3. It has then counted as 2.5 ms, where it was judged as 27 us.
+its price, runs out of units, and pays for 3. It then counts as far more than the 27 us that it was judged as.
 The fix of F315 asks of later calls room for twice their own units at that rate. The stranger's calls have
 the fewest units, so they run until nothing is left, and honest calls of 40 units to another contract are
 parked. Default genesis. --control reads a key of the same length that does not lie deep.
@@ -25,9 +25,9 @@ assert user.do(call(deep, "build", units=10**6, tip=1), 120)["status"] == "succe
 parked = []
 for _ in range(3):
     time.sleep(4.2 - time.time() % 2)
-    ids = user.send(*[call(deep, "read", units=6)] * 400, *[call(other, "nop", units=40)] * 100)
+    ids = user.send(*[call(deep, "read", units=6)] * 3_000, *[call(other, "nop", units=40)] * 100)
     first, last = net.ended(ids[0]), net.ended(ids[-1])
     blocks = [net.block(it)[1] for it in range(first["ended_height"], last["ended_height"] + 1)]
     parked.append(sum(id in block["parked"] for block in blocks for id in ids[-100:]))
-    say(f"after 400 calls for {first['fee']} base units each, {parked[-1]} of 100 cheap calls were parked")
+    say(f"after 3,000 calls for {first['fee']} base units each, {parked[-1]} of 100 cheap calls were parked")
 verdict(any(parked), "dear calls parked cheap calls to another contract", "no cheap call was parked")

@@ -16,7 +16,8 @@ use super::record::{Effect, Ms, Progress};
 use super::run::{RETRY_PAUSE, Run};
 use super::senders::Senders;
 
-/// How often a sender that resends looks whether it still has anything to watch.
+/// When a sender that resends first looks whether it still has anything to watch. The pause then
+/// doubles, or the senders of a long stall would take all of the bench's time.
 const WATCH_PAUSE: Duration = Duration::from_secs(3);
 /// A sender who keeps hearing "full" doubles its pause up to this, or further if the node says so.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -160,8 +161,10 @@ impl Delivery {
     /// returns the rest.
     async fn orphans(&self, mut transactions: Vec<Transaction>) -> Vec<Transaction> {
         let client = &self.run.senders[self.senders].client;
+        let mut pause = WATCH_PAUSE;
         loop {
-            let has_moved = timeout(WATCH_PAUSE, client.until_moved_from(self.node)).await.is_ok();
+            let has_moved = timeout(pause, client.until_moved_from(self.node)).await.is_ok();
+            pause *= 2;
             let record = self.run.record.lock();
             transactions
                 .retain(|sent| record.in_flight.get(&sent.id()).is_some_and(|sent| !sent.held));
