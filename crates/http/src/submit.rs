@@ -149,8 +149,9 @@ pub(super) async fn submit(
 }
 
 /// What keeps a request out, and in how many milliseconds to try again.
-fn knock(api: &Api) -> Option<(Shortage, u64)> {
-    let Passage { refusal, starts_probe } = api.node.door().pass(moment(), api.checker.backlog());
+fn knock(api: &Api, bytes: usize) -> Option<(Shortage, u64)> {
+    let Passage { refusal, starts_probe } =
+        api.node.door().pass(moment(), api.checker.backlog(), bytes);
     if starts_probe {
         let (door, checker) = (api.node.door().clone(), api.checker.clone());
         tokio::spawn(async move {
@@ -166,12 +167,12 @@ fn knock(api: &Api) -> Option<(Shortage, u64)> {
 /// Refuses a request that would only wait, before it has cost anything. Otherwise it gives the
 /// refusal for ordinary transactions, if the door is shut to those.
 async fn has_room(api: &Api, bytes: usize) -> Reply<Option<Problem>> {
-    let mut refusal = knock(api);
+    let mut refusal = knock(api, bytes);
     if let Some((Shortage::Checks | Shortage::Time, retry_after_ms)) = refusal
         && let Some(ms) = Door::stay_ms(retry_after_ms, bytes)
     {
         tokio::time::sleep(Duration::from_millis(ms)).await;
-        refusal = knock(api);
+        refusal = knock(api, bytes);
     }
     let Some((shortage, retry_after_ms)) = refusal else { return Ok(None) };
     let busy = |activity| Refused::busy(activity).into_problem().retry_after_ms(retry_after_ms);

@@ -7,9 +7,10 @@ a client that was given a sound node too never moves there. Its log names no cau
 
 import subprocess
 import sys
+import time
 
 from harness.addresses import sheet, someone
-from harness.case import CONTROL, WORK, say, sh, verdict
+from harness.case import CONTROL, WORK, say, sh, until, verdict
 from harness.net import Net
 
 USER = "4242"
@@ -37,7 +38,11 @@ RULES = f"""table inet tunnel {{
 if not CONTROL:
     subprocess.run(["nft", "-f", "-"], input=RULES, text=True, check=True)
 
+deadline = time.time() + 45
 done = net.run("treasury", "import", treasury, sheet(rows), "--yes", "--timeout", "45s", api=net.api(ill, 0))
-is_named = CONTROL or any("MTU" in net.whole_log(i) for i in range(net.count))
+# The client may move to the sound node before the other has found the cause. Both have the same 45 s.
+is_named = CONTROL or until(
+    lambda: any("MTU" in net.whole_log(i) for i in range(net.count)), deadline - time.time()
+)
 say(net.states(), net.log(ill, 3))
 verdict(done.returncode or not is_named, "the import did not land, or no log says why", "the import landed")

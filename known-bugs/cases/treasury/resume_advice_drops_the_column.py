@@ -18,7 +18,7 @@ rows = [f"m{i},{someone(str(i))},10,{50 if i < 2 else 10}\n" for i in range(200)
 file.write_text("Member,Address,Shares,Shares 2027\n" + "".join(rows))
 create = spawn(*net.command("treasury", "create", file, *column), stderr=subprocess.PIPE, text=True)
 assert create.stderr
-advice = create.stderr.readline()
+advice = next(line for line in create.stderr if "`marrowgate " in line)
 create.kill()
 net.kill(0)
 net.up()

@@ -197,7 +197,8 @@ impl Cluster {
         let Some(door) = serving.map(Replica::door) else {
             return Err(self.slot_ms());
         };
-        let passage = door.pass(now, node.checks.backlog(node.processor, self.now_ms));
+        let bytes = transactions.iter().map(Transaction::size_bytes).sum();
+        let passage = door.pass(now, node.checks.backlog(node.processor, self.now_ms), bytes);
         if passage.starts_probe {
             let through_ms = node.checks.add(0, self.now_ms);
             self.schedule(at, through_ms, Step::Probed);

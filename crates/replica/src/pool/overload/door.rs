@@ -2,8 +2,11 @@
 //!
 //! The door refuses a share of all requests while the node is *late*. A *probe* measures that: the
 //! door asks its caller for one now and then, and the caller passes it through the same queues as a
-//! request. The door is also *shut* for a while after the inbox has had no room for an ordinary
-//! transaction. Only those with a share of their own then get in.
+//! request. It spares requests of a size that has had little of the node's time, so that a flood of
+//! long lists keeps no lone payment out.
+//!
+//! The door is also *shut* for a while after the inbox has had no room for an ordinary transaction.
+//! Only those with a share of their own then get in.
 
 use std::sync::Arc;
 
@@ -33,6 +36,9 @@ const SECOND_MS: u64 = 1_000;
 const THRONGED_RETRY_MS: u64 = 500;
 const LONGEST_STAY_MS: u64 = 1_500;
 const SMALL_REQUEST_BYTES: usize = 1 << 10;
+const MIDDLING_REQUEST_BYTES: usize = 16 << 10;
+/// A size is spared while it has had less than one part in so many of the work that was let in.
+const SPARED_PARTS: u64 = 4;
 
 /// A node's door for clients' transactions. Clones share it, so that any thread can ask.
 #[derive(Debug, Clone, Default)]
@@ -74,23 +80,54 @@ struct State {
     owed: u64,
     /// When this second of counting began, its refusals, and those of the second before.
     refusals: Option<(Moment, u64, u64)>,
+    taken: Taken,
+}
+
+/// The work of the small, middling and large requests that were let in lately. It halves every second.
+#[derive(Debug, Default)]
+struct Taken {
+    bytes: [u64; 3],
+    halved: Option<Moment>,
+}
+
+impl Taken {
+    fn size(bytes: usize) -> usize {
+        usize::from(bytes > SMALL_REQUEST_BYTES) + usize::from(bytes > MIDDLING_REQUEST_BYTES)
+    }
+
+    fn spares(&mut self, now: Moment, bytes: usize) -> bool {
+        let seconds = now.ms_since(*self.halved.get_or_insert(now)) / SECOND_MS;
+        if seconds > 0 {
+            (self.bytes, self.halved) = (self.bytes.map(|it| it >> seconds.min(63)), Some(now));
+        }
+        SPARED_PARTS * self.bytes[Self::size(bytes)] < self.bytes.iter().sum()
+    }
+
+    /// A request costs about as much by itself as the bytes of a small one do.
+    fn add(&mut self, bytes: usize) {
+        self.bytes[Self::size(bytes)] += (SMALL_REQUEST_BYTES + bytes) as u64;
+    }
 }
 
 impl Door {
-    /// Judges a request that comes while so many signatures are `unchecked`.
-    pub fn pass(&self, now: Moment, unchecked: usize) -> Passage {
+    /// Judges a request of so many `bytes`, which comes while so many signatures are `unchecked`.
+    pub fn pass(&self, now: Moment, unchecked: usize, bytes: usize) -> Passage {
         let mut state = self.0.lock();
         let starts_probe = state.start_probe(now);
         if starts_probe {
             state.ahead = unchecked;
         }
-        let shortage = if unchecked >= MAX_UNCHECKED {
+        let is_spared = state.taken.spares(now, bytes);
+        let shortage = if unchecked >= MAX_UNCHECKED * if is_spared { 2 } else { 1 } {
             Some((Shortage::Checks, LEAST_RETRY_MS))
-        } else if state.is_turned_away(now, unchecked) {
+        } else if !is_spared && state.is_turned_away(now, unchecked) {
             Some((Shortage::Time, LEAST_RETRY_MS))
         } else {
             state.shut.filter(|&(until, _)| now < until).map(|(_, ms)| (Shortage::Room, ms))
         };
+        if shortage.is_none() {
+            state.taken.add(bytes);
+        }
         let refusal = shortage.map(|(it, ms)| (it, ms.max(state.count_refusal(now))));
         Passage { refusal, starts_probe }
     }
@@ -167,14 +204,17 @@ impl State {
 mod tests {
     use super::*;
 
+    const LONE: usize = 170;
+
     /// The times to retry among 1,000 requests, after a probe that took `ms` while `meanwhile` came.
     fn refusals(ms: u64, meanwhile: u32) -> Vec<u64> {
         let (door, began) = (Door::default(), Moment(0));
-        assert_eq!((0..meanwhile).filter(|_| door.pass(began, 0).starts_probe).count(), 1);
+        assert_eq!((0..meanwhile).filter(|_| door.pass(began, 0, LONE).starts_probe).count(), 1);
         let ended = began.after_ms(ms);
         door.end_probe(ended);
-        let refusals = (0..1_000).filter_map(|_| Some(door.pass(ended, 0).refusal?.1)).collect();
-        assert_eq!(door.pass(ended.after_ms(ms), 0).refusal, None, "it opens by itself");
+        let refusals =
+            (0..1_000).filter_map(|_| Some(door.pass(ended, 0, LONE).refusal?.1)).collect();
+        assert_eq!(door.pass(ended.after_ms(ms), 0, LONE).refusal, None, "it opens by itself");
         refusals
     }
 
@@ -197,17 +237,34 @@ mod tests {
     #[test]
     fn a_few_large_requests_are_refused_by_the_time_that_their_checks_will_take() {
         let door = Door::default();
-        assert!(door.pass(Moment(0), 1_000).starts_probe);
+        assert!(door.pass(Moment(0), 1_000, LONE).starts_probe);
         door.end_probe(Moment(250));
-        let is_refused = |unchecked| door.pass(Moment(300), unchecked).refusal.is_some();
+        let is_refused = |unchecked| door.pass(Moment(300), unchecked, LONE).refusal.is_some();
         assert_eq!([0, 800, 3_200, 800].map(is_refused), [false, false, true, false]);
+    }
+
+    #[test]
+    fn a_flood_of_lists_keeps_lone_payments_out_only_once_those_are_a_flood_too() {
+        let door = Door::default();
+        let enters = |ms, bytes| door.pass(Moment(ms), 0, bytes).refusal.is_none();
+        assert!((0..CROWD).all(|_| enters(0, 1_000 * LONE)));
+        assert!(!enters(HOPELESS_MS as i64, 1_000 * LONE));
+        let lone = (0..10_000).filter(|_| enters(HOPELESS_MS as i64, LONE)).count();
+        assert!((1_000..2_000).contains(&lone), "{lone}");
+    }
+
+    #[test]
+    fn only_a_small_request_stays_at_the_door_and_only_in_a_throng() {
+        let stays = [(100, LONE), (700, LONE), (4_000, LONE), (4_000, 50 * LONE)];
+        let stays = stays.map(|(retry_ms, bytes)| Door::stay_ms(retry_ms, bytes));
+        assert_eq!(stays, [None, Some(700), Some(1_500), None]);
     }
 
     #[test]
     fn a_shut_door_opens_by_itself() {
         let door = Door::default();
         door.shut(Moment(0), 2_000);
-        let refusals = [1_999, 2_000].map(|ms| door.pass(Moment(ms), 0).refusal);
+        let refusals = [1_999, 2_000].map(|ms| door.pass(Moment(ms), 0, LONE).refusal);
         assert_eq!(refusals, [Some((Shortage::Room, 2_000)), None]);
     }
 }

@@ -55,7 +55,7 @@ fn a_node_takes_only_a_few_small_rivals_for_a_nonce_and_still_takes_its_cancel()
         expected[at] = Err(Refusal::Contested { nonce: Nonce(nonce), retry_after_ms: SLOT_MS });
     }
     assert_eq!(net.submit(0, all.clone()), expected);
-    let passage = net.replica(0).door().pass(net.clock(0).steady, 0);
+    let passage = net.replica(0).door().pass(net.clock(0).steady, 0, 170);
     assert_eq!(passage.refusal, None, "one sender's rivals keep nobody else out");
     net.run_slots(3);
     assert_eq!(net.submit(0, vec![all[1].clone()]), [Err(NonceUsed { nonce: Nonce(1) }.into())]);
