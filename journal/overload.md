@@ -88,6 +88,31 @@ The same sweep found that **seed 1881 failed** `Progress`, before its overload b
 
 **Fix.** A follower now queues them as a producer does, and sends one share with each block. That removed the special case. The seed passes, but its schedule changed too, so the proof is `a_follower_that_had_backed_off_still_fills_each_block_s_unpaid_share`, which fails without the fix.
 
+## A door that is blind to size (F670)
+
+On a busy machine, a flood of old repeats in lists of 1,000 raised a bystander's p99 by 11%. **That figure misled**: the flood itself was short of processor time. On a quiet machine it offered 320,000 to 700,000 a second, and the p99 was **30 to 39 s** in all of six runs. The door refused the same share of all requests, whatever they cost. The bystander then waited as told, and the flood did not.
+
+| Option | Outcome |
+| --- | --- |
+| A share for each address | Not built. Behind a proxy all clients have one |
+| Always let small requests in | Not built. A crowd of lone payments is the usual overload |
+| Count the work let in for three sizes, and spare a size that has had under a quarter | Kept |
+
+Together with answering repeats before their signatures are checked, that gave 2,173 ms against 1,997 in one run. The door refused nothing in it, so that run shows the other change's gain, and only a unit test shows this one's. A flood of requests of the bystander's own size still shares the door with them.
+
+## Refusals that take the processor
+
+With lone requests at three times the peak, four producers refused about eight requests for each that they took. A small request now waits at a thronged door for up to 1.5 s, and is judged again. These are three alternating runs of each on a quiet machine, with the four on two cores and 60,000 a second offered for 20 s. The peak of 20,000 was taken from a run elsewhere.
+
+| | Before | After |
+| --- | --- | --- |
+| final a second in the surge | 14,300; 16,700; 15,900 | 20,800; 18,100; 14,700 |
+| the worst 10 s, p99 in seconds | 115; 118; 126 | 93; 103; 100 |
+| refusals, in millions | 15.8; 16.8; 16.0 | 13.0; 13.2; 13.8 |
+| the slowest of status, health and metrics, in ms | 1,651; 602; 699 | 551; 659; 704 |
+
+**Wrong guess.** It was expected to cut the refusals to a quarter, and cut them by a sixth. The backlog still drains at about 14,000 a second. A door that is shut for lack of room holds no request, and may account for the rest, but that was not counted. On one core the drain was at 3,000 to 9,000 of 10,000 either way.
+
 ## Upkeep
 
 Every node used to merge its index at the same heights. The first merge now comes at a height that the index's salt decides. The gain was not measured. Checkpoints and segments stay aligned, since nodes must share them to serve one state or seal one segment.
@@ -106,4 +131,6 @@ One run each, on a machine with a load of about 100 on 32 cores. Each row is a t
 | `repeats`: 22,525 old transfers a second, of 860,847 senders | a bystander's p99 within 10% | 2,107 to **2,222 ms** against 2,003 |
 | `starved`: 60 idle producers | a block in every slot | 20 of 20, and 12 of 12 |
 | `stall`: 2 of 6 producers away for 20,000 blocks, at 500 transfers a second | level memory, and finality on their return | **110 MB grew to 385**, unevenly, and the cause was not sought. Final again after 312 s, at about 90 blocks a second. The run was cut off minutes later, **before the bench had checked the balances** |
+| `stall`, again | the same | Every balance was right, and finality was back after 170 s. Memory was level at 90 to 109 MB for 10,000 blocks. Then the whole machine paused, the senders opened 2,000 to 6,000 connections to each node, and it rose to **317 MB**. A control with finality jumped from 124 to 261 MB at the same moment, so the stall is probably not the cause |
 | `idle`: 70 producers on 4 cores | a block in every slot | 20 of 20, on 2.46 cores |
+| `idle`: 100 producers on 8 cores | the same | 30 of 30, on 5.49 cores |
