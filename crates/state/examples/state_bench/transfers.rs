@@ -33,6 +33,9 @@ pub(crate) struct Args {
     /// Scatter the addresses, as keys do. Otherwise they are consecutive, as members' accounts are.
     #[arg(long)]
     hashed: bool,
+    /// Only so many accounts send, and their addresses are scattered.
+    #[arg(long)]
+    senders: Option<u32>,
     /// Read and write one transfer at a time, as a token's contract does.
     #[arg(long)]
     calls: bool,
@@ -54,7 +57,7 @@ impl Args {
     fn address(&self, account: u32) -> Key {
         let mut member = [7; 32];
         member[28..].copy_from_slice(&account.to_be_bytes());
-        if self.hashed { Hash::of(&member).0 } else { member }
+        if self.hashed || Some(account) < self.senders { Hash::of(&member).0 } else { member }
     }
 
     fn open(&self, folder: &Path) -> Result<Store> {
@@ -196,7 +199,7 @@ impl Chain<'_> {
 
 pub(crate) fn run(folder: &Path, args: &Args) -> Result<()> {
     let mut by_address = Vec::from_iter(0..args.accounts);
-    if args.hashed {
+    if args.hashed || args.senders.is_some() {
         by_address.sort_by_cached_key(|&it| args.address(it).first_chunk::<8>().copied());
     }
     let (state, (versions, spent)) = (args.open(folder)?.tree(), Default::default());
@@ -206,10 +209,11 @@ pub(crate) fn run(folder: &Path, args: &Args) -> Result<()> {
 
     let mut gained = vec![0i16; by_address.len()];
     let mut rng = ChaCha8Rng::seed_from_u64(args.seed);
+    let mut wall_times = Vec::new();
     for block in 1..=args.blocks {
         let mut changes = Vec::new();
         for _ in 0..args.transfers {
-            let from = rng.random_range(0..args.accounts);
+            let from = rng.random_range(0..args.senders.unwrap_or(args.accounts));
             let to = (from + rng.random_range(1..args.accounts)) % args.accounts;
             for (account, amount) in [(from, -2), (to, 1)] {
                 gained[account as usize] += amount;
@@ -217,13 +221,17 @@ pub(crate) fn run(folder: &Path, args: &Args) -> Result<()> {
                 changes.push(Change { key, amount: amount.into(), sends });
             }
         }
+        let began = Instant::now();
         if args.calls {
             chain.call(&changes)?;
         } else {
             chain.rewrite(&summed(changes))?;
         }
+        wall_times.push(began.elapsed());
         chain.end_block(block == args.blocks)?;
     }
+    wall_times.sort();
+    println!("the median block took {:.1?} by the clock", wall_times[wall_times.len() / 2]);
     chain.report("transfer", u64::from(args.blocks) * u64::from(args.transfers));
     chain.credit_all("credit", &by_address, 25)?;
 
