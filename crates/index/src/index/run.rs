@@ -73,7 +73,7 @@ pub(super) struct Run {
 impl Run {
     pub(super) fn open(disk: &dyn Disk, label: Label) -> Result<Self, DiskError> {
         let run = Self { label, file: RecordReader::open(disk, &label.name(), FORMAT)? };
-        run.page(label.pages - 1)?;
+        run.page(label.pages - 1, None)?;
         Ok(run)
     }
 
@@ -116,12 +116,15 @@ impl Run {
 
     /// Every page, in order.
     pub(super) fn pages(&self) -> impl Iterator<Item = Result<Vec<Entry>, DiskError>> {
-        (0..self.label.pages).map(|index| self.page(index))
+        (0..self.label.pages).map(|index| self.page(index, None))
     }
 
-    fn page(&self, index: u64) -> Result<Vec<Entry>, DiskError> {
+    /// A page's entries, or only [those that matter](Self::skim) for a key that is `sought`.
+    fn page(&self, index: u64, sought: Option<u64>) -> Result<Vec<Entry>, DiskError> {
         let at = Position::after(index, PAGE_BYTES, PAGE_BYTES);
-        let page = self.decode(&self.file.read(at)?).filter(|page| !page.is_empty());
+        let bytes = self.file.read(at)?;
+        let page = sought.map_or_else(|| self.decode(&bytes), |key| self.skim(&bytes, key));
+        let page = page.filter(|page| !page.is_empty());
         page.ok_or_else(|| DiskError::Damaged { name: self.label.name(), offset: at.offset })
     }
 
@@ -134,6 +137,38 @@ impl Run {
             height = if step == 0 { height } else { lowest } + take_number::<u64>(&mut bytes)?;
             key += step;
             entries.push(entry(key, height << ORDINAL_BITS | take_number::<u64>(&mut bytes)?));
+        }
+        Some(entries)
+    }
+
+    /// The entries under the key `sought`, between the page's first key and the next key after them, or
+    /// else its last. Those two get no value. It passes other entries with no branch on their lengths,
+    /// which the processor could not foresee.
+    fn skim(&self, page: &[u8], sought: u64) -> Option<Vec<Entry>> {
+        const HIGH_BITS: u128 = u128::from_le_bytes([0x80; MAX_ENTRY_BYTES]);
+        let (&count, mut bytes) = page.split_first_chunk()?;
+        let (count, lowest) = (u16::from_le_bytes(count), self.label.lowest_height);
+        let (mut entries, mut key, mut height) = (Vec::new(), 0, lowest);
+        for number in 1..=count {
+            // An entry is begun only where the longest would fit.
+            let word = u128::from_le_bytes(*bytes.first_chunk()?);
+            // The last byte of each number lacks the high bit.
+            let ends = !word & HIGH_BITS;
+            let step = (word & (ends ^ ends.wrapping_sub(1))) as u64;
+            key += (0..KEY_BITS.div_ceil(7)).fold(0, |sum, at| sum | step >> at & 0x7f << (7 * at));
+            if key == sought {
+                let mut rest = bytes;
+                let [step, rise, ordinal] = [(); 3].map(|()| take_number::<u64>(&mut rest));
+                height = if step? == 0 { height } else { lowest } + rise?;
+                entries.push(entry(key, height << ORDINAL_BITS | ordinal?));
+            } else if key > sought || number == 1 || number == count {
+                entries.push(entry(key, 0));
+                if key > sought {
+                    break;
+                }
+            }
+            let third_end = (0..2).fold(ends, |ends, _| ends & ends.wrapping_sub(1));
+            bytes = bytes.get(third_end.trailing_zeros() as usize / 8 + 1..)?;
         }
         Some(entries)
     }
@@ -154,7 +189,7 @@ impl Run {
             && index + 1 < self.label.pages
         {
             index += 1;
-            page = self.page(index)?;
+            page = self.page(index, Some(key_of(first)))?;
             found.extend(values(&page, first));
         }
         Ok(found)
@@ -172,7 +207,7 @@ impl Run {
             let share = u128::from(key - low_key) * span / (u128::from(high_key - low_key) + 1);
             let index = low + if guesses < GUESSES { share } else { span / 2 } as u64;
             guesses += 1;
-            let page = self.page(index)?;
+            let page = self.page(index, Some(key))?;
             let (first, last) = (page[0], page[page.len() - 1]);
             if last < target {
                 (low, low_key) = (index + 1, key_of(last));
