@@ -126,6 +126,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | Entry | The question that it settles |
 | --- | --- |
 | [state-store](state-store.md) | Which structure gives roots, forks, snapshots and checkpoints? |
+| [pool-in-slabs](pool-in-slabs.md) | What does it cost to take a transaction, a repeat, or a nonce out of order? |
 | [resident-state](resident-state.md) | How does a state of 25 million accounts stay in memory? |
 | [memory](memory.md) | Where does a node's memory go? |
 | [block-log](block-log.md) | What does it cost to store blocks at high rates? |

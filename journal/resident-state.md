@@ -44,7 +44,7 @@ readers or recovery, and takes 2.3 to 2.8 µs on a quiet Zen 3, where release 0.
   is freed with the last version that has it. That is why the default cache could grow from 192 MiB to 3 GiB without a small node growing.
 - **The cache is a clock over weak pointers to cells.** Evicting a parent drops all below it, so a parent has three lives and a bucket one. Two `Store::open`s of one root no longer share memory.
 - **Dirty chunks of trees borrow the cache's room,** all but 256 MiB. Blobs do not, so frozen pages are written as often as before.
-- **Borrowing removed a bound on the restart.** A payout's work was bounded only by the memory that it dirtied. Extensions now count as work to replay, once as much has changed as used to force a checkpoint.
+- **Borrowing removed a bound on the restart.** A payout's work was bounded only by the memory that it dirtied. [The time that blocks take](#bounding-a-restart) now bounds it.
 - **The machine bounds the cache,** at half of its memory beyond 2 GiB. The other half is for the system's file cache and the allocator's waste.
 - **A backup keeps a small cache,** since it may run beside its node.
 - **Blocks wait for a checkpoint that has fallen behind.** Nothing had bounded what changed while one was written, and checkpoints run at a low priority. This was found by reading, and no node was seen to die of it.
@@ -88,6 +88,49 @@ before and 656, 604 and 625 after, on 0.3 cores. The waits of those runs were ru
 The store opens in 0.5 to 0.8 s, and has read and checked all 25 million balances after 5 to 6 s. With the same room for everything, the old store took 9.5 to 12.2 µs on such a machine with nothing else running. So most of the gain
 is the room, and the cells are what lets one setting give it.
 
+## Bounding a restart
+
+A checkpoint is no longer forced by memory that has borrowed the cache's room, and one restart at 10 million took 11.0 s where the old store's took 3.2. Only transactions and extensions were counted towards a checkpoint.
+
+| Option | For | Against |
+| --- | --- | --- |
+| count effort | every node checkpoints at the same heights | a transfer counts the same whether it takes 1 µs or 20 |
+| measure the time, and checkpoint when it is up | true of every kind of work and every machine | no two nodes have a state in common for a joiner |
+| **measure the time, and halve the period** | the same, and a slow node's heights include a fast node's | up to twice as many checkpoints as needed |
+| a log of rows between checkpoints | far fewer bytes | it needs differences of nested trees and snapshots. Not built |
+
+A period may take 10 s, and is at least 8 blocks. A restart also replays what came while the last checkpoint was being written, with a cold cache, so 15 s is not guaranteed.
+
+**It has a price.** At 60,000 uniform transactions a second among 3 million, a node made two or three checkpoints in 36 s, where it had made one. They and pruning took 1.4 to 2.0 µs a transaction, up from 0.6 to 0.9,
+and all writes rose from about 740 bytes to 940. At 80,000 skewed transfers a second among 400,000, no further checkpoint fell in a run of 24 s.
+
+**Its gain is shown only in the simulator,** where the one slow node of four checkpoints more often. Real nodes that were killed at block 62 of loading, at about 2 million members, were ready after 7.0 s before and 7.1 s after.
+The count of calls had already covered that case. A payout at 25 million was not timed.
+
+**Checkpoints still fall on all producers together,** at a low priority. Waiting for a turn would keep an old version in memory and lengthen the restart. At 25 million one takes 8 s of every 20, so turns would overlap anyway. That was only reasoned.
+Sealing already goes block by block, and the index's merges differ from node to node.
+
+## A slow disk (F730)
+
+Pruning gets the writer only between checkpoints, so where one follows another it might never end. This was found by reading. In a test that holds a pruning up, the packs grew fifteenfold. Checkpoints now wait for it, and blocks wait for them.
+
+`known-bugs/cases/power/cuts_on_a_slow_disk.py` gives a real producer 400,000 accounts, a cache of 4 MB, syncs of 50 ms and 5,000 uniform transfers a second, and cuts the power three times. In one run it took at most 311 MB and
+4 packs, and every acknowledged transfer and every balance was right. No limit on memory was enforced by the system.
+
+## Sharing an update between two threads
+
+A large update was parted where it had about half of its changes on each side. But all members' accounts lie in one slot of the root, and theirs are the cold buckets, so one thread had nearly all the work. A slot with a quarter of the changes is now parted further down.
+
+`state_bench transfers --accounts 6000000 --senders 240000 --cache-mib 300 --blocks 15 --transfers 70000`, three runs in turn on a busy Zen 5:
+
+| | The median block by the clock, ms | Processor µs a transfer |
+| --- | --- | --- |
+| before | 502; 347; 406 | 9.8; 9.1; 10.4 |
+| parted further down | **232; 243; 243** | 8.6; 9.3; 9.0 |
+| and the index's places fetched 32 at a time, for cold reads and checkpoints | 255; 234; 229 | 9.4; 8.5; 8.1 |
+
+The last was tried since one load is 95% of a lookup in the index. At 25 million it gave 17.9, 15.7 and 19.1 µs against 17.2, 18.2 and 18.9. That is within the noise, so it was dropped.
+
 ## What the tests were shown to catch
 
 Six bugs were planted one at a time. A cell saved before its chunk was readable, totals skipped although they had changed, and a cache that did not give up lent room each failed a test. A cache that never noted a use passed, and so
@@ -96,10 +139,6 @@ did chunks that were read together and not compared with their hashes. Each now 
 ## The misses
 
 **The aims of 3 and 9 µs are missed,** by 2.5 times each on the Zen 3. Checkpoints and pruning are 1.2 µs of a transfer's 7.6, since chunks are still written whole. A token's transfer follows two paths by itself, one miss at a time.
-
-**A restart can take longer than it did,** since a checkpoint is no longer forced by memory that has borrowed the cache's room. One node of each kind was stopped after 450 s of `scenarios/uniform.toml`, cut to 10 million, and started on 2 cores.
-The new one was healthy after 11.0 s and the old one after 3.2. Where each stood between its checkpoints is not known, and the worst case was not timed. Long work that runs without extensions is bounded only by the period of 64 blocks.
-A log of rows would make frequent checkpoints cheap, and was not built.
 
 **No whole node was measured at 25 million.** The peak above is the store's alone, and 1 GB over its cache. Rows grow when their accounts first send, so buckets move to larger size classes and leave the allocator's pages part empty. That this is
 the cause was only reasoned.
