@@ -2,7 +2,7 @@
 
 ## The problem
 
-The manual was 34 pages in one folder, with about 85,000 words. Most of the README's 2,400 words were a list of bugs. A page often mixed the steps of a task with
+The manual was 33 pages in one folder, with about 82,000 words. Most of the README's 2,400 words were a list of bugs. A page often mixed the steps of a task with
 reference tables, and with notes on earlier releases. Words such as "line", "place" and "steward" had no glossary. In the journal, about 100 decisions lay among
 several times as many files on single bugs.
 
