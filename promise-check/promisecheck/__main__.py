@@ -10,15 +10,17 @@ from functools import partial
 from pathlib import Path
 
 from .checks import violations
-from .devnet import Devnet
-from .faults import EXTRA_KINDS, KINDS, Faults
+from .devnet import FOLLOWERS, Devnet, found
+from .faults import EXTRA_KINDS, ISOLATED_KINDS, KINDS, Faults
+from .machines import isolate
 from .model import Model
 from .record import Down, Fault, Mishap, Record, Writer
-from .recorder import Nodes, Plan, leave_to_others, record, say
+from .recorder import Nodes, Plan, Upgrade, leave_to_others, record, say
 from .workload import KEYS, Load
 
 RECORD = "record.jsonl.gz"
 SHOWN = 5
+ALL_KINDS = KINDS + EXTRA_KINDS + ISOLATED_KINDS
 MUST_REACH = (
     "dividends",
     "calls that waited",
@@ -75,7 +77,9 @@ def arguments() -> argparse.Namespace:
     devnet.add_argument("--profile", default="default")
     devnet.add_argument("--setting", action="append", default=[], help="passed to `marrowgate devnet`")
     devnet.add_argument("--doomed", type=int, default=1, help="producers that lose disks: up to half")
-    devnet.add_argument("--faults", nargs="+", choices=KINDS + EXTRA_KINDS, default=KINDS, metavar="KIND")
+    devnet.add_argument("--faults", nargs="+", choices=ALL_KINDS, metavar="KIND")
+    devnet.add_argument("--isolated", action="store_true", help="as root: cut power and links too")
+    devnet.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="begin on release 0.3.0")
     attach = commands.add_parser("attach", parents=[run], help="record and check nodes that others run")
     attach.add_argument("--api", nargs="+", required=True, metavar="URL")
     attach.add_argument("--key", type=Path, required=True, help="a key file with 10^16 base units or more")
@@ -94,6 +98,8 @@ def arguments() -> argparse.Namespace:
         parser.error("--lost must be one of --doomed")
     if args.command == "devnet" and not 1 <= args.doomed <= int(args.producers) // 2:
         parser.error("--doomed must be between 1 and half of --producers")
+    if args.command == "devnet" and not args.isolated and set(args.faults or ()) & set(ISOLATED_KINDS):
+        parser.error("power cuts and partitions need --isolated")
     if args.command != "check" and min(args.members, args.voters) < KEYS:
         parser.error(f"--members and --voters must be at least {KEYS}")
     if args.command != "check" and args.out.exists():
@@ -102,6 +108,8 @@ def arguments() -> argparse.Namespace:
 
 
 def run(args: argparse.Namespace) -> None:
+    if args.command == "devnet" and args.isolated:
+        isolate()
     args.out.mkdir(parents=True)
     load = Load(args.rate, args.members, args.probes, args.waiting, args.voters)
     program = args.marrowgate.resolve()
@@ -117,11 +125,21 @@ def run(args: argparse.Namespace) -> None:
             return
         options = ["--producers", args.producers, "--block-time", args.block_time, "--profile", args.profile]
         options += [f"--setting={setting}" for setting in args.setting]
-        devnet = Devnet(program, args.out / "net", options, writer)
+        if args.isolated:
+            # With hosts the homes are only written, and so can still move to a disk without being copies.
+            hosts = ",".join(["127.0.0.1"] * (int(args.producers) + FOLLOWERS))
+            options += ["--hosts", hosts, "--base-port", "7400"]
+        first = args.upgrade_from.resolve() if args.upgrade_from else program
+        devnet = Devnet(
+            first, found(first, args.out / "net", options), writer, args.isolated, first != program
+        )
+        upgrade = Upgrade(first, partial(devnet.upgrade, program)) if args.upgrade_from else None
         try:
-            faults = Faults(devnet, args.faults, args.doomed, args.seed)
+            faults = Faults(
+                devnet, args.faults or (ALL_KINDS if args.isolated else KINDS), args.doomed, args.seed
+            )
             nodes = Nodes(devnet.urls, devnet.key, faults.doomed, [devnet.spared], alone=True)
-            asyncio.run(record(plan(nodes), writer, faults.disturb))
+            asyncio.run(record(plan(nodes), writer, faults.disturb, upgrade))
         finally:
             devnet.stop()
 

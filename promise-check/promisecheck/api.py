@@ -86,6 +86,26 @@ class GenesisInfo(Struct):
     genesis: Genesis
 
 
+class Seat(Struct):
+    id: int
+    key: str
+
+
+class Change(Struct):
+    epoch: int
+    change: dict[str, Any]
+    first_height: int | None = None
+
+
+class Chain(Struct):
+    height: int
+    epoch: int
+    params: Params
+    producers: list[Seat]
+    final_quorum: int
+    changes: list[Change]
+
+
 class Summary(Struct):
     height: int
     hash: str

@@ -187,6 +187,12 @@ class Client:
             self.add(rec.Simulated(node, asked, now(), call, reply))
         return reply
 
+    async def chain(self, node: int) -> api.Chain | None:
+        asked = now()
+        if reply := await self.request(node, "/v1/chain", api.Chain):
+            self.add(rec.ChainRead(node, asked, now(), reply))
+        return reply
+
     async def double_votes(self, node: int) -> None:
         asked = now()
         if reply := await self.request(node, "/v1/double-votes", api.DoubleVotes):

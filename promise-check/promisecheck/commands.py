@@ -72,7 +72,7 @@ class Commands:
         raise Stalled("`treasury create` failed three times")
 
     async def interface(self, contract: str) -> api.Interface:
-        path = f"/v1/contracts/{contract}"
+        path = f"/v1/contracts/{contract}?min_final_height={self.sender.height}"
         found = await self.sender.from_any(lambda node: self.client.found(node, path, api.ContractInfo))
         return found.interface
 

@@ -3,6 +3,7 @@
 It has three followers. The first is the only seed of the other two, and the last suffers no fault at all.
 """
 
+import asyncio
 import contextlib
 import json
 import os
@@ -14,10 +15,12 @@ import time
 import tomllib
 from pathlib import Path
 
+from . import machines
 from .client import now
 from .disks import marks
 from .record import Trouble, Writer
 
+FOLLOWERS = 3
 START_S = 120
 FAILING_S = 3
 STOP_S = 60
@@ -32,28 +35,41 @@ def with_clock(error_s: int) -> dict[str, str]:
     return {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": f"{error_s:+}", **fake}
 
 
+def found(program: Path, folder: Path, options: list[str]) -> str:
+    """Makes the homes, and returns `devnet.json`."""
+    manifest = folder / "devnet.json"
+    with subprocess.Popen(
+        [program, "devnet", "--dir", folder, "--followers", str(FOLLOWERS), *options],
+        stdout=subprocess.DEVNULL,
+    ) as founder:
+        deadline = now() + START_S
+        while not manifest.exists() and founder.poll() is None and now() < deadline:
+            time.sleep(0.05)
+        try:
+            return manifest.read_text()
+        finally:
+            founder.terminate()
+
+
 class Devnet:
-    def __init__(self, program: Path, folder: Path, options: list[str], writer: Writer) -> None:
-        self.program, self.writer = program, writer
-        manifest = folder / "devnet.json"
-        with subprocess.Popen(
-            [program, "devnet", "--dir", folder, "--followers", "3", *options], stdout=subprocess.DEVNULL
-        ) as founder:
-            deadline = now() + START_S
-            while not manifest.exists() and founder.poll() is None and now() < deadline:
-                time.sleep(0.05)
-            try:
-                described = json.loads(manifest.read_text())
-            finally:
-                founder.terminate()
+    def __init__(self, program: Path, manifest: str, writer: Writer, isolated: bool, is_old: bool) -> None:
+        self.program, self.writer, self.isolated, self.is_old = program, writer, isolated, is_old
+        described = json.loads(manifest)
         self.key = Path(described["key"])
         self.urls: list[str] = [node["api"] for node in described["nodes"]]
         self.homes = [Path(node["home"]) for node in described["nodes"]]
         *self.nodes, self.spared = range(len(self.homes))
         self.producers, self.seed = self.nodes[:-2], self.nodes[-2]
-        seed = tomllib.loads((self.homes[self.seed] / "settings.toml").read_text())["peers"]["advertise"]
+        self.endpoints: list[str] = [
+            tomllib.loads((home / "settings.toml").read_text())["peers"]["advertise"] for home in self.homes
+        ]
+        seed = self.endpoints[self.seed]
         for settings in (home / "settings.toml" for home in self.homes[-2:]):
             settings.write_text(re.sub(r"(?m)^seeds = .*$", f'seeds = ["{seed}"]', settings.read_text()))
+        if isolated:
+            self.partition([])
+            for home in self.homes:
+                machines.move_to_a_disk(home)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.wrong_clock: dict[int, int] = {}
         self.start([*self.nodes, self.spared])
@@ -61,14 +77,36 @@ class Devnet:
     def data(self, node: int) -> Path:
         return self.homes[node] / "data"
 
+    def address(self, node: int) -> str:
+        return str(json.loads((self.homes[node] / "key.json").read_text())["address"])
+
+    def partition(self, side: list[int]) -> None:
+        """Cuts these nodes off from the others. The spared follower still reaches both sides."""
+        pairs = (
+            (one, other) for one in self.nodes for other in self.nodes if (one in side) != (other in side)
+        )
+        machines.cut_links(len(self.homes), [(one, int(self.endpoints[other].rpartition(":")[2])) for one, other in pairs])
+
+    async def upgrade(self, program: Path) -> None:
+        """Stops the nodes one by one, and so at different heights, and then starts the new release."""
+        nodes = list(self.processes)
+        for node in nodes:
+            if trouble := await asyncio.to_thread(self.stop_cleanly, node):
+                self.writer.add(Trouble(node, trouble))
+        self.program, self.is_old = program, False
+        self.start(nodes)
+
     def start(self, nodes: list[int]) -> None:
         for node in nodes:
             with self.homes[node].with_suffix(".log").open("ab") as log:
                 command: list[str | Path] = [self.program, "node", "--home", self.homes[node]]
-                command += ["--marks", marks(self.homes[node])]
+                command += [] if self.is_old else ["--marks", marks(self.homes[node])]
+                group = machines.FIRST_GROUP + node if self.isolated else None
                 env = with_clock(self.wrong_clock[node]) if node in self.wrong_clock else None
                 # The node inherits that SIGXFSZ is ignored, so a write past its limit only fails.
-                self.processes[node] = subprocess.Popen(command, stderr=log, env=env, restore_signals=False)
+                self.processes[node] = subprocess.Popen(
+                    command, stderr=log, env=env, group=group, restore_signals=False
+                )
 
     def signal(self, nodes: list[int], sent: signal.Signals) -> None:
         for node in nodes:

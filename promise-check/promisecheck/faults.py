@@ -11,9 +11,10 @@ import signal
 from collections.abc import Sequence
 from pathlib import Path
 
-from . import disks
+from . import crowd, disks, machines
 from .client import now
 from .devnet import Devnet
+from .operators import Operators
 from .orphans import Orphans
 from .record import Fault, Rewound, Trouble
 
@@ -22,8 +23,10 @@ KINDS = (
     *("wipe", "old disk", "backup", "live copy", "snapshot", "split backup", "split snapshot"),
     *("clean stop", "lost disk", "flipped bits", "spoilt pages"),
 )
-EXTRA_KINDS = ("wrong clock", "failed writes")
-"""These are dealt only if they are named, and the first needs libfaketime."""
+EXTRA_KINDS = ("wrong clock", "failed writes", "overload", "new producer", "new price")
+"""These are dealt only if they are named or the run is isolated, and the first needs libfaketime."""
+ISOLATED_KINDS = ("power cut", "power cut half", "power cut all", "cut off", "partition half")
+STARVED_S, FED_S = 0.29, 0.01
 LONG_PAUSE_S = 7
 """Over twice the window of a node with blocks of up to a second."""
 HEALTH_S = 30
@@ -35,10 +38,14 @@ class Faults:
     def __init__(self, net: Devnet, kinds: Sequence[str], doomed: int, seed: int) -> None:
         self.net, self.kinds, self.add, self.rng = net, kinds, net.writer.add, random.Random(seed)
         self.doomed = [*self.rng.sample(net.producers, doomed), net.seed]
+        self.has_new_producer = False
         self.unflipped = self.rng.sample(net.nodes, len(net.nodes))
 
     async def disturb(self, duration: float, orphans: Orphans) -> None:
-        """Deals the kinds of fault like cards, so that each comes up before any comes again."""
+        """Deals the kinds of fault like cards, so that each comes up before any comes again.
+
+        An isolated run goes on until each has.
+        """
         net, end, self.orphans = self.net, now() + duration, orphans
         await asyncio.sleep(1)
         net.kill(self.doomed)
@@ -46,7 +53,9 @@ class Faults:
             await asyncio.to_thread(disks.copy, net.data(node), self.folder(node, "old"))
         net.start(self.doomed)
         deck: list[str] = []
-        while now() < end:
+        decks = 0
+        while now() < end or (deck and decks == 1 and net.isolated):
+            decks += not deck
             deck = deck or self.rng.sample(self.kinds, len(self.kinds))
             await asyncio.sleep(self.rng.uniform(1, 4))
             await self.cause(deck.pop())
@@ -69,13 +78,19 @@ class Faults:
         if kind == "flipped bits":
             # A second flip in one record is more than a node promises to correct.
             return [self.unflipped.pop()] if self.unflipped else []
+        if kind == "partition half":
+            return [*rng.sample(self.net.producers, len(self.net.producers) // 2), self.net.seed]
         if kind == "long pause":
             return [rng.choice(self.net.producers), rng.choice(nodes[-2:])]
-        return nodes if kind == "restart all" else rng.sample(nodes, len(nodes) // 2 if "half" in kind else 1)
+        return (
+            nodes
+            if kind.endswith((" all", "overload"))
+            else rng.sample(nodes, len(nodes) // 2 if "half" in kind else 1)
+        )
 
     async def cause(self, kind: str) -> None:
         net, nodes, outage = self.net, self.victims(kind), self.rng.uniform(0.1, 3)
-        if kind in ("long pause", "backup"):
+        if kind in ("long pause", "backup", "overload", "new producer", "new price"):
             await self.calm()
         self.add(Fault(now(), kind, nodes))
         if "pause" in kind:
@@ -84,6 +99,14 @@ class Faults:
             net.signal(nodes, signal.SIGCONT)
         elif kind.startswith("split"):
             await self.split(kind.removeprefix("split "), nodes)
+        elif kind in ("cut off", "partition half"):
+            net.partition(nodes)
+            await asyncio.sleep(4 + 4 * outage)
+            net.partition([])
+        elif kind == "overload":
+            await self.overload(nodes)
+        elif kind.startswith("new "):
+            await self.change(kind)
         elif kind == "wrong clock":
             restarted = list({*net.wrong_clock, *nodes})
             net.kill(restarted)
@@ -104,6 +127,31 @@ class Faults:
             await asyncio.sleep(outage)
             net.start(nodes)
 
+    async def overload(self, nodes: list[int]) -> None:
+        """While the crowd comes, the nodes run for only a thirtieth of the time."""
+        surge = asyncio.create_task(crowd.surge(self.orphans.workload))
+        while not surge.done():
+            self.net.signal(nodes, signal.SIGSTOP)
+            await asyncio.sleep(STARVED_S)
+            self.net.signal(nodes, signal.SIGCONT)
+            await asyncio.sleep(FED_S)
+        await surge
+        await crowd.await_relief(self.orphans.workload)
+
+    async def change(self, kind: str) -> None:
+        net, operators = self.net, Operators(self.net, self.orphans.workload.commands)
+
+        async def fault() -> None:
+            await asyncio.sleep(self.rng.uniform(0, 3) * self.orphans.workload.params.block_time_ms / 1000)
+            await self.cause(self.rng.choice(ISOLATED_KINDS if net.isolated else KINDS[:5]))
+
+        if kind == "new price":
+            await operators.raise_price(fault)
+        elif not self.has_new_producer:
+            self.has_new_producer = True
+            leaver = self.rng.choice([node for node in net.producers if node not in self.doomed])
+            await operators.replace(leaver, net.nodes[-1], fault)
+
     async def save(self, kind: str, nodes: list[int]) -> None:
         net = self.net
         for node in nodes:
@@ -121,7 +169,9 @@ class Faults:
         rng = random.Random(self.rng.random())
         for node in nodes:
             data, saved = self.net.data(node), self.folder(node, "old" if kind == "old disk" else "saved")
-            if kind == "wipe":
+            if kind.startswith("power cut"):
+                await asyncio.to_thread(machines.cut_power, self.net.homes[node])
+            elif kind == "wipe":
                 await asyncio.to_thread(shutil.rmtree, data)
             elif kind in ("old disk", "backup", "live copy"):
                 await asyncio.to_thread(disks.replace, data, saved)

@@ -11,7 +11,7 @@ from typing import Generic, TypeVar
 
 from . import abi, api
 from .probe import Work
-from .record import UNLIMITED, Archived, Lookup, Record, Signed, Simulated, Treasury
+from .record import UNLIMITED, Archived, ChainRead, Lookup, Record, Signed, Simulated, Treasury
 from .treasury import APPROVALS, REPEATED, Books, Effect, Halts, Proposal, Register, Role, Run
 from .undone import without_undone_answers
 from .wire import u64, u128
@@ -44,6 +44,8 @@ class Life:
     signed: Signed
     size_units: int
     held: int
+    price: int
+    """That of a unit, in the first block that held it."""
     status: api.TxStatus = "pending"
     reserved: int = 0
     paid: int = 0
@@ -88,7 +90,8 @@ class Model:
     def __init__(self, record: Record) -> None:
         self.whole_record, record = record, without_undone_answers(record)
         self.record, self.setup = record, record.setup
-        self.price = int(self.setup.genesis.params.unit_price)
+        latest = max((read.reply for read in record.all(ChainRead)), key=lambda it: it.height, default=None)
+        self.changes = latest.changes[: latest.epoch] if latest else []
         self.blocks = {archived.block.height: archived for archived in record.all(Archived)}
         self.costs = {
             (cost_key(entry.call), entry.call.max_units): entry.reply.units for entry in record.all(Simulated)
@@ -150,6 +153,11 @@ class Model:
     def interface(self, contract: str) -> api.Interface:
         return self.roles[contract][0].interfaces[contract]
 
+    def price_at(self, height: int) -> int:
+        made = (each.change for each in reversed(self.changes) if (each.first_height or 0) <= height)
+        prices = (change["params"]["unit_price"] for change in made if "params" in change)
+        return int(next(prices, self.setup.genesis.params.unit_price))
+
     def depart(self, check: str, id: str, text: str) -> None:
         self.departures[check].append(f"block {self.height}: {id} {text}")
 
@@ -163,7 +171,7 @@ class Model:
         return sender == self.setup.funder or self.balance(sender) >= amount
 
     def replay(self, archived: Archived) -> None:
-        self.time = archived.block.time
+        self.time, self.price = archived.block.time, self.price_at(self.height)
         least_halt = max(3 * self.setup.genesis.params.block_time_ms, 2_000)
         if (parent := self.blocks.get(self.height - 1)) and self.time - parent.block.time >= least_halt:
             self.halts += ((parent.block.time, self.time),)
@@ -204,7 +212,7 @@ class Model:
         if outcome.status != "failed" or signed.size <= FREE_LOSER_BYTES or signed.id in self.losers:
             self.depart("at_most_once", signed.id, f"has an outcome, though {winner} had used its nonce")
             return
-        life = self.losers[signed.id] = Life(signed, -(-signed.size // 4), self.height)
+        life = self.losers[signed.id] = Life(signed, -(-signed.size // 4), self.height, self.price)
         self.charge_size(life)
         self.end(life, outcome, "failed", "at_most_once")
         self.statuses.set(signed.id, self.height, "failed")
@@ -226,7 +234,7 @@ class Model:
         """The first block that holds a transaction uses its nonce, and charges for its size."""
         sender, nonce = signed.transaction.sender, signed.transaction.nonce
         life = self.lives[signed.id] = Life(
-            signed, -(-signed.size // 4) + self.use_nonce(signed.id, sender, nonce), self.height
+            signed, -(-signed.size // 4) + self.use_nonce(signed.id, sender, nonce), self.height, self.price
         )
         self.charge_size(life)
         return life
@@ -373,7 +381,8 @@ class Model:
             if units != expected:
                 text = f"used {units} of {call.max_units} units, and its simulation {expected}"
                 self.depart("calls_match_one_piece", outcome.id, text)
-        fee = units * (self.price + int(call.tip))
+        self.reached["calls that ended at an earlier price"] += life.price != self.price
+        fee = units * (life.price + int(call.tip))
         life.refund = life.reserved - int(call.value) - fee
         self.credit(sender, life.reserved)
         self.charge(life, fee)

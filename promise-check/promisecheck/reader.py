@@ -21,13 +21,13 @@ HISTORY_PATIENCE_S = 90
 
 
 class Reader:
-    def __init__(self, workload: Workload, fee_account: list[str]) -> None:
+    def __init__(self, workload: Workload, first_height: int, fee_account: list[str]) -> None:
         self.workload, self.sender, self.client = workload, workload.sender, workload.sender.client
         self.rng, self.commands = workload.rng, workload.commands
         small = [contract for society in workload.societies for contract in society.treasury.interfaces]
         self.contracts = [workload.treasury.fund, *workload.probes, workload.orphanage, *small]
         self.others = [*workload.accounts, *self.contracts, *fee_account]
-        self.first_height = self.sender.height
+        self.first_height = first_height
 
     async def read(self, node: int) -> None:
         """Reads one node for ever. It asks again soon after a failure, to catch a restart's first answers."""
@@ -55,6 +55,7 @@ class Reader:
             if rng.random() < 0.2:
                 await client.block(node, rng.randint(self.first_height, sender.height))
                 await client.double_votes(node)
+                await client.chain(node)
                 await client.outcomes(node, ids)
                 transaction = sender.signed[rng.choice(ids)].transaction
                 await client.nonce(node, transaction.sender, transaction.nonce)

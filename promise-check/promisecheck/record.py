@@ -7,7 +7,7 @@ import contextlib
 import gzip
 from collections.abc import Iterable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -124,6 +124,21 @@ class Rewound(Struct, tag=True):
     node: int
     began: float
     healed: float
+
+
+class Changed(Struct, tag=True):
+    """The operators have ordered this change. Its last approval was signed after that block."""
+
+    epoch: int
+    change: Any
+    undecided_height: int
+
+
+class Relieved(Struct, tag=True):
+    """How long after an overload a new transfer through this node was final, or was given up."""
+
+    node: int
+    after_s: float
 
 
 class Orphaned(Struct, tag=True):
@@ -258,6 +273,10 @@ class Simulated(Exchange):
     reply: api.Simulation
 
 
+class ChainRead(Exchange):
+    reply: api.Chain
+
+
 class VotesRead(Exchange):
     reply: api.DoubleVotes
 
@@ -265,10 +284,19 @@ class VotesRead(Exchange):
 StateRead = AccountRead | BalancesRead | ProbeRead | ViewRead | ProofRead
 TransactionRead = Lookup | NonceRead | OutcomesRead
 Reply = (
-    Down | Verdicts | StatusRead | BlockRead | Streamed | TransactionRead | Simulated | VotesRead | StateRead
+    Down
+    | Verdicts
+    | StatusRead
+    | BlockRead
+    | Streamed
+    | TransactionRead
+    | Simulated
+    | VotesRead
+    | ChainRead
+    | StateRead
 )
 Clerical = Imported | Shared | Planned | Earned
-Staged = Fault | Rewound | Orphaned | Cancelled
+Staged = Fault | Rewound | Orphaned | Cancelled | Changed | Relieved
 Report = Trouble | Unserved | Mishap | Finished
 Entry = Setup | Signed | Offered | Archived | Dissent | Exported | Staged | Report | Clerical | Reply
 E = TypeVar("E", bound=Entry)

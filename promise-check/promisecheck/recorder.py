@@ -22,7 +22,7 @@ from .commands import Commands
 from .latecomers import Latecomers
 from .orphans import Orphans
 from .reader import Reader
-from .record import Finished, Mishap, Setup, Writer
+from .record import Fault, Finished, Mishap, Setup, Writer
 from .sender import PATIENCE_S, Sender
 from .workload import Activity, Load, Workload
 
@@ -50,6 +50,14 @@ class Plan:
     load: Load
 
 
+@dataclass(frozen=True)
+class Upgrade:
+    """The release on which a run begins, and what moves its nodes to the plan's."""
+
+    old_program: Path
+    install: Activity
+
+
 def say(text: str) -> None:
     print(f"promise-check: {text}", file=sys.stderr, flush=True)
 
@@ -62,24 +70,29 @@ async def leave_to_others(folder: Path, lost: int | None, duration: float, orpha
         await orphans.feed_until_lost(lost, (folder / "feeding").touch)
 
 
-async def record(plan: Plan, writer: Writer, disturb: Disturb) -> None:
+async def record(plan: Plan, writer: Writer, disturb: Disturb, upgrade: Upgrade | None = None) -> None:
     """`disturb` is given the duration. It returns when the faults are over."""
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, limit_per_host=64)) as session:
         nodes, client = plan.nodes, Client(plan.nodes.urls, session, writer)
         sender = Sender(client, nodes.doomed, random.Random(plan.seed))
         info = await sender.from_any(lambda node: client.request(node, "/v1/genesis", api.GenesisInfo))
-        workload = Workload(Commands(sender, plan.program, plan.folder, nodes.key), info, plan.load)
+        program = upgrade.old_program if upgrade else plan.program
+        workload = Workload(Commands(sender, program, plan.folder, nodes.key), info, plan.load)
         await workload.create_treasuries()
         statuses = await asyncio.gather(*map(client.status, client.nodes))
         sender.height = max(status.final_height for status in statuses if status)
         first_height = sender.height + 1
         async with asyncio.TaskGroup() as tasks:
             archive = tasks.create_task(persist(writer, sender.archive))
-            await asyncio.wait_for(workload.set_up(), 2 * PATIENCE_S)
+            await asyncio.wait_for(workload.set_up_probes(), 2 * PATIENCE_S)
+            if upgrade:
+                await asyncio.wait_for(workload.span(upgrade.install, plan.program), 2 * PATIENCE_S)
+                writer.add(Fault(now(), "upgrade", list(client.nodes)))
+            await asyncio.wait_for(workload.set_up_boards(), 2 * PATIENCE_S)
             treasuries = [workload.treasury, *(society.treasury for society in workload.societies)]
             chain = (info.genesis, first_height, nodes.urls, nodes.doomed, nodes.spared)
             writer.add(Setup(*chain, workload.funder.address, workload.poor.address, treasuries))
-            reader = Reader(workload, [info.genesis.fee_account] if nodes.alone else [])
+            reader = Reader(workload, first_height, [info.genesis.fee_account] if nodes.alone else [])
             await load(plan, reader, writer, disturb)
 
             left = [node for node in client.nodes if node not in client.gone]

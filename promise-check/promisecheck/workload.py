@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -73,9 +74,9 @@ class Workload:
         await asyncio.gather(large, self.clerks.create(), *others)
         self.treasury = large.result()
 
-    async def set_up(self) -> None:
+    async def set_up_boards(self) -> None:
         others = [society.set_up() for society in self.societies]
-        await asyncio.gather(self.set_up_probes(), self.clerks.set_up(self.funder), *others)
+        await asyncio.gather(self.clerks.set_up(self.funder), *others)
 
     async def set_up_probes(self) -> None:
         sender, code = self.sender, probe_code()
@@ -92,6 +93,31 @@ class Workload:
                 cost = await self.simulate(self.work(self.probes[0], rounds, fails, UNLIMITED))
                 await self.simulate(self.work(self.probes[0], rounds, fails, cost - 1))
                 self.costs[rounds, fails] = cost
+
+    async def span(self, upgrade: Activity, program: Path) -> None:
+        """Has a payout running, calls frozen and waiting, and transfers on their way during the upgrade."""
+        sender, fund = self.sender, self.treasury.fund
+        order = {"id": "old", "kind": "Dividend", "amount": self.rng.randint(10**9, 10**10)}
+        self.commands.dividends[fund] = ["old"]
+        data = abi.encode_input(
+            self.treasury.interfaces[fund],
+            "propose_on",
+            {"order": order, "basis": await sender.basis(self.treasury, fund)},
+        )
+        payout = self.funder.sign(api.Call(fund, "propose_on", data, "0", 20 * self.load.members, "1"))
+        calls = [self.call(probe, rounds) for probe in self.probes for rounds in (LONG[-1], *LONG, SHORT)]
+        async with asyncio.TaskGroup() as tasks:
+            transfers = tasks.create_task(self.transfers(tasks))
+            await sender.send([payout, *calls])
+            await sender.wait([payout], sender.held)
+            await upgrade()
+            transfers.cancel()
+        self.commands.program = program
+        for _ in range(2):
+            # The first may still be in a block that the old release proposed.
+            await sender.settle([self.keys[0].sign(self.transfer())])
+        for treasury in (self.treasury, *(society.treasury for society in self.societies)):
+            treasury.interfaces = {it: await self.commands.interface(it) for it in treasury.interfaces}
 
     async def deployed(self, id: str) -> str:
         async def ask(node: int) -> str | None:

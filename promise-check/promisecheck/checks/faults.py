@@ -7,6 +7,8 @@ from .finality import Highest, HistoryStarts, final_at_each_node, said_to_be_fin
 from .registry import Evidence, check
 from .statuses import acknowledgements, unknown
 
+RELIEF_S = 30
+"""The docs say that refusing ends with its cause, and give no time. This is the clients' patience."""
 STANDBY_MS = 2000
 """What reaches a block sooner than this after its node's end had probably left in a batch."""
 
@@ -129,3 +131,14 @@ def every_node_serves_every_final_block(model: Model) -> Evidence:
     for end in model.record.all(rec.Unserved):
         if end.heights:
             yield f"node {end.node} lacks {len(end.heights)} blocks, {end.heights[0]} to {end.heights[-1]}"
+
+
+@check
+def an_overload_ends_with_its_cause(model: Model) -> Evidence:
+    verdicts = (each for read in model.record.all(rec.Verdicts) for each in read.reply.transactions)
+    model.reached["refusals as busy"] = sum(each.code == "busy" for each in verdicts)
+    for relief in model.record.all(rec.Relieved):
+        slowest = "seconds until an overload was over"
+        model.reached[slowest] = max(model.reached[slowest], round(relief.after_s))
+        if relief.after_s > RELIEF_S:
+            yield f"no transfer through node {relief.node} was final {relief.after_s:.0f} s after an overload"
