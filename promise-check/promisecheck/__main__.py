@@ -34,6 +34,12 @@ MUST_REACH = (
     "imports",
     "exports",
     "proofs",
+    "a board's `invite`",
+    "outputs of `books`",
+    "outputs of `bank export`",
+    "elections",
+    "upgrades of a contract",
+    "calls of another contract",
 )
 # These depend on timing, or on the faults and nodes chosen.
 SHOULD_REACH = (
@@ -54,6 +60,17 @@ SHOULD_REACH = (
     "transactions that only an undone block held",
     "cancels through another node",
     "reserved payouts beside a higher tip",
+    "sponsored fees",
+    "fees beyond an allowance",
+    "transactions that a block denied",
+    "changes of keys after their delay",
+    "calls with large memory",
+    "entries of histories",
+    "events",
+    "statuses held until final",
+    "refusals as busy",
+    "blocks of a new producer",
+    "calls that ended at an earlier price",
 )
 
 

@@ -9,39 +9,57 @@ TxStatus = Literal["pending", "waiting", "running", "succeeded", "failed"]
 ENDED = ("succeeded", "failed")
 
 
-class Transfer(Struct, tag="transfer"):
+class Transfer(Struct, tag="transfer", omit_defaults=True):
     to: str
     amount: str
+    memo: str | None = None
 
 
-class Deploy(Struct, tag="deploy"):
+class Deploy(Struct, tag="deploy", omit_defaults=True):
     code: str
     reads: list[str]
+    upgradable: bool = False
 
 
-class Call(Struct, tag="call"):
+class Call(Struct, tag="call", omit_defaults=True):
     contract: str
     method: str
     input: str
     value: str
     max_units: int
     tip: str
+    max_memory_mib: int | None = None
+
+
+class Upgrade(Call, tag="upgrade", kw_only=True):
+    replaces: str = ""
+    code: str = ""
+
+
+class Keys(Struct, tag="keys"):
+    change: dict[str, Any]
+
+
+class Guard(Struct, tag="guard"):
+    motion: dict[str, Any]
+    approval: int
 
 
 class Cancel(Struct, tag="cancel"):
     nonce: int
 
 
-Action = Transfer | Deploy | Call | Cancel
+Action = Transfer | Deploy | Call | Upgrade | Cancel | Keys | Guard
 
 
-class Transaction(Struct):
+class Transaction(Struct, omit_defaults=True):
     chain: str
     sender: str
     nonce: int
     expires: int | None
     action: Action
     signature: str
+    key: str | None = None
 
 
 class Params(Struct):
@@ -185,6 +203,7 @@ class TransactionInfo(Outcome):
     output: str | None = None
     waiting: Waiting | None = None
     failure: Failure | None = None
+    payer: str | None = None
 
 
 class Outcomes(Struct):
@@ -258,3 +277,38 @@ class Simulation(Struct):
 
 class DoubleVotes(Struct):
     double_votes: list[dict[str, Any]]
+
+
+class AccountKeys(Struct):
+    height: int
+    keys: list[str]
+
+
+class Page(Struct):
+    height: int
+    cursor: str
+    more: bool
+
+
+class AccountEntry(Struct):
+    height: int
+    reason: str
+    amount: str
+    transaction: str | None = None
+    counterparty: str | None = None
+    memo: str | None = None
+
+
+class AccountHistory(Page):
+    entries: list[AccountEntry]
+
+
+class LandedEvent(Struct):
+    height: int
+    transaction: str
+    number: int
+    data: str
+
+
+class ContractEvents(Page):
+    events: list[LandedEvent]

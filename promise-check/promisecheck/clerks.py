@@ -24,12 +24,13 @@ ATTEMPTS = 12
 
 
 class Clerks:
-    def __init__(self, commands: Commands, params: api.Params, tip: int) -> None:
+    def __init__(self, commands: Commands, params: api.Params, tip: int, name: str = "clerks") -> None:
+        self.name = name
         self.commands, self.params, self.tip = commands, params, tip
         self.sender, self.client, self.rng = commands.sender, commands.client, commands.sender.rng
         self.members = [self.newcomer() for _ in range(MEMBERS)]
         self.addresses = {member.address for member in self.members}
-        self.keys = [commands.folder / f"officer{n}.json" for n in range(2)]
+        self.keys = [commands.folder / f"{name}-officer{n}.json" for n in range(2)]
         self.officers = [self.make_key(path) for path in self.keys]
         self.fund = ""
         self.since = 0
@@ -50,10 +51,13 @@ class Clerks:
         return f"{Decimal(amount).scaleb(-self.params.decimals):f}"
 
     async def create(self) -> None:
-        self.fund = (await self.commands.create("clerks", self.members)).fund
+        self.fund = (await self.commands.create(self.name, self.members)).fund
 
     async def set_up(self, funder: Signer) -> None:
         self.client.add(rec.Imported(self.members))
+        await self.appoint(funder)
+
+    async def appoint(self, funder: Signer) -> None:
         await self.sender.settle(
             [funder.sign(api.Transfer(to, str(FUNDS))) for to in (self.fund, *self.officers)]
         )
@@ -61,7 +65,7 @@ class Clerks:
         seeds = (bytes.fromhex(json.loads(key.read_text())["seed"]) for key in self.keys)
         signers = (Signer(seed, funder.chain) for seed in seeds)
         await self.sender.settle([key.sign(api.Transfer(funder.address, "0")) for key in signers])
-        self.since = self.sender.height
+        self.since = max(self.since, self.sender.height)
         await self.insist("officers", self.fund, *self.officers, "--threshold", "2")
 
     async def informed_node(self) -> int:
@@ -71,22 +75,25 @@ class Clerks:
 
         return await self.sender.from_any(ask)
 
-    async def insist(self, *words: str | Path, key: Path | None = None) -> tuple[int, str]:
+    async def insist(
+        self, *words: str | Path, key: Path | None = None, group: str = "treasury"
+    ) -> tuple[int, str]:
         """Runs the command on one node after another until it succeeds."""
         for _ in range(ATTEMPTS):
             node = await self.informed_node()
-            output = await self.commands.run(node, *words, key=key)
+            output = await self.commands.run(node, *words, key=key, group=group)
             status = await self.client.status(node)
             if output is not None and status and status.ready:
                 self.since = max(self.since, status.final_height)
                 return node, output
             await asyncio.sleep(1)
-        raise Stalled(f"`treasury {words[0]}` failed {ATTEMPTS} times: see commands.log")
+        raise Stalled(f"`{group} {words[0]}` failed {ATTEMPTS} times: see commands.log")
 
-    async def crash_and_repeat(self, *words: str | Path) -> None:
+    async def crash_and_repeat(self, *words: str | Path, key: Path | None = None) -> None:
+        key = key or self.keys[1]
         life = self.rng.uniform(0, 2) * self.params.block_time_ms / 1000
-        await self.commands.run(await self.informed_node(), *words, key=self.keys[1], kill_after=life)
-        await self.insist(*words, key=self.keys[1])
+        await self.commands.run(await self.informed_node(), *words, key=key, kill_after=life)
+        await self.insist(*words, key=key)
 
     async def look(self) -> None:
         amount = self.rng.randint(10**9, 10**10)
@@ -94,15 +101,16 @@ class Clerks:
             "dividend", self.fund, self.coins(amount), "--dry-run", key=self.keys[0]
         )
         self.client.add(rec.Planned(node, amount, rows))
-        addresses = sorted(self.addresses)
+        self.client.add(await self.earned(sorted(self.addresses)))
 
+    async def earned(self, addresses: list[str]) -> rec.Earned:
         async def ask(node: int) -> rec.Earned | None:
             reply = await self.client.request(node, "/v1/balances", api.Balances, {"addresses": addresses})
             if not reply or reply.height < self.since:
                 return None
             return rec.Earned(node, dict(zip(addresses, map(int, reply.balances), strict=True)))
 
-        self.client.add(await self.sender.from_any(ask))
+        return await self.sender.from_any(ask)
 
     async def quarter(self) -> None:
         """An import, with the rows in another order for each officer, and then a dividend."""

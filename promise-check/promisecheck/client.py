@@ -121,10 +121,10 @@ class Client:
             self.add(rec.Dissent(block, changes.outcomes, changes.repeats, digest))
         return rec.Archived(block, changes.outcomes, changes.repeats, digest)
 
-    async def lookup(self, node: int, id: str) -> api.TransactionInfo | None:
+    async def lookup(self, node: int, id: str, query: str = "") -> api.TransactionInfo | None:
         asked = now()
         try:
-            if not (reply := await self.status_at(node, f"/v1/transactions/{id}")):
+            if not (reply := await self.status_at(node, f"/v1/transactions/{id}{query}")):
                 return None
         except NotFound:
             reply = None
@@ -186,6 +186,11 @@ class Client:
         if reply := await self.found(node, f"/v1/contracts/{call.contract}/simulate", api.Simulation, body):
             self.add(rec.Simulated(node, asked, now(), call, reply))
         return reply
+
+    async def keys(self, node: int, account: str) -> None:
+        asked = now()
+        if reply := await self.request(node, f"/v1/accounts/{account}/keys", api.AccountKeys):
+            self.add(rec.KeysRead(node, asked, now(), account, reply))
 
     async def chain(self, node: int) -> api.Chain | None:
         asked = now()

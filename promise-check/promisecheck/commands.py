@@ -58,8 +58,10 @@ class Commands:
     async def create(self, name: str, members: list[Member], keep_place: bool = False) -> Treasury:
         """The steward's treasuries are reserved at first. Without that, tips decide their turns."""
         sheet = self.sheet(name, members)
+        totals = ["--members", str(len(members)), "--total-shares", str(sum(it.shares for it in members))]
+        options = ["--json", *([] if all(member.address for member in members) else totals)]
         for _ in range(3):
-            if output := await self.run(self.sender.node(), "create", sheet, "--json"):
+            if output := await self.run(self.sender.node(), "create", sheet, *options):
                 made = json.loads(output)
                 addresses = made["treasury"], made["register"], made["ballots"]
                 interfaces = {address: await self.interface(address) for address in addresses}

@@ -85,7 +85,9 @@ class Devnet:
         pairs = (
             (one, other) for one in self.nodes for other in self.nodes if (one in side) != (other in side)
         )
-        machines.cut_links(len(self.homes), [(one, int(self.endpoints[other].rpartition(":")[2])) for one, other in pairs])
+        machines.cut_links(
+            len(self.homes), [(one, int(self.endpoints[other].rpartition(":")[2])) for one, other in pairs]
+        )
 
     async def upgrade(self, program: Path) -> None:
         """Stops the nodes one by one, and so at different heights, and then starts the new release."""

@@ -10,15 +10,18 @@ from dataclasses import dataclass, field, replace
 from typing import Generic, TypeVar
 
 from . import abi, api
-from .probe import Work
+from .accounts import Accounts
+from .probe import FIRST_RUN_ROUNDS, SPREAD_PAGES, Work, code_hash, relayed
 from .record import UNLIMITED, Archived, ChainRead, Lookup, Record, Signed, Simulated, Treasury
 from .treasury import APPROVALS, REPEATED, Books, Effect, Halts, Proposal, Register, Role, Run
 from .undone import without_undone_answers
-from .wire import u64, u128
+from .wire import contract_address, u64, u128
 
 V = TypeVar("V")
 FREE_LOSER_BYTES = 512
-NONCE_WORD_UNITS = 12
+NONCE_WORD_UNITS = NEW_ROW_UNITS = 12
+KEYS, UPGRADES = "only_an_accounts_keys_act_for_it", "upgrades_land_whole_and_once"
+CALLEES, MEMORY = "callees_land_with_their_caller", "calls_have_the_memory_they_state"
 
 
 class History(Generic[V]):
@@ -60,6 +63,8 @@ class Life:
     """What a treasury must do."""
     cancelled: bool = False
     cancels_when_held: int = 0
+    payer: str | None = None
+    """Who pays its fees, if not its sender."""
 
 
 @dataclass
@@ -107,6 +112,15 @@ class Model:
         """The heights of the blocks that held each transaction after its nonce was used."""
         self.losers: dict[str, Life] = {}
         """The large transactions that have lost their nonce, and paid for their size."""
+        self.denied: dict[str, Life] = {}
+        self.accounts = Accounts()
+        self.keys = History(frozenset[str]())
+        self.codes: dict[str, str] = {}
+        """The present code of each wide probe. The order in their lines is not modelled."""
+        self.events: dict[str, list[api.LandedEvent]] = defaultdict(list)
+        self.moves: dict[str, Counter[str]] = defaultdict(Counter)
+        """By how much each transaction has changed each balance."""
+        self.moving = ""
         self.words: set[tuple[str, int]] = set()
         self.contracts: dict[str, Contract] = defaultdict(Contract)
         self.roles: dict[str, tuple[Treasury, Role]] = {}
@@ -166,6 +180,7 @@ class Model:
 
     def credit(self, address: str, amount: int) -> None:
         self.balances.set(address, self.height, self.balance(address) + amount)
+        self.moves[address][self.moving] += amount
 
     def can_pay(self, sender: str, amount: int) -> bool:
         return sender == self.setup.funder or self.balance(sender) >= amount
@@ -175,6 +190,8 @@ class Model:
         least_halt = max(3 * self.setup.genesis.params.block_time_ms, 2_000)
         if (parent := self.blocks.get(self.height - 1)) and self.time - parent.block.time >= least_halt:
             self.halts += ((parent.block.time, self.time),)
+        halted_since = self.halts[-1][0] if self.halts and self.halts[-1][1] == self.time else None
+        self.reached["changes of keys after their delay"] += self.accounts.pass_time(self.time, halted_since)
         transactions = [self.record.signed[outcome.id].transaction for outcome in archived.outcomes]
         self.cancels = {
             (transaction.sender, transaction.action.nonce)
@@ -182,6 +199,10 @@ class Model:
             if isinstance(transaction.action, api.Cancel) and outcome.status == "succeeded"
         }
         for transaction, outcome in zip(transactions, archived.outcomes, strict=True):
+            self.moving = outcome.id
+            if transaction.key and (outcome.id in self.denied or not self.accounts.may_act(transaction)):
+                self.deny(outcome)
+                continue
             winner, _ = self.nonces.get((transaction.sender, transaction.nonce), (outcome.id, 0))
             if winner != outcome.id:
                 self.lose(outcome, winner)
@@ -193,6 +214,8 @@ class Model:
             action = life.signed.transaction.action
             if isinstance(action, api.Call):
                 self.call(life, action, outcome)
+            elif isinstance(action, api.Keys | api.Guard):
+                self.end(life, outcome, "succeeded" if self.guard(transaction, action) else "failed", KEYS)
             else:
                 self.plain(life, outcome)
             life.status = outcome.status
@@ -200,11 +223,27 @@ class Model:
         for id in archived.repeats:
             self.repeat(id)
         self.credit(self.setup.genesis.fee_account, archived.other_fees)
+        for address, account in self.accounts.of.items():
+            if account.keys != self.keys.at(address, self.height):
+                self.keys.set(address, self.height, account.keys)
         if asked := self.asked_while_waiting.get(self.height):
-            for contract in self.contracts.values():
+            for contract in (it for address, it in self.contracts.items() if address not in self.codes):
                 for place, id in enumerate(contract.in_order(), 1):
                     if id in asked:
                         self.places[id, self.height] = api.Waiting(place, contract.lock)
+
+    def deny(self, outcome: api.Outcome) -> None:
+        """It uses no nonce, and the key's own account pays for its size."""
+        signed = self.record.signed[outcome.id]
+        if signed.id in self.denied or signed.id in self.lives:
+            self.depart("at_most_once", signed.id, "has a second outcome")
+            return
+        life = Life(signed, -(-signed.size // 4), self.height, self.price, payer=signed.transaction.key)
+        self.denied[signed.id] = life
+        self.charge_size(life)
+        self.end(life, outcome, "failed", KEYS)
+        self.statuses.set(signed.id, self.height, "failed")
+        self.reached["transactions that a block denied"] += 1
 
     def lose(self, outcome: api.Outcome, winner: str) -> None:
         """A large loser fails in the first block that holds it, and pays for its size."""
@@ -222,7 +261,7 @@ class Model:
         """A copy changes nothing. A small loser of a nonce fails in the first block that holds it."""
         transaction = self.record.signed[id].transaction
         self.repeats[id].append(self.height)
-        if (transaction.sender, transaction.nonce) not in self.nonces:
+        if (transaction.sender, transaction.nonce) not in self.nonces and id not in self.denied:
             self.depart("at_most_once", id, "was ignored, though its nonce is unused")
         elif id not in self.statuses.changes:
             if self.record.signed[id].size > FREE_LOSER_BYTES:
@@ -236,11 +275,21 @@ class Model:
         life = self.lives[signed.id] = Life(
             signed, -(-signed.size // 4) + self.use_nonce(signed.id, sender, nonce), self.height, self.price
         )
+        match signed.transaction.action:
+            case api.Guard() | api.Keys({"type": "claim" | "add"}):
+                life.size_units += NEW_ROW_UNITS
+            case api.Keys({"type": "object"}) if self.accounts.of[sender].waiting:
+                life.size_units = 0
+        if signed.transaction.key and life.size_units:
+            account, fee = self.accounts.of[sender], life.size_units * self.price
+            if fee <= min(self.accounts.allowance - account.sponsored, self.balance(self.accounts.sponsor)):
+                life.payer, account.sponsored = self.accounts.sponsor, account.sponsored + fee
+            self.reached["sponsored fees" if life.payer else "fees beyond an allowance"] += 1
         self.charge_size(life)
         return life
 
     def charge_size(self, life: Life) -> None:
-        sender, fee = life.signed.transaction.sender, life.size_units * self.price
+        sender, fee = life.payer or life.signed.transaction.sender, life.size_units * self.price
         self.charge(life, fee if self.can_pay(sender, fee) else self.balance(sender))
 
     def use_nonce(self, id: str, sender: str, nonce: int) -> int:
@@ -253,7 +302,7 @@ class Model:
 
     def charge(self, life: Life, fee: int) -> None:
         life.paid += fee
-        self.credit(life.signed.transaction.sender, -fee)
+        self.credit(life.payer or life.signed.transaction.sender, -fee)
         self.credit(self.setup.genesis.fee_account, fee)
 
     def end(self, life: Life, outcome: api.Outcome, status: api.TxStatus, check: str) -> None:
@@ -263,6 +312,24 @@ class Model:
             self.depart(check, outcome.id, f"is {outcome.status}, but by the rules it {status}{case}")
         if int(outcome.fee) != life.paid:
             self.depart("fees_follow_the_price_list", outcome.id, f"paid {outcome.fee}, not {life.paid}")
+
+    def guard(self, transaction: api.Transaction, action: api.Keys | api.Guard) -> bool:
+        """Returns whether this change of an account, or this word on one, succeeds."""
+        if isinstance(action, api.Keys):
+            succeeds = self.accounts.change(transaction, action.change)
+            self.reached[f"a member's `{action.change['type']}`"] += succeeds
+            return succeeds
+        guardian, order = action.motion["guardian"], action.motion["order"]
+        threshold = self.books_at(guardian, self.height).register.threshold
+        if self.accounts.is_barred(guardian, order):
+            return False
+        if self.accounts.approve(action.motion, transaction.sender) != threshold:
+            return True
+        for account in self.accounts.carry_out(guardian, order):
+            self.credit(order["to"], self.balance(account))
+            self.credit(account, -self.balance(account))
+        self.reached[f"a board's `{order['type']}`"] += 1
+        return True
 
     def plain(self, life: Life, outcome: api.Outcome) -> None:
         transaction = life.signed.transaction
@@ -278,6 +345,8 @@ class Model:
                 self.credit(sender, -int(action.amount))
                 self.credit(action.to, int(action.amount))
                 self.reached["deposits under a lock"] += self.locked.at(action.to, self.height)
+        elif isinstance(action, api.Deploy) and action.upgradable:
+            self.codes[contract_address(transaction)] = action.code
         elif isinstance(action, api.Cancel):
             used = self.nonces.get((sender, action.nonce))
             if used is None:
@@ -333,8 +402,13 @@ class Model:
         id = life.signed.id
         life.started = self.height
         life.contract_balance = self.balance(call.contract) + int(call.value)
-        if contract.lock is not None:
-            self.depart("nothing_runs_under_a_lock", id, f"ran while {contract.lock} held the lock")
+        callee = self.contracts[relayed(call.input)[0]] if call.method == "relay" else contract
+        if lock := contract.lock or callee.lock:
+            self.depart("nothing_runs_under_a_lock", id, f"ran while {lock} held the lock")
+        elif call.contract in self.codes:
+            self.reached["calls of another contract that waited"] += (
+                callee is not contract and life.held < self.height
+            )
         elif head := contract.ahead_of(id, contract.line.get(id, self.is_boards(life, call))):
             self.depart("lines_keep_their_order", id, f"ran ahead of {head}")
         if call.contract in self.roles:
@@ -369,7 +443,9 @@ class Model:
         cost = None if repeated or first_of_probe else self.costs.get((cost_key(call), UNLIMITED))
         starved = cost is not None and cost > call.max_units
         stopped = life.cancelled or starved
-        if stopped or not effect:
+        if call.contract in self.codes:
+            (succeeds, check), cost = self.judge_wide(sender, call), None
+        elif stopped or not effect:
             succeeds, check = not (stopped or Work.decode(call.input).fails), "calls_match_one_piece"
         else:
             succeeds = outcome.status == "succeeded" if effect.optional else effect.books is not None
@@ -399,13 +475,49 @@ class Model:
             self.reached[f"{what} {'cancelled' if life.cancelled else outcome.status}"] += 1
         self.end(life, outcome, "succeeded" if succeeds else "failed", check)
 
+    def judge_wide(self, sender: str, call: api.Call) -> tuple[bool, str]:
+        """Whether a call of a wide probe succeeds, and the check that says so."""
+        work = Work.decode(call.input)
+        if isinstance(call, api.Upgrade):
+            is_due = sender == self.setup.funder and call.replaces == code_hash(self.codes[call.contract])
+            return is_due and not work.fails, UPGRADES
+        if call.method == "relay":
+            return not (work.fails or relayed(call.input)[1].fails or work.rounds > FIRST_RUN_ROUNDS), CALLEES
+        return not work.fails and (call.method != "spread" or bool(call.max_memory_mib)), MEMORY
+
+    def work(self, probe: str, work: Work) -> bytes:
+        """Returns what the probe then stores."""
+        count, digest = self.probes.at(probe, self.height)
+        count, digest = count + 1, work.digest(digest, int(self.codes.get(probe, "00")[-2:], 16))
+        self.probes.set(probe, self.height, (count, digest))
+        self.credit(probe, -2 * work.amount)
+        self.credit(work.payee, 2 * work.amount)
+        return u64(count) + u64(digest)
+
+    def announce(self, probe: str, id: str, words: list[int]) -> None:
+        self.events[probe] += [
+            api.LandedEvent(self.height, id, n, u64(it).hex()) for n, it in enumerate(words)
+        ]
+
     def run_probe(self, life: Life, call: api.Call) -> list[tuple[str, int]]:
-        work, (count, digest) = Work.decode(call.input), self.probes.at(call.contract, self.height)
-        count, digest = count + 1, work.digest(digest)
-        self.probes.set(call.contract, self.height, (count, digest))
-        output = u64(count) + u64(digest) + u64(life.started or 0) + u128(life.contract_balance)
-        life.output = output.hex()
-        return [(work.payee, 2 * work.amount)]
+        work, id = Work.decode(call.input), life.signed.id
+        if isinstance(call, api.Upgrade):
+            self.codes[call.contract] = call.code
+            self.reached["upgrades of a contract"] += 1
+        stored = self.work(call.contract, work)
+        life.output = (stored + u64(life.started or 0) + u128(life.contract_balance)).hex()
+        if call.method == "note":
+            self.announce(call.contract, id, [work.tag])
+        elif call.method == "spread":
+            self.announce(call.contract, id, [work.tag ^ at for at in SPREAD_PAGES])
+            self.reached["calls with large memory"] += 1
+        elif call.method == "relay":
+            callee, its_work = relayed(call.input)
+            self.work(callee, its_work)
+            self.announce(callee, id, [its_work.tag])
+            self.reached["calls of another contract"] += 1
+            return [(callee, work.amount)]
+        return []
 
     def run_treasury(self, life: Life, call: api.Call, effect: Effect) -> list[tuple[str, int]]:
         assert effect.books

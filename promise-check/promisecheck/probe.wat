@@ -20,7 +20,7 @@
     (call $load)
     (call $output (i32.const 400) (i32.const 16)))
 
-  (func (export "work") (local $left i64)
+  (func $work (export "work") (local $left i64)
     (drop (call $input (i32.const 0) (i32.const 72)))
     (call $load)
     (i64.store (i32.const 400) (i64.add (i64.load (i32.const 400)) (i64.const 1)))

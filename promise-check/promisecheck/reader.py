@@ -26,6 +26,8 @@ class Reader:
         self.rng, self.commands = workload.rng, workload.commands
         small = [contract for society in workload.societies for contract in society.treasury.interfaces]
         self.contracts = [workload.treasury.fund, *workload.probes, workload.orphanage, *small]
+        self.contracts += workload.authors.contracts
+        self.probes = [*workload.probes, *workload.authors.contracts]
         self.others = [*workload.accounts, *self.contracts, *fee_account]
         self.first_height = first_height
 
@@ -44,7 +46,7 @@ class Reader:
             sample += rng.sample(society.accounts, 10)
             await client.balances(node, at, sample)
             await client.account(node, at, rng.choice((fund, rng.choice(self.contracts))))
-            await client.probe(node, at, rng.choice(workload.probes))
+            await client.probe(node, at, rng.choice(rng.choice((self.probes, workload.authors.contracts))))
             contract, method, args = society.question(status.final_height if status else 0)
             data = abi.encode_input(society.treasury.interfaces[contract], method, args)
             await client.view(node, at, contract, method, data)
@@ -90,6 +92,7 @@ class Reader:
                 return False
             await asyncio.sleep(0.2)
         everyone = self.others + [account for society in workload.societies for account in society.accounts]
+        everyone += workload.holders.accounts
         # The first dividends are by now older than the register, and than the history of a wiped node.
         dividends, fund = self.small_dividends()[:2], workload.treasury.fund
         if node < THOROUGH_NODES or node in self.sender.doomed:
@@ -99,7 +102,7 @@ class Reader:
             await self.commands.export(node, *dividend, calm=True)
         for start in range(0, len(everyone), BALANCES_PER_REQUEST):
             await client.balances(node, "final", everyone[start : start + BALANCES_PER_REQUEST])
-        for probe in workload.probes:
+        for probe in self.probes:
             await client.probe(node, "final", probe)
         await client.proof(node, self.rng.choice(workload.members))
         await client.double_votes(node)

@@ -112,6 +112,73 @@ class Earned(Struct, tag=True):
     balances: dict[str, int]
 
 
+class Deposited(Struct, tag=True):
+    fund: str
+    amount: int
+    memo: str
+
+
+class Declared(Struct, tag=True):
+    """A cooperative has ordered this dividend. The shares are those at its first approval."""
+
+    fund: str
+    id: str
+    amount: int
+    round_to: int
+    minimum: int
+    withheld_ppm: int
+    shares: dict[str, int]
+
+
+class Listed(Struct, tag=True):
+    """A cooperative has ordered this list: each member's amount, and what is withheld and retained."""
+
+    fund: str
+    id: str
+    rows: dict[str, list[int]]
+
+
+class CashedOut(Struct, tag=True):
+    fund: str
+    member: str
+    amount: int
+
+
+class GivenBack(Struct, tag=True):
+    """A cash-out was returned under that id, or cancelled if there is none."""
+
+    fund: str
+    reference: str
+    id: str | None
+
+
+class Printed(Struct, tag=True):
+    node: int
+    fund: str
+    command: str
+    id: str
+    text: str
+
+
+class Owned(Struct, tag=True):
+    """The balance of each of a cooperative's members, by id."""
+
+    node: int
+    fund: str
+    balances: dict[str, int]
+
+
+class Elected(Struct, tag=True):
+    """An election's rules, the shares at its first approval, each member's last vote, and its tally."""
+
+    seats: int
+    quorum: int
+    by_shares: bool
+    shares: dict[str, int]
+    votes: dict[str, list[str]]
+    result: dict[str, Any]
+
+
 class Fault(Struct, tag=True):
     time: float
     kind: str
@@ -273,6 +340,28 @@ class Simulated(Exchange):
     reply: api.Simulation
 
 
+class KeysRead(Exchange):
+    address: str
+    reply: api.AccountKeys
+
+
+class HistoryRead(Exchange):
+    address: str
+    reply: api.AccountHistory
+
+
+class EventsRead(Exchange):
+    address: str
+    reply: api.ContractEvents
+
+
+class Held(Exchange):
+    """A request for a status with `until=final`. Its reply is recorded as a lookup."""
+
+    id: str
+    final: bool
+
+
 class ChainRead(Exchange):
     reply: api.Chain
 
@@ -293,9 +382,14 @@ Reply = (
     | Simulated
     | VotesRead
     | ChainRead
+    | KeysRead
+    | HistoryRead
+    | EventsRead
+    | Held
     | StateRead
 )
-Clerical = Imported | Shared | Planned | Earned
+Yearly = Deposited | Declared | Listed | CashedOut | GivenBack | Printed | Owned
+Clerical = Imported | Shared | Planned | Earned | Yearly | Elected
 Staged = Fault | Rewound | Orphaned | Cancelled | Changed | Relieved
 Report = Trouble | Unserved | Mishap | Finished
 Entry = Setup | Signed | Offered | Archived | Dissent | Exported | Staged | Report | Clerical | Reply

@@ -24,6 +24,7 @@ from .orphans import Orphans
 from .reader import Reader
 from .record import Fault, Finished, Mishap, Setup, Writer
 from .sender import PATIENCE_S, Sender
+from .watchers import Watchers
 from .workload import Activity, Load, Workload
 
 T = TypeVar("T")
@@ -113,12 +114,14 @@ async def load(plan: Plan, reader: Reader, writer: Writer, disturb: Disturb) -> 
             await story()
 
     async with asyncio.TaskGroup() as tasks:
-        reads: list[Activity] = [reader.export]
+        watchers = Watchers(workload, plan.nodes.spared)
+        reads: list[Activity] = [reader.export, watchers.follow]
         reads += [partial(reader.read, node) for node in client.nodes]
         reads += [partial(client.stream, node) for node in client.nodes]
         readers = [tasks.create_task(persist(writer, read)) for read in reads]
         latecomers = Latecomers(workload)
         activities: list[Activity] = [*workload.activities(tasks), partial(latecomers.come, tasks)]
+        activities.append(watchers.hold)
         senders = [tasks.create_task(persist(writer, activity)) for activity in activities]
         told = [*workload.stories(), latecomers.cancel]
         stories = [tasks.create_task(attempt(writer, partial(retell, story))) for story in told]
@@ -138,6 +141,7 @@ async def load(plan: Plan, reader: Reader, writer: Writer, disturb: Disturb) -> 
         await attempt(writer, latecomers.look_back)
         for task in readers:
             task.cancel()
+        await attempt(writer, watchers.read_to_the_end)
 
 
 def awaited(coroutine: object) -> str:

@@ -91,6 +91,11 @@ class Sender:
         while any(signed.id in self.owed and signed.id not in reached for signed in transactions):
             await asyncio.sleep(0.05)
 
+    async def pass_blocks(self, count: int) -> None:
+        until = self.height + count
+        while self.height < until:
+            await asyncio.sleep(0.05)
+
     async def settle(self, transactions: Sequence[Signed]) -> None:
         await self.send(transactions)
         await self.wait(transactions, self.ended)

@@ -14,8 +14,11 @@ from msgspec.structs import replace
 
 from . import abi, api
 from .abi import Json
+from .authors import Authors
 from .clerks import Clerks
 from .commands import Commands
+from .cooperative import Cooperative
+from .holders import Holders
 from .probe import Work, probe_code
 from .record import UNLIMITED, Member, Signed, Treasury
 from .society import Society
@@ -61,6 +64,10 @@ class Workload:
         tip = LEADING_TIP * self.price
         self.societies = [Society(commands, self.funder, params, load.voters, tip) for _ in range(2)]
         self.clerks = Clerks(commands, params, tip)
+        self.cooperatives = [Cooperative(commands, params, tip, f"cooperative{n}") for n in range(3)]
+        self.holders = Holders(self.societies[1])
+        # A call that touches many pages is ranked at a part of its tip, which must still be the highest.
+        self.authors = Authors(self.sender, self.funder, self.keys, 10 * tip)
         self.probes: list[str] = []
         self.costs: dict[tuple[int, bool], int] = {}
         self.calls: list[str] = []
@@ -76,7 +83,9 @@ class Workload:
 
     async def set_up_boards(self) -> None:
         others = [society.set_up() for society in self.societies]
-        await asyncio.gather(self.clerks.set_up(self.funder), *others)
+        by_command = [each.set_up(self.funder) for each in (self.clerks, *self.cooperatives)]
+        await asyncio.gather(self.authors.set_up(), *by_command, *others)
+        await self.holders.set_up()
 
     async def set_up_probes(self) -> None:
         sender, code = self.sender, probe_code()
@@ -113,6 +122,7 @@ class Workload:
             await upgrade()
             transfers.cancel()
         self.commands.program = program
+        await sender.wait([payout], sender.ended)
         for _ in range(2):
             # The first may still be in a block that the old release proposed.
             await sender.settle([self.keys[0].sign(self.transfer())])
@@ -169,7 +179,16 @@ class Workload:
 
     def stories(self) -> list[Activity]:
         """Each ends by itself, and can then be told again."""
-        return [self.societies[0].payments, self.societies[1].ballots, self.clerks.quarter]
+        first, second, third = self.cooperatives
+        return [
+            *(
+                self.societies[0].payments,
+                self.societies[1].ballots,
+                self.holders.lifetime,
+                self.authors.release,
+            ),
+            *(self.clerks.quarter, first.payouts, second.cash_outs, third.election),
+        ]
 
     async def transfers(self, tasks: asyncio.TaskGroup) -> None:
         """Open loop. Each batch is tried once, a fifth of them on three nodes, and some again much later."""

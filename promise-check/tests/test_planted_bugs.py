@@ -1,6 +1,6 @@
 """Each check fires on a bug that is planted in a good record.
 
-`good.jsonl.xz` and `faults.jsonl.xz` are records of real runs, made as the README says.
+The `.jsonl.xz` files are records of real runs, made as the README says.
 """
 
 import gzip
@@ -8,6 +8,7 @@ import lzma
 from pathlib import Path
 
 import fault_bugs  # noqa: F401
+import feature_bugs  # noqa: F401
 import ledger_bugs  # noqa: F401
 import pytest
 import treasury_bugs  # noqa: F401
@@ -19,7 +20,7 @@ from promisecheck.model import Model
 
 RECORDS = {
     name: lzma.decompress(Path(__file__).with_name(f"{name}.jsonl.xz").read_bytes()).splitlines(keepends=True)
-    for name in ("good", "faults")
+    for name in ("good", "faults", "features")
 }
 
 

@@ -29,7 +29,9 @@ def turns(model: Model) -> Iterator[tuple[Life, api.Call, int]]:
 
 @check
 def short_calls_run_soon(model: Model) -> Evidence:
-    for life, _, turn in turns(model):
+    for life, call, turn in turns(model):
+        if call.contract in model.codes:
+            continue
         if life.started and life.started == life.ended and life.started - turn > SHORT_CALL_BLOCKS:
             yield f"{life.signed.id} could have run in block {turn}, and ran in {life.started}"
 

@@ -8,6 +8,9 @@ from ..model import Model
 from .finality import HistoryStarts, final_at_each_node, history_starts
 from .registry import Evidence, check
 
+UNFINAL_BLOCKS = 5
+"""How far beyond its final block a node may have looked."""
+
 
 def acknowledgements(record: rec.Record) -> dict[tuple[str, int], float]:
     """When each node with a lasting disk first acknowledged each transaction."""
@@ -44,6 +47,14 @@ def nodes_remember_what_they_acknowledged(model: Model) -> Evidence:
             yield f"node {read.node} acknowledged {read.id} at {time:.2f} s, but not at {read.asked:.2f} s"
 
 
+def could_be_denied(model: Model, transaction: api.Transaction, first: int, last: int | None) -> bool:
+    """A claim's one-time key is never the account's, so its refusal is not judged."""
+    heights = range(first, (last or model.height) + UNFINAL_BLOCKS)
+    return bool(transaction.key) and any(
+        transaction.key not in model.keys.at(transaction.sender, it) for it in heights
+    )
+
+
 @check
 def refusals_have_cause(model: Model) -> Evidence:
     starts, final = history_starts(model.record), final_at_each_node(model)
@@ -64,6 +75,8 @@ def refusals_have_cause(model: Model) -> Evidence:
                 "nonce_used": winner != verdict.id,
                 "history_unavailable": verdict.code == "history_unavailable"
                 and 0 < used_at < max(starts[read.node], gaps.unseen(read)),
+                "denied": verdict.code == "denied"
+                and could_be_denied(model, transaction, seen, final[read.node].after(read.answered)),
                 "expired": transaction.expires is not None,
                 "cannot_pay": transaction.sender == model.setup.poor or unfunded,
             }
@@ -116,6 +129,8 @@ def expected_status(model: Model, info: api.TransactionInfo, first_height: int) 
     # The loser of a nonce stays pending until a block holds it too.
     if status not in api.ENDED:
         return {"status": status, "final": False, "ended_height": None}
+    if denied := model.denied.get(info.id):
+        return {"status": "failed", "ended_height": denied.ended, "fee": str(denied.paid)}
     winner, won_at = model.nonces[transaction.sender, transaction.nonce]
     if loser := model.losers.get(info.id):
         paid = {"units": loser.size_units, "fee": str(loser.paid), "refund": "0", "started_height": None}
@@ -128,6 +143,7 @@ def expected_status(model: Model, info: api.TransactionInfo, first_height: int) 
         return {"status": "failed", "ended_height": lost_at(model, info, first_height), **unpaid, **cause}
     life = model.lives[info.id]
     money = {"units": life.units, "fee": str(life.paid), "refund": str(life.refund)}
+    money |= {"payer": life.payer} if life.payer else {}
     started = {"started_height": life.started} if life.started else {}
     return {"status": status, "ended_height": life.ended, **money, **started}
 
@@ -148,7 +164,7 @@ def statuses_never_contradict(model: Model) -> Evidence:
     for many in model.record.all(rec.OutcomesRead):
         for id, told in zip(many.ids, many.reply.outcomes, strict=True):
             status = model.statuses.at(id, many.reply.height)
-            life = model.lives.get(id) or model.losers.get(id)
+            life = model.lives.get(id) or model.losers.get(id) or model.denied.get(id)
             if told and many.reply.height <= model.height:
                 paid = (life.paid if life else 0) if status in api.ENDED else int(told.fee)
                 if (told.id, told.status, int(told.fee)) != (id, status, paid):

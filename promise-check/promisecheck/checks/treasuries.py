@@ -88,6 +88,8 @@ def any_node_exports_a_dividend(model: Model) -> Evidence:
         books = model.books_at(export.fund, model.height)
         payment = books.payments.get(export.id)
         exact = exact_rows(payment.register, payment.order["amount"]) if payment else []
+        if payment:
+            exact = [(id, payment.at_start.forward(to), shares, paid) for id, to, shares, paid in exact]
         if printed_rows(model, export.csv) != exact:
             yield f"node {export.node} exported other rows for {export.id}: {export.csv[:200]!r}"
         elif payment:

@@ -1,0 +1,123 @@
+"""One guardian's accounts as `docs/members.md` describes them: their keys, invitations and sponsor."""
+
+import json
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from . import api
+from .abi import Json
+from .wire import member_account
+
+DEFAULT_DELAY_MS = 7 * 86_400_000
+
+
+@dataclass
+class Delayed:
+    key: str
+    due: int
+    dropped_by: str | None
+    """None if the board is making the key the only one."""
+
+
+@dataclass
+class Account:
+    keys: frozenset[str] = frozenset()
+    former: frozenset[str] = frozenset()
+    waiting: list[Delayed] = field(default_factory=list)
+    delay_ms: int = 0
+    has_objected: bool = False
+    sponsored: int = 0
+    invitations: dict[str, Json] = field(default_factory=dict)
+    """The orders that invite it and are not void, by inviter."""
+    invited_until: int = 0
+
+    def keep(self, keys: frozenset[str]) -> None:
+        self.former, self.keys = self.former | (self.keys - keys), keys
+
+
+class Accounts:
+    def __init__(self) -> None:
+        self.of: dict[str, Account] = defaultdict(Account)
+        self.sponsor, self.allowance = "", 0
+        self.approvals: dict[str, set[str]] = defaultdict(set)
+        self.time = 0
+
+    def pass_time(self, time: int, halted_since: int | None) -> int:
+        """Returns how many changes have waited out their delay."""
+        self.time, count = time, 0
+        for account in self.of.values():
+            for change in list(account.waiting):
+                if halted_since is not None and halted_since <= change.due < time:
+                    change.due += time - halted_since
+                if change.due <= time:
+                    account.waiting.remove(change)
+                    account.keep(
+                        account.keys - {change.key} if change.dropped_by else frozenset({change.key})
+                    )
+                    count += 1
+        return count
+
+    def may_act(self, transaction: api.Transaction) -> bool:
+        account, action = self.of[transaction.sender], transaction.action
+        if isinstance(action, api.Keys) and action.change["type"] == "claim":
+            invitation = account.invitations.get(action.change["inviter"])
+            return bool(not account.keys and invitation and self.time <= invitation["expires"])
+        return transaction.key in account.keys
+
+    def change(self, transaction: api.Transaction, change: Json) -> bool:
+        """Returns whether it succeeds."""
+        account, key = self.of[transaction.sender], change.get("key")
+        match change["type"]:
+            case "claim":
+                account.keys = frozenset({key})
+                account.delay_ms = account.invitations[change["inviter"]]["delay_ms"]
+            case "add" if key not in account.former | account.keys:
+                account.keys |= {key}
+            case "drop" if key == transaction.key and len(account.keys) > 1:
+                account.keep(account.keys - {key})
+            case "drop" if key != transaction.key and key in account.keys:
+                account.waiting.append(Delayed(key, self.time + account.delay_ms, transaction.key))
+            case "object" if account.waiting:
+                account.has_objected |= any(not each.dropped_by for each in account.waiting)
+                account.waiting.clear()
+            case _:
+                return False
+        return True
+
+    def approve(self, motion: Json, officer: str) -> int:
+        approvals = self.approvals[json.dumps(motion)]
+        approvals.add(officer)
+        return len(approvals)
+
+    def is_barred(self, guardian: str, order: Json) -> bool:
+        """Every approval of such an order fails, the first too."""
+        if order["type"] == "take_back":
+            named = (self.of[member_account(guardian, number)] for number in order["members"])
+            return any(account.keys or self.time <= account.invited_until for account in named)
+        return (
+            order["type"] == "replace_keys"
+            and self.of[member_account(guardian, order["member"])].has_objected
+        )
+
+    def carry_out(self, guardian: str, order: Json) -> list[str]:
+        """Returns the accounts that it empties."""
+        match order["type"]:
+            case "set_allowance":
+                self.sponsor, self.allowance = member_account(guardian, 0), int(order["amount"])
+            case "invite":
+                for number in (n for first, last in order["members"] for n in range(first, last + 1)):
+                    account = self.of[member_account(guardian, number)]
+                    account.invitations[order["inviter"]] = order
+                    account.invited_until = max(account.invited_until, order["expires"])
+            case "void_invitations":
+                for number in order["members"]:
+                    self.of[member_account(guardian, number)].invitations.clear()
+            case "replace_keys":
+                account = self.of[member_account(guardian, order["member"])]
+                if account.keys:
+                    account.waiting.append(Delayed(order["key"], self.time + account.delay_ms, None))
+                else:
+                    account.keys, account.delay_ms = frozenset({order["key"]}), DEFAULT_DELAY_MS
+            case "take_back":
+                return [member_account(guardian, number) for number in order["members"]]
+        return []
