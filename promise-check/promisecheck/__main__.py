@@ -21,6 +21,8 @@ from .workload import KEYS, Load
 RECORD = "record.jsonl.gz"
 SHOWN = 5
 ALL_KINDS = KINDS + EXTRA_KINDS + ISOLATED_KINDS
+ISOLATED_DECK = tuple(kind for kind in ALL_KINDS if kind != "failed writes")
+"""Isolated nodes run in groups of their own, and a container's root may not lower their limits."""
 MUST_REACH = (
     "dividends",
     "calls that waited",
@@ -153,7 +155,7 @@ def run(args: argparse.Namespace) -> None:
         upgrade = Upgrade(first, partial(devnet.upgrade, program)) if args.upgrade_from else None
         try:
             faults = Faults(
-                devnet, args.faults or (ALL_KINDS if args.isolated else KINDS), args.doomed, args.seed
+                devnet, args.faults or (ISOLATED_DECK if args.isolated else KINDS), args.doomed, args.seed
             )
             nodes = Nodes(devnet.urls, devnet.key, faults.doomed, [devnet.spared], alone=True)
             asyncio.run(record(plan(nodes), writer, faults.disturb, upgrade))

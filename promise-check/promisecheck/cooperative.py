@@ -124,6 +124,13 @@ class Cooperative(Clerks):
         await self.pay_list([leaver, *rng.sample(sorted(self.shares), 300)])
         await self.close_the_books()
 
+    async def cancel(self, reference: str) -> bool | None:
+        """A second cancel is refused, so only the list tells whether an interrupted one has worked."""
+        words = "cash-out", self.fund, "--cancel", reference
+        await self.commands.run(await self.informed_node(), *words, key=self.keys[0])
+        rows = csv.DictReader((await self.insist("bank", "list", self.fund))[1].splitlines())
+        return any(row["reference"] == reference and row["stage"] != "asked" for row in rows) or None
+
     async def cash_outs(self) -> None:
         """Every step is repeated: the requests, the bank's file, and the return of one payment."""
         await self.pay_list(self.claimants)
@@ -136,7 +143,7 @@ class Cooperative(Clerks):
 
         await asyncio.gather(*map(ask, self.claimants))
         *_, cancelled, returned = csv.DictReader((await self.show("bank list")).splitlines())
-        await self.crash_and_repeat("cash-out", self.fund, "--cancel", cancelled["reference"])
+        await self.sender.from_any(lambda _: self.cancel(cancelled["reference"]))
         self.client.add(rec.GivenBack(self.fund, cancelled["reference"], None))
         run = new_name()
         details = self.file("member,name,iban\n" + "".join(f"{it},Ada,{IBAN}\n" for it in self.claimants))
