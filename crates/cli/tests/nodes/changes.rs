@@ -314,3 +314,33 @@ fn the_last_long_slot_before_a_shorter_block_time_is_not_taken_for_a_stop() {
         (status.confirmed_height > last).then_some(())
     });
 }
+
+#[test]
+fn the_fee_accounts_history_adds_up_when_a_call_outlasts_a_price() {
+    let mut net = Operators::start(1, 0, "100ms");
+    net.stop(0);
+    let settings = net.dir().join("0/settings.toml");
+    let archive =
+        fs::read_to_string(&settings).unwrap().replace("keep_blocks = 8", "archive = true");
+    fs::write(settings, archive).unwrap();
+    net.run(0, false);
+    let code = wat::parse_str(r#"(module (func (export "spin") (loop (br 0))))"#).unwrap();
+    fs::write(net.dir().join("spin.wasm"), code).unwrap();
+    let run =
+        |words: &str| json(net.dir(), &format!("{words} --key bank.json --api {}", net.api(0)));
+    let contract = run("contract deploy spin.wasm");
+
+    for price in [5, 2] {
+        let options = "--max-units 50000000 --wait none";
+        let call = run(&format!("contract call {} spin {options}", text(&contract["contract"])));
+        let id = text(&call["id"]);
+        until("a lock", || (run(&format!("status {id}"))["status"] == "running").then_some(()));
+        net.change(0..1, &format!("--set unit_price={price}"));
+        run(&format!("cancel {id}"));
+
+        let history = run("history");
+        let entries = history["entries"].as_array().unwrap().iter();
+        let sum: i128 = entries.map(|it| text(&it["amount"]).parse::<i128>().unwrap()).sum();
+        assert_eq!(sum.to_string(), text(&run("balance")["balance"]), "at a price of {price}");
+    }
+}

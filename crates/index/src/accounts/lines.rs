@@ -109,7 +109,7 @@ impl Line {
 
     /// A block's last line, if it paid any fees. `state` is no older than the block.
     pub(super) fn income(block: &LoggedBlock, state: &State) -> Option<Self> {
-        let amount = income(block, state.epochs().at(block.reference.height).params.unit_price);
+        let amount = income(block, |height| state.epochs().at(height).params.unit_price);
         let account = state.ledger().genesis().fee_account;
         (amount > Amount::ZERO).then_some(Self::Income { account, amount: Short(amount) })
     }
@@ -149,10 +149,10 @@ impl Line {
 }
 
 /// What reached the fee account in a block. A call pays for its size when a block first holds it,
-/// and for the rest when it ends.
-fn income(block: &LoggedBlock, unit_price: Amount) -> Amount {
+/// at that block's price, and for the rest when it ends.
+fn income(block: &LoggedBlock, price_at: impl Fn(Height) -> Amount) -> Amount {
     let for_size = |receipt: &Receipt, call: &CallReceipt| {
-        unit_price.checked_times(receipt.units - call.used).expect("it has been paid")
+        price_at(call.held).checked_times(receipt.units - call.used).expect("it has been paid")
     };
     let (mut income, mut calls) = (Amount::ZERO, HashMap::new());
     for receipt in &block.outcome.receipts {
