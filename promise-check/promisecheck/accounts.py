@@ -71,7 +71,7 @@ class Accounts:
             case "claim":
                 account.keys = frozenset({key})
                 account.delay_ms = account.invitations[change["inviter"]]["delay_ms"]
-            case "add" if key not in account.former | account.keys:
+            case "add" if key not in account.former:
                 account.keys |= {key}
             case "drop" if key == transaction.key and len(account.keys) > 1:
                 account.keep(account.keys - {key})

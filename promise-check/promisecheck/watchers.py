@@ -20,6 +20,7 @@ class Watchers:
     def paths(self) -> list[str]:
         load = self.workload
         watched = [load.keys[-2].address, load.members[-1], load.treasury.fund, *load.holders.accounts[:10]]
+        watched.append(load.fee_account)
         histories = [f"/v1/accounts/{it}/history" for it in (*watched, *load.authors.contracts)]
         return histories + [f"/v1/contracts/{it}/events" for it in load.authors.contracts]
 

@@ -54,6 +54,7 @@ class Workload:
         self.commands, self.sender, self.load, self.rng = commands, commands.sender, load, commands.sender.rng
         chain, params = info.chain, info.genesis.params
         self.params, self.price = params, int(params.unit_price)
+        self.fee_account = info.genesis.fee_account
         # Keys and nonces do not come from the seed, so that a seed can be run twice on one chain.
         first_nonce = random.SystemRandom().randrange(2**24, 2**44) * 256
         self.funder = Signer(bytes.fromhex(json.loads(commands.key.read_text())["seed"]), chain, first_nonce)
@@ -122,6 +123,9 @@ class Workload:
             await upgrade()
             transfers.cancel()
         self.commands.program = program
+        for node in sender.client.nodes:
+            while not await sender.client.status(node):
+                await asyncio.sleep(0.1)
         await sender.wait([payout], sender.ended)
         for _ in range(2):
             # The first may still be in a block that the old release proposed.

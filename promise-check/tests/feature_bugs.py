@@ -187,3 +187,9 @@ def a_leaver_makes_a_block(model: Model) -> None:
 @caught_by("an_overload_ends_with_its_cause")
 def a_node_stays_busy(model: Model) -> None:
     model.record.all(rec.Relieved)[0].after_s = 60
+
+
+@caught_by("a_history_has_every_change_once")
+def the_fee_accounts_income_is_off(model: Model) -> None:
+    entries = (entry for read in model.record.all(rec.HistoryRead) for entry in read.reply.entries)
+    next(entry for entry in entries if entry.reason == "fees").amount = "1"

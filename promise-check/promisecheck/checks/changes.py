@@ -32,9 +32,11 @@ def the_chain_changes_as_a_quorum_ordered(model: Model) -> Evidence:
             model.reached["changes of the " + ("price" if "params" in change.change else "producers")] += 1
     for read in model.record.all(rec.ChainRead):
         chain = read.reply
-        due = [change for change in model.changes if (change.first_height or 0) <= chain.height]
+        # A change takes effect once the block before its first is final.
+        height = chain.height + any(it.first_height == chain.height + 1 for it in model.changes[: chain.epoch])
+        due = [change for change in model.changes if (change.first_height or 0) <= height]
         shown = {seat.id: seat.key for seat in chain.producers}, int(chain.params.unit_price)
-        if chain.changes[: chain.epoch] != due or shown != (seats(model, due), model.price_at(chain.height)):
+        if chain.changes[: chain.epoch] != due or shown != (seats(model, due), model.price_at(height)):
             yield f"node {read.node} shows {chain}, after the changes {due}"
 
 

@@ -58,7 +58,8 @@ def current_answers_are_fresh(model: Model) -> Evidence:
 
 @check
 def nothing_is_denied_from_an_old_state(model: Model) -> Evidence:
-    """No node calls unknown what blocks settled a window ago, expired what landed, or a funded key poor."""
+    """No node calls unknown what blocks settled a window ago, expired what landed, a funded key poor, or a
+    member's key a stranger's."""
     record, window, confirmed = model.record, model.setup.genesis.params.window_s, confirmed_anywhere(model)
     starts = HistoryStarts(model)
     for read, id in unknown(model):
@@ -71,6 +72,11 @@ def nothing_is_denied_from_an_old_state(model: Model) -> Evidence:
             sender = record.signed[verdict.id].transaction.sender
             if verdict.code == "expired" and model.statuses.at(verdict.id, model.height) == "succeeded":
                 yield f"node {read.node} at {read.asked:.2f} s called {verdict.id} expired, but it landed"
+            if verdict.code == "denied":
+                key, since = record.signed[verdict.id].transaction.key, confirmed.before(read.asked - window)
+                heights = range(since, confirmed.before(read.answered + window) + 2)
+                if all(key in model.keys.at(sender, height) for height in heights):
+                    yield f"node {read.node} at {read.asked:.2f} s denied a key that block {since} has"
             if verdict.code == "cannot_pay" and sender != model.setup.poor:
                 height = confirmed.before(read.asked)
                 if model.balances.at(sender, height):

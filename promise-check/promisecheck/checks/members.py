@@ -6,6 +6,7 @@ from .. import api
 from .. import record as rec
 from ..model import CALLEES, KEYS, MEMORY, UPGRADES, Model
 from .finality import final_at_each_node
+from .ledger import balance_reads
 from .registry import Evidence, check, noted_by_the_model
 
 HELD_SLACK_S = 2
@@ -43,6 +44,12 @@ def a_history_has_every_change_once(model: Model) -> Evidence:
                     yield f"node {read.node} shows {entry} for {action} from {sender}"
         if not read.reply.more:
             whole[read.address] = max(whole[read.address], read.reply.height)
+    fee_account = model.setup.genesis.fee_account
+    income = shown.pop(fee_account, Counter())
+    balances = {height: it for _, height, address, it in balance_reads(model) if address == fee_account}
+    for height in (it for it in balances if it <= whole[fee_account]):
+        if (total := sum(amount for (at, _), amount in income.items() if at <= height)) != balances[height]:
+            yield f"the fee account's history adds up to {total} at {height}, where it held {balances[height]}"
     for address, entries in shown.items():
         ends = ((model.statuses.changes[id][-1], id, amount) for id, amount in model.moves[address].items())
         due = {(height, id): amount for (height, status), id, amount in ends if status in api.ENDED}
