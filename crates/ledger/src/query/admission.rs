@@ -160,7 +160,8 @@ impl Admission {
         let Some(bill) = Bill::of(ledger.genesis(), &mut self.world, transaction, now)? else {
             return Ok(Err(Refusal::NonceUsed { nonce: body.nonce }));
         };
-        if let Some(why) = self.world.denial(body, now)? {
+        // By the chain's time, since a wrong clock here must not deny a key that the chain accepts.
+        if let Some(why) = self.world.denial(body, self.state.time())? {
             return Ok(Err(Refusal::Denied(why)));
         }
         if body.key.is_some() && self.world.paid.was_denied(transaction.id())? {

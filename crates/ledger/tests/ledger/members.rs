@@ -275,6 +275,19 @@ fn the_board_replaces_a_lost_key_after_the_delay_unless_the_member_objects() {
 }
 
 #[test]
+fn a_nodes_clock_does_not_decide_whose_key_it_admits() {
+    let mut coop = Coop::new();
+    coop.claim(1, key(1));
+    succeeded(&coop.order(Order::ReplaceKeys { member: 1, key: key(5) }));
+    for (signer, clock) in [(key(1), coop.later(2)), (key(5), Timestamp::ZERO)] {
+        let body = coop.chain.transaction(coop.account(1), pay_bob(0)).body().clone();
+        let one = Transaction::new(Body { key: Some(signer), ..body }, Signature::ZERO).unwrap();
+        assert_eq!(coop.chain.state().admit(&one, clock).unwrap().err(), None);
+        coop.pass(1);
+    }
+}
+
+#[test]
 fn a_member_with_no_coins_and_no_sponsor_objects_once_for_nothing() {
     let mut coop = Coop::new();
     coop.claim(1, key(1));

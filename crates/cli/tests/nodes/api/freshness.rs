@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use marrowgate_client::api::{ErrorCode, JsonTransaction, Verdict, header};
 use marrowgate_testkit::devnet::Plan;
-use marrowgate_types::{Amount, Body, Transaction};
+use marrowgate_types::{Address, Amount, Body, Transaction};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -26,6 +26,8 @@ async fn a_node_that_is_cut_off_shows_what_it_has_as_stale_and_denies_nothing() 
     let expires = Some(marrowgate_node::now());
     let late = Body { expires, ..net.body(1, pay(to, 1)) }.sign(net.devnet.key()).unwrap();
     let vote = net.sign(call(contract, "count", vec![], 1_000));
+    let (sender, key) = (Address::of_member(contract, 1), Some(to));
+    let new_key = Body { sender, key, ..net.body(0, pay(to, 0)) }.sign(&user(1)).unwrap();
     for node in [3, 4] {
         net.until_cut_off(node).await;
         let status = net.http_at(node, "/v1/status", None).await.1;
@@ -47,6 +49,7 @@ async fn a_node_that_is_cut_off_shows_what_it_has_as_stale_and_denies_nothing() 
             ("/v1/transactions".into(), as_json(&spends)),
             ("/v1/transactions".into(), as_json(&late)),
             ("/v1/transactions".into(), as_json(&vote)),
+            ("/v1/transactions".into(), as_json(&new_key)),
         ] {
             let (code, reply) = net.http_at(node, &path, body).await;
             assert_eq!((code, &reply["code"]), (503, &json!("not_ready")), "{path}: {reply}");
