@@ -236,3 +236,23 @@ and two on `0118faf`, with no archives. In each, about 3,000 to 9,000 calls came
 | officers' results were read only at the end of a story | in a trial on separate machines with 200 blocks kept, results from blocks 577 to 660 were asked for when every node's history began at 705 or later. All 97 alarms differed only in a proposal's unread name. That trial was stopped before its end | each is read as soon as its call ends |
 
 A cancel in line needs a lock that lasts. In the fast profile the tally that gives it mostly ends first, so those runs may not reach the case.
+
+## Rules 4
+
+The checks for rules 4 were again written from the docs. The source was read only to explain what they had found.
+
+Members' accounts and the new kinds of calls went into the model, so every balance is still worked out to the unit, and an account's
+history can be compared with it transaction by transaction. Lists, cash-outs and elections go through the commands instead, since only those are
+documented. Their checks compare what was printed with what was ordered, which is simpler, but sees the state only between commands.
+
+A devnet had only killed processes. An isolated one gives each node a file system that can be shut down without a flush, and a firewall.
+
+The earlier 52 checks passed unchanged on rules 4. The new ones found three bugs, and each needed two features at once:
+
+- [A new price stopped every node](bugs/new-price-stops-archives.md) that someone had asked for a history.
+- [A node with a wrong clock denied a member's new key](bugs/true-key-denied.md).
+- F770: a follower was seated just as all nodes lost power. Its only seed was another follower, so it never found a producer again.
+  Once a founder had been removed and another lost, the chain stood still until the run was ended after seven minutes.
+
+Other alarms were the checker's own mistakes. An export shows the address that was paid, and not that of the record date. The first approval of an order
+that cannot be carried out already fails, as does an invitation that has expired. Adding a key that the account has succeeds. `/v1/chain` shows a change once the block before its first is final. A cash-out's second cancel is refused.

@@ -17,6 +17,7 @@ class Delayed:
     due: int
     dropped_by: str | None
     """None if the board is making the key the only one."""
+    is_extended: bool = False
 
 
 @dataclass
@@ -47,8 +48,8 @@ class Accounts:
         self.time, count = time, 0
         for account in self.of.values():
             for change in list(account.waiting):
-                if halted_since is not None and halted_since <= change.due < time:
-                    change.due += time - halted_since
+                if halted_since is not None and halted_since <= change.due < time and not change.is_extended:
+                    change.due, change.is_extended = change.due + time - halted_since, True
                 if change.due <= time:
                     account.waiting.remove(change)
                     account.keep(
@@ -93,7 +94,9 @@ class Accounts:
         """Every approval of such an order fails, the first too."""
         if order["type"] == "take_back":
             named = (self.of[member_account(guardian, number)] for number in order["members"])
-            return any(account.keys or self.time <= account.invited_until for account in named)
+            return any(account.keys or not 0 < account.invited_until < self.time for account in named)
+        if order["type"] == "invite":
+            return bool(order["expires"] < self.time)
         return (
             order["type"] == "replace_keys"
             and self.of[member_account(guardian, order["member"])].has_objected

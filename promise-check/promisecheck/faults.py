@@ -9,6 +9,7 @@ import random
 import shutil
 import signal
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from . import crowd, disks, machines
@@ -53,9 +54,9 @@ class Faults:
             await asyncio.to_thread(disks.copy, net.data(node), self.folder(node, "old"))
         net.start(self.doomed)
         deck: list[str] = []
-        decks = 0
-        while now() < end or (deck and decks == 1 and net.isolated):
-            decks += not deck
+        owed = len(self.kinds) * net.isolated
+        while now() < end or owed > 0:
+            owed -= 1
             deck = deck or self.rng.sample(self.kinds, len(self.kinds))
             await asyncio.sleep(self.rng.uniform(1, 4))
             await self.cause(deck.pop())
@@ -157,6 +158,8 @@ class Faults:
         for node in nodes:
             shutil.rmtree(to := self.folder(node, "saved"), ignore_errors=True)
             if kind == "backup":
+                # A node that is still catching up rightly refuses a backup.
+                await self.orphans.sender.from_any(partial(self.is_ready, node))
                 if trouble := await asyncio.to_thread(net.back_up, node, to):
                     self.add(Trouble(node, trouble))
                 continue
@@ -164,6 +167,10 @@ class Faults:
             net.signal(frozen, signal.SIGSTOP)
             await asyncio.to_thread(disks.copy, net.data(node), to)
             net.signal(frozen, signal.SIGCONT)
+
+    async def is_ready(self, node: int, _: int) -> bool | None:
+        status = await self.orphans.client.status(node)
+        return bool(status and status.ready) or None
 
     async def tamper(self, kind: str, nodes: list[int]) -> None:
         rng = random.Random(self.rng.random())

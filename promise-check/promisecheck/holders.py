@@ -85,8 +85,11 @@ class Holders:
         def change(key: Signer, type: str, other: Signer | None = None) -> Signed:
             return key.sign(api.Keys({"type": type} | ({"key": other.own_address} if other else {})))
 
-        # Neither time is a block's, so it does not matter on which side the very moment falls.
-        expires, delay = self.sender.time_ms + INVITED_BLOCKS * slot + 1, DELAY_BLOCKS * slot + 1
+        # Both end in mid-slot, since the docs do not say on which side the very moment falls.
+        expires, delay = (
+            self.sender.time_ms + INVITED_BLOCKS * slot + slot // 2,
+            DELAY_BLOCKS * slot + slot // 2,
+        )
         first, second = self.order(
             "invite", inviter=inviter.address, members=[[active, absent]], expires=expires, delay_ms=delay
         )

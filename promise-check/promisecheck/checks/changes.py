@@ -33,7 +33,9 @@ def the_chain_changes_as_a_quorum_ordered(model: Model) -> Evidence:
     for read in model.record.all(rec.ChainRead):
         chain = read.reply
         # A change takes effect once the block before its first is final.
-        height = chain.height + any(it.first_height == chain.height + 1 for it in model.changes[: chain.epoch])
+        height = chain.height + any(
+            it.first_height == chain.height + 1 for it in model.changes[: chain.epoch]
+        )
         due = [change for change in model.changes if (change.first_height or 0) <= height]
         shown = {seat.id: seat.key for seat in chain.producers}, int(chain.params.unit_price)
         if chain.changes[: chain.epoch] != due or shown != (seats(model, due), model.price_at(height)):
