@@ -256,3 +256,4 @@ The earlier 52 checks passed unchanged on rules 4. The new ones found three bugs
 
 Other alarms were the checker's own mistakes. An export shows the address that was paid, and not that of the record date. The first approval of an order
 that cannot be carried out already fails, as does an invitation that has expired. Adding a key that the account has succeeds. `/v1/chain` shows a change once the block before its first is final. A cash-out's second cancel is refused.
+In the fast profile a call that had touched 992 pages waited eight blocks behind a twentieth of its tip, as the rule for pages allows.

@@ -94,7 +94,8 @@ class Client:
         finally:
             if not reply:
                 refused = answer is not None and answer[0] in (429, 503) and b'"in_doubt"' not in answer[1]
-                self.add(rec.Offered(node, asked, now(), [signed.id for signed in batch], refused))
+                busy = answer is not None and answer[0] == 429
+                self.add(rec.Offered(node, asked, now(), [signed.id for signed in batch], refused, busy))
         if not reply:
             return []
         self.add(rec.Verdicts(node, asked, now(), reply))

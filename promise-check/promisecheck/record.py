@@ -270,6 +270,7 @@ class Offered(Exchange):
 
     ids: list[str]
     refused: bool
+    busy: bool = False
 
 
 class StatusRead(Exchange):

@@ -193,3 +193,14 @@ def a_node_stays_busy(model: Model) -> None:
 def the_fee_accounts_income_is_off(model: Model) -> None:
     entries = (entry for read in model.record.all(rec.HistoryRead) for entry in read.reply.entries)
     next(entry for entry in entries if entry.reason == "fees").amount = "1"
+
+
+@caught_by("nothing_is_denied_from_an_old_state")
+@caught_by("refusals_have_cause")
+def a_true_key_is_denied(model: Model) -> None:
+    def is_true(it: api.Transaction) -> bool:
+        return all(it.key in model.keys.at(it.sender, height) for height in (model.height // 2, model.height))
+
+    id = next(id for id, signed in model.record.signed.items() if is_true(signed.transaction))
+    last, reply = model.record.all(rec.StatusRead)[-1], api.Submitted([api.Verdict(id, "refused", "denied")])
+    model.whole_record.entries.append(rec.Verdicts(last.node, last.asked, last.answered, reply))

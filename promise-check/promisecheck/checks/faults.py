@@ -143,6 +143,7 @@ def every_node_serves_every_final_block(model: Model) -> Evidence:
 def an_overload_ends_with_its_cause(model: Model) -> Evidence:
     verdicts = (each for read in model.record.all(rec.Verdicts) for each in read.reply.transactions)
     model.reached["refusals as busy"] = sum(each.code == "busy" for each in verdicts)
+    model.reached["refusals as busy"] += sum(len(it.ids) for it in model.record.all(rec.Offered) if it.busy)
     for relief in model.record.all(rec.Relieved):
         slowest = "seconds until an overload was over"
         model.reached[slowest] = max(model.reached[slowest], round(relief.after_s))

@@ -153,17 +153,21 @@ def spare_units_go_to_the_highest_tip(model: Model) -> Evidence:
 
     A reserved treasury's come before any tip.
     Only a remainder that is too small for a step of its own may pass one that has no step there.
+    One that touches many pages is ranked at a part of its tip that no client sees, so any may pass it.
     """
     least = model.setup.genesis.params.step_units
     tips: dict[int, dict[str, tuple[bool, int]]] = defaultdict(dict)
+    large: set[str] = set()
     for id, life in model.lives.items():
         if life.started and isinstance(call := life.signed.transaction.action, api.Call):
+            if call.method == "spread":
+                large.add(id)
             for height in range(life.started + 1, (life.ended or model.height) + 1):
                 is_reserved = call.contract in model.roles and model.roles[call.contract][0].reserved
                 tips[height][id] = is_reserved, int(call.tip)
     for height, live in tips.items():
         taken = model.blocks[height].block.continuations
-        unsated = {id: tip for id, tip in live.items() if model.lives[id].ended != height}
+        unsated = {id: tip for id, tip in live.items() if model.lives[id].ended != height and id not in large}
         for step in (step for step in taken if step.units > least and step.computation in live):
             rivals = unsated if step.units >= 2 * least else [other.computation for other in taken]
             if passed := [id for id in rivals if unsated.get(id, (False, 0)) > live[step.computation]]:

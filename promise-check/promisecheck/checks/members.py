@@ -49,7 +49,7 @@ def a_history_has_every_change_once(model: Model) -> Evidence:
     balances = {height: it for _, height, address, it in balance_reads(model) if address == fee_account}
     for height in (it for it in balances if it <= whole[fee_account]):
         if (total := sum(amount for (at, _), amount in income.items() if at <= height)) != balances[height]:
-            yield f"the fee account's history adds up to {total} at {height}, where it held {balances[height]}"
+            yield f"the fee account's history adds up to {total} at {height}, not {balances[height]}"
     for address, entries in shown.items():
         ends = ((model.statuses.changes[id][-1], id, amount) for id, amount in model.moves[address].items())
         due = {(height, id): amount for (height, status), id, amount in ends if status in api.ENDED}
