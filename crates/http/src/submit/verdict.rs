@@ -109,7 +109,9 @@ impl TxSummary {
             return Ok(match (problem.code, doubt) {
                 // The replica is a block ahead, and that block may hold this very transaction.
                 (ErrorCode::NonceUsed, _) => self.unreviewed(verdict),
-                (ErrorCode::CannotPay | ErrorCode::Denied, Some(doubt)) => self.put_off(doubt.clone()),
+                (ErrorCode::CannotPay | ErrorCode::Denied, Some(doubt)) => {
+                    self.put_off(doubt.clone())
+                }
                 // Only a final block that is past its time shows that no block ever held it in time.
                 (ErrorCode::Expired, _) if Some(snapshot.finalized.state.time()) <= expires => {
                     let cause =
