@@ -107,6 +107,7 @@ pub(crate) struct Stages {
 
 impl Stages {
     pub(crate) fn add(&mut self, stage: WaitStage, ms: u64) {
+        tracing::trace!(?stage, ms, "a stage has ended");
         self.times[stage as usize].add(ms);
     }
 
@@ -150,10 +151,14 @@ impl Stages {
             let (first, last) = (WaitStage::Proposal as usize, stage as usize);
             self.times[first].add(*late_ms);
             let mut last_ms = ends_ms[first].unwrap_or(uptime_ms);
+            let mut stages_ms = vec![*late_ms];
             for (times, end_ms) in self.times[..=last].iter_mut().zip(ends_ms).skip(first + 1) {
                 let end_ms = end_ms.unwrap_or(last_ms).max(last_ms);
-                times.add(end_ms - std::mem::replace(&mut last_ms, end_ms));
+                let ms = end_ms - std::mem::replace(&mut last_ms, end_ms);
+                times.add(ms);
+                stages_ms.push(ms);
             }
+            tracing::debug!(round = round.0, ?stages_ms, "from the proposal to the commit");
         }
     }
 }

@@ -48,6 +48,7 @@ impl Workers {
                         });
                         let _ = results.send(Input::Event(Event::Done(done)));
                         let seconds = start.elapsed().as_secs_f64();
+                        tracing::trace!(job = kind.name(), seconds, "a job has ended");
                         times.get_or_create(&[("job", kind.name())]).observe(seconds);
                     }
                 },
