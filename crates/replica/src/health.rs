@@ -7,6 +7,8 @@
 
 use std::collections::BTreeSet;
 
+use std::collections::BTreeMap;
+
 use marrowgate_consensus::{Consensus, Fitness, leader};
 use marrowgate_types::{BlockRef, Committee, Height, ProducerId, Round, Timestamp, Units, Vote};
 
@@ -14,7 +16,7 @@ use crate::freshness::Timekeeper;
 use crate::io::Port;
 use crate::limits::heartbeat_ms;
 use crate::peers::Peers;
-use crate::{Activity, Condition, LoggedBlock, Peer, ProducerView, Vitals, window_ms};
+use crate::{Activity, Condition, HeldBatch, LoggedBlock, Peer, ProducerView, Vitals, window_ms};
 
 /// A producer is slow if its votes take this much longer than twice the usual time.
 const SLOW_MS: u64 = 250;
@@ -22,6 +24,8 @@ const SLOW_MS: u64 = 250;
 const HUNG_MS: u64 = 1_000;
 /// A producer that is not heard for this many heartbeats is unreachable.
 const SILENT_HEARTBEATS: u64 = 4;
+/// Long work is not slowed down for the senders of fewer transactions in a block than this.
+const MANY_TRANSACTIONS: usize = 100;
 
 #[derive(Debug, Clone, Copy, Default)]
 struct Seen {
@@ -45,16 +49,28 @@ pub(crate) struct Health {
     /// The uptime at which that block came.
     last_ms: u64,
     seen: Vec<Seen>,
+    /// The producer that took most of that block's transactions, if one did and they were many.
+    main_entrance: Option<ProducerId>,
     /// What the driver has measured of this node's machine.
     pub(crate) measured: Vitals,
     /// The heaviest block that it can run in time.
     pub(crate) capacity: Units,
 }
 
+fn main_author(batches: &[HeldBatch]) -> Option<ProducerId> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for batch in batches {
+        *counts.entry(batch.author()).or_default() += batch.transactions().len();
+    }
+    let least = MANY_TRANSACTIONS.max(counts.values().sum::<usize>() / 2);
+    counts.into_iter().find(|&(_, count)| count > least).map(|(author, _)| author)
+}
+
 impl Health {
     pub(crate) fn new(committee: &Committee, last: BlockRef, since: Timestamp) -> Self {
         let seen = vec![Seen::default(); committee.roster().len()];
-        Self { since, last, last_ms: 0, seen, measured: Vitals::default(), capacity: Units::ZERO }
+        let (last_ms, main_entrance, measured) = Default::default();
+        Self { since, last, last_ms, seen, main_entrance, measured, capacity: Units::ZERO }
     }
 
     /// Makes room for a newcomer, and forgets what it has measured of those who have left.
@@ -69,7 +85,7 @@ impl Health {
 
     /// Takes the next confirmed block.
     pub(crate) fn confirmed(&mut self, committee: &Committee, logged: &LoggedBlock, now_ms: u64) {
-        self.last_ms = now_ms;
+        (self.last_ms, self.main_entrance) = (now_ms, main_author(&logged.batches));
         let (block, last) = (&logged.block, std::mem::replace(&mut self.last, logged.reference));
         let first = last.round.next().max(Round::first_of(committee.epoch()));
         let skipped = (block.parent == last.hash).then_some(first.0..block.round.0);
@@ -93,6 +109,14 @@ impl Health {
             *timed = vote.block.round;
             *vote_delay_ms = Some(vote_delay_ms.map_or(delay_ms, |mean| (3 * mean + delay_ms) / 4));
         }
+    }
+
+    /// Whether most senders use one producer, and that one is falling behind: it has yet to vote on
+    /// the block of round `parent`, or its votes have lately taken over half a slot.
+    pub(crate) fn is_entrance_late(&self, parent: Round, slot_ms: u64) -> bool {
+        self.main_entrance.and_then(|id| self.seen.get(id.index())).is_some_and(|seen| {
+            seen.timed < parent || seen.vote_delay_ms.is_some_and(|ms| 2 * ms > slot_ms)
+        })
     }
 
     pub(crate) fn missed_by(&self, producer: ProducerId) -> u64 {

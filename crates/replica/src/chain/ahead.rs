@@ -29,6 +29,16 @@ const LEAST_PATIENCE_MS: u64 = 250;
 /// The weight of transactions that takes as long as an extension may, for each millisecond of a slot.
 const EXTENSION_UNITS_PER_MS: u64 = 2_000;
 
+/// How many of the extensions that it has finished in good time a leader names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Naming {
+    All,
+    /// A quarter, rounded down. The node that most senders wait for has no time for more.
+    Few,
+    /// The round before has failed, perhaps because the others were too slow for them.
+    None,
+}
+
 /// A child of one parent as it is begun, and after each extension. Jobs fill it in order.
 #[derive(Default)]
 pub(super) struct Beginnings([OnceLock<Begun>; MAX_EXTENSIONS as usize + 1]);
@@ -105,7 +115,7 @@ impl Chain {
         let awake_child =
             |(_, it): (_, &Candidate)| it.block.parent == parent.hash && !it.is_dormant();
         if !self.tree.candidates().any(awake_child)
-            && self.begun_after(around, parent, false).is_some()
+            && self.begun_after(around, parent, Naming::None).is_some()
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
             && let Some(ended) = ahead.ended.filter(|&ended| ended < MAX_EXTENSIONS)
             && ahead.beginnings.get(ended).is_some_and(Begun::can_extend)
@@ -118,17 +128,20 @@ impl Chain {
     }
 
     /// The continuations and extensions for a child of `parent`, once the former have been run.
-    /// A block that follows a failed one is not `extended`: the others may have been too slow for that.
     pub(crate) fn begun_after(
         &mut self,
         around: &mut Around<'_>,
         parent: BlockRef,
-        extended: bool,
+        naming: Naming,
     ) -> Option<(Vec<Continuation>, u8)> {
         if let Some(ahead) = self.execution.ahead.as_ref().filter(|it| it.parent == parent.hash) {
             let late_ms = around.io.now.ms_since(ahead.slot_start);
             let is_late = 100 * late_ms > LATE * ahead.state.params().block_time_ms;
-            let extensions = if extended && !is_late { ahead.named } else { 0 };
+            let extensions = match naming {
+                Naming::All if !is_late => ahead.named,
+                Naming::Few if !is_late => ahead.named / 4,
+                _ => 0,
+            };
             let begun = ahead.ended.and_then(|_| ahead.beginnings.get(extensions))?;
             return Some((begun.continuations().to_vec(), extensions));
         }

@@ -31,6 +31,7 @@ use marrowgate_ledger::Ledger;
 use marrowgate_store::CheckpointList;
 use marrowgate_types::{BlockHash, BlockRef, Epochs, Height, Units};
 
+pub(crate) use self::ahead::Naming;
 use self::capacity::{Capacity, Timed};
 use self::checkpoint::Checkpoints;
 pub(crate) use self::commit::{Commit, Committed};

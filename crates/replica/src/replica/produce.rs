@@ -6,6 +6,7 @@ use marrowgate_consensus as consensus;
 use marrowgate_types::{Certificate, ProducerId};
 
 use super::Replica;
+use crate::chain::Naming;
 use crate::producer::{Around, Producer};
 use crate::{Halt, Peer};
 
@@ -76,9 +77,14 @@ impl Replica {
     /// Collects the block of this producer's turn from the parts, if they all have their share ready.
     fn build(&mut self) -> Option<()> {
         let turn = self.role.producer_mut()?.turn()?;
-        let is_first = turn.failures(&self.chain.tree) == 0;
+        let slot_ms = self.port.io().params.block_time_ms;
+        let naming = match turn.failures(&self.chain.tree) {
+            0 if self.health.is_entrance_late(turn.parent.round, slot_ms) => Naming::Few,
+            0 => Naming::All,
+            _ => Naming::None,
+        };
         let begun =
-            self.with_chain(|chain, around| chain.begun_after(around, turn.parent, is_first))?;
+            self.with_chain(|chain, around| chain.begun_after(around, turn.parent, naming))?;
         if self.with_mempool(|mempool, around| mempool.awaits_batch(around, turn.came_ms)) {
             return None;
         }
