@@ -27,12 +27,14 @@ pub(crate) const CREDITS_AT_ONCE: usize = 2_048;
 /// So many waiting calls may run after a cancel or a stop in its own block. A short line is then gone
 /// when that is final, and a long one does not make the block late.
 const FREED_AT_ONCE: u64 = 64;
+/// Votes and guaranteed steps take much of a slot shorter than this, and nobody waits for folding.
+const SHORT_SLOT_MS: u64 = 1_000;
 
 /// The effort of each part of a block. Three of them follow a chain's [`Scale`].
 pub(crate) struct Shares {
     /// The whole block's: nine tenths of the slot.
     block: u64,
-    /// Folding: a sixteenth of the slot.
+    /// Folding: a sixteenth of the slot, or a fortieth of a short one.
     least_folding: u64,
     /// The same, and up to three tenths at scale, or half of that if calls are ready.
     folding: u64,
@@ -64,7 +66,8 @@ pub(crate) fn tenth(world: &World) -> u64 {
 impl Shares {
     pub(crate) fn of(world: &World) -> Self {
         let (tenth, scale) = (tenth(world), Scale::of(&world.charter.params));
-        let least_folding = 10 * tenth / 16;
+        let is_short = world.charter.params.block_time_ms < SHORT_SLOT_MS;
+        let least_folding = 10 * tenth / if is_short { 40 } else { 16 };
         Self {
             block: 9 * tenth,
             least_folding,
