@@ -27,7 +27,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use marrowgate_api::{ErrorCode, Problem};
-use marrowgate_process::open_file_limit;
+use marrowgate_process::{Naps, open_file_limit, resend_sooner};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -92,6 +92,10 @@ pub struct Listener {
     pub monitoring: Handle,
     /// For all other requests but streams.
     pub requests: Handle,
+    /// The naps that the threads for `requests` take.
+    pub naps: Naps,
+    /// How many threads each kind of blocking work may keep busy.
+    pub threads: usize,
 }
 
 /// How many connections of each kind there may be.
@@ -182,7 +186,7 @@ impl Client {
 /// Serves `fast_path` until `stop`, and then until the requests under way are answered. Streams run on
 /// the caller's threads.
 pub(super) async fn serve(
-    Listener { socket, monitoring, requests }: Listener,
+    Listener { socket, monitoring, requests, .. }: Listener,
     fast_path: FastPath,
     max_connections: usize,
     stop: CancellationToken,
@@ -286,6 +290,7 @@ fn stay(
 
 async fn answer_requests(mut stream: TcpStream, server: &Server, client: &Client) -> Option<()> {
     stream.set_nodelay(true).ok()?;
+    resend_sooner(&stream);
     let ((reader, writer), part) = (stream.split(), &Mutex::new(Part::Head(0)));
     let mut writer = TimeoutWriter::new(writer);
     writer.set_timeout(Some(IDLE_TIMEOUT));

@@ -29,7 +29,7 @@ use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-pub(super) use self::gather::Queues;
+pub(super) use self::gather::Groups;
 pub(super) use self::repeats::Screen;
 use self::verdict::{TxSummary, VERDICT_BYTES};
 use super::freshness::not_ready;

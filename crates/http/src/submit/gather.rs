@@ -1,12 +1,14 @@
 //! Grouping clients' transactions, checking their signatures and handing them to the replica.
 //!
 //! Wallets send one transaction a request. Those that arrive at about the same time form a group, so
-//! a thousand cost one check, one message to the replica and one disk sync. The fewer arrive, the less
-//! each waits for others, and one that arrives alone does not wait.
+//! a thousand cost one check, one message to the replica and one disk sync. One that
+//! arrives alone does not wait.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join;
+use marrowgate_process::Naps;
 use marrowgate_replica::{Lap, Refusal};
 use marrowgate_types::Transaction;
 use parking_lot::Mutex;
@@ -20,12 +22,15 @@ use crate::handle::Holders;
 const MANY: usize = 128;
 /// A group takes no further request once it has this many transactions.
 const FULL_GROUP: usize = 2_048;
-/// The next group has this long to fill for each request in the last, up to the longest. So waits
-/// grow only above 5,000 requests a second.
+/// After a group of several requests, the next has this long to fill for each of them, within the bounds.
 const GATHER_PER_REQUEST: Duration = Duration::from_micros(200);
 const LONGEST_GATHER: Duration = Duration::from_millis(20);
-/// It also has this long for each transaction, up to the second time. Requests of some tens would
-/// otherwise each wake four threads, and then wait for the same sync.
+/// Syncs that are shared begin this far apart anyway, and each further group would wake four threads.
+const SHORTEST_GATHER: Duration = Duration::from_millis(10);
+/// A group of this many requests shows a crowd.
+const CROWD: usize = 8;
+/// After a lone request it has this long for each transaction, up to the second time. Requests of some
+/// tens would otherwise each wake four threads, and then wait for the same sync.
 const GATHER_PER_TRANSACTION: Duration = Duration::from_micros(40);
 const LONGEST_FOR_TRANSACTIONS: Duration = Duration::from_millis(5);
 /// A bad signature is sought among this many at a time, so that it costs its group little.
@@ -40,27 +45,41 @@ struct Request {
     came: Instant,
 }
 
-/// The requests that await the next group, or `None` while no task is making groups.
-type Queue = Mutex<Option<Vec<Request>>>;
+impl Request {
+    fn has_call(&self) -> bool {
+        self.transactions.iter().any(|it| it.body().action.call().is_some())
+    }
+}
 
-/// Calls gather apart, since their answer may wait for a second node.
-#[derive(Default)]
-pub(crate) struct Queues([Queue; 2]);
+pub(crate) struct Groups {
+    /// The requests that await the next group, or `None` while no task is making groups.
+    queue: Mutex<Option<Vec<Request>>>,
+    naps: Naps,
+}
+
+impl Groups {
+    pub(crate) fn new(naps: Naps) -> Self {
+        Self { queue: Mutex::default(), naps }
+    }
+}
 
 /// An answer for each of `transactions`. `Ok` means that it is on disk.
 pub(super) async fn take(api: &Arc<Api>, transactions: Vec<Transaction>) -> Answers {
-    if !(1..MANY).contains(&transactions.len()) {
-        // Boxed, so that the many small requests do not each carry room for this.
-        return Box::pin(admit(api, transactions, Instant::now())).await;
+    if transactions.is_empty() {
+        return Vec::new();
     }
-    let has_call = transactions.iter().any(|it| it.body().action.call().is_some());
-    let (queue, (answer, answered)) = (usize::from(has_call), oneshot::channel());
-    let start = || {
-        api.upkeep.spawn(make_groups(api.clone(), queue));
-        Vec::new()
-    };
+    let (answer, answered) = oneshot::channel();
     let request = Request { transactions, answer, came: Instant::now() };
-    api.groups.0[queue].lock().get_or_insert_with(start).push(request);
+    if request.transactions.len() >= MANY {
+        // Boxed, so that the many small requests do not each carry room for this.
+        Box::pin(answer_group(api.clone(), vec![request])).await;
+    } else {
+        let start = || {
+            api.upkeep.spawn(make_groups(api.clone()));
+            Vec::new()
+        };
+        api.groups.queue.lock().get_or_insert_with(start).push(request);
+    }
     match answered.await {
         Ok(answers) => answers,
         // The process is ending, which the client sees as an unknown outcome.
@@ -68,64 +87,66 @@ pub(super) async fn take(api: &Arc<Api>, transactions: Vec<Transaction>) -> Answ
     }
 }
 
-async fn make_groups(api: Arc<Api>, queue: usize) {
+async fn make_groups(api: Arc<Api>) {
     loop {
         let waiting = {
-            let mut queue = api.groups.0[queue].lock();
+            let mut queue = api.groups.queue.lock();
             let Some(waiting) = queue.take().filter(|it| !it.is_empty()) else { return };
             *queue = Some(Vec::with_capacity(waiting.len()));
             waiting
         };
-        let mut left: usize = waiting.iter().map(|it| it.transactions.len()).sum();
-        let for_transactions = LONGEST_FOR_TRANSACTIONS.min(GATHER_PER_TRANSACTION * left as u32);
+        let all: usize = waiting.iter().map(|it| it.transactions.len()).sum();
+        let for_transactions = LONGEST_FOR_TRANSACTIONS.min(GATHER_PER_TRANSACTION * all as u32);
         let (count, mut waiting) = (waiting.len(), waiting.into_iter().peekable());
-        while let Some(came) = waiting.peek().map(|first| first.came) {
-            let (mut all, mut answers) =
-                (Vec::with_capacity(left.min(FULL_GROUP + MANY)), Vec::new());
-            while let Some(request) = waiting.next_if(|_| all.len() < FULL_GROUP) {
-                answers.push((request.transactions.len(), request.answer));
-                all.extend(request.transactions);
+        while waiting.peek().is_some() {
+            let (mut group, mut size) = (Vec::new(), 0);
+            while let Some(request) = waiting.next_if(|_| size < FULL_GROUP) {
+                size += request.transactions.len();
+                group.push(request);
             }
-            left -= all.len();
-            tokio::spawn(answer_group(api.clone(), all, answers, came));
+            tokio::spawn(answer_group(api.clone(), group));
         }
-        if count > 1 || for_transactions >= Duration::from_millis(1) {
-            let for_requests = LONGEST_GATHER.min(GATHER_PER_REQUEST * count as u32);
-            sleep(for_requests.max(for_transactions)).await;
+        if count >= CROWD {
+            api.groups.naps.note_crowd();
+        }
+        if count > 1 {
+            sleep((GATHER_PER_REQUEST * count as u32).clamp(SHORTEST_GATHER, LONGEST_GATHER)).await;
+        } else if for_transactions >= Duration::from_millis(1) {
+            sleep(for_transactions).await;
         }
     }
 }
 
-async fn answer_group(
-    api: Arc<Api>,
-    transactions: Vec<Transaction>,
-    requests: Vec<(usize, oneshot::Sender<Answers>)>,
-    came: Instant,
-) {
-    let mut answers = admit(&api, transactions, came).await.into_iter();
-    for (count, answer) in requests {
-        // The client may have gone.
-        let _ = answer.send(answers.by_ref().take(count).collect());
-    }
+async fn answer_group(api: Arc<Api>, group: Vec<Request>) {
+    let claims = group.iter().map(|it| api.node.verifier().transactions(&it.transactions));
+    let all_hold = match claims.collect::<Result<Vec<_>, _>>() {
+        Ok(claims) => api.checker.all_hold(claims.into_iter().flatten().collect()).await,
+        Err(_) => false,
+    };
+    // Calls go to the replica apart, since their answer may wait for a second node.
+    let (calls, others) = group.into_iter().partition(Request::has_call);
+    join(admit(&api, others, all_hold), admit(&api, calls, all_hold)).await;
 }
 
-async fn admit(api: &Api, transactions: Vec<Transaction>, came: Instant) -> Answers {
-    let answers = check_and_hand_over(api, transactions).await;
+/// Answers `requests`, whose signatures are checked again unless they are known to `all_hold`.
+async fn admit(api: &Api, mut requests: Vec<Request>, all_hold: bool) {
+    let Some(came) = requests.first().map(|first| first.came) else { return };
+    let counts: Vec<_> = requests.iter().map(|it| it.transactions.len()).collect();
+    let mut all = Vec::with_capacity(counts.iter().sum());
+    requests.iter_mut().for_each(|it| all.extend(std::mem::take(&mut it.transactions)));
+    let answers =
+        if all_hold { api.node.submit(all).await } else { submit_the_valid(api, all).await };
     if answers.iter().any(Result::is_ok) {
         api.node.timed(Lap::Admitted(came.elapsed().as_millis() as u64));
     }
-    answers
+    let mut answers = answers.into_iter();
+    for (request, count) in requests.into_iter().zip(counts) {
+        // The client may have gone.
+        let _ = request.answer.send(answers.by_ref().take(count).collect());
+    }
 }
 
-async fn check_and_hand_over(api: &Api, transactions: Vec<Transaction>) -> Answers {
-    if transactions.is_empty() {
-        return Vec::new();
-    }
-    if let Ok(claims) = api.node.verifier().transactions(&transactions)
-        && api.checker.all_hold(claims).await
-    {
-        return api.node.submit(transactions).await;
-    }
+async fn submit_the_valid(api: &Api, transactions: Vec<Transaction>) -> Answers {
     let (count, verifier) = (transactions.len(), api.node.verifier().clone());
     let find_the_bad = move || {
         let suspects = transactions.chunks(SUSPECTS);

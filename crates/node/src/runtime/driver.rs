@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use marrowgate_http::Submission;
 use marrowgate_net::{FramePermit, Handler, Handling, Transport};
-use marrowgate_process::{Checker, clocks, moment};
+use marrowgate_process::{Checker, Naps, clocks, moment};
 use marrowgate_replica::{
     Action, BadMessage, Event, Halt, JobKind, Message, Packet, Peer, Refusal, Replica, Update,
     Verifier, View,
@@ -29,6 +29,9 @@ const REFRESH_GAP: Duration = Duration::from_millis(250);
 const MAX_BURST: usize = 64;
 /// Deferred inputs that follow each burst.
 const MAX_DEFERRED_BURST: usize = 16;
+
+/// More producers than this are a crowd: many of their votes and pieces arrive within a millisecond.
+const CROWD_OF_PRODUCERS: usize = 16;
 
 type Reply = oneshot::Sender<Vec<Result<u8, Refusal>>>;
 
@@ -77,11 +80,19 @@ pub(super) struct Links {
     /// For followers that this node does not depend on, so that feeding them never waits for a check.
     pub(super) follower_checker: Checker,
     pub(super) inputs: mpsc::Sender<Input>,
+    /// Of the threads that read the producers' links.
+    pub(super) naps: Naps,
 }
 
 impl Links {
     async fn take(&self, from: Peer, frame: &[u8], room: FramePermit) -> Result<(), BadMessage> {
         let message = Message::decode(frame)?;
+        if matches!(message, Message::Consensus(_) | Message::Mempool(_))
+            && from.producer().is_some()
+            && self.epochs.current().committee.size() > CROWD_OF_PRODUCERS
+        {
+            self.naps.note_crowd();
+        }
         // A guest's checks have a low priority, so no other copy may wait for those.
         let batches =
             if room.paced { Vec::new() } else { self.verifier.batches_to_check(&message) };

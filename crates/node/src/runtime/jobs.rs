@@ -71,8 +71,7 @@ fn priority_of(queue: Queue) -> Priority {
         | Queue::Log
         | Queue::Inbox
         | Queue::Pieces => Priority::Chain,
-        Queue::Read | Queue::ReadState | Queue::Checkpoint | Queue::Prune | Queue::Archive => {
-            Priority::Background
-        }
+        Queue::Read | Queue::ReadState | Queue::Archive => Priority::Background,
+        Queue::Checkpoint | Queue::Prune => Priority::Housekeeping,
     }
 }

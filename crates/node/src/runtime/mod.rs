@@ -41,7 +41,9 @@ use marrowgate_disk::DiskError;
 use marrowgate_http::{Handle, Listener};
 use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
-use marrowgate_process::{Checker, Gather, Priority, clocks, ignore_hangups, pool};
+use marrowgate_process::{
+    Checker, Gather, Naps, Priority, clocks, ignore_hangups, napping_pool, pool,
+};
 use marrowgate_replica::{
     Config, Event, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS, Replica, View,
 };
@@ -72,6 +74,10 @@ const _: () = assert!(MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES);
 const LISTEN_BACKLOG: u32 = 4096;
 /// How long a client's transactions may wait to share a signature check, and then a sync, with others.
 const CLIENT_GATHER: Gather = Gather::InCompany(Duration::from_millis(20));
+/// In a crowd, the threads for requests and those for links look for work this often. A request is
+/// delayed twice, and a block once for each of its trips.
+const REQUESTS_ROUND: Duration = Duration::from_millis(4);
+const LINKS_ROUND: Duration = Duration::from_millis(2);
 /// How long requests that are under way get to finish after a signal.
 const API_GRACE: Duration = Duration::from_secs(3);
 /// How long other nodes then get to take the transactions that this one holds.
@@ -236,7 +242,8 @@ async fn serve(
 ) -> Result<(), NodeError> {
     let (home, settings) = (parts.home, &parts.settings);
     let handshakes = pool("handshakes", 1, Priority::Background)?;
-    let clients = pool("api", settings.process.threads(), Priority::Background)?;
+    let (threads, naps) = (settings.process.threads(), Naps::new(REQUESTS_ROUND));
+    let requests = napping_pool("api", task_threads(threads), Priority::Background, &naps)?;
     // Nobody dials a follower that advertises no address, so it opens no port for peers.
     let is_dialled = replica.view().producer.is_some() || settings.peers.advertise.is_some();
     let peer_listener = match is_dialled {
@@ -268,12 +275,12 @@ async fn serve(
 
     let accounts = AccountIndex::new(home.accounts_data(), settings.chain.archive == Some(true));
     let history = (home.history_data(), accounts);
-    let threads = settings.process.threads();
     let checker = Checker::start("client-checks", threads, Priority::Background, CLIENT_GATHER)?;
-    let api = pool("api-upkeep", threads, Priority::Background)?.spawn(marrowgate_http::serve(
+    let upkeep = pool("api-upkeep", task_threads(threads), Priority::Background)?;
+    let api = upkeep.spawn(marrowgate_http::serve(
         handle,
         checker,
-        Listener { socket, monitoring, requests: clients },
+        Listener { socket, monitoring, requests, naps, threads },
         history,
         settings.api.clone(),
         stop.clone(),
@@ -305,6 +312,12 @@ async fn serve(
     Ok(())
 }
 
+/// The size of a pool for many short tasks, on a node that uses so many `threads`. The threads of
+/// a pool wake each other to share tasks, which gains nothing where no core is free.
+fn task_threads(threads: usize) -> usize {
+    threads.saturating_sub(1).max(1)
+}
+
 impl Parts<'_> {
     fn origin(
         &self,
@@ -334,15 +347,15 @@ impl Parts<'_> {
         // not wait while the follower runs it.
         let is_producer = me.is_some();
         let guests = if is_producer { Priority::Background } else { Priority::Chain };
+        let (threads, naps) = (self.settings.process.threads(), Naps::new(LINKS_ROUND));
         let pools = Pools {
             dials: PoolHandle::current(),
-            votes: pool("vote-lane", 1, Priority::Chain)?,
-            bulk: pool("bulk-lanes", self.settings.process.threads(), Priority::Chain)?,
+            votes: napping_pool("vote-lane", 1, Priority::Chain, &naps)?,
+            bulk: napping_pool("bulk-lanes", task_threads(threads), Priority::Chain, &naps)?,
             guests: pool("guests", 1, guests)?,
         };
         let advertise = self.settings.peers.advertise.clone();
         let book = AddressBook::new(key, epochs.clone(), advertise, now());
-        let threads = self.settings.process.threads();
         let gather = Gather::BetweenSlots(epochs.clone());
         let batch_checker = Checker::start("batch-checks", threads, Priority::Chain, gather)?;
         let links = Links {
@@ -357,6 +370,7 @@ impl Parts<'_> {
                 Gather::Never,
             )?,
             inputs: input_sender.clone(),
+            naps,
         };
         let limits =
             ConnectionLimits::new(marrowgate_http::files_left(self.settings.api.max_connections));
