@@ -27,6 +27,9 @@ const GATHER_PER_REQUEST: Duration = Duration::from_micros(200);
 const LONGEST_GATHER: Duration = Duration::from_millis(20);
 /// Syncs that are shared begin this far apart anyway, and each further group would wake four threads.
 const SHORTEST_GATHER: Duration = Duration::from_millis(10);
+/// A node that is short of processor time makes larger groups still: the next has half as long to
+/// fill as the last took to be answered, up to this.
+const LONGEST_GATHER_IF_SLOW: Duration = Duration::from_millis(40);
 /// A group of this many requests shows a crowd.
 const CROWD: usize = 8;
 /// After a lone request it has this long for each transaction, up to the second time. Requests of some
@@ -55,11 +58,13 @@ pub(crate) struct Groups {
     /// The requests that await the next group, or `None` while no task is making groups.
     queue: Mutex<Option<Vec<Request>>>,
     naps: Naps,
+    /// What the last group of several requests took until its transfers were answered.
+    last_took: Mutex<Duration>,
 }
 
 impl Groups {
     pub(crate) fn new(naps: Naps) -> Self {
-        Self { queue: Mutex::default(), naps }
+        Self { queue: Mutex::default(), naps, last_took: Mutex::default() }
     }
 }
 
@@ -110,7 +115,9 @@ async fn make_groups(api: Arc<Api>) {
             api.groups.naps.note_crowd();
         }
         if count > 1 {
-            sleep((GATHER_PER_REQUEST * count as u32).clamp(SHORTEST_GATHER, LONGEST_GATHER)).await;
+            let gather = (GATHER_PER_REQUEST * count as u32).clamp(SHORTEST_GATHER, LONGEST_GATHER);
+            let if_slow = LONGEST_GATHER_IF_SLOW.min(*api.groups.last_took.lock() / 2);
+            sleep(gather.max(if_slow)).await;
         } else if for_transactions >= Duration::from_millis(1) {
             sleep(for_transactions).await;
         }
@@ -118,6 +125,7 @@ async fn make_groups(api: Arc<Api>) {
 }
 
 async fn answer_group(api: Arc<Api>, group: Vec<Request>) {
+    let (began, is_shared) = (Instant::now(), group.len() > 1);
     let claims = group.iter().map(|it| api.node.verifier().transactions(&it.transactions));
     let all_hold = match claims.collect::<Result<Vec<_>, _>>() {
         Ok(claims) => api.checker.all_hold(claims.into_iter().flatten().collect()).await,
@@ -125,7 +133,13 @@ async fn answer_group(api: Arc<Api>, group: Vec<Request>) {
     };
     // Calls go to the replica apart, since their answer may wait for a second node.
     let (calls, others) = group.into_iter().partition(Request::has_call);
-    join(admit(&api, others, all_hold), admit(&api, calls, all_hold)).await;
+    let others = async {
+        admit(&api, others, all_hold).await;
+        if is_shared {
+            *api.groups.last_took.lock() = began.elapsed();
+        }
+    };
+    join(others, admit(&api, calls, all_hold)).await;
 }
 
 /// Answers `requests`, whose signatures are checked again unless they are known to `all_hold`.
