@@ -182,3 +182,26 @@ fn a_leader_who_names_more_extensions_than_there_is_time_for_costs_no_slot() {
     assert!(blocks >= 12 && last.block.round.0 - first.round.0 > blocks, "{first:?} {blocks}");
     assert_eq!(last.state.lines(None, 1).unwrap().len(), 1, "the flood has lasted");
 }
+
+#[test]
+fn a_slow_producer_that_takes_most_transactions_is_not_left_behind_by_extensions() {
+    let mut net = Net::with(4, 0, |params, _| params.block_time_ms = 2_000);
+    let slow = net.deploy_loop(Units(2_000));
+    net.run_slots(2);
+    let flood: Vec<_> = (0..9_000).map(|_| net.sign(slow.clone())).collect();
+    assert!(net.submit(1, flood).iter().all(Result::is_ok));
+    net.nodes.iter_mut().for_each(|node| node.processor = Processor::SMALL);
+    net.nodes[0].processor.unit_ns *= 4;
+    for _ in 0..14 {
+        let transfers = net.transfers(ALICE, 150);
+        assert!(net.submit(0, transfers).iter().all(Result::is_ok));
+        net.run_slots(1);
+        let lag = net.final_height(1).saturating_sub(net.final_height(0));
+        assert!(lag <= 3, "it is {lag} blocks behind");
+    }
+    assert_eq!(
+        net.view(1).finalized.state.lines(None, 1).unwrap().len(),
+        1,
+        "the flood has lasted"
+    );
+}
