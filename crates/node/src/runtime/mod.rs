@@ -243,7 +243,7 @@ async fn serve(
     let (home, settings) = (parts.home, &parts.settings);
     let handshakes = pool("handshakes", 1, Priority::Background)?;
     let (threads, naps) = (settings.process.threads(), Naps::new(REQUESTS_ROUND));
-    let requests = napping_pool("api", task_threads(threads), Priority::Background, &naps)?;
+    let requests = napping_pool("api", task_threads(threads), Priority::Dispatch, &naps)?;
     // Nobody dials a follower that advertises no address, so it opens no port for peers.
     let is_dialled = replica.view().producer.is_some() || settings.peers.advertise.is_some();
     let peer_listener = match is_dialled {
@@ -276,7 +276,7 @@ async fn serve(
     let accounts = AccountIndex::new(home.accounts_data(), settings.chain.archive == Some(true));
     let history = (home.history_data(), accounts);
     let checker = Checker::start("client-checks", threads, Priority::Background, CLIENT_GATHER)?;
-    let upkeep = pool("api-upkeep", task_threads(threads), Priority::Background)?;
+    let upkeep = pool("api-upkeep", task_threads(threads), Priority::Dispatch)?;
     let api = upkeep.spawn(marrowgate_http::serve(
         handle,
         checker,
