@@ -33,7 +33,7 @@ const EXTENSION_UNITS_PER_MS: u64 = 2_000;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Naming {
     All,
-    /// A quarter, rounded down. The node that most senders wait for has no time for more.
+    /// A quarter, rounded down. A node that most senders wait for has no time for more.
     Few,
     /// The round before has failed, perhaps because the others were too slow for them.
     None,

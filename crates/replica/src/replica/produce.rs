@@ -78,8 +78,13 @@ impl Replica {
     fn build(&mut self) -> Option<()> {
         let turn = self.role.producer_mut()?.turn()?;
         let slot_ms = self.port.io().params.block_time_ms;
+        // With a final quorum at hand, finality lags only because some of its voters do.
+        let voters_lag = self.role.producer()?.consensus.spare_voters().is_some()
+            && self.chain.tree.trunk.finalized().block.height.next() < turn.parent.height;
         let naming = match turn.failures(&self.chain.tree) {
-            0 if self.health.is_entrance_late(turn.parent.round, slot_ms) => Naming::Few,
+            0 if voters_lag || self.health.is_entrance_late(turn.parent.round, slot_ms) => {
+                Naming::Few
+            }
             0 => Naming::All,
             _ => Naming::None,
         };
