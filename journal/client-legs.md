@@ -15,7 +15,7 @@ So the bench's figures were better than what a member saw. `scenarios/lossy-send
 ## What each change gained
 
 One producer with 300 ms blocks, a round trip of 60 ms, CUBIC, and 60 senders with a client each. A quiet machine, the optimised dev build, and three runs of 20 s, each with 1,400 to 2,000 transfers.
-The least is about 275 ms for the p50 and 425 for the p99: two round trips, the wait for a slot, and a few syncs. Each line adds to the one above.
+The least is about 275 ms for the p50 and 425 for the p99: two round trips, the wait for a slot, and a few syncs. Each line adds to the one above. The Rust senders then waited for each answer, and now keep a schedule.
 
 | ms, over the three runs | p50 at 0.5% loss | p99 | p99 at 2% loss | Packets for a transfer |
 | --- | --- | --- | --- | --- |

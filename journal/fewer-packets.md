@@ -2,7 +2,7 @@
 
 Unless it says otherwise, a figure is from `cargo run -p marrowgate-sim --example wait`: 60 replicas on ordinary links at three sites, and 2,000 transactions a second through one of them for 12 s of virtual time.
 It has no client and no computations. A packet costs no processor time there, a disk has no budget, and a lost packet costs a round trip and never a time-out. So it is hopeful, and shows only gains in trips and bytes.
-Each figure is one run. **None of this has run on separate machines.**
+Each figure is one run. [wait-on-machines.md](wait-on-machines.md) has the later runs on separate machines.
 
 ## What each change gained
 
