@@ -5,8 +5,8 @@ use marrowgate_types::{Address, MAX_EXTENSIONS, Params, Rules, Units};
 
 use crate::puppet::*;
 
-/// Folding has a sixteenth of 300 ms, and each new row counts 0.7 µs. It ends with a whole slice.
-const MOST_IN_A_BLOCK: u64 = 300_000_000 / 16 / 700 + 2_048;
+/// Folding has a fortieth of 300 ms, and each new row counts 0.7 µs. It ends with a whole slice.
+const MOST_IN_A_BLOCK: u64 = 300_000_000 / 40 / 700 + 2_048;
 
 /// The fast profile, with every extension, and a contract that has money.
 fn fast(rules: Rules) -> (Sandbox, Address) {
@@ -37,7 +37,7 @@ fn the_block_after_a_landing_folds_no_more_than_any_other() {
         let (mut chain, contract) = fast(rules);
         folded_after(&mut chain, contract, script().pay_many(120_000, 1))
     });
-    assert!(now.iter().all(|&it| it <= MOST_IN_A_BLOCK) && now.len() <= 7, "{now:?}");
+    assert!(now.iter().all(|&it| it <= MOST_IN_A_BLOCK) && now.len() <= 10, "{now:?}");
     assert!(before[0] > 2 * MOST_IN_A_BLOCK, "{before:?}");
 }
 
