@@ -84,11 +84,6 @@ class Highest:
     def before(self, time: float) -> int:
         return self.heights[bisect_left(self.times, time)]
 
-    def after(self, time: float) -> int | None:
-        """The first higher one, if any came."""
-        index = bisect_left(self.heights, self.before(time) + 1)
-        return self.heights[index] if index < len(self.heights) else None
-
 
 def final_at_each_node(model: Model) -> list[Highest]:
     said = said_to_be_final(model.record)

@@ -82,6 +82,9 @@ def a_held_status_comes_at_once(model: Model) -> Evidence:
         life = model.lives.get(held.id)
         model.reached["statuses held until final"] += held.final
         if life and life.ended and held.answered - held.asked > HELD_SLACK_S:
-            known = final[held.node].before(held.answered - HELD_SLACK_S)
+            # Only a later question that was answered sooner shows that the recorder itself was not stalled.
+            others = (it for it in model.record.all(rec.StatusRead) if it.node == held.node)
+            passed = max((it.asked for it in others if it.answered < held.answered), default=0)
+            known = final[held.node].before(passed - HELD_SLACK_S)
             if life.ended <= known:
                 yield f"node {held.node} held {held.id} for over {HELD_SLACK_S} s after its block was final"

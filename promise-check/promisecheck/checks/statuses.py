@@ -5,11 +5,11 @@ from collections.abc import Iterator
 from .. import api
 from .. import record as rec
 from ..model import Model
-from .finality import HistoryStarts, final_at_each_node, history_starts
+from .finality import Highest, HistoryStarts, final_at_each_node, history_starts, said_to_be_final
 from .registry import Evidence, check
 
 UNFINAL_BLOCKS = 5
-"""How far beyond its final block a node may have looked."""
+"""How far beyond the last final block a node may have looked."""
 
 
 def acknowledgements(record: rec.Record) -> dict[tuple[str, int], float]:
@@ -47,9 +47,9 @@ def nodes_remember_what_they_acknowledged(model: Model) -> Evidence:
             yield f"node {read.node} acknowledged {read.id} at {time:.2f} s, but not at {read.asked:.2f} s"
 
 
-def could_be_denied(model: Model, transaction: api.Transaction, first: int, last: int | None) -> bool:
+def could_be_denied(model: Model, transaction: api.Transaction, first: int, last: int) -> bool:
     """A claim's one-time key is never the account's, so its refusal is not judged."""
-    heights = range(first, (last or model.height) + UNFINAL_BLOCKS)
+    heights = range(first, last + UNFINAL_BLOCKS)
     return bool(transaction.key) and any(
         transaction.key not in model.keys.at(transaction.sender, it) for it in heights
     )
@@ -58,7 +58,7 @@ def could_be_denied(model: Model, transaction: api.Transaction, first: int, last
 @check
 def refusals_have_cause(model: Model) -> Evidence:
     starts, final = history_starts(model.record), final_at_each_node(model)
-    gaps = HistoryStarts(model)
+    gaps, anywhere = HistoryStarts(model), Highest(said_to_be_final(model.record))
     for read in model.record.all(rec.Verdicts):
         seen = final[read.node].before(read.asked)
         for verdict in read.reply.transactions:
@@ -76,7 +76,7 @@ def refusals_have_cause(model: Model) -> Evidence:
                 "history_unavailable": verdict.code == "history_unavailable"
                 and 0 < used_at < max(starts[read.node], gaps.unseen(read)),
                 "denied": verdict.code == "denied"
-                and could_be_denied(model, transaction, seen, final[read.node].after(read.answered)),
+                and could_be_denied(model, transaction, seen, anywhere.before(read.answered)),
                 "expired": transaction.expires is not None,
                 "cannot_pay": transaction.sender == model.setup.poor or unfunded,
             }
