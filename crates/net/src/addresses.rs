@@ -35,7 +35,7 @@ pub struct AddressBook {
 }
 
 impl AddressBook {
-    /// A book with this node's record, if it can be dialled at `own`. Only a producer passes that on.
+    /// A book with this node's record, if it can be dialled at `own`. Others keep only a producer's.
     pub fn new(
         key: &SecretKey,
         epochs: SharedEpochs,

@@ -121,12 +121,6 @@ impl Transport {
         if greetings.iter().any(|greeting| *greeting != theirs) {
             return Err(HandshakeError::Scattered);
         }
-        // The link is made all the same. This node may have missed the handover that seated the other.
-        if caller == Caller::Mesh && !self.is_producer(theirs.key) && self.may_warn() {
-            tracing::warn!(
-                "as far as this node knows, {endpoint} has no seat: a producer's seeds must be producers"
-            );
-        }
         let dialled = (caller == Caller::Handler).then(|| endpoint.to_owned());
         if self.report_if_linked(&theirs, &dialled) {
             return Ok(theirs.key);

@@ -3,6 +3,9 @@
 //! While any producer is missing, it dials that one's latest known address, and each seed that has
 //! not led to a producer it has. Both ends dial, so one of them being reachable is enough, and a
 //! producer that starts or moves is linked at once, however long the others have come to wait.
+//!
+//! Followers keep the producers' addresses too, and pass them to whoever dials them. So any node will
+//! do as a producer's seed, also one that has given up its seat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -103,15 +106,16 @@ impl Transport {
     async fn gossip_addresses(&self, file: PathBuf) {
         loop {
             tokio::time::sleep(GOSSIP_INTERVAL).await;
-            if !self.is_producer(self.greeting.key) {
-                continue;
-            }
             let news = self.addresses.lock().take_news();
             if news.is_empty() {
                 continue;
             }
             let frame = Bytes::from(encode(&news));
-            for peer in self.producers() {
+            let hearers: Vec<_> = (self.links.lock().iter())
+                .filter(|&(&peer, link)| self.tells_addresses(self.greeting.key, peer, link))
+                .map(|(&peer, _)| peer)
+                .collect();
+            for peer in hearers {
                 self.send_content(peer, ADDRESS_LANE, Content::Addresses, &frame);
             }
             let text = serde_json::to_string_pretty(&self.addresses.lock().all());
@@ -132,17 +136,23 @@ impl Transport {
         }
     }
 
-    /// Tells a newly linked producer where the others are.
+    /// Whether addresses go from one end of a link to the other. None come from a stranger who dials.
+    fn tells_addresses(&self, from: Address, to: Address, link: &Link) -> bool {
+        link.link_id.dialler == to || self.is_producer(from)
+    }
+
+    /// Tells a newly linked peer where the producers are.
     pub(super) fn send_addresses(&self, peer: Address, link: &Link) {
-        if self.is_producer(peer) && self.is_producer(self.greeting.key) {
-            let records = encode(&self.addresses.lock().all());
-            link.send(ADDRESS_LANE, Content::Addresses, records.into());
+        let records = self.addresses.lock().all();
+        if self.tells_addresses(self.greeting.key, peer, link) && !records.is_empty() {
+            link.send(ADDRESS_LANE, Content::Addresses, encode(&records).into());
         }
     }
 
     pub(super) fn take_addresses(&self, peer: Address, frame: &[u8]) -> io::Result<()> {
         // It may have seen a handover that this node has not, and sends them again on the next link.
-        if !self.is_producer(peer) {
+        let may_tell = |link: &Link| self.tells_addresses(peer, self.greeting.key, link);
+        if !self.links.lock().get(&peer).is_some_and(may_tell) {
             return Ok(());
         }
         let records: Vec<Record> = borsh::from_slice(frame)?;

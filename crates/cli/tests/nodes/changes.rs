@@ -344,3 +344,21 @@ fn the_fee_accounts_history_adds_up_when_a_call_outlasts_a_price() {
         assert_eq!(sum.to_string(), text(&run("balance")["balance"]), "at a price of {price}");
     }
 }
+
+#[test]
+fn a_newcomer_that_is_seated_while_down_finds_the_others_through_a_follower() {
+    let mut net = Operators::start(4, 2, "200ms");
+    net.join(4, 0);
+    net.pay(4);
+    net.join(5, 4);
+    let proposed = json(net.dir(), &net.chain(0, "propose --add 5/card.json"));
+    let approve = format!("approve {}", text(&proposed["proposal"]));
+    json(net.dir(), &net.chain(1, &approve));
+    net.stop(5);
+    // It must manage with its seed alone.
+    _ = fs::remove_file(net.dir().join("5/data/addresses.json"));
+    assert_eq!(json(net.dir(), &net.chain(2, &approve))["state"], "in_effect");
+    net.run(5, false);
+    net.pay(5);
+    net.until_healthy(0);
+}
