@@ -94,3 +94,4 @@ At 25 million, an export took 307 s and a dry run in JSON 317 s, side by side on
 
 The question is whether 60 producers of 2 cores hold 160,000 transfers a second on fast links, and 20,000 on ordinary ones, with a p99 within 3 s, and what gives way first.
 One machine of 32 cores cannot say. Every producer checks every signature, so that rate needs about 60 cores, and this kernel cannot delay packets.
+A second question is whether the large day can be driven against 67 separate nodes at all, and what its faults cost senders on ordinary links. A short copy with a million members answers that.
