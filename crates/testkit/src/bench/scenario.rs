@@ -116,6 +116,8 @@ pub struct Load {
     pub request_size: usize,
     /// The nodes through which it enters, counting from 0. By default, all.
     pub through: Vec<usize>,
+    /// The node from which the bench reads each block's outcomes, if not the first to have it.
+    pub observer: Option<usize>,
     /// How many other nodes each sender knows.
     pub fallbacks: usize,
     /// Whether a sender who leaves a node sends what that had acknowledged to the next.
@@ -157,6 +159,7 @@ impl Default for Load {
             read_at_followers: false,
             request_size: 1,
             through: Vec::new(),
+            observer: None,
             fallbacks: 5,
             resend: false,
             retry_when_full: true,

@@ -21,8 +21,9 @@ use super::run::{RETRY_PAUSE, Run};
 const MAX_ENTRANCES: usize = 256;
 /// How often senders who have left their node try it again, as those who come later would.
 const RETURN_GAP: Duration = Duration::from_secs(5);
-/// The requests that all senders have open at once. Each takes one of the machine's ports.
-const MAX_REQUESTS: usize = 16_384;
+/// The requests that all senders have open at once. Each takes a port and an open file, and so does
+/// each connection that is left idle when senders move.
+const MAX_REQUESTS: usize = 8_192;
 /// Those to any one node, unless it is to be overwhelmed by connections and not by their load.
 const MAX_REQUESTS_TO_A_NODE: usize = 2_048;
 
@@ -41,8 +42,8 @@ impl Senders {
     pub(super) fn all(load: &Load, urls: &[String]) -> anyhow::Result<Vec<Self>> {
         let count = urls.len();
         ensure!(
-            load.through.iter().all(|&node| node < count),
-            "`through` names a node that does not exist: they are numbered from 0, below {count}"
+            load.through.iter().chain(&load.observer).all(|&node| node < count),
+            "`through` or `observer` names a node that does not exist: they are numbered from 0, below {count}"
         );
         let spaced = |first: usize, most: usize| {
             let taken = most.min(count);

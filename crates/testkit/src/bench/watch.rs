@@ -23,6 +23,8 @@ use super::senders;
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A block that is final is asked for again only after this long, or two downloads would slow each other.
 const HEDGE: Duration = Duration::from_millis(250);
+/// How often an observer is asked for a block that it does not have yet.
+const OBSERVER_PAUSE: Duration = Duration::from_millis(10);
 
 /// Opens each node's events before the clock starts, or the time that thousands of connections take
 /// would count as the nodes' lag. Each stream begins with the block at `height`, which they all have.
@@ -143,17 +145,26 @@ async fn fetch_early(run: &Run, node: usize, height: Height) -> Option<(usize, B
 
 /// Enters the final blocks in order. It never returns.
 async fn follow(run: Arc<Run>, confirmed: watch::Receiver<Highest>) {
+    let observer = run.scenario.load.observer;
     loop {
         let height = run.entered.borrow().next();
         let confirmer = first_at(confirmed.clone(), height).await;
         let failed = CancellationToken::new();
         let early = async {
             let _ends = failed.drop_guard_ref();
-            fetch_early(&run, confirmer, height).await
+            let Some(observer) = observer else {
+                return fetch_early(&run, confirmer, height).await;
+            };
+            loop {
+                if let Some(early) = fetch_early(&run, observer, height).await {
+                    return Some(early);
+                }
+                sleep(OBSERVER_PAUSE).await;
+            }
         };
         let late = async {
             let first = first_at(run.announced.subscribe(), height).await;
-            drop(timeout(HEDGE, failed.cancelled()).await);
+            drop(timeout(observer.map_or(HEDGE, |_| REQUEST_TIMEOUT), failed.cancelled()).await);
             run.ask(first, async |client| client.block_outcomes(height).await).await
         };
         let (node, block) = tokio::select! {
