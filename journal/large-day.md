@@ -70,7 +70,6 @@ The later commit has [the new count](truer-effort.md), and still the store of 0.
 | the bench's own memory, while it loads the members | 5.7 GB | 2.7 GB | |
 
 Loading took 25 µs of the node's processor for each member, of which the ledger alone takes about 11. The rest was not profiled. Folding a paid account counts 1 µs, so three tenths of each slot need 83 s.
-The aim of 40,000 to 80,000 uniform transactions a second during a payout was not measured at 25 million, nor were the audit and `scenarios/dividend-day-large.toml`.
 
 ### Folding as a merge
 
@@ -90,8 +89,86 @@ At 25 million, an export took 307 s and a dry run in JSON 317 s, side by side on
 
 `treasury import` of a whole sheet still compares it with the whole register in memory, and so does resuming an interrupted `create`.
 
+## 40,000 a second at 25 million
+
+These are runs of `scenarios/uniform.toml` on one producer, pinned to 2 cores of a 32-core machine that others kept busy. Its file cache was far larger than a machine of 8 GB has.
+Each is one run from the same loaded home, and each checked all 25 million balances without a violation. **None had a p99 within 3 s.**
+
+| Build | The machine's load | Final a second | p50; p99, s | The dividend lands | Memory |
+| --- | --- | --- | --- | --- | --- |
+| with the resident store | 85 to 120 | 30,700 | 24; 63 | not within 130 s | 4.7 GB |
+| and with the pool in slabs, and members' accounts written on both cores | 50 to 60 | 38,900 | 3.9; 18 | 154 s | 4.7 GB |
+| and with reading ahead (below) | about 100 | 32,800 | 25; 62 | 172 s | 4.7 GB |
+
+The machine's load seems to matter more than the builds do. The limit is the rule that a block must be executed and logged in 900 ms, which allows 11 µs for each of 80,000 transactions.
+They took 12 to 17 µs, while the node used only 1.2 to 1.4 cores. Each run also began with a cold cache, and made at most 25,000 a second final in its first 20 s. With no margin, that backlog lasted minutes.
+
+In the second run, a call graph split a block's execution so:
+
+| Part | Share | Of which |
+| --- | --- | --- |
+| the calls, which are a tenth of the transactions | 51% | two fifths find their rows, often on disk |
+| writing the accounts, on both cores | 37% | |
+| the senders' rows, the transfers and the rest | 12% | |
+
+The second core is idle during the calls, so [one trial](../experiments/read-ahead) had it fetch the recipients' rows meanwhile. The profile promised 13%. Side by side on the overloaded machine, a transaction took 24.9 µs with it
+and 26.7 without. That is within the noise, so it was not kept. It deserves a quiet machine.
+
+The count of effort was not the limit: under 2% of the calls were parked in the last two runs. In the first, 19% were, because a trial rule took folding's share from the lines twice.
+A vote, a payment and a loaded member therefore still count three to seven times what they take, for [the reasons given before](truer-effort.md#what-is-not-true-to-within-twice).
+
+| At 25 million, one run each | Took |
+| --- | --- |
+| loading the members | 686 s |
+| the node's disk, at most, keeping 50 blocks | 19 GiB |
+| a restart after the run | 24 s, and then 5 and 11 s once checkpoints followed the time that blocks take |
+| a dry run; an export | 255 s; 256 s, in 1.4 GB each |
+| an empty node on the same machine is ready; it votes, after `chain propose --add` | 46 s; 52 s. It received 5.6 GB, which is 450 s at 100 Mbit/s |
+| the audit of 606 blocks: the loading, a grant to all, and 6 million transactions | 747 s, in 1.5 GB and at least 17 GB of scratch space |
+
+That audit stopped at block 607, before the cancelled dividend's end. It ran the build that had loaded the chain, and the later build that made that block records a debt for one so heavy.
+So no dividend of this size has been audited.
+
+While loading, the node runs extensions for nine tenths of each slot, and its leader names those of the first half. So nearly half of that work is thrown away, for the sake of slower voters.
+The importer also let the line run empty after every 20,000 chunks. It now keeps two windows of 10,000 in flight. That was not timed at 25 million; 2 million members took 54 s.
+
+## The large day on one machine
+
+Four producers, one follower and a newcomer shared the busy machine, with their homes in memory, which they filled with 22 GB. The day had 2 million members, a list of 1 million, 499 heaps of 500 kB, a surge of three minutes,
+and all 500,000 waiting calls. It had no violation, a p99 of 2,903 ms, and 3,390 in its worst 10 s. The dividend took 9 s and the list 22 s, and the newcomer voted after 26 s.
+The one follower answered only 69% of 20,000 reads a second, on 1.8 cores.
+
 ## Sixty producers on separate machines
 
 The question is whether 60 producers of 2 cores hold 160,000 transfers a second on fast links, and 20,000 on ordinary ones, with a p99 within 3 s, and what gives way first.
 One machine of 32 cores cannot say. Every producer checks every signature, so that rate needs about 60 cores, and this kernel cannot delay packets.
 A second question is whether the large day can be driven against 67 separate nodes at all, and what its faults cost senders on ordinary links. A short copy with a million members answers that.
+
+The producers stood at three sites with round trips of 40, 60 and 90 ms. Their traffic went through tunnels that use their own cores. On ordinary links, packets of 1,500 bytes were set for each socket.
+Each row is one run, with skewed keys, senders who retry, and every balance checked without a violation. The second set of machines had some older processors.
+
+| Links | Offered | Accounts | Final a second | p99 | The median producer's cores |
+| --- | --- | --- | --- | --- | --- |
+| fast | 100,000 for 70 s | 1.2 million | all | 2.8 s | 0.9 |
+| fast | 160,000 for 100 s | 1.2 million | **139,000** | **66 s** | 1.3 |
+| fast, on the second set | 160,000 for 60 s | 400,000 | **104,000** | **68 s** | 1.35 |
+| ordinary | 20,000 for 70 s | 400,000 | all | **4.0 s** | 0.35 |
+
+At 160,000 the processors were full. On one machine, signatures took 32% of the samples, execution 17%, the tunnel and its kernel threads 13%, packing history 10%, the bulk lanes 7% and the index 5%.
+Two fifths of the packing is the table of addresses. History and the index do not have to keep pace with a peak, so putting them off is the first thing to try. Nothing was tried.
+
+On ordinary links the processors had room. Beside the slot, the slowest 1% waited 744 ms for spreading and 723 for the votes. They waited another 616 ms for the bench's own download of the block's outcomes,
+which no real sender makes. Without that the p99 would still be about 3.4 s.
+
+### The short large day failed
+
+It had 60 producers, 6 followers and a newcomer on ordinary links, a million members, and the full day's rates. All balances were right, and so were the roots of every node but the newcomer, which never caught up. The p99 was 133 s.
+
+| What was seen | Cause | Since then |
+| --- | --- | --- |
+| The bench fell a minute behind, and ran out of open files, which ended its list. Three quarters of its reads went unanswered. | It read each block's outcomes over one far and lossy connection. | It can read them from a near `observer`, and opens half as many requests. |
+| The newcomer fetched 1.15 MB a second, so 25 million members would take it 80 minutes. | A newcomer starts as a follower, which had six links, and CUBIC carries about 200 kB a second on each. A wiped producer has 59. | A follower takes up to 40 spares in a long fetch. The simulator shows that it finds them. The rate was not measured. |
+| In the surge, producers' machines were 70 to 87% busy, node 0 spent 1.2 s executing for each final block, and finality paused twice. Parking the 500,000 calls took 233 s. | Not found. The tunnels took a quarter of each machine, and the host up to 14%. | Nothing. |
+| The list's ids were looked up at 400 a second, where one machine does 130,000. | Not found. The node that was asked was one of those producers. | Nothing. |
+
+It has not been run again.

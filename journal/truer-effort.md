@@ -69,9 +69,37 @@ The ledger's `worst` example, in ms for a whole block: the median of five blocks
 | large profile: steps that pay scattered accounts, beside 558,000 transfers | 914 to 1,100 | 692 to 758 |
 | large profile: the same with namesakes | 839 to 1,124 | 1,075 to 1,132 |
 
-In the large profile, a block that is full of calls parks 200,000 of them, which alone takes a second. With the slowest code its worst block took 2.0 to 2.5 s under either count, so such a flood can cost a slot there.
+In the large profile, a block that is full of calls parks 200,000 of them, which alone takes a second. With the slowest code its worst block took 2.0 to 2.5 s under either count, so such a flood could cost a slot there, until the change below.
 
 In slots of 100 ms, loading the fund's module counts more than the steps had beside a ready line, so a payout there depended on extensions. Giving the steps 45 ms in any case left the lines of a very small chain too little: a short call waited more than a block. So only a step that tips or is reserved has them.
+
+## Regressions at the first user's size
+
+**The slowest blocks.** A chunk at 4 µs let a block run twice the cold reads that rules 3 did. It now counts 7 µs, and falls to 4 only at scale, where calls need that to fit.
+These are the medians of `worst`, in ms, on a busy machine. The first and last columns were run in turn, twice.
+
+| Blocks full of | 0.3.0 | At 4 µs, once | At 7 µs |
+| --- | --- | --- | --- |
+| reads of 5 million keys | 829 and 924 | 1,358 | 830 and 866 |
+| reads of 400,000 keys | 456 and 472, for 687 calls | 636 | 529 and 611, for 1,804 calls |
+| writes that an iterator forces in | 425 and 529 | 417 | 347 and 450 |
+
+**A flood in the large profile.** What must fit a slot is one block's new transactions and the *next* block's helping. So a block that is heavier than the default's records a debt, and the next helping gives way by that much.
+With the slowest code in 25 modules, the median block fell from 1,830 and 2,056 ms to 1,274 and 1,302, and the worst from 2,079 to 1,508. Such a flood's line then moves a quarter as fast, but for extensions.
+A higher weight for calls was considered, but would not cover slow code among transfers.
+
+**Starts.** Large memory made new computations share the steps' 3,906 pages. So a block started 9 full heaps where it had started 34, and dividend day's 499 took 150 blocks.
+
+| Option | Outcome |
+| --- | --- |
+| The budget of 0.3.0 again | A stranger could write 64 MiB in every block for ever. |
+| Only a larger share of the 3,906 | It can never give more than 9 a block. |
+| **A loan that fills every place once, and that unused pages repay** | Chosen. 500 start in 23 blocks. Those blocks save 49 to 75 MB each, which **misses the aim of 24 MB**. Once the loan is used, they saved at most 14. |
+
+Steps also leave 768 pages to starts, and not 256, so two can start beside a call that uses up every block's pages.
+
+**A dividend's units** are still 2.3% more than in 0.3.0: 7.68 a member, against 7.50. A second loop for dividends that forward nobody gave 7.64, and was not kept.
+The rest was not traced. The likely causes are the member's number in each row, and the fund being built for size.
 
 ## Wrong guesses
 
@@ -80,4 +108,5 @@ In slots of 100 ms, loading the fund's module counts more than the steps had bes
 - **"A step that tips can have a smaller floor, since it gets extensions."** Under a late leader a tipped step was then slower than an untipped one. The steps' share now shrinks only with the chain's scale.
 - **"The shares can follow `ordinary_units` for each second of the slot."** Every chain with short slots and the default's units then changed its behaviour. They follow the units alone.
 - **"No waiting call needs to run after the transactions."** Then a stop was final while the approvals behind it still waited, which a treasurer sees. A few now run at once.
+- **"Folding at scale has to be taken off the helping."** It already was, since a helping counts from the start of the block. Taking it off twice left lines a tenth, and 68,000 calls queued. Now folding halves when calls are ready.
 - **"A block can have its whole slot."** That is a tenth more of the slowest code than before, for no need. It stays at nine tenths, so beside a full line new calls have three tenths, where they had five.
