@@ -98,6 +98,24 @@ fn a_state_is_fetched_once_though_it_changes_faster_than_the_line_carries() {
 }
 
 #[test]
+fn a_follower_has_many_sources_for_a_long_fetch_and_gives_them_up_afterwards() {
+    const FOLLOWER: usize = 16;
+    let mut net = Net::with(FOLLOWER, 1, |_, settings| settings.checkpoint_blocks = 8);
+    open_accounts(&mut net, 0..30_000);
+    net.run_slots(80);
+    net.nodes[FOLLOWER].line = thin(300);
+    wipe(&mut net, FOLLOWER);
+    let most = Cell::new(0);
+    net.until("it is ready", 200_000, |net| {
+        most.set(most.get().max(net.view(FOLLOWER).peers.len()));
+        net.view(FOLLOWER).ready
+    });
+    assert!(most.get() >= 12, "{most:?}");
+    net.run_ms(5_000);
+    assert!(net.view(FOLLOWER).peers.len() <= 7, "{}", net.describe());
+}
+
+#[test]
 fn a_restart_goes_on_with_the_state_that_it_was_fetching() {
     let mut net = churning();
     net.nodes[3].line = thin(1_000);
