@@ -133,6 +133,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [receipt-index](receipt-index.md) | How is a transaction found by its id? |
 | [history](history.md) | How is every block kept, while each producer keeps little? |
 | [damage](damage.md) | What does a node do about a damaged file? |
+| [bundles](bundles.md) | How do history's files stay few? |
+| [continuous-backup](continuous-backup.md) | How does a backup in a bucket stay within seconds of the chain? |
 | [restore](restore.md) | Why is a restore an offline command, and how do nodes know who holds what? |
 | [continuous-backup](continuous-backup.md) | How does a backup stay within seconds of the chain, without holding it up? |
 | [versions](versions.md) | How do the rules change while old blocks still replay? |

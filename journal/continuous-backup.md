@@ -37,8 +37,21 @@ manifest, which also shows whether another node is writing. Conditional writes w
 `experiments/continuous-backup/lose-every-disk` kills four producers at once, at 2 s blocks, 2,000 transactions a second and in a payout to 400,000 members. One of them backs up to SeaweedFS on
 loopback, with its state every 8 blocks. All files were in memory, the build was the dev profile, and the machine was busy.
 
-| Killed after about | Last final block on any node | In the backup | Greatest `backup_lag_seconds` in the second half | `verify` | `restore` |
+| `SECONDS` given | Last final block on any node | In the backup | Greatest `backup_lag_seconds` in the second half | `verify` | `restore` |
 | ---: | ---: | ---: | ---: | ---: | ---: |
-| 30 s | 42 | 42 | 1.0 | 1.6 s | 8.9 s |
+| 30 | 42 | 42 | 1.0 | 1.6 s | 8.9 s |
+| 97 | 65 | 65 | 1.0 | 11 s | 15 s |
+| 230 | 167 | 167 | 1.0 | 6.7 s | 13 s |
 
 Not measured: a bucket across a real network or over TLS, higher rates, and what the backup costs its node. Each parcel takes three requests in a row.
+
+The first pass over empty blocks, among four producers on loopback, in memory, once each on a very busy machine. A year is 15.8 million blocks of 2 s, and that column is only scaled up.
+
+| Node | Kind | Blocks | Time | A year |
+| --- | --- | ---: | ---: | ---: |
+| a producer with only its pieces | `backup`, in 852 files | 17,677 | 30.1 s | 7.5 h |
+| the same | continuous, in 10 objects | 19,643 | 8.7 s, with its start | 1.9 h |
+| an archive | `backup` | 19,184 | 1.2 s | 16 min |
+| the same | continuous | 19,309 | 1.9 s, with its start | 26 min |
+
+The second row is probably bound by the allowance for fetching old blocks, in which each small piece counts as 32 KiB. That was not profiled.

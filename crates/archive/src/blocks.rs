@@ -32,6 +32,8 @@ pub struct Options {
     pub is_archive: bool,
     /// The blocks in a segment.
     pub segment_blocks: u64,
+    /// How many old files go into one bundle.
+    pub bundle_files: usize,
     /// How much of the log it keeps.
     pub window: Window,
 }

@@ -7,7 +7,7 @@
 //! | `table-S`, then `seal-S`, then `shared-S` | its [`Seal`]. The name says its [`Stage`] |
 //!
 //! A file gets its name only once it is complete and durable. A damaged one is never deleted, since
-//! most of it is still good: a new one takes its name.
+//! most of it is still good: a new one takes its name. Old files move into [bundles](crate::bundles).
 
 use marrowgate_disk::{
     Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter, Scanned,

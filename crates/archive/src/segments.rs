@@ -13,7 +13,8 @@ use marrowgate_store::segments::ASIDE;
 use marrowgate_types::{ChainId, Height, ProducerId, Ranges};
 use parking_lot::Mutex;
 
-use crate::blocks::{Lookup, Options};
+use crate::blocks::{Lookup, Options, TIGHT_BYTES};
+use crate::bundles::Bundled;
 use crate::cache::Cache;
 use crate::code::{Code, Piece, Seal, Stripe, seal_quorum};
 use crate::dictionary::{self, Dictionaries};
@@ -122,7 +123,8 @@ fn parts(files: &BTreeSet<(u64, Part)>, segment: u64) -> impl DoubleEndedIterato
 
 #[derive(Debug)]
 pub(crate) struct SegmentStore {
-    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<Bundled>,
+    bundle_files: usize,
     pub(crate) chain: ChainId,
     pub(crate) code: Code,
     seating: Mutex<Arc<Seating>>,
@@ -137,6 +139,7 @@ impl SegmentStore {
     pub(crate) fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Self, LogError> {
         let seating = Seating::new(&options.committees, options.me);
         let mut catalog = Catalog { duty: seating.own_duty(), ..Catalog::default() };
+        let disk = Arc::new(Bundled::new(disk).map_err(LogError::io("the archive"))?);
         let names = disk.list().map_err(LogError::io("the archive"))?;
         let has_wholes = names.iter().any(|it| it.contains("whole-") && !it.ends_with(PARTIAL));
         for name in &names {
@@ -149,6 +152,7 @@ impl SegmentStore {
         }
         Ok(Self {
             disk,
+            bundle_files: options.bundle_files,
             chain: options.committees.chain(),
             code: Code::new(&options.committees.all()[0]),
             seating: Mutex::new(Arc::new(seating)),
@@ -401,6 +405,15 @@ impl SegmentStore {
         self.catalog.lock().set(segment, part, false);
         let name = part.name(segment);
         self.disk.remove(&name).map_err(LogError::io(&name))
+    }
+
+    /// Moves some old files into a bundle, if that is due and there is room. A failure loses nothing.
+    pub(crate) fn bundle(&self) {
+        if self.disk.free_bytes().is_none_or(|free| free >= 2 * TIGHT_BYTES)
+            && let Err(error) = self.disk.bundle(self.bundle_files, self.keeps_wholes())
+        {
+            tracing::warn!(%error, "some files of history stay unbundled until the next start");
+        }
     }
 
     /// Saves a seal, in place of the segment's last.

@@ -165,7 +165,10 @@ impl Upkeep {
             let least_ms = SCRUB_SLOTS * context.block_time_ms;
             context.run(
                 TaskKind::Upkeep,
-                move || Ok(scrub(&segment_store, segment)),
+                move || {
+                    segment_store.bundle();
+                    Ok(scrub(&segment_store, segment))
+                },
                 move |archive, bytes| {
                     let rest_ms = least_ms.max(1_000 * bytes / SCRUB_BYTES_PER_S);
                     archive.upkeep.scrub_due_ms = Some(now_ms + rest_ms);

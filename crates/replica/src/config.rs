@@ -58,6 +58,8 @@ pub struct Config {
     pub pack_bytes: u32,
     /// The blocks in a segment of the archive. Only a simulator lowers it, on all its nodes alike.
     pub segment_blocks: u64,
+    /// How many old files of history go into one bundle.
+    pub bundle_files: usize,
     /// The rules of the blocks that it proposes. Only a simulator lowers them, to play an earlier release.
     pub rules: Rules,
     /// The latest rules that it has. Only tests differ in this from the program that they run.
@@ -105,6 +107,7 @@ impl Config {
             committees,
             is_archive: settings.archive == Some(true),
             segment_blocks: self.segment_blocks,
+            bundle_files: self.bundle_files,
             window: settings
                 .keep_blocks
                 .map_or(Window::Bytes(settings.window_bytes), Window::Blocks),
@@ -142,6 +145,7 @@ impl Config {
             sign_votes: true,
             pack_bytes,
             segment_blocks: SEGMENT_BLOCKS,
+            bundle_files: 512,
             rules: Rules::CURRENT,
             latest_rules: Rules::CURRENT,
         }

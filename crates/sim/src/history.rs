@@ -3,7 +3,9 @@
 //! Only the loss of a disk can excuse a block, and only if too little of it is left at that moment.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use marrowgate_archive::Bundled;
 use marrowgate_disk::Disk;
 use marrowgate_replica::{Event, Lookup};
 use marrowgate_types::Height;
@@ -38,7 +40,8 @@ impl Cluster {
             (at < producers || is_archive) && !self.audit.is_damaged(at)
         };
         let keepers = (0..producers + self.setup.followers).filter(keeps_history);
-        let disks: Vec<_> = keepers.filter_map(|at| self.nodes[at].disk.list().ok()).collect();
+        let files = |at: usize| Bundled::new(Arc::new(self.nodes[at].disk.snapshot()))?.list();
+        let disks: Vec<_> = keepers.filter_map(|at| files(at).ok()).collect();
         let needed = producers.div_ceil(3).min(producers - quorum + 1);
         let survives = |segment: u64| {
             let name = |kind: &str| format!("{kind}-{segment:09}");

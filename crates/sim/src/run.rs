@@ -102,6 +102,7 @@ impl Run {
             setup.pack_bytes = SMALL_PACK_BYTES;
         }
         setup.segment_blocks = [2, 4, 8][seed as usize % 3];
+        setup.bundle_files = [2, 5, 512][seed as usize / 3 % 3];
         if seed >= FIRST_SEED_WITH_UPGRADE {
             setup.rules = Rules::THIRD;
         }

@@ -61,6 +61,8 @@ pub struct Setup {
     pub pack_bytes: u32,
     /// The blocks in a segment of the archive.
     pub segment_blocks: u64,
+    /// The files in one of its bundles.
+    pub bundle_files: usize,
     /// The rules that the nodes propose blocks under, until they are upgraded.
     pub rules: Rules,
     /// How many worker contracts there are.
@@ -89,6 +91,7 @@ impl Setup {
             },
             pack_bytes: Options::default().pack_bytes,
             segment_blocks: 64,
+            bundle_files: 512,
             rules: Rules::CURRENT,
             workers: 2,
             members: 0,

@@ -539,8 +539,14 @@ impl Writer<'_> {
             return Ok(());
         };
         let name = part.name(segment);
-        let copy =
-            || source.disk.read(&name)?.map_or(Ok(()), |it| self.plan.disk.replace(&name, &it));
+        let copy = || {
+            source
+                .blocks
+                .segment_store
+                .disk
+                .read(&name)?
+                .map_or(Ok(()), |it| self.blocks.segment_store.disk.replace(&name, &it))
+        };
         copy().map_err(marrowgate_store::LogError::io(&name))?;
         self.blocks.segment_store.add(segment, part);
         self.blocks

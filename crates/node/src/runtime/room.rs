@@ -11,7 +11,7 @@ const LOOKS: usize = 360;
 /// A warning is due when less than this share is free, or when the rest lasts less than this.
 const LOW_SHARE: u64 = 10;
 const NOTICE: Duration = Duration::from_secs(48 * 3_600);
-/// History takes two files for every 64 blocks, so at the default pace these last a week.
+/// A node makes at most a few files for every 64 blocks, so at the default pace these last for days.
 const FEW_FILES: u64 = 10_000;
 /// How many looks pass before a warning is repeated.
 const QUIET_LOOKS: usize = 60;

@@ -91,6 +91,7 @@ impl Node {
             settings: setup.settings.clone(),
             pack_bytes: setup.pack_bytes,
             segment_blocks: setup.segment_blocks,
+            bundle_files: setup.bundle_files,
             rules: setup.rules,
             sign_votes: setup.signer.is_some(),
             ..Config::new(genesis.clone(), key, [0; 32])

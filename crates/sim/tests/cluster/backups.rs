@@ -429,3 +429,30 @@ fn a_producer_with_no_room_for_the_wholes_gets_its_pieces() {
     }
     assert_chain_goes_on(&mut net, 5_050, last);
 }
+
+#[test]
+fn history_in_bundles_takes_few_files_is_mended_and_restores_the_chain() {
+    let mut net = Net::set_up(FOLLOWER, 1, |setup| {
+        (setup.segment_blocks, setup.bundle_files, setup.settings.checkpoint_blocks) = (4, 8, 8);
+        (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(4), 4);
+    });
+    net.pay(0, ALICE, 50);
+    net.run_slots(160);
+    net.mid_slot();
+    let files = ["piece-", "shared-", "seal-", "gone-", "bundle-"].map(|it| net.files(0, it));
+    assert!(files.concat().len() < 36 && net.final_height(0) > 150, "{files:?}");
+
+    let (disk, bundle) = (net.nodes[0].disk.clone(), net.files(0, "bundle-piece-").remove(0));
+    assert!(net.files(0, "piece-000000007").is_empty());
+    let file = disk.open(&bundle).unwrap();
+    file.truncate(file.size().unwrap() / 2).unwrap();
+    net.until("it is mended", 600_000, |net| {
+        net.files(0, "piece-000000007") == ["piece-000000007-0"]
+    });
+
+    let backup = back_up(&mut net, 0);
+    let last = last_of(&net, &backup);
+    lose_producers(&mut net);
+    restore(&net, 0, &[&backup], Choices::default()).unwrap();
+    assert_chain_goes_on(&mut net, 50, last);
+}
