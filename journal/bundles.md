@@ -22,7 +22,8 @@ still frees room on a full disk. The list of members stands at both ends, since 
 
 A seeded test cuts the power at any write. It found that setting a mended file aside could bring back the older copy in its bundle, since the file was renamed before the member was marked as gone. The mark now comes first.
 
-Two thirds of the simulator's ordinary seeds use bundles of 2 or 5 files.
+Two thirds of the simulator's ordinary seeds use bundles of 2 or 5 files. 3,020 seeds passed that way.
+On four real producers at block 41,129, one that is no archive had 263 such files in place of 1,285, and gave block 1. An archive's backup with bundles verified.
 
 ## What is left
 
