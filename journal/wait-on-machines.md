@@ -71,7 +71,7 @@ At niceness 1 that is 23. The thread can still take only one core, and its block
 | Change | What shows its own gain |
 | --- | --- |
 | a least time-out of 50 ms | the p99 of admission went from 236 to 163 ms, of the status from 66 to 45 and of the outcomes from 118 to 87, between the first and the last line. The other changes are in that too |
-| few extensions for a late entry node | the overloaded entry node B was at most 0.58 s behind through the payout, where that of the first set was 2.2 s. The payout then took 5.2 s, against 2.0 to 3.6. In the simulator, a slow entry node stays within 3 blocks |
+| few extensions for a late entry node | the overloaded entry node B was at most 0.58 s behind through the payout, where that of the first set was 2.2 s. The payout then took 5.2 s, against 2.0 to 3.6. In the simulator, a slow entry node stays within 3 blocks, and does not without it |
 | folding in a fortieth of a short slot | folding takes 11.8 s in place of 5. Its gain in the wait was not measured apart |
 | checkpoints at niceness 13; larger groups on a slow node; few extensions while finality lags | only reasoned |
 
@@ -97,10 +97,42 @@ It may do better where no voter can be spared, which was not tried.
 
 | Slot | With a killed leader, through A: p50; p99; worst 10 s | With 19 silent, through B |
 | --- | --- | --- |
-| 300 ms | 442; 783; 848 | [below](#the-final-code), on other machines |
+| 300 ms | 442; 783; 848 | not run. [On the third set](#the-final-code), calm windows had a p99 of 770 to 920 |
 | 200 ms | 428; 1,196; 1,352 | 892; 9,748; 12,407, before the last two changes. Its calm windows had a p99 of 1,200 to 1,400 |
 
 The fast profile keeps 300 ms. At 200 the median gains 14 ms of the expected 50, and the calm p99 gains nothing. The 25 guaranteed steps and the three votes of each block cost half as much again, and the entry node has that time least.
+
+## The final code
+
+These ran on a third set, with AVX-512, on a build from just before `92335897` that has all of these changes. None had a violation. **Of the required figures, only the payout's time holds.**
+
+| ms | Entry node | The bench: p50; p99; worst 10 s | Real clients: the same | Required p99; worst 10 s | The payout |
+| --- | --- | --- | --- | --- | --- |
+| fast, 5 minutes | C | 653; 4,128; 7,344 | 677; 8,495; 11,442 | 900; 1,500 | 2.1 s |
+| fast, 5 minutes | D | 453; 2,454; 9,332 | 446; 1,373; 2,238 | 900; 1,500 | 2.9 s |
+| fast, 19 silent, 80 s | E for the bench, D for the clients | 692; 6,967; 7,339 | 627; 6,925; 7,431 | 2,000 | 4.5 s |
+| default, 200 s | D | 1,392; 2,439; 2,812 | 1,356; 2,407; 2,796 | 2,400; 2,800 | did not land |
+
+C was simply the first machine, and its host took 0.6 cores. D was then chosen because its host had taken little. A run with 19 silent through C was stopped during its setup, for lack of time.
+The default run has the payout's start and the crowd of calls, in which the leader was killed. It lacks the landing, which comes after 27 minutes.
+
+**The fast profile misses because the entry node is full at the peak.** Through D, 26 of 30 windows had a p99 under 900. The landing brings 4,000 lone requests a second, beside the waiting calls. For 20 s it then had only 0.06 to 0.15 cores idle.
+The bench counted 138,808 refusals, and its slowest 1% spent 4 s on admission. D needed 0.60 cores for the calm load, where A needed 0.39. So the 783 through A holds only for a fast machine.
+It is probably the machines that differ, since producers of the third set took from 0.11 to 0.20 cores to run the same blocks. But other changes also lie between the two builds, and they were not run side by side.
+
+The bench's one client holds all its senders back after a refusal, which may be why its worst window through D is four times the real clients'. On the other hand, each real sender makes three requests where the bench makes one, and only 50 a second were real.
+
+**With 19 silent, every sender waits for the slowest of 41.** The slowest 1% spent 6.9 s in consensus, and none was refused. C was among the voters, and its host took a whole core. It is the likely cause. Naming fewer extensions was not enough, since steps, starts and transactions must be run anyway.
+
+**The default profile misses by 39 and 12 ms.** Nine of its twenty windows had a p99 of 2,267 to 2,350, against a limit of 2,200. The slowest 1% spent 182 ms on the announcement, since D took up to 420 ms to run a block. The worst window is that of the crowd and the killed leader.
+
+**The targets are out of reach at this slot.** A wait is up to 300 ms for the slot, 70 for the last batch, about 155 for the votes and 30 for the client. That is the calm p99 of 585.
+
+What to try next, by the size of what it might gain:
+
+1. Keep the entry node from filling: hold back the crowd of waiting calls before any ordinary transaction is refused, and let clients leave a node that is late.
+2. Pace checkpoints. Syncs stalled for 40 to 70 ms in 3% of blocks or more, probably when a checkpoint used up the disk's 125 MiB a second.
+3. Let fewer computations start in a short slot. Through C, their start alone put the node 3.6 s behind.
 
 ## What was left out
 
