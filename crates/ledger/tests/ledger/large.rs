@@ -190,15 +190,26 @@ fn no_way_of_touching_pages_makes_a_blocks_steps_save_more_than_24_mb() {
 
 #[test]
 fn computations_that_are_started_again_and_again_are_held_to_24_mb_a_block() {
+    start_a_crowd_twice(0);
+}
+
+#[test]
+fn repeated_starts_with_writes_of_320_bytes_are_held_to_24_mb_a_block() {
+    start_a_crowd_twice(320);
+}
+
+fn start_a_crowd_twice(bytes: u32) {
     let mut chain = Sandbox::new();
     let contracts = sprawlers(&mut chain, 500);
     let [first, second] = [(); 2].map(|()| {
         for live in chain.state().computations().unwrap() {
             chain.send(live.sender, Action::Cancel { nonce: live.nonce });
         }
-        send_crowd(&mut chain, &contracts, 0, 0);
+        send_crowd(&mut chain, &contracts, bytes, 0);
         until_started(&mut chain)
     });
+    println!("{first:?} and then {second:?} with writes of {bytes}");
+    assert!(first.iter().chain(&second).all(|&it| it < 96_000_000));
     let beyond: u64 = first.iter().chain(&second).map(|it| it.saturating_sub(24_000_000)).sum();
     assert!(beyond < 500 * (2 << 20), "{beyond}");
     let most_at_last = second.iter().rev().take(20).max().unwrap();
