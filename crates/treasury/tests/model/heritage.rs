@@ -149,7 +149,7 @@ impl Story {
         self.log.push(format!("{rules:?}"));
         self.chain.sandbox.go_on_under(rules);
         self.chain.sandbox.block();
-        self.register.is_first_release = false;
+        self.register.end_release();
     }
 
     /// The row of `member` in each roll, unless it is unknown. The ballot must show it as the dividend

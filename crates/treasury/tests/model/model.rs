@@ -235,7 +235,7 @@ impl Model {
                 (vote.key, vote.cast_ms) = (None, 0);
             }
         }
-        self.register.is_first_release = false;
+        self.register.end_release();
     }
 
     pub(crate) fn count_cancel(&mut self, part: Part) {

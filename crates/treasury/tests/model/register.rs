@@ -31,7 +31,7 @@ pub(crate) struct Register {
     pub(crate) is_first_release: bool,
     /// Those of whom that release recorded too little to be sure of their past.
     pub(crate) doubted: BTreeSet<Person>,
-    /// Each retired address that was brought back, which erases the record of who had left it.
+    /// Each retired address that the running release brought back, which erases the record of who had left it.
     brought_back: BTreeSet<Address>,
     /// Every id that each has had.
     ids: BTreeSet<(Person, String)>,
@@ -69,6 +69,12 @@ impl Register {
             .into_iter()
             .chain(self.givers.get(&key))
             .any(|it| self.doubted.contains(it))
+    }
+
+    /// Ends a release. What it brought back must excuse nothing under the next one.
+    pub(crate) fn end_release(&mut self) {
+        self.is_first_release = false;
+        self.brought_back.clear();
     }
 
     /// Doubts each of `rows` whose member gave up its address, if the record of that is gone.
