@@ -111,6 +111,11 @@ impl Stopped {
         config.restarts.pledged.as_ref().is_some_and(|it| it.is_open(self.succession.committees()))
     }
 
+    /// Whether it has pledged to end the last epoch that it knows.
+    pub fn has_current_pledge(&self, config: &Config) -> bool {
+        config.restarts.pledged.as_ref().is_some_and(|it| it.epoch == self.committee().epoch())
+    }
+
     fn pledger<'a>(&'a self, config: &'a Config) -> Result<Pledger<'a>, CannotPledge> {
         Ok(Pledger {
             committees: self.succession.committees(),

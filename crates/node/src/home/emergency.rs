@@ -4,7 +4,7 @@
 //! `data`, so a producer that loses its disk after it has pledged still votes no more.
 
 use std::fs;
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,12 +31,37 @@ pub enum RestartError {
     OtherRestart(PathBuf),
     #[error("these files do not make a restart")]
     Unsound(#[source] BadPledges),
+    #[error("nothing was signed, because {0} cannot be written")]
+    Unwritable(PathBuf, #[source] io::Error),
+    #[error(
+        "no pledge was written, but this producer may be bound to the restart already. `marrowgate \
+         chain restart plan` says whether it is. Sign again once its home can be written"
+    )]
+    PerhapsBound(#[source] HomeError),
+    #[error(
+        "this producer is now bound to the restart, and votes no more until that begins. To get its \
+         pledge, run the same command with another --out, because {0} could not be written"
+    )]
+    BoundWithoutFile(PathBuf, #[source] io::Error),
 }
 
-/// Writes a line that names the file's kind, a hash that shows damage, and the value.
-fn write(path: &Path, kind: &[u8], value: &impl BorshSerialize) -> Result<(), HomeError> {
+/// A line that names the file's kind, a hash that shows damage, and the value.
+fn contents(kind: &[u8], value: &impl BorshSerialize) -> Vec<u8> {
     let bytes = encode(value);
-    replace_file(path, &[kind, &Hash::of(&bytes).0, &bytes].concat()).map_err(at(path))
+    [kind, &Hash::of(&bytes).0, &bytes].concat()
+}
+
+/// Calls `bind` only if `file` can be written, and writes the `pledge` there only after that.
+fn bind_and_write(
+    bind: impl FnOnce() -> Result<(), HomeError>,
+    file: &Path,
+    pledge: &[u8],
+) -> Result<(), RestartError> {
+    // The trial writes zeros, since a crash must leave no pledge of a producer that still votes.
+    let trial = replace_file(file, &vec![0; pledge.len()]).and_then(|()| fs::remove_file(file));
+    trial.map_err(|error| RestartError::Unwritable(file.into(), error))?;
+    bind().map_err(RestartError::PerhapsBound)?;
+    replace_file(file, pledge).map_err(|error| RestartError::BoundWithoutFile(file.into(), error))
 }
 
 fn read<T: BorshDeserialize>(path: &Path, kind: &[u8]) -> Result<T, HomeError> {
@@ -71,17 +96,27 @@ impl Signing<'_> {
         self.node.has_pledged(&self.config)
     }
 
+    /// Whether that pledge ends the last epoch that it knows, and so has the hash of today's plan.
+    pub fn has_current_pledge(&self) -> bool {
+        self.node.has_current_pledge(&self.config)
+    }
+
     /// Ends this producer's voting until a restart, and then writes its pledge to `file`.
     pub fn sign(mut self, leavers: &[ProducerId], file: &Path) -> Result<(), RestartError> {
         let signed = self.node.pledge(&mut self.config, leavers)?;
-        write(&self.home.restarts_file(), RESTARTS, &self.config.restarts)?;
-        Ok(write(file, PLEDGE, &signed)?)
+        let bind = || self.home.save_restarts(&self.config.restarts);
+        bind_and_write(bind, file, &contents(PLEDGE, &signed))
     }
 }
 
 impl Home {
     fn restarts_file(&self) -> PathBuf {
         self.0.join("restarts")
+    }
+
+    fn save_restarts(&self, restarts: &Restarts) -> Result<(), HomeError> {
+        let path = self.restarts_file();
+        replace_file(&path, &contents(RESTARTS, restarts)).map_err(at(&path))
     }
 
     pub(super) fn restarts(&self) -> Result<Restarts, HomeError> {
@@ -109,6 +144,21 @@ impl Home {
                 BadPledges::Unsound(_) => RestartError::Unsound(bad),
             }
         })?;
-        Ok(write(&self.restarts_file(), RESTARTS, &config.restarts)?)
+        Ok(self.save_restarts(&config.restarts)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_fails_after_the_binding_says_so_and_how_to_get_the_pledge() {
+        let folder = tempfile::tempdir().unwrap();
+        // This succeeds only while the folder is empty, so no pledge precedes the binding.
+        let bind = || fs::remove_dir(folder.path()).map_err(at(folder.path()));
+        let failed = bind_and_write(bind, &folder.path().join("p1.pledge"), b"pledge");
+        let said = failed.unwrap_err().to_string();
+        assert!(said.contains("is now bound") && said.contains("another --out"), "{said}");
     }
 }

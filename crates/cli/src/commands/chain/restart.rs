@@ -105,7 +105,7 @@ impl Plan {
             "final_quorum": next.final_quorum(),
             "height": confirmed,
             "final_height": finalized,
-            "signed": signed.is_some(),
+            "signed": signed.is_some() || signing.has_current_pledge(),
         });
         let mut text = Fields::default();
         text.add("hash", hash)
@@ -130,6 +130,18 @@ impl Plan {
             ensure!(!out.try_exists()?, "{} exists already: name a new file", out.display());
             signing.sign(&leavers, &out)?;
             text.add("signed", format_args!("send {} to every other operator", out.display()));
+        } else if signing.has_current_pledge() {
+            text.add(
+                "signed",
+                "this restart, so this producer votes no more until it begins. If the pledge is \
+                 lost, sign again",
+            );
+        } else if signing.has_pledged() {
+            text.add(
+                "signed",
+                "an earlier plan with another hash, so this producer votes no more. Sign again \
+                 with this hash",
+            );
         } else {
             text.add("signed", "nothing. Sign only once enough operators have seen this same hash");
         }

@@ -110,6 +110,33 @@ fn four_of_seven_restart_in_mid_payout_and_everything_that_accepts_it_follows() 
 }
 
 #[test]
+fn a_pledge_that_cannot_be_written_binds_nobody_and_plan_says_who_has_signed() {
+    let mut net = Operators::start(5, 0, "200ms");
+    net.pay(0);
+    (3..5).for_each(|node| net.stop(node));
+    net.until_finality_stalls(0);
+    net.stop(0);
+    let plan = "chain restart plan --home 0 --without 3 4";
+    let planned = json(net.dir(), plan);
+    let hash = text(&planned["hash"]);
+    let sign = |out| format!("chain restart sign --home 0 --without 3 4 --hash {hash} --out {out}");
+
+    let said = refusal(net.dir(), &sign("nodir/0.pledge"));
+    assert!(!net.dir().join("0/restarts").try_exists().unwrap(), "the producer is bound");
+    assert!(said.contains("nothing was signed") && said.contains("nodir/0.pledge"), "{said}");
+    assert_eq!(json(net.dir(), plan)["signed"], false);
+    assert!(net.printed(plan).contains("nothing. Sign only once"));
+
+    json(net.dir(), &sign("0.pledge"));
+    assert_eq!(json(net.dir(), plan)["signed"], true);
+    let said = net.printed(plan);
+    assert!(said.contains("votes no more") && !said.contains("nothing"), "{said}");
+    json(net.dir(), &sign("again.pledge"));
+    let read = |file| fs::read(net.dir().join(file)).unwrap();
+    assert_eq!(read("again.pledge"), read("0.pledge"));
+}
+
+#[test]
 fn a_backup_from_before_two_of_five_left_says_so_and_a_restart_carries_it_on() {
     let mut net = Operators::start(5, 0, "200ms");
     json(net.dir(), "backup --home 0 saved");
