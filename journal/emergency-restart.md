@@ -36,6 +36,12 @@ The model check checks safety only, and passed from the start. Of the first 43 s
 | A newcomer with an empty disk could not go on with `--trust-disk`, because those who had pledged were silent. | They reply, and say that they cannot lead. |
 | A node that knew an overruled change took the restart's messages for malformed, and was never told why. | A status says whether its last handover is a restart. |
 
+## A pledge that cannot be written (F800, F801)
+
+In a trial, `sign` with `--out` in a missing folder printed only a file error, but had already ended the producer's voting. `plan` never looked at the saved pledge, and always said that nothing was signed.
+The two writes cannot be swapped, because a crash between them would leave a valid pledge of a producer that still votes (only reasoned). So `sign` first writes and removes a file of as many zeros.
+If the real write fails all the same, the error says that the producer is bound, and that signing again gives the pledge.
+
 ## What was checked
 
 These searches of the real state machine found no fork and no double vote. Those who are left out go on voting. Among five, liars that lead no round stand in for them, which costs less.
