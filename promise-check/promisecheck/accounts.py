@@ -1,4 +1,4 @@
-"""One guardian's accounts as `docs/members.md` describes them: their keys, invitations and sponsor."""
+"""One guardian's accounts as `docs/reference/members.md` has them: keys, invitations and sponsor."""
 
 import json
 from collections import defaultdict

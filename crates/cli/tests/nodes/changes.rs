@@ -119,6 +119,13 @@ impl Operators {
             .unwrap()
     }
 
+    /// The blocks that a state sync skipped can be fetched only once their segment is complete.
+    fn until_skipped_blocks_are_sealed(&self, node: usize) {
+        let status = block_on(client(&self.api(node)).status()).unwrap();
+        let skipped = Height(status.first_height.0.max(2) - 1);
+        until("their seal", || block_on(client(&self.api(node)).seal(skipped)).ok());
+    }
+
     fn until_healthy(&self, node: usize) {
         until("healthy producers", || {
             let all = block_on(client(&self.api(node)).producers()).unwrap().producers;
@@ -180,6 +187,7 @@ fn every_founder_is_replaced_and_the_genesis_alone_still_proves_everything() {
     until("a further segment", || (height(&net, 6) > sealed_by_newcomers).then_some(()));
     net.join(8, 7);
     net.pay(8);
+    net.until_skipped_blocks_are_sealed(8);
     let (api, bank) = (net.api(8), &net.bank);
     let balance = json(net.dir(), &format!("balance {bank} --genesis genesis.json --api {api}"));
     assert_eq!(balance["verified"], true, "{balance}");

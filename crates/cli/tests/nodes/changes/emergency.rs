@@ -97,6 +97,7 @@ fn four_of_seven_restart_in_mid_payout_and_everything_that_accepts_it_follows() 
     }
     assert_eq!(block_on(client(&net.api(8)).block(Height(1))).unwrap().height, Height(1));
     json(net.dir(), &dividend);
+    net.until_skipped_blocks_are_sealed(8);
     let against = format!("--genesis genesis.json --api {}", net.api(8));
     let [balance, audit] = [&format!("balance {treasury}"), "audit"].map(|words| {
         assert!(refusal(net.dir(), &format!("{words} {against}")).contains("emergency restart"));
