@@ -61,6 +61,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [dividend-rows](dividend-rows.md) | Where are the rows of a past dividend kept? |
 | [lists](lists.md) | How is each member paid an amount of their own? |
 | [elections](elections.md) | How did ballots gain seats, quorums and one vote for each member? |
+| [cash-out-payees](cash-out-payees.md) | Whom does a bank file pay, in what currency, and with whose coins? |
 | [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
 | [books](books.md) | Where do a treasury's books come from? |
 | [treasury-at-size](treasury-at-size.md) | What do its commands cost with 25 million members? |

@@ -14,6 +14,7 @@ cancelled. Leaving it out of the file was rejected: a second export with fuller 
 One approval covers up to 500 returns.
 
 **Bank details are found by the id that leads to the member now.** By the id in the request, a leaver's money would go to the newcomer who was given that id.
+That was not enough: see [cash-out-payees](cash-out-payees.md).
 
 **The schemas are not in the repository.** They are ISO 20022's, under its own terms. The Python package `sepaxml` ships them, and the test validates against those copies with `xmllint`. No bank has read one of these files.
 

@@ -12,6 +12,7 @@ import {
   type Ballot,
   type BallotRules,
   type CashOut,
+  type CashOutTerms,
   listOf,
   type Member,
   type PaymentOrder,
@@ -47,7 +48,8 @@ export type RegisterAction =
   | { Recover: { to: Address; from_register: Amount; from_ballots: Amount } }
   | { Batch: Batch }
   | { MoveShares: { id: string; from: string; to: string; shares: string } }
-  | { Appoint: { address: Address; role: Role | null; after: number } };
+  | { Appoint: { address: Address; role: Role | null; after: number } }
+  | { OfferCashOuts: { terms: CashOutTerms | null; after: number } };
 
 export type BallotAction =
   | { Open: { id: string; question: Ballot["question"] } }

@@ -113,7 +113,7 @@ test("members elect 3 of 2,000 candidates with one vote each, and one abstains",
         await ada.press("Continue");
         await ada.press("Cash out");
       };
-      await run("bank offer", "--currency EUR --minimum 5");
+      await approve(t, "bank offer", "--currency EUR --minimum 5", ["at 1 EUR for each coin"]);
       await ask("4");
       await ada.see("the amount is below the minimum");
       await ask("12,50");

@@ -2,17 +2,22 @@
 //!
 //! Runs cover the numbers in order and without gaps, so a cash-out is in at most one. It is credited again
 //! at most once: by a cancel before its run, or by the board after it.
+//!
+//! The fund always holds the coins of those that wait, so a cancel never lacks them.
 
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{
-    BankRun, CashOut, CashOutStage, CashOutTerms, Digest, MAX_RETURNS, Payee,
-};
+use marrowgate_treasury_types::{BankRun, CashOut, CashOutStage, Digest, MAX_RETURNS, Payee};
 use treasury_core::layout::{LATEST, MOVES};
 
 use crate::REGISTER;
 
+/// The sum of the cash-outs that wait.
 #[collection]
-pub(crate) const TERMS: Value<CashOutTerms> = Value::new(b'O');
+const SET_ASIDE: Value<Amount> = Value::new(b'O');
+/// The same for each group of numbers, so that closing a run need not read every cash-out. It is out of
+/// date for a group that the runs cover whole.
+#[collection]
+const GROUP_SUMS: Map<u64, Amount> = Map::new(b'W');
 /// Each with its member's number. One that is in a run is still stored as asked.
 #[collection]
 const CASH_OUTS: Map<u64, (CashOut, u64)> = Map::new(b'C');
@@ -31,6 +36,31 @@ const LAST_EXPORTED: Value<u64> = Value::new(b'E');
 const RETURNS: Map<Digest, Vec<u64>> = Map::new(b'U');
 
 const PER_PAGE: usize = 500;
+const PER_GROUP: u64 = 256;
+
+pub(crate) fn set_aside() -> Amount {
+    SET_ASIDE.get().unwrap_or_default()
+}
+
+fn group_sum(group: u64) -> Amount {
+    GROUP_SUMS.get(&group).unwrap_or_default()
+}
+
+/// Changes what is set aside, in all and for the group of `number`.
+fn adjust(number: u64, more: Amount, less: Amount) {
+    let group = number / PER_GROUP;
+    GROUP_SUMS.insert(&group, &(group_sum(group) + more - less));
+    SET_ASIDE.set(&(set_aside() + more - less));
+}
+
+/// Frees the coins of the next run.
+fn release(first: u64, last: u64) {
+    let whole_groups = (first / PER_GROUP..last / PER_GROUP).map(|it| group_sum(it).0);
+    SET_ASIDE.set(&(set_aside() - Amount(whole_groups.sum())));
+    let rest = (first.max(last - last % PER_GROUP)..=last).filter_map(|it| CASH_OUTS.get(&it));
+    let waiting = rest.filter(|(it, _)| it.stage == CashOutStage::Asked);
+    adjust(last, Amount::ZERO, Amount(waiting.map(|(it, _)| it.amount.0).sum()));
+}
 
 pub(crate) fn last_exported() -> u64 {
     LAST_EXPORTED.get().unwrap_or(0)
@@ -58,7 +88,8 @@ impl Found {
 
 /// Records the coins that came with the call, and returns their number.
 pub(crate) fn ask() -> u64 {
-    let (context, terms) = (context(), TERMS.get().or_fail("this treasury takes no cash-outs"));
+    let context = context();
+    let terms = REGISTER.cash_out_offer().0.or_fail("this treasury takes no cash-outs");
     let (address, amount, time_ms) = (context.caller, context.value, context.time_ms);
     let (owner, member) = REGISTER.owner_of(&address).or_fail("only a member can cash out");
     let fits = amount >= terms.minimum.max(terms.step)
@@ -68,6 +99,7 @@ pub(crate) fn ask() -> u64 {
     let (member, currency, stage) = (member.id, terms.currency, CashOutStage::Asked);
     let cash_out = CashOut { number, member, address, amount, currency, time_ms, stage };
     LAST_NUMBER.set(&number);
+    adjust(number, amount, Amount::ZERO);
     CASH_OUTS.insert(&number, &(cash_out, owner));
     BY_MEMBER.insert(&(owner, number), &());
     number
@@ -80,17 +112,18 @@ pub(crate) fn cancel(number: u64) -> (Address, Amount) {
         REGISTER.require_officer_or_staff();
     }
     require!(stage == CashOutStage::Asked, "it is already cancelled, or in a file for the bank");
-    require!(amount <= context.balance, "the treasury holds too little: transfer more to it first");
     REGISTER.settled();
+    adjust(number, Amount::ZERO, amount);
     found.credit(CashOutStage::Cancelled);
     (present, amount)
 }
 
-pub(crate) fn close_run(id: String, first: u64, last: u64) {
+pub(crate) fn close_run(id: String, first: u64, last: u64, seal: Digest) {
     require!(first == last_exported() + 1, "another bank run was closed meanwhile");
     require!(first <= last && Some(last) <= LAST_NUMBER.get(), "there is no such cash-out");
+    release(first, last);
     LAST_EXPORTED.set(&last);
-    RUNS.insert(&last, &BankRun { id, first, last, time_ms: context().time_ms });
+    RUNS.insert(&last, &BankRun { id, first, last, seal, time_ms: context().time_ms });
 }
 
 pub(crate) fn note_returns(numbers: &Vec<u64>) {
@@ -127,6 +160,7 @@ pub(crate) fn page(after: u64) -> Vec<(CashOut, Option<String>)> {
     for number in (after..LAST_NUMBER.get().unwrap_or(0)).take(PER_PAGE) {
         let Found(cash_out, member, present) = Found::of(number + 1);
         let id = REGISTER.owner_of(&present).filter(|it| it.0 == member).map(|it| it.1.id);
+        let id = id.filter(|id| *id == cash_out.member && !REGISTER.was_anothers(id, member));
         page.push((cash_out, id.filter(|id| REGISTER.payee(id) == Payee::At(present))));
     }
     page

@@ -135,18 +135,6 @@ mod methods {
         lists::discard(&action.order);
     }
 
-    /// Sets the terms of new cash-outs, or takes no more. It moves no money, so one officer is enough.
-    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
-    fn offer_cash_outs(terms: Option<CashOutTerms>) {
-        let Some(terms) = terms else { return cash_outs::TERMS.remove() };
-        let is_code = matches!(terms.currency.as_bytes(), [b'A'..=b'Z', b'A'..=b'Z', b'A'..=b'Z']);
-        require!(
-            is_code && terms.step > Amount::ZERO,
-            "give a code such as EUR, and a step above 0"
-        );
-        cash_outs::TERMS.set(&terms);
-    }
-
     /// A member hands in the attached coins, to be paid by the bank. Returns the cash-out's number.
     #[call(payable, max_input = 0)]
     fn cash_out() -> u64 {
@@ -165,11 +153,11 @@ mod methods {
 
     /// Puts the next cash-outs into a bank run. From then on only the board can credit them again.
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
-    fn close_bank_run(id: String, first: u64, last: u64) {
+    fn close_bank_run(id: String, first: u64, last: u64, seal: Digest) {
         if let Err(why) = check_new_name(&id) {
             fail!("the id {why}");
         }
-        cash_outs::close_run(id, first, last);
+        cash_outs::close_run(id, first, last, seal);
     }
 
     /// Stores the numbers of cash-outs under their hash, which an order of returns then names.
@@ -210,11 +198,17 @@ mod methods {
 
     #[view]
     fn cash_out_terms() -> Option<CashOutTerms> {
-        cash_outs::TERMS.get()
+        REGISTER.cash_out_offer().0
     }
 
-    /// A page of the cash-outs after a number, or else of those that no run covers. Each has the id that
-    /// leads to its member now, if one does. An empty page is the end.
+    /// The coins of the cash-outs that wait, which no payment may spend.
+    #[view]
+    fn set_aside() -> Amount {
+        cash_outs::set_aside()
+    }
+
+    /// A page of the cash-outs after a number, or else of those that no run covers. Each has its member's
+    /// id, unless that has changed since or another member has had it. An empty page is the end.
     #[view]
     fn cash_outs(after: Option<u64>) -> Vec<(CashOut, Option<String>)> {
         cash_outs::page(after.unwrap_or_else(cash_outs::last_exported))

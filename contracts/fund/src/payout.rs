@@ -22,6 +22,10 @@ pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Pay
         (summary.members, summary.total_shares, order.cost(summary.members));
     // Without this, an overdraft would show only at the end of a long payout, with its fee spent.
     require!(cost <= context.balance, "the treasury holds too little: transfer more to it first");
+    require!(
+        cash_outs::set_aside() <= context.balance - cost,
+        "the treasury holds too little beside the cash-outs that wait: transfer more to it first"
+    );
     let mut particulars = Particulars {
         record_ms: record.time_ms,
         withheld: Amount::ZERO,

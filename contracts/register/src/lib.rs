@@ -14,13 +14,15 @@ mod members;
 use marrowgate_sdk::is_contract;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Basis, Change, Chunk, Decision, Digest, Excerpt, Former, Identity, Import, LoadedChunk,
-    MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page, Piece,
-    Post, Proposal, ProposalId, Recovery, RegisterAction, ShareTransfer, Summary, Who, proposal_id,
+    Basis, CashOutTerms, Change, Chunk, Decision, Digest, Excerpt, Former, Identity, Import,
+    LoadedChunk, MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers,
+    Page, Piece, Post, Proposal, ProposalId, Recovery, RegisterAction, ShareTransfer, Summary, Who,
+    proposal_id,
 };
 use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::layout::{
-    BEFORE_RULES_4_MS, Departure, FORMER, RECOVERY, Register, STAFF, TERM, TOTALS, Term,
+    BEFORE_RULES_4_MS, CASH_OUT_OFFER, Departure, FORMER, RECOVERY, Register, STAFF, TERM, TOTALS,
+    Term,
 };
 use treasury_core::{Added, page};
 
@@ -188,6 +190,12 @@ mod methods {
         REGISTER.post(&address)
     }
 
+    /// The terms of new cash-outs, and how often the board has set them.
+    #[view]
+    fn cash_out_offer() -> (Option<CashOutTerms>, u32) {
+        REGISTER.cash_out_offer()
+    }
+
     #[view]
     fn basis() -> Basis {
         APPROVALS.basis()
@@ -331,6 +339,16 @@ fn is_done(action: &RegisterAction) -> bool {
             daily::check_batch(batch);
         }
         RegisterAction::MoveShares(transfer) => return daily::is_transferred(transfer),
+        RegisterAction::OfferCashOuts { terms: None, .. } => {}
+        RegisterAction::OfferCashOuts {
+            terms: Some(CashOutTerms { currency, step, .. }), ..
+        } => {
+            let is_code = matches!(currency.as_bytes(), [b'A'..=b'Z', b'A'..=b'Z', b'A'..=b'Z']);
+            require!(
+                is_code && *step > Amount::ZERO,
+                "give a code such as EUR, and a step above 0"
+            );
+        }
         RegisterAction::Appoint { address, .. } => {
             require!(
                 *address != NOBODY && !is_contract(address),
@@ -368,6 +386,10 @@ fn take(action: RegisterAction) -> Summary {
         }
         RegisterAction::Batch(batch) => daily::make_batch(&batch, |_| ()),
         RegisterAction::MoveShares(transfer) => daily::transfer_shares(&transfer),
+        RegisterAction::OfferCashOuts { terms, .. } => {
+            CASH_OUT_OFFER.set(&(terms, REGISTER.cash_out_offer().1 + 1));
+            REGISTER.summary()
+        }
         RegisterAction::Appoint { address, role, .. } => {
             let post = REGISTER.post(&address);
             STAFF.insert(&address, &Post { role, appointments: post.appointments + 1, ..post });

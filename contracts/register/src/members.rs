@@ -10,7 +10,8 @@ use marrowgate_treasury_types::{
 };
 use treasury_core::layout::{
     ADDRESSES, ALIASES, Counts, Departure, Detail, FORMER, HANDED_ON_AT, HANDOVERS, HOLDINGS,
-    Holding, LATEST, MOVED_FROM, MOVES, RENAMES, SUMMARY, Seat, TOTALS, TRACES, Trace, key_of,
+    Holding, LATEST, MOVED_FROM, MOVES, RENAMES, SHARED_IDS, SUMMARY, Seat, TOTALS, TRACES, Trace,
+    key_of,
 };
 use treasury_core::{Added, Id};
 
@@ -240,6 +241,10 @@ impl Edit {
         let (address, holding) = find(id);
         let (key, number) = (key_of(id), self.vacate(&address, &holding, cause, awaited_in));
         ADDRESSES.remove(&key);
+        // An import from before rules 4 prepaid no units for this.
+        if self.counts.moves.0.is_some() && TRACES.get(&key).is_some_and(|it| it.number != number) {
+            SHARED_IDS.insert(&key, &());
+        }
         let (is_back, is_guess, changed) = (false, false, self.stamp());
         TRACES.insert(&key, &Trace { number, address, awaited_in, is_back, is_guess, changed });
         self.summary.members -= 1;

@@ -80,7 +80,13 @@ impl Action for BallotAction {
 
 impl Action for RegisterAction {
     fn reads_members(&self) -> bool {
-        !matches!(self, Self::SetOfficers(_) | Self::Recover(_) | Self::Appoint { .. })
+        !matches!(
+            self,
+            Self::SetOfficers(_)
+                | Self::Recover(_)
+                | Self::Appoint { .. }
+                | Self::OfferCashOuts { .. }
+        )
     }
 
     fn is_overtaken(&self, register: Register, since: u64, now: u64) -> bool {
@@ -94,6 +100,7 @@ impl Action for RegisterAction {
             }
             Self::MoveShares(transfer) => has_changed(&transfer.from) || has_changed(&transfer.to),
             Self::Appoint { address, after, .. } => register.post(address).appointments != *after,
+            Self::OfferCashOuts { after, .. } => register.cash_out_offer().1 != *after,
             Self::SetOfficers(_) | Self::Recover(_) => false,
         }
     }

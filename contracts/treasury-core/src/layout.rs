@@ -8,7 +8,7 @@ use marrowgate_sdk::Context;
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Cause, MAX_PAGE, Member, Officers, Page, Post, Recovery, Summary, Who,
+    CashOutTerms, Cause, MAX_PAGE, Member, Officers, Page, Post, Recovery, Summary, Who,
 };
 
 use crate::{Added, Id};
@@ -29,6 +29,9 @@ pub const HANDOVERS: Map<(Address, u64), Departure> = Map::new(b'g');
 /// The last member to be taken out under each id.
 #[collection]
 pub const TRACES: Map<IdKey, Trace> = Map::new(b'l');
+/// The ids whose entry in [`TRACES`] has replaced another member's, since rules 4.
+#[collection]
+pub const SHARED_IDS: Map<IdKey, ()> = Map::new(b'Y');
 /// By a member's number and a revision: the id that they had up to that revision, after which it was
 /// corrected. Their present one is under [`LATEST`].
 #[collection]
@@ -67,6 +70,9 @@ pub const TERM: Value<Term> = Value::new(b'o');
 /// Everyone whom the board has appointed.
 #[collection]
 pub const STAFF: Map<Address, Post> = Map::new(b'9');
+/// The terms of new cash-outs, and how often the board has set them.
+#[collection]
+pub const CASH_OUT_OFFER: Value<(Option<CashOutTerms>, u32)> = Value::new(b'X');
 /// The latest recovery that the officers have approved, and how many they have.
 #[collection]
 pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
@@ -219,6 +225,18 @@ pub struct Term {
 pub struct Register(pub Snapshot);
 
 impl Register {
+    /// Whether anyone but the member with `number` is known to have given up `id`.
+    pub fn was_anothers(self, id: &str, number: u64) -> bool {
+        let key = key_of(id);
+        let last = TRACES.at(self.0).get(&key);
+        last.is_some_and(|it| it.number != number || SHARED_IDS.at(self.0).contains(&key))
+    }
+
+    /// The terms of new cash-outs, and how often the board has set them.
+    pub fn cash_out_offer(self) -> (Option<CashOutTerms>, u32) {
+        CASH_OUT_OFFER.at(self.0).get().unwrap_or_default()
+    }
+
     /// For the fund and the ballots: the register as it was when this call began.
     pub const NAMED: Self = Self(Snapshot::named(0));
     /// For the register itself.

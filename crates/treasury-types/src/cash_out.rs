@@ -60,6 +60,9 @@ pub struct BankRun {
     pub first: u64,
     /// The last number.
     pub last: u64,
+    /// The hash of the exporter's private record of whom it pays. That record holds a random secret, so
+    /// nobody can test a guess of a name or an account against this.
+    pub seal: crate::Digest,
     /// When it was closed, in milliseconds since 1970.
     pub time_ms: u64,
 }

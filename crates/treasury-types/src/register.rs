@@ -2,7 +2,7 @@
 
 use marrowgate_sdk::prelude::*;
 
-use crate::{Batch, Digest, Import, Officers, Role, ShareTransfer};
+use crate::{Batch, CashOutTerms, Digest, Import, Officers, Role, ShareTransfer};
 
 /// The most changes in one [`RegisterAction::Amend`]. More go in an import.
 pub const MAX_AMENDMENTS: usize = 32;
@@ -149,6 +149,13 @@ pub enum RegisterAction {
         /// Their new role, if any.
         role: Option<Role>,
         /// Their count of appointments so far, so that a late copy cannot undo a later one.
+        after: u32,
+    },
+    /// Sets the terms of new cash-outs.
+    OfferCashOuts {
+        /// With none, the treasury takes no more.
+        terms: Option<CashOutTerms>,
+        /// How often they have been set so far, so that a late copy cannot undo a later decision.
         after: u32,
     },
 }

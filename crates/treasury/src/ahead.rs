@@ -19,7 +19,7 @@ const READS_AT_ONCE: usize = 16;
 
 /// The payments that a new call to the fund would wait for.
 pub struct Ahead {
-    /// What they leave in the fund, not counting a dividend's remainder.
+    /// What they leave in the fund, not counting a dividend's remainder or the cash-outs that wait.
     pub balance: Amount,
     /// Set if that is unknown, because the size of a grant that runs is. The balance is then 0.
     pub is_balance_unknown: bool,
@@ -76,7 +76,7 @@ impl Ahead {
             (it.id, (it.action.order, BTreeSet::from_iter(it.approvers)))
         };
         let mut ahead = Self {
-            balance: client.account(fund).await?.balance,
+            balance: client.account(fund).await?.balance.saturating_sub(reader.set_aside().await?),
             is_balance_unknown: false,
             running: None,
             payments: Vec::new(),

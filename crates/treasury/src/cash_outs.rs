@@ -5,10 +5,11 @@ use marrowgate_types::{Amount, Call, Hash, encode};
 use crate::calls::call;
 use crate::reader::view;
 use crate::{
-    BankRun, CashOut, CashOutTerms, Error, Order, PaymentKind, Reader, Treasury, Who, units,
+    BankRun, CashOut, CashOutTerms, Digest, Error, Order, PaymentKind, Reader, Treasury, Who, units,
 };
 
-/// A cash-out, with the id that leads to its member now. A leaver whose id was given to another has none.
+/// A cash-out, with its member's id if that can mean nobody else: it has not changed since they asked, and
+/// no other member has had it.
 pub type Traced = (CashOut, Option<String>);
 
 /// The order that credits these cash-outs again. Their numbers must rise.
@@ -19,12 +20,13 @@ pub fn returns_order(id: &str, returned: &[CashOut]) -> Order {
     Order { id: id.into(), kind: PaymentKind::Returns { hash, count }, amount }
 }
 
-impl Treasury {
-    /// Sets the terms of new cash-outs, or takes no more.
-    pub fn offer_cash_outs(&self, terms: Option<&CashOutTerms>) -> Call {
-        call(self.fund, "offer_cash_outs", &terms, units::SHORT)
-    }
+/// How many decimal places a bank pays in a currency, if ISO 4217 has it in use under this code.
+pub fn currency_decimals(code: &str) -> Option<u8> {
+    let currency = iso_currency::Currency::from_code(code).filter(|it| it.flags().is_empty())?;
+    currency.exponent()?.try_into().ok()
+}
 
+impl Treasury {
     /// A member hands in coins, to be paid by the bank.
     pub fn cash_out(&self, value: Amount) -> Call {
         Call { value, ..call(self.fund, "cash_out", &(), units::CASH_OUT) }
@@ -36,8 +38,9 @@ impl Treasury {
     }
 
     /// Puts the cash-outs from `first` to `last` into a bank run.
-    pub fn close_bank_run(&self, id: &str, first: u64, last: u64) -> Call {
-        call(self.fund, "close_bank_run", &(id, first, last), units::SHORT)
+    pub fn close_bank_run(&self, id: &str, first: u64, last: u64, seal: Digest) -> Call {
+        let units = units::bank_run(last.saturating_sub(first));
+        call(self.fund, "close_bank_run", &(id, first, last, seal), units)
     }
 
     /// Comes before the approvals of a [`returns_order`].
@@ -64,6 +67,16 @@ impl Reader {
     /// The terms of new cash-outs, if the treasury takes any.
     pub async fn cash_out_terms(&self) -> Result<Option<CashOutTerms>, Error> {
         view(self.client(), self.treasury().fund, "cash_out_terms", &()).await
+    }
+
+    /// The same, and how often the board has set them.
+    pub async fn cash_out_offer(&self) -> Result<(Option<CashOutTerms>, u32), Error> {
+        view(self.client(), self.treasury().register, "cash_out_offer", &()).await
+    }
+
+    /// The coins of the cash-outs that wait, which no payment may spend.
+    pub async fn set_aside(&self) -> Result<Amount, Error> {
+        view(self.client(), self.treasury().fund, "set_aside", &()).await
     }
 
     /// A page of the cash-outs after a number, or else of those that no run covers.
@@ -106,7 +119,7 @@ impl Reader {
     }
 
     /// The cash-outs that the order of returns with this hash credits.
-    pub async fn returns(&self, hash: crate::Digest) -> Result<Vec<CashOut>, Error> {
+    pub async fn returns(&self, hash: Digest) -> Result<Vec<CashOut>, Error> {
         view(self.client(), self.treasury().fund, "returns", &hash).await
     }
 }

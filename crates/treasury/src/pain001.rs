@@ -59,6 +59,11 @@ impl BankAccount {
         }
         Ok(Self { name: name.into(), iban: code(iban).parse().map_err(|_| BadAccount::Iban)?, bic })
     }
+
+    /// The name, the IBAN and the BIC, as [`Self::new`] takes them.
+    pub fn parts(&self) -> [&str; 3] {
+        [&self.name, self.iban.electronic_str(), self.bic.as_deref().unwrap_or_default()]
+    }
 }
 
 /// A version of the message.
@@ -91,8 +96,11 @@ impl BankFile<'_> {
         self.payments.iter().map(|(cash_out, _)| cash_out.amount).sum()
     }
 
-    /// Writes the XML.
+    /// Writes the XML. A file has one currency, or its sums would mean nothing.
     pub fn write(&self, out: impl Write) -> io::Result<()> {
+        if self.payments.windows(2).any(|pair| pair[0].0.currency != pair[1].0.currency) {
+            return Err(io::Error::other("this run has cash-outs in several currencies"));
+        }
         let mut xml = Writer::new_with_indent(out, b' ', 1);
         xml.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
         let version = if self.version == Version::Third { "03" } else { "09" };

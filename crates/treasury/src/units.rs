@@ -108,3 +108,8 @@ pub fn register_action(action: &RegisterAction) -> Units {
 pub fn amendment(changes: usize) -> Units {
     PROPOSAL + Units(changes as u64 * PER_CHANGE)
 }
+
+/// Closing a run of `count` cash-outs reads up to 256 of them, and a sum for every 256.
+pub(crate) fn bank_run(count: u64) -> Units {
+    SHORT + Units((count.min(256) + count / 256) * PER_RETURN)
+}

@@ -43,7 +43,13 @@ fn each_version_is_valid_by_its_schema() {
     let accounts = [("<Zoë> & \"Søn\"", ""), (&"語".repeat(70), "cobadeff xxx")]
         .map(|(name, bic)| BankAccount::new(name, IBAN, bic).unwrap());
     let treasury = Treasury { fund: NOBODY, register: NOBODY, ballots: NOBODY };
-    let run = BankRun { id: "r".into(), first: u64::MAX - 2, last: u64::MAX, time_ms: 1 << 41 };
+    let run = BankRun {
+        id: "r".into(),
+        first: u64::MAX - 2,
+        last: u64::MAX,
+        seal: [0; 32],
+        time_ms: 1 << 41,
+    };
     for (version, number) in [(Version::Third, "03"), (Version::Ninth, "09")] {
         for (payer, currency) in accounts.iter().zip(["EUR", "CHF"]) {
             let amounts = (run.first..=run.last).zip([10_000, 7_000_000, 999_999_999_500_000]);

@@ -93,6 +93,11 @@ function registerAction(action: RegisterAction, money: Money): string {
     return `Move ${counted(shares, "share")} from member ${quoted(from)} to member ${quoted(to)}, as the transfer ${quoted(id)}.`;
   }
   if ("Appoint" in action) return appointment(action.Appoint.address, action.Appoint.role);
+  if ("OfferCashOuts" in action) {
+    const { terms } = action.OfferCashOuts;
+    if (!terms) return "Take no new cash-outs.";
+    return `Let members cash out at 1 ${terms.currency} for each coin, with a minimum of ${money(terms.minimum)} and in multiples of ${money(terms.step)}.`;
+  }
   const { to, from_register, from_ballots } = action.Recover;
   return `Move ${money(from_register)} from the register and ${money(from_ballots)} from the ballots to ${to}.`;
 }

@@ -181,6 +181,7 @@ fn use_the_new_features(
     let row = format!("member,amount,candidate,name,iban\n{id},2,Ada,Ada,DE89370400440532013000\n");
     fs::write(dir.join("one.csv"), row).unwrap();
     fs::write(dir.join("day.csv"), "member,shares\njoiner,1\n").unwrap();
+    decide("bank offer", "--currency EUR");
     std::thread::scope(|scope| {
         scope.spawn(|| {
             let slate = "--candidates one.csv --candidate-column candidate";
@@ -194,7 +195,6 @@ fn use_the_new_features(
             assert_eq!(decide("pay", list)["paid"], "2000000");
             assert_eq!(decide("import", "day.csv --changes")["decision"], "done");
         });
-        run("bob", "bank offer", "--currency EUR");
         run("m2", "cash-out", "0.5");
         let payer = "--payer Us --iban DE89370400440532013000";
         assert_eq!(

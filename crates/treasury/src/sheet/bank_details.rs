@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::records::{self, Source};
+use super::records::{self, Record, Source};
 use super::{COLUMNS, Mistake, SheetErrors, id};
 use crate::pain001::BankAccount;
 use crate::table::Column;
@@ -22,9 +22,12 @@ pub fn read(
         Column { name, also, chosen: headings[at], is_optional: name == "bic" }
     });
     let (mut accounts, mut lines) = (HashMap::new(), HashMap::new());
-    records::read(source, &columns, |record| {
-        let id = record.cell(0).and_then(id::read).ok();
-        let Some(id) = id.filter(|id| wanted.contains(&**id)) else { return Ok(()) };
+    let wanted_id = |record: &Record<'_>| {
+        record.cell(0).and_then(id::read).ok().filter(|id| wanted.contains(&**id))
+    };
+    let is_wanted = |record: &Record<'_>| wanted_id(record).is_some();
+    records::read(source, &columns, is_wanted, |record| {
+        let Some(id) = wanted_id(&record) else { return Ok(()) };
         if let Some(first_line) = lines.insert(id.clone(), record.line()) {
             return Err(Mistake::RepeatedId { id, first_line });
         }

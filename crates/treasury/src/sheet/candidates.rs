@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use marrowgate_treasury_types::{MAX_CANDIDATES, MAX_CHOICE_BYTES, check_text};
 
-use super::records::{self, Source};
+use super::records::{self, Record, Source};
 use super::{Mistake, SheetErrors};
 use crate::skeleton;
 use crate::table::Column;
@@ -14,7 +14,9 @@ pub fn read(source: Source<'_>, heading: Option<&str>) -> Result<Vec<String>, Sh
     let also = &["candidates", "candidatename", "name"];
     let column = Column { name: "candidate", also, chosen: heading, is_optional: false };
     let (mut names, mut lines) = (Vec::new(), HashMap::new());
-    records::read(source, &[column], |record| {
+    // Nothing tells a title from a name.
+    let may_be_name = |record: &Record<'_>| !matches!(record.cell(0), Ok(""));
+    records::read(source, &[column], may_be_name, |record| {
         let name = record.text(0)?;
         if let Err(why) = check_text(&name, MAX_CHOICE_BYTES) {
             return Err(Mistake::Candidate(name, why));

@@ -155,6 +155,10 @@ pub enum Mistake {
     Dittos(char),
     #[error("this member stands above the header: move the header from line {0} to the top")]
     AboveHeader(usize),
+    #[error(
+        "this row stands above the header: move the header from line {0} to the top, and delete any title"
+    )]
+    RowAboveHeader(usize),
     #[error("{} {}: {}", .0, quoted(.1), .2)]
     Money(&'static str, String, BadNumber),
     #[error("more is withheld and retained than the amount")]

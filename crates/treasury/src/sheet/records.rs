@@ -42,16 +42,22 @@ impl Record<'_> {
 }
 
 /// Hands each record to `take`. Fails with every mistake that it finds, or if there is no record.
+///
+/// Sorting a sheet can move its header down. So a row above it that `may_be_record` is a mistake.
 pub(super) fn read<const N: usize>(
     Source { bytes, worksheet }: Source<'_>,
     columns: &[Column<'_>; N],
+    may_be_record: impl Fn(&Record<'_>) -> bool,
     mut take: impl FnMut(Record<'_>) -> Result<(), Mistake>,
 ) -> Result<(), SheetErrors> {
     let mut table = Table::open(bytes, columns, worksheet)?;
     let (header, delimiter) = (table.header.clone(), table.delimiter());
     let (mut bad_rows, mut is_empty) = (BadRows::default(), true);
     table.visit_rows(|row| {
-        if row.line <= header.row.line || header.is_repeated_by(&row) {
+        let record = Record { row: &row, columns, positions: &header.positions };
+        if row.line < header.row.line && may_be_record(&record) {
+            return bad_rows.add(row.line, Mistake::RowAboveHeader(header.row.line));
+        } else if row.line <= header.row.line || header.is_repeated_by(&row) {
             return;
         }
         is_empty = false;
@@ -59,7 +65,7 @@ pub(super) fn read<const N: usize>(
         let taken = match delimiter {
             _ if row.swallows_cells => Err(Mistake::OpenQuote),
             Some(delimiter) if is_wide => Err(Mistake::TooManyCells(delimiter)),
-            _ => take(Record { row: &row, columns, positions: &header.positions }),
+            _ => take(record),
         };
         if let Err(mistake) = taken {
             bad_rows.add(row.line, mistake);

@@ -42,6 +42,11 @@ impl Register {
         self.members.iter().find(|(_, member)| member.id == id).map(|(&person, _)| person)
     }
 
+    /// Whether `person` is the member with this id, and nobody else has ever had it.
+    pub(crate) fn is_only(&self, person: Person, id: &str) -> bool {
+        self.with_id(id) == Some(person) && self.ids.iter().all(|it| it.0 == person || it.1 != id)
+    }
+
     /// A member's address, or the one with which they left.
     pub(crate) fn address_of(&self, person: Person) -> Address {
         self.members.get(&person).unwrap_or_else(|| &self.leavers[&person]).address

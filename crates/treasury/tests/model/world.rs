@@ -466,7 +466,7 @@ impl World {
         for ((found, id), right) in found.into_iter().zip(&self.model.fund.cash_outs.all) {
             // A leaver may have no id, but never that of a member.
             let holder = id.and_then(|id| register.with_id(&id));
-            let member = Some(right.person).filter(|it| register.members.contains_key(it));
+            let member = Some(right.person).filter(|&it| register.is_only(it, &found.member));
             self.expect(
                 Rule::CreditedOnce,
                 (found.amount, found.stage, holder),

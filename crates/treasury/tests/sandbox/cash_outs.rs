@@ -1,15 +1,22 @@
 //! What cash-outs cost, and whose they are. The model covers their stages.
 
 use marrowgate_treasury::{
-    CashOutTerms, Change, MAX_RETURNS, Order, Payment, Traced, returns_order,
+    CashOutTerms, Change, MAX_RETURNS, Order, Payment, PaymentKind, RegisterAction, Summary,
+    Traced, returns_order,
 };
-use marrowgate_types::Amount;
+use marrowgate_types::{Amount, Call};
 
+use crate::approvals::first_approval;
 use crate::chain::*;
 
+fn offering(chain: &Chain, currency: &str, after: u32) -> Call {
+    let terms =
+        Some(CashOutTerms { currency: currency.into(), step: Amount(10), minimum: Amount(50) });
+    chain.treasury.propose_to_register(&RegisterAction::OfferCashOuts { terms, after })
+}
+
 fn offer(chain: &mut Chain) {
-    let terms = CashOutTerms { currency: "EUR".into(), step: Amount(10), minimum: Amount(50) };
-    chain.run::<()>(ANN, chain.treasury.offer_cash_outs(Some(&terms)));
+    chain.done::<Summary>(ANN, offering(chain, "EUR", 0));
 }
 
 fn all(chain: &Chain) -> Vec<Traced> {
@@ -29,7 +36,7 @@ fn no_members_call_locks_the_fund_and_the_most_returns_fit_their_units() {
     let cancelled = chain.clone().run_all(cancels);
     assert!(asked.max(cancelled) < 200, "{asked} and {cancelled} leave no room for deeper trees");
 
-    chain.run::<()>(ANN, treasury.close_bank_run("r", 1, MAX_RETURNS as u64));
+    chain.run::<()>(ANN, treasury.close_bank_run("r", 1, MAX_RETURNS as u64, [0; 32]));
     chain.refuses(
         ANN,
         treasury.note_returns(&[returned[0].clone(), returned[0].clone()]),
@@ -55,4 +62,72 @@ fn a_newcomers_bank_details_are_never_taken_for_a_leavers() {
     chain.amend(&[Change::Add(member("7", CAT, 1))]);
     assert_eq!(all(&chain)[0].1, None);
     chain.refuses(CAT, chain.treasury.cancel_cash_out(1), "only an officer");
+}
+
+#[test]
+fn an_id_that_has_changed_or_was_anothers_leads_to_no_bank_details() {
+    let mut chain = Chain::with(&[member("ann", ANN, 1), member("3", BOB, 1), member("4", CAT, 1)]);
+    offer(&mut chain);
+    let ask = chain.treasury.cash_out(Amount(50));
+    chain.run::<u64>(BOB, ask.clone());
+    for (old, new, address) in [("4", "X4", CAT), ("3", "4", BOB)] {
+        chain.amend(&[Change::Leave { id: old.into() }, Change::Add(member(new, address, 1))]);
+    }
+    for who in [BOB, CAT, ANN] {
+        chain.run::<u64>(who, ask.clone());
+    }
+    let ids =
+        |chain: &Chain| Vec::from_iter(all(chain).into_iter().map(|it| it.1.unwrap_or_default()));
+    assert_eq!(ids(&chain), ["", "", "X4", "ann"]);
+    for (id, address) in [("4", BOB), ("ann", ANN)] {
+        chain.amend(&[Change::Remove { id: id.into() }, Change::Add(member(id, address, 2))]);
+    }
+    assert_eq!(ids(&chain), ["", "", "X4", "ann"]);
+}
+
+#[test]
+fn the_terms_need_the_board_and_a_late_copy_changes_nothing() {
+    let mut chain = Chain::with(&members(2, 64)).with_officers(2);
+    let currency = |chain: &Chain| {
+        let terms: Option<CashOutTerms> = chain.view(chain.treasury.fund, "cash_out_terms", ());
+        terms.map(|it| it.currency).unwrap_or_default()
+    };
+    for (after, before, code) in [(0, "", "JPY"), (1, "JPY", "EUR")] {
+        let call = offering(&chain, code, after);
+        first_approval::<Summary>(&mut chain, ANN, call.clone());
+        assert_eq!(currency(&chain), before);
+        chain.done::<Summary>(BOB, call);
+    }
+    let late = chain.send(ANN, offering(&chain, "JPY", 0));
+    chain.fails(late, "changed");
+    assert_eq!(currency(&chain), "EUR");
+}
+
+#[test]
+fn no_payment_spends_the_coins_of_a_cash_out_that_waits() {
+    let mut chain = Chain::with(&[member("ann", ANN, 1), member("7", BOB, 1)]);
+    let treasury = chain.treasury;
+    offer(&mut chain);
+    let own = chain.sandbox.balance(treasury.fund);
+    for number in 1..=800 {
+        chain.run::<u64>(BOB, treasury.cash_out(Amount(50 + 10 * number)));
+    }
+    let order = |kind, amount| Order { id: "all".into(), kind, amount };
+    let withdrawal = PaymentKind::Withdrawal { to: CAT };
+    for kind in [PaymentKind::Dividend, withdrawal] {
+        let id = chain.send(ANN, chain.paying(&order(kind, own + Amount(1))));
+        chain.fails(id, "beside the cash-outs that wait");
+    }
+    chain.done::<Payment>(ANN, chain.paying(&order(withdrawal, own)));
+    for (first, last) in [(1, 3), (4, 255), (256, 256), (257, 300), (301, 790), (791, 800)] {
+        let cancels = [last, last + 2].into_iter().filter(|&it| it <= 800);
+        chain.run_all(cancels.map(|it| (BOB, treasury.cancel_cash_out(it))));
+        chain.run::<()>(ANN, treasury.close_bank_run("r", first, last, [0; 32]));
+        let waiting = (0..2u64).flat_map(|page| {
+            chain.view::<Vec<Traced>>(treasury.fund, "cash_outs", Some(page * 500))
+        });
+        let waiting = waiting.filter(|it| it.0.stage == marrowgate_treasury::CashOutStage::Asked);
+        let set_aside: Amount = chain.view(treasury.fund, "set_aside", ());
+        assert_eq!(set_aside, waiting.map(|it| it.0.amount).sum(), "after {last}");
+    }
 }

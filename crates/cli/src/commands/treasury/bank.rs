@@ -4,17 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::{
-    CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, check_new_name, returns_order,
+    CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, RegisterAction, check_new_name,
+    currency_decimals, returns_order,
 };
 use marrowgate_types::{Amount, Timestamp};
 
+use super::amend::{report_unchanged, stays};
 use super::bank_export::{self, Export};
 use super::books::{Books, ReadArgs};
-use super::cash_out::{number_of, stage_name, terms_in_words};
+use super::cash_out::{number_of, offer_in_words, stage_name};
+use super::changes;
 use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::stream::{Cell, Stream};
+use super::undo::Wish;
 use crate::{Global, show};
 
 const HEADINGS: [&str; 7] = ["reference", "member", "amount", "currency", "time", "stage", "run"];
@@ -27,22 +31,18 @@ pub(super) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Let members cash out, at one unit of a currency for each coin
+    /// Propose to let members cash out, at one unit of a currency for each coin
     Offer {
         #[command(flatten)]
         send: SendArgs,
-        /// The currency's code, such as EUR
+        /// The currency's ISO 4217 code, such as EUR
         #[arg(long, value_name = "CODE")]
         currency: String,
         /// The least cash-out
         #[arg(long, value_name = "COINS", default_value = "0")]
         minimum: String,
-        /// How many decimal places the currency has
-        #[arg(long, value_name = "N", default_value_t = 2)]
-        #[arg(value_parser = clap::value_parser!(u8).range(..=4))]
-        decimals: u8,
     },
-    /// Take no new cash-outs
+    /// Propose to take no new cash-outs
     Stop(SendArgs),
     /// Print every cash-out as CSV, with what has become of it
     List(ReadArgs),
@@ -65,11 +65,15 @@ enum Command {
 
 pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     match args.command {
-        Command::Offer { send, currency, minimum, decimals } => {
+        Command::Offer { send, currency, minimum } => {
+            let currency = currency.to_uppercase();
+            let decimals = currency_decimals(&currency).with_context(|| {
+                format!("nothing was sent: no currency in use has the code {currency:?}. Give one such as EUR")
+            })?;
             let desk = send.open(global).await?;
             let step =
                 Amount(10u128.pow(desk.books.params.decimals.saturating_sub(decimals).into()));
-            let (currency, minimum) = (currency.to_uppercase(), desk.session.amount(&minimum)?);
+            let minimum = desk.session.amount(&minimum)?;
             offer(&desk, Some(CashOutTerms { currency, step, minimum })).await
         }
         Command::Stop(send) => offer(&send.open(global).await?, None).await,
@@ -87,9 +91,13 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 }
 
 async fn offer(desk: &Desk<'_>, terms: Option<CashOutTerms>) -> anyhow::Result<()> {
-    let words = terms.as_ref().map_or("not taken".into(), |it| terms_in_words(&desk.books, it));
-    let describe = |(), notes: &mut Notes| _ = notes.add("cash_outs", words);
-    desk.send(desk.treasury.offer_cash_outs(terms.as_ref()), describe).await
+    let present = async || desk.books.reader.cash_out_offer().await;
+    if stays(desk, async || Ok(present().await?.0 == terms)).await? {
+        return report_unchanged(desk, Wish::CashOutTerms).await;
+    }
+    let words = offer_in_words(&desk.books, terms.as_ref());
+    let action = RegisterAction::OfferCashOuts { terms, after: present().await?.1 };
+    changes::put(desk, &action, |notes| _ = notes.add("action", words)).await
 }
 
 async fn list(books: &Books, table: &mut Stream<'_>) -> anyhow::Result<Notes> {
@@ -108,13 +116,20 @@ async fn list(books: &Books, table: &mut Stream<'_>) -> anyhow::Result<Notes> {
                 Cell::Text(stage_name(*stage)),
                 Cell::Text(run),
             ])?;
-            *sums.entry(stage_name(*stage)).or_default() += *amount;
+            *sums.entry((stage_name(*stage), currency.clone())).or_default() += *amount;
             after = *number;
         }
     }
     let mut notes = Notes::default();
-    for (stage, sum) in sums {
-        notes.add_money(stage, sum, books.params.decimals);
+    let is_mixed = BTreeSet::from_iter(sums.keys().map(|(_, currency)| currency)).len() > 1;
+    for of_stage in Vec::from_iter(sums).chunk_by(|one, other| one.0.0 == other.0.0) {
+        let ((stage, _), sum) = of_stage[0];
+        let each =
+            of_stage.iter().map(|((_, currency), sum)| format!("{} {currency}", books.coins(*sum)));
+        match is_mixed {
+            true => notes.add(stage, Vec::from_iter(each).join(", ")),
+            false => notes.add_money(stage, sum, books.params.decimals),
+        };
     }
     Ok(notes)
 }

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 use std::io::{self, BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -16,6 +16,7 @@ use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Reader, Traced};
 use marrowgate_types::{Call, Timestamp};
 use tempfile::NamedTempFile;
 
+use super::bank_record::{Record, folder_of};
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
 use super::{cash_out, table_file};
@@ -90,17 +91,21 @@ struct Matched {
 }
 
 impl Export {
-    fn with_details(&self, mut all: Vec<Traced>) -> anyhow::Result<Matched> {
+    /// A row names a cash-out by its reference, or else its member by an id that can mean nobody else.
+    fn with_details(&self, desk: &Desk<'_>, mut all: Vec<Traced>) -> anyhow::Result<Matched> {
         all.retain(|(it, _)| it.stage != CashOutStage::Cancelled);
-        let wanted = HashSet::from_iter(all.iter().filter_map(|(_, id)| id.as_deref()));
+        let references =
+            Vec::from_iter(all.iter().map(|it| desk.treasury.bank_reference(it.0.number)));
+        let ids = all.iter().filter_map(|(_, id)| id.as_deref());
+        let wanted = HashSet::from_iter(ids.chain(references.iter().map(String::as_str)));
         let headings =
             [&self.member_column, &self.name_column, &self.iban_column, &self.bic_column];
         let accounts = table_file::read(&self.details, self.worksheet.as_deref(), |source| {
             bank_details::read(source, headings.map(Option::as_deref), &wanted)
         })?;
         let mut matched = Matched::default();
-        for (cash_out, id) in all {
-            match id.as_ref().and_then(|id| accounts.get(id)) {
+        for ((cash_out, id), reference) in all.into_iter().zip(&references) {
+            match accounts.get(reference).or_else(|| accounts.get(id.as_ref()?)) {
                 Some(account) => matched.payments.push((cash_out, account.clone())),
                 None => matched.missing.push((cash_out, id)),
             }
@@ -113,11 +118,21 @@ impl Export {
             let reference = desk.treasury.bank_reference(it.number);
             match id {
                 Some(id) => format!("member {id:?} ({reference})"),
-                None => format!("the leaver who had the id {:?} ({reference})", it.member),
+                None => {
+                    format!("whoever asked as {:?} from {} ({reference})", it.member, it.address)
+                }
             }
         });
         let (file, names) = (self.details.display(), Vec::from_iter(names).join(", "));
-        format!("{file} has no account for {} of the cash-outs: {names}", missing.len())
+        let advice = match missing.iter().any(|(_, id)| id.is_none()) {
+            true => {
+                ". An id that has changed, or that two members have had, may mean someone else in your \
+                file. `treasury statement` shows whose an address is. Give them a row with the \
+                reference in place of the id"
+            }
+            false => "",
+        };
+        format!("{file} has no account for {} of the cash-outs: {names}{advice}", missing.len())
     }
 
     fn file<'a>(
@@ -138,14 +153,19 @@ impl Export {
             return Ok(None);
         };
         let all = reader.many_cash_outs(Some(run.first - 1), run.last - run.first + 1).await?;
-        Ok(Some((run, self.with_details(all)?)))
+        let (record, mut matched) = (Record::load(&self.details, &run)?, Matched::default());
+        for (cash_out, _) in all.into_iter().filter(|it| it.0.stage != CashOutStage::Cancelled) {
+            let payee = record.payee(cash_out.number)?;
+            matched.payments.push((cash_out, payee));
+        }
+        Ok(Some((run, matched)))
     }
 
     /// The run that these `waiting` cash-outs would make.
     fn next(&self, desk: &Desk<'_>, waiting: Vec<Traced>) -> anyhow::Result<(BankRun, Matched)> {
         let [first, last] =
             [waiting.first(), waiting.last()].map(|it| it.map_or(0, |it| it.0.number));
-        let matched = self.with_details(waiting)?;
+        let matched = self.with_details(desk, waiting)?;
         // If nobody has details, the file is more likely the wrong one.
         ensure!(
             matched.missing.is_empty() || (self.cancel_missing && !matched.payments.is_empty()),
@@ -154,8 +174,17 @@ impl Export {
             self.lacks(desk, &matched.missing)
         );
         ensure!(!matched.payments.is_empty(), "nothing was sent: no cash-out is waiting");
-        Ok((BankRun { id: self.id.clone(), first, last, time_ms: 0 }, matched))
+        Ok((BankRun { id: self.id.clone(), first, last, seal: [0; 32], time_ms: 0 }, matched))
     }
+}
+
+/// Ends the cash-outs before the first that is in another currency, and returns that currency.
+fn keep_one_currency(waiting: &mut Vec<Traced>) -> Option<String> {
+    let all = waiting.iter().map(|(it, _)| it).enumerate();
+    let mut live = all.filter(|(_, it)| it.stage != CashOutStage::Cancelled);
+    let (_, first) = live.next()?;
+    let (end, _) = live.find(|(_, it)| it.currency != first.currency)?;
+    waiting.drain(end..).next().map(|(it, _)| it.currency)
 }
 
 pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
@@ -165,25 +194,39 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let awaits_final = !desk.session.is_hasty() && desk.session.wait().level == Level::Final;
     ensure!(awaits_final, "nothing was sent: a bank's file must be final, so leave out --wait");
     // Read first, so that a run of this name which is closed meanwhile makes this one fail.
-    let waiting = desk.books.reader.many_cash_outs(None, MOST_PER_RUN).await?;
+    let mut waiting = desk.books.reader.many_cash_outs(None, MOST_PER_RUN).await?;
+    let next_currency = keep_one_currency(&mut waiting);
     let earlier = args.closed(&desk.books.reader).await?;
     let is_new = earlier.is_none();
-    let (run, matched) = earlier.map_or_else(|| args.next(&desk, waiting), Ok)?;
+    let (mut run, matched) = earlier.map_or_else(|| args.next(&desk, waiting), Ok)?;
     let file = args.file(&desk, (&run, &payer), &matched.payments);
     file.write(io::sink()).context("nothing was sent")?;
     let mut notes = Notes::default();
     notes.add("run", &*run.id).add("without_details", matched.missing.len());
+    let cancels =
+        Vec::from_iter(matched.missing.iter().map(|(it, _)| {
+            format!("{} of {:?}", desk.treasury.bank_reference(it.number), it.member)
+        }));
+    notes.text.add_each(if args.dry_run { "would cancel" } else { "cancelled" }, &cancels);
+    notes.json.insert("cancels".into(), cancels.into());
+    if let Some(currency) = next_currency.filter(|_| is_new) {
+        notes.add(
+            "still_waiting",
+            format!("cash-outs in {currency}: export them with another --id"),
+        );
+    }
     let Some(path) = args.out.as_ref().filter(|_| !args.dry_run) else {
         let all = Vec::from_iter(matched.payments.iter().map(|(it, _)| it.clone()));
         cash_out::describe(&desk.books, &all, &mut notes);
+        add_payees(&file, &mut notes);
         return add_sums(&file, &mut notes).print(global);
     };
     ensure!(!path.try_exists()?, "nothing was sent: {} exists already", path.display());
     let cannot_write = || format!("cannot write {}", path.display());
-    let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
-    let mut out = BufWriter::new(NamedTempFile::new_in(folder).with_context(cannot_write)?);
+    let mut out =
+        BufWriter::new(NamedTempFile::new_in(folder_of(path)).with_context(cannot_write)?);
     if is_new {
-        close(&desk, &run, &matched.missing).await?;
+        close(&args, &desk, &mut run, &matched).await?;
     }
     let written = async {
         let (run, payments) = read_final(&args, &desk).await?;
@@ -197,29 +240,48 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
         written.await.context("no file was written, but the run stays closed under its --id")?;
     notes.json.insert("closed_before".into(), (!is_new).into());
     if !is_new {
-        let warning =
-            "If the bank has had its file, do NOT send this one: it has the same payments";
+        let warning = "If the bank has had its file, do NOT send this one: it has the same payments to the \
+            same accounts, whatever your bank details say now";
         notes.text.add("warning", format_args!("this run was closed at {time}. {warning}"));
     }
     notes.print(global)
 }
 
 fn add_sums<'a>(file: &BankFile<'_>, notes: &'a mut Notes) -> &'a mut Notes {
-    notes.add("payments", file.payments.len()).add_money("total", file.total(), file.decimals)
+    notes.add("payments", file.payments.len()).add_money("total", file.total(), file.decimals);
+    notes.add("currency", file.payments.first().map_or("", |(it, _)| &it.currency))
 }
 
-async fn close(desk: &Desk<'_>, run: &BankRun, missing: &[Traced]) -> anyhow::Result<()> {
+fn add_payees(file: &BankFile<'_>, notes: &mut Notes) {
+    let mut in_json = Vec::new();
+    for (cash_out, account) in file.payments {
+        let (reference, [name, iban, _]) =
+            (file.treasury.bank_reference(cash_out.number), account.parts());
+        notes.text.add("payee", format_args!("{reference}: {name:?}, {iban}"));
+        in_json.push(serde_json::json!({ "reference": reference, "name": name, "iban": iban }));
+    }
+    notes.json.insert("payees".into(), in_json.into());
+}
+
+async fn close(
+    args: &Export,
+    desk: &Desk<'_>,
+    run: &mut BankRun,
+    Matched { payments, missing }: &Matched,
+) -> anyhow::Result<()> {
     let confirm = async |call: Call| match desk.confirm(call).await?.failure {
         Some(failure) => bail!("no file was written: {}", show::printable(&failure.to_string())),
         None => Ok(()),
     };
-    let closing = desk.treasury.close_bank_run(&run.id, run.first, run.last);
-    if let Some(why) = desk.refusal_of(closing.clone()).await? {
+    let closing =
+        |run: &BankRun| desk.treasury.close_bank_run(&run.id, run.first, run.last, run.seal);
+    if let Some(why) = desk.refusal_of(closing(run)).await? {
         bail!("nothing was sent: {}", show::printable(&why));
     }
+    Record::save(&args.details, run, payments)?;
     let cancels = missing.iter().map(|(it, _)| confirm(desk.treasury.cancel_cash_out(it.number)));
     stream::iter(cancels).buffer_unordered(CANCELS_AT_ONCE).try_collect::<()>().await?;
-    confirm(closing).await
+    confirm(closing(run)).await
 }
 
 async fn read_final(
@@ -229,7 +291,6 @@ async fn read_final(
     await_what_was_read(&desk.session, desk.books.client.height()).await?;
     let settled = Reader::new(&desk.books.client.at(Level::Final), desk.treasury);
     let (run, matched) = args.closed(&settled).await?.context("the run is not final yet")?;
-    ensure!(matched.missing.is_empty(), "{}", args.lacks(desk, &matched.missing));
     if let Some((it, _)) =
         matched.payments.iter().find(|(it, _)| it.stage == CashOutStage::Returned)
     {

@@ -52,6 +52,8 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             is_member,
             "nothing was sent: only a member can cash out, from their present address"
         );
+        let (coins, currency) = (books.coins(amount), &terms.currency);
+        eprintln!("asking for {coins} {currency} from the bank, for {coins} of your coins");
         Ok(action)
     };
     let words = format!("cash out {} at {}", books.coins(amount), treasury.fund);
@@ -70,6 +72,12 @@ pub(super) fn number_of(treasury: Treasury, reference: &str) -> anyhow::Result<u
 pub(super) fn terms_in_words(books: &Books, terms: &CashOutTerms) -> String {
     let (least, step) = (books.coins(terms.minimum.max(terms.step)), books.coins(terms.step));
     format!("in {}, of at least {least} and in multiples of {step}", terms.currency)
+}
+
+pub(super) fn offer_in_words(books: &Books, terms: Option<&CashOutTerms>) -> String {
+    terms.map_or("take no new cash-outs".into(), |it| {
+        format!("take cash-outs {}, at 1 {} for each coin", terms_in_words(books, it), it.currency)
+    })
 }
 
 pub(super) fn stage_name(stage: CashOutStage) -> &'static str {

@@ -472,6 +472,9 @@ async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
             format!("transfer {id:?} of {shares} shares from {from:?} to {to:?}"),
             Subject::Other(action),
         ),
+        RegisterAction::OfferCashOuts { ref terms, .. } => {
+            (cash_out::offer_in_words(books, terms.as_ref()), Subject::Other(action))
+        }
         RegisterAction::Appoint { address, role, .. } => {
             (staff::in_words(address, role), Subject::Other(action))
         }

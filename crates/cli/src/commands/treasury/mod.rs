@@ -6,6 +6,7 @@ mod ballot;
 mod ballot_words;
 mod bank;
 mod bank_export;
+mod bank_record;
 mod books;
 mod cash_out;
 mod changes;

@@ -41,6 +41,9 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
         .add("register", treasury.register.to_string())
         .add("ballots", treasury.ballots.to_string());
     notes.add_money("balance", books.balance(treasury.fund).await?, books.params.decimals);
+    if let set_aside @ Amount(1..) = reader.set_aside().await? {
+        notes.add_money("set_aside", set_aside, books.params.decimals);
+    }
     notes.add("reserved", books.client.contract(treasury.fund).await?.reserved);
     let stranded = rescue::total(rescue::stranded(&books).await?);
     if stranded > Amount::ZERO {

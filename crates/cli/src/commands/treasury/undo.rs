@@ -49,6 +49,8 @@ pub(super) enum Wish<'a> {
     RowsOf(&'a [&'a str]),
     /// The role that this key has, or lacks.
     RoleOf(Address),
+    /// The present terms of cash-outs.
+    CashOutTerms,
 }
 
 impl Wish<'_> {
@@ -65,6 +67,7 @@ impl Wish<'_> {
         Ok(match (self, action) {
             (Self::Officers, SetOfficers(_))
             | (Self::Members, Import { .. } | Amend(_) | Batch(_) | MoveShares(_))
+            | (Self::CashOutTerms, RegisterAction::OfferCashOuts { .. })
             | (Self::RowsOf(_), Import { .. }) => true,
             (Self::RoleOf(whom), Appoint { address, .. }) => whom == *address,
             (Self::AddressOf(_) | Self::RowsOf(_), Amend(changes)) => {

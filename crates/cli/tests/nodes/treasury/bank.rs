@@ -17,7 +17,7 @@ fn a_cash_out_reaches_one_file_and_is_credited_again_at_most_once() {
     let ask = |rest: &str| format!("treasury cash-out {treasury} {rest}");
     let bank = |verb: &str, rest: &str| format!("treasury bank {verb} {treasury} {rest}");
     office.refuses("member", &ask("5"), "takes no cash-outs");
-    office.run("ann", &bank("offer", "--currency eur --minimum 2"));
+    office.both_run(&bank("offer", "--currency eur --minimum 2"));
     office.refuses("member", &ask("5.001"), "in multiples of 0.01");
     office.refuses("ann", &ask("5"), "only a member");
     for words in ["12.5 --id may", "12.5 --id may", "7", "3"] {
@@ -37,6 +37,8 @@ fn a_cash_out_reaches_one_file_and_is_credited_again_at_most_once() {
     office.refuses("ann", &export("may --out a.xml"), "line 2: the IBAN is not valid");
     office.write("details.csv", "member,name,iban\nm00000,Zoë & Co,NL91 ABNA 0417 1643 00\n");
     office.refuses("ann", &export("may --out a.xml"), "member \"m00001\"");
+    let (planned, _) = office.text(&export("may --dry-run --cancel-missing"));
+    assert!(planned.contains("-4 of \"m00001\"") && planned.contains("NL91ABNA"), "{planned}");
     office.refuses("member", &export("may --out a.xml --cancel-missing"), "only an officer");
     assert_eq!(office.run("ann", &export("may --out a.xml --cancel-missing"))["total"], "19500000");
     office.refuses("ann", &export("june --out b.xml"), "no cash-out is waiting");
@@ -72,4 +74,75 @@ fn a_cash_out_reaches_one_file_and_is_credited_again_at_most_once() {
     support::json(office.dir(), &audit);
     office.write("books.csv", &books.replace("cash-out 2", "cash-out 9"));
     assert!(!command(office.dir(), &audit).output().unwrap().status.success());
+}
+
+const DETAILS: &str =
+    "member,name,iban\nm00000,Ada,NL91ABNA0417164300\nm00001,Ben,GB29NWBK60161331926819\n";
+
+/// A treasury whose first member has asked for 5 euros, and the start of a command that exports.
+fn with_a_request() -> (Office, Address, Vec<Member>, String) {
+    let (office, mut all) = (Office::open(), members(3));
+    all[0].address = office.address("ann");
+    let treasury = office.create(&all);
+    office.run("ann", &format!("treasury bank offer {treasury} --currency EUR"));
+    office.run("ann", &format!("treasury cash-out {treasury} 5"));
+    office.write("details.csv", DETAILS);
+    let payer = "--payer Co-op --iban DE89370400440532013000";
+    (office, treasury, all, format!("treasury bank export {treasury} details.csv {payer} --id"))
+}
+
+#[test]
+fn no_change_of_ids_or_details_gives_a_cash_out_another_payee() {
+    let (office, treasury, all, export) = with_a_request();
+    let read = |name: &str| std::fs::read_to_string(office.dir().join(name)).unwrap();
+    office.run("ann", &format!("{export} may --out a.xml"));
+    office.run("ann", &format!("treasury cash-out {treasury} 6"));
+    let june = format!("{export} june --out c.xml");
+    let asked = office.run("ann", &format!("{june} --dry-run"));
+    let (ada, ben) = (all[0].address, all[1].address);
+    for rows in [format!("m00001,remove,\nX,2,{ben}"), format!("m00000,remove,\nm00001,1,{ada}")] {
+        office.write("day.csv", &format!("member,shares,address\n{rows}\n"));
+        office.run("ann", &format!("treasury import {treasury} day.csv --changes --yes"));
+    }
+    office.run("ann", &format!("{export} may --out b.xml"));
+    assert_eq!(read("a.xml"), read("b.xml"));
+
+    office.refuses("ann", &june, "may mean someone else");
+    let row = format!("{},Ada,NL91ABNA0417164300\n", asked["cash_outs"][0]["reference"]);
+    office.write("details.csv", &format!("{row}{DETAILS}"));
+    office.refuses("ann", &june, "above the header");
+    office.write("details.csv", &format!("Our members\n{DETAILS}{row}"));
+    office.run("ann", &june);
+    assert!(read("c.xml").contains("NL91ABNA0417164300"));
+
+    let mut names = std::fs::read_dir(office.dir()).unwrap().map(|it| it.unwrap().path());
+    let record = names.find(|it| it.to_string_lossy().contains("bank-run-may-")).unwrap();
+    let changed = std::fs::read_to_string(&record).unwrap().replace("Ada", "Ben");
+    std::fs::write(&record, changed).unwrap();
+    office.refuses("ann", &format!("{export} may --out d.xml"), "has been changed");
+    std::fs::remove_file(record).unwrap();
+    office.refuses("ann", &format!("{export} may --out d.xml"), "only its record says whom");
+}
+
+#[test]
+fn only_the_board_changes_the_currency_and_a_file_has_one() {
+    let (office, treasury, _, export) = with_a_request();
+    office.share_with_bob(treasury);
+    let offer = |code: &str| format!("treasury bank offer {treasury} --currency {code}");
+    let ask = |coins: &str| format!("treasury cash-out {treasury} {coins}");
+    let proposed = office.run("ann", &offer("JPY"));
+    assert_eq!(proposed["decision"], "pending");
+    for code in ["EUO", "XAU", "HRK"] {
+        office.refuses("ann", &offer(code), "no currency in use");
+    }
+    assert!(office.text(&ask("6")).1.contains("EUR from the bank"));
+    let proposal = proposed["proposal"].as_str().unwrap();
+    office.run("bob", &format!("treasury approve {treasury} {proposal}"));
+    office.refuses("ann", &ask("7.5"), "in JPY");
+    assert!(office.text(&ask("7")).1.contains("JPY from the bank"));
+    assert_eq!(office.run("ann", &format!("treasury show {treasury}"))["set_aside"], "18000000");
+    for (currency, total) in [("EUR", "11000000"), ("JPY", "7000000")] {
+        let run = office.run("ann", &format!("{export} {currency} --out {currency}.xml"));
+        assert_eq!([&run["currency"], &run["total"]], [currency, total]);
+    }
 }

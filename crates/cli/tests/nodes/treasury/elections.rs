@@ -24,6 +24,8 @@ fn a_board_withdraws_a_mistake_and_members_elect_two_of_two_thousand() {
     office.refuses("ann", &open, "line 2002: \"name-7\" is also on line 8");
     office.write("all.csv", &format!("candidate,region\n{names}Other,South\n"));
     office.refuses("ann", &open, "at most 2000 rows");
+    office.write("all.csv", "Ada\nBen\ncandidate\nDi\nEve\nFay\n");
+    office.refuses("ann", &open, "line 2: this row stands above the header");
     office.write("all.csv", &format!("candidate,region\n{names}"));
     office.refuses("member", &open, "only an officer");
     let proposed = office.run("ann", &open);

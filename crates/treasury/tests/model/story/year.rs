@@ -1,7 +1,7 @@
 //! The steps of elections and cash-outs.
 
 use marrowgate_treasury::{
-    BallotAction, BallotRules, CashOutTerms, Part, Quorum, Traced, returns_order,
+    BallotAction, BallotRules, CashOutTerms, Part, Quorum, RegisterAction, Traced, returns_order,
 };
 use marrowgate_types::{Address, Amount};
 use rand::RngExt;
@@ -29,8 +29,11 @@ impl Story {
         self.steps.extend(steps.into_iter().flat_map(|(step, times)| vec![step; times]));
         self.world.settle()?;
         let terms = CashOutTerms { currency: "EUR".into(), step: Amount(1), minimum: Amount(1) };
-        let offer = self.world.chain.treasury.offer_cash_outs(Some(&terms));
-        self.world.chain.send(self.world.model.officers.addresses[0], offer);
+        let offer = RegisterAction::OfferCashOuts { terms: Some(terms), after: 0 };
+        let (chain, officers) = (&mut self.world.chain, &self.world.model.officers);
+        for &officer in &officers.addresses[..officers.threshold.into()] {
+            chain.send(officer, chain.treasury.propose_to_register(&offer));
+        }
         self.world.block().map(|()| self)
     }
 
@@ -95,7 +98,7 @@ impl Story {
     fn close_run(&mut self) -> Checked {
         let (first, last) = (self.world.model.fund.cash_outs.covered + 1, self.recent_number());
         let (officer, call) =
-            (self.officer(), self.world.chain.treasury.close_bank_run("r", first, last));
+            (self.officer(), self.world.chain.treasury.close_bank_run("r", first, last, [0; 32]));
         let request = Request::CloseRun { first, last };
         self.in_the_post.push((officer, call.clone(), request.clone()));
         self.world.send(officer, call, request);
