@@ -43,8 +43,8 @@ pub(crate) fn vacancies(settings: &Settings, position: Position<'_>) -> i16 {
     (most as i64 - fed as i64).clamp(i16::MIN.into(), i16::MAX.into()) as i16
 }
 
-/// Answers a follower that asks for a place, and says whether it is now fed and was not before. One
-/// that `can_wait` is fed only if there is a vacancy.
+/// Answers a follower that asks for a place, and says whether to welcome it to the feed. One that
+/// is fed already asks only if it has missed its welcome. One that `can_wait` is fed only if there is a vacancy.
 pub(crate) fn join(
     around: &mut Around<'_>,
     status: &Status,
@@ -74,7 +74,7 @@ pub(crate) fn join(
     if asked != Place::None {
         tell_place(around, status, peer, asked, place);
     }
-    place == Place::Fed && held != Place::Fed
+    place == Place::Fed
 }
 
 fn may_visit(around: &Around<'_>, status: &Status) -> bool {

@@ -250,6 +250,21 @@ fn a_follower_leaves_an_upstream_that_keeps_its_transactions_back() {
     net.until_paid(ALICE, 1);
 }
 
+#[test]
+fn a_follower_that_asks_again_for_the_place_that_it_has_is_welcomed_again() {
+    let mut net = Net::new(1, 1);
+    let welcomes = Rc::new(Cell::new(0));
+    let counted = welcomes.clone();
+    net.run_slots(2);
+    net.tamper = Some(Box::new(move |_, _, message| {
+        counted.set(counted.get() + u32::from(matches!(message, Message::UpToDate)));
+        Some(message)
+    }));
+    net.deliver(1, 0, Message::Join(Place::Fed));
+    net.run_slots(2);
+    assert_eq!(welcomes.get(), 1);
+}
+
 /// Starts follower 4 with no spare, and drops what its first upstream sends it that is `withheld`.
 fn start_under_a_miser(net: &mut Net, withheld: fn(&Message) -> bool) {
     net.nodes[4].config.seeds.truncate(1);
