@@ -221,7 +221,7 @@ impl Chain {
             None => Ok(sure(self.method(call.contract, &call.method).decode_output(&call.output))),
         };
         let events = call.events.iter().map(|event| {
-            let interface = self.interface(event.callee.unwrap_or(call.contract));
+            let interface = self.interface(event.callee().unwrap_or(call.contract));
             let ty = interface.event(&event.name).expect("the interface lacks an event");
             (event.name.clone(), sure(ty.decode(&event.data)))
         });

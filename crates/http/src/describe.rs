@@ -152,13 +152,13 @@ impl<'a> Values<'a> {
         (id, height): (TxId, Height),
     ) -> Reply<Vec<api::ContractEvent>> {
         let mut interfaces = Interfaces::default();
-        let describe = |event @ Event { name, data, callee }: &Event| {
-            let interface = match *callee {
+        let describe = |event @ Event { name, data, .. }: &Event| {
+            let interface = match event.callee() {
                 Some(callee) => interfaces.of(state, callee, id, height)?,
                 None => self.interface,
             };
             let (value, data) = (self.event(interface, event)?, api::Bytes(data.clone()));
-            Ok(api::ContractEvent { name: name.clone(), data, value, contract: *callee })
+            Ok(api::ContractEvent { name: name.clone(), data, value, contract: event.callee() })
         };
         events.iter().map(describe).collect()
     }

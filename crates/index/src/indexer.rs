@@ -144,6 +144,8 @@ impl Indexer {
                 return Ok(Some(Progress::Behind));
             }
             let height = self.top.next();
+            // The next block would evict an oversized one anyway, but only after both were in memory.
+            self.shared.cache.make_room();
             match self.shared.blocks.summary(height)? {
                 Some(block) if self.extends_top(&block) => self.push(block),
                 Some(_) => {

@@ -346,7 +346,7 @@ impl BorshSerialize for CallReceipt {
         payees.iter().try_for_each(|payees| payees.serialize(out))?;
         if has_more {
             let number =
-                |it: &Event| self.callees.iter().position(|&callee| Some(callee) == it.callee);
+                |it: &Event| self.callees.iter().position(|&callee| Some(callee) == it.callee());
             let numbers = events.iter().map(|it| number(it).map_or(0, |at| 1 + at as u32));
             (&self.callees, Vec::from_iter(numbers), self.more_events).serialize(out)?;
         }
@@ -369,7 +369,8 @@ impl BorshDeserialize for CallReceipt {
         let (callees, numbers, more_events): (Vec<Address>, Vec<u32>, u64) =
             more.unwrap_or_default();
         for (event, number) in events.iter_mut().zip(numbers) {
-            event.callee = number.checked_sub(1).and_then(|at| callees.get(at as usize)).copied();
+            let callee = number.checked_sub(1).and_then(|at| callees.get(at as usize));
+            event.callee = callee.copied().map(Box::new);
         }
         Ok(Self {
             contract,
@@ -398,5 +399,16 @@ pub struct Event {
     pub data: Vec<u8>,
     /// The contract that made it, unless that is the one that the transaction called.
     #[borsh(skip)]
-    pub callee: Option<Address>,
+    pub callee: Option<Box<Address>>,
+}
+
+// A block of rules 2 can hold millions of events, which a node decodes all at once.
+// That is why the callee is boxed. See journal/bugs/larger-events-stop-an-upgrade.md.
+const _: () = assert!(size_of::<Event>() <= 56);
+
+impl Event {
+    /// The contract that made it, unless that is the one that the transaction called.
+    pub fn callee(&self) -> Option<Address> {
+        self.callee.as_deref().copied()
+    }
 }

@@ -35,7 +35,7 @@ pub(super) fn rows(
     log: Option<&EventLog>,
 ) -> Vec<(Vec<u8>, Option<Value>)> {
     let Some(call) = receipt.call() else { return Vec::new() };
-    let maker = |event: &Event| event.callee.unwrap_or(call.contract);
+    let maker = |event: &Event| event.callee().unwrap_or(call.contract);
     let mut makers = BTreeSet::from_iter(call.events.iter().map(maker));
     if log.is_some() {
         makers.extend(call.callees.iter().chain([&call.contract]));
@@ -133,7 +133,7 @@ impl Statements {
             let more = log.iter().flat_map(|log| log.from(from.saturating_sub(in_receipt)));
             let more = (from.max(in_receipt)..=u64::MAX).zip(more).map(|(number, event)| {
                 event.map(|event| {
-                    let is_own = event.callee.unwrap_or(called) == contract;
+                    let is_own = event.callee().unwrap_or(called) == contract;
                     ((number, event), is_own)
                 })
             });

@@ -55,7 +55,7 @@ impl MoreEvents {
     pub(crate) fn finish(mut self) -> Result<Option<EventLog>> {
         let numbers = self.count - self.unwritten.len() as u64..;
         let entry = |(number, event): (u64, &Event)| {
-            (number.to_be_bytes(), Some(Value::new(encode(&(event, event.callee)))))
+            (number.to_be_bytes(), Some(Value::new(encode(&(event, event.callee())))))
         };
         self.log.update(numbers.zip(&self.unwritten).map(entry))?;
         Ok((self.count > 0).then_some(EventLog(self.log)))

@@ -256,7 +256,8 @@ impl<'a> Nest<'a> {
         let storage = self.world.contract(contract)?.storage.store().tree();
         callee.stores.land(self.staged.storages.entry(contract).or_insert(storage))?;
         for event in callee.effects.events {
-            caller.record(Event { callee: event.callee.or(Some(contract)), ..event });
+            caller
+                .record(Event { callee: event.callee.or_else(|| Some(contract.into())), ..event });
         }
         caller.effects.transfers += callee.effects.transfers;
         Ok(())

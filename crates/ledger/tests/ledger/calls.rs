@@ -127,7 +127,7 @@ proptest! {
         let found = Model {
             balances: std::array::from_fn(|at| chain.balance(contracts[at]).0),
             stored: (0..5).filter_map(stored).collect(),
-            events: receipt.call().unwrap().events.iter().map(|it| (number(it.callee), it.data[0])).collect(),
+            events: receipt.call().unwrap().events.iter().map(|it| (number(it.callee()), it.data[0])).collect(),
         };
         prop_assert_eq!(found, if succeeds { model } else { untouched });
         prop_assert_eq!(chain.state().money().unwrap(), Some(SUPPLY));
