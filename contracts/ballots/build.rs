@@ -1,0 +1,1 @@
+../unpadded.rs
