@@ -9,7 +9,8 @@ const LEAST_CACHE_BYTES: u64 = 192 << 20;
 
 /// The largest cache that is safe here. It leaves as much again to the system's file cache.
 pub(crate) fn most_cache_bytes() -> u64 {
-    cache_within(limit_bytes(Path::new("/")).unwrap_or(u64::MAX))
+    let limits = [limit_bytes(Path::new("/")), marrowgate_process::data_limit_bytes()];
+    cache_within(limits.into_iter().flatten().min().unwrap_or(u64::MAX))
 }
 
 fn cache_within(memory_bytes: u64) -> u64 {
