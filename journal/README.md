@@ -135,7 +135,6 @@ An entry describes the project as it was when the entry was written. The [manual
 | [history](history.md) | How is every block kept, while each producer keeps little? |
 | [damage](damage.md) | What does a node do about a damaged file? |
 | [bundles](bundles.md) | How do history's files stay few? |
-| [continuous-backup](continuous-backup.md) | How does a backup in a bucket stay within seconds of the chain? |
 | [restore](restore.md) | Why is a restore an offline command, and how do nodes know who holds what? |
 | [continuous-backup](continuous-backup.md) | How does a backup stay within seconds of the chain, without holding it up? |
 | [versions](versions.md) | How do the rules change while old blocks still replay? |
@@ -157,6 +156,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [dividend-day](dividend-day.md) | What happened when the whole day first ran on separate machines? |
 | [large-day](large-day.md) | What does the hardware allow for 25 million members? |
 | [runs-of-the-first-release](runs-of-the-first-release.md) | What were the figures of release 0.1.0, and their methods? |
+| [runs-of-later-releases](runs-of-later-releases.md) | What were those of 0.2.0 and 0.3.0? |
 
 ## The code, and how it is checked
 

@@ -102,7 +102,7 @@ The differences in processor time are smaller than those between runs of one com
 with `taskset -apc`, a second after it started, and the bench had four others. So these figures are not to be set against those above. No run that gave a report had a violation.
 
 There were two series. The first ran three things side by side, on separate cores but with one disk and one memory: the day and then the transfers, a larger day, and thin links.
-It showed more processor time for the day, but the neighbours' work differed between the commits. So the second ran the day and the transfers alone, and docs/performance.md quotes that one.
+It showed more processor time for the day, but the neighbours' work differed between the commits. So the second ran the day and the transfers alone, and [the release](runs-of-later-releases.md#against-release-010) quoted that one.
 
 | The day | Commit | p50; p99; worst 10 s; longest, ms | Cores | Resident, MB | Node 0 sent, kB/s |
 | --- | --- | --- | --- | --- | --- |

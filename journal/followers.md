@@ -246,7 +246,7 @@ every upstream lie. In the simulator, with a block of 430 ms, twelve followers h
 
 ### On 103 machines
 
-7 producers and 96 followers at `8d2d24d`, which is before followers ran proposals. [docs/performance.md](../docs/performance.md#followers-on-ordinary-links) has the figures.
+7 producers and 96 followers at `8d2d24d`, which is before followers ran proposals. [runs-of-later-releases.md](runs-of-later-releases.md#followers-on-ordinary-links) has the figures.
 
 - **The moment of a loss matters.** Just before a block, the last survivor was current after 3,241 ms, and in mid-slot after 2,200. The clock runs from the last block before the loss, so 2,000 of those are the slot.
 - **3.3 copies, not 3.** The rest is forwarded transactions and heartbeats. `max_followers = 2` gives 2.2 in the simulator.

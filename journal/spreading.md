@@ -53,7 +53,7 @@ price is that the slowest connection paces the rest. Opening them only when need
 
 ## On separate machines
 
-[docs/performance.md](../docs/performance.md#through-one-node-on-ordinary-links) has the figures.
+[runs-of-later-releases.md](runs-of-later-releases.md#through-one-node-on-ordinary-links) has the figures.
 
 **The wrong guess was that the line would be the limit of a dividend day.** The first run through one producer had a p99 of 16 s with every block on time and that producer sending under 1 MB/s. Its processor was full.
 These machines pass every packet through a tunnel, which took 0.55 of their 2 cores at 2,000 lone requests a second, before any crowd. Syncs of six transactions each kept admission waiting on the disk three quarters of the time. When

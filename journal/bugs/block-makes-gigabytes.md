@@ -22,7 +22,7 @@ test passed without the fix, and was given more calls that keep snapshots. On fo
 **All at once.** `engine/all_at_once.py` sends this with the inputs of F12, F39 and F41 to F46, beside 2,000 transfers a second and a payout to 400,000, to four producers of 2 GiB. Its first draft sent these 900 calls
 three times, and its 31 GB of kept snapshots filled the disk, which is F34. With them sent once, as here, and the homes in memory, no producer passed 1.2 GB, the payout took 312 blocks, and a wiped producer joined in 83 s.
 
-**Cost.** Calls that write widely in a large tree get fewer extensions. See [docs/performance.md](../../docs/performance.md#what-the-fixes-of-030-cost).
+**Cost.** Calls that write widely in a large tree get fewer extensions. See [runs-of-later-releases.md](../runs-of-later-releases.md#what-the-fixes-of-030-cost).
 
 **Left.**
 - Guaranteed steps are never cut. 25 of them, each writing 24 keys that the computation had spent hours making deep, could make 300 MB. That is worked out, not run.
