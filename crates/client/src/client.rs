@@ -207,7 +207,8 @@ impl Client {
         Backoff { failing_since: Some(Instant::now()), ..self.backoff() }
     }
 
-    pub(crate) async fn retry<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
+    /// Repeats `attempt` with growing pauses, while its error is temporary and patience lasts.
+    pub async fn retry<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {

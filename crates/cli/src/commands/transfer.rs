@@ -57,28 +57,21 @@ async fn strands_in_a_halt(client: &Client, to: Address) -> Result<Option<&'stat
     }
 }
 
-/// A node notices a halt only after a few slots, and until then gives no fresh answer.
-const HALT_POLL: Duration = Duration::from_millis(250);
+/// One try. A node notices a halt only after a few slots, and until then gives no fresh answer.
+async fn try_strands(client: &Client, to: Address) -> Result<Option<&'static str>, Error> {
+    match strands(&client.clone().with_patience(Duration::ZERO), to).await {
+        Err(error)
+            if error.code() == Some(ErrorCode::NotReady)
+                && client.status().await.is_ok_and(|status| status.stale) =>
+        {
+            strands_in_a_halt(client, to).await.or(Err(error))
+        }
+        found => found,
+    }
+}
 
 async fn refuse_stranding(session: &Session<'_>, to: Address) -> anyhow::Result<()> {
-    let client = &session.client;
-    let mut found = strands(&client.clone().with_patience(Duration::ZERO), to).await;
-    if found.is_err() {
-        let in_a_halt = async {
-            loop {
-                if client.status().await.is_ok_and(|status| status.stale)
-                    && let Ok(found) = strands_in_a_halt(client, to).await
-                {
-                    return Ok(found);
-                }
-                tokio::time::sleep(HALT_POLL).await;
-            }
-        };
-        found = tokio::select! {
-            found = in_a_halt => found,
-            found = strands(client, to) => found,
-        };
-    }
+    let found = session.client.retry(|| try_strands(&session.client, to)).await;
     match found
         .context("nothing was sent, because only a current node knows what that address is")?
     {

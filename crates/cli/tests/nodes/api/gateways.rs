@@ -31,6 +31,7 @@ impl Nginx {
             http {{
               access_log off; {folders}
               limit_req_zone $binary_remote_addr zone=clients:1m rate=5r/s;
+              limit_req_zone $binary_remote_addr zone=slow:1m rate=4r/s;
               upstream both {{ server {first}; server {second}; }}
               server {{ listen {host} {listen}; {server} }}
             }}"
@@ -126,14 +127,19 @@ fn a_key_in_the_address_is_sent_and_never_printed() {
 #[ignore = "needs nginx and openssl"]
 fn a_limit_on_the_rate_of_requests_only_costs_time() {
     let net = Network::start(&plan(1, 0));
-    for status in [429, 503] {
+    let limit = |zone: &str, status: u16| {
         let server = format!(
-            "limit_req zone=clients; limit_req_status {status}; location / {{ proxy_pass NODE; }}"
+            "limit_req zone={zone}; limit_req_status {status}; location / {{ proxy_pass NODE; }}"
         );
-        let nginx = Nginx::start(&net, "", &server);
-        net.json(&format!("transfer {} 1 --api {}", user(1).address(), nginx.url()));
+        Nginx::start(&net, "", &server)
+    };
+    let transfer = |api: &str| net.json(&format!("transfer {} 1 --api {api}", user(1).address()));
+    for status in [429, 503] {
+        transfer(&limit("clients", status).url());
     }
-    assert_eq!(net.json(&format!("balance {}", user(1).address()))["balance"], "2000000");
+    // A poll beside a request could take all that a limit allows.
+    transfer(&limit("slow", 429).url());
+    assert_eq!(net.json(&format!("balance {}", user(1).address()))["balance"], "3000000");
 }
 
 #[test]
