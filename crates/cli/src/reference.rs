@@ -6,6 +6,8 @@ use crate::Cli;
 
 const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/cli.md");
 const UPDATE: &str = "UPDATE_DOCS=1 cargo test -p marrowgate --bin marrowgate";
+/// Options that so many commands take that the page explains them only once.
+const SHARED: [&str; 4] = ["wait", "timeout", "max-units", "tip"];
 
 fn page() -> String {
     let mut root = Cli::command().disable_help_subcommand(true);
@@ -19,12 +21,27 @@ fn page() -> String {
     }
     page += "\nEvery command takes these options.\n";
     page += &table(root.get_arguments().filter(|argument| argument.is_global_set()));
+    // A few commands give one of these names another meaning, and keep their own row for it.
+    let call = commands.iter().find(|it| name(it) == "contract call").expect("it is a command");
+    let shared = SHARED.map(|long| {
+        call.get_arguments().find(|it| it.get_long() == Some(long)).expect("it takes them all")
+    });
+    page += "\nMany of those that send a transaction take these too.\n";
+    page += &table(shared.into_iter());
+    let shared = shared.map(row);
     for command in commands {
         let about = command.get_long_about().or(command.get_about()).map(prose).unwrap_or_default();
         let usage = command.clone().render_usage().to_string().replace("Usage: ", "");
         let about = about.trim_end_matches('.');
         page += &format!("\n## {}\n\n{about}.\n\n```text\n{usage}\n```\n", name(command));
-        page += &table(command.get_arguments().filter(|argument| !argument.is_global_set()));
+        let arguments = command.get_arguments().filter(|argument| !argument.is_global_set());
+        let (explained, own): (Vec<_>, Vec<_>) =
+            arguments.partition(|argument| shared.contains(&row(argument)));
+        page += &table(own.into_iter());
+        let names: Vec<_> = explained.iter().filter_map(|argument| argument.get_long()).collect();
+        if !names.is_empty() {
+            page += &format!("\nShared options: `--{}`.\n", names.join("`, `--"));
+        }
     }
     page
 }

@@ -20,7 +20,7 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Give up old blocks that are gone for good, so that this node stops waiting for them
+    /// Give up old blocks that are gone for good, so that this node stops waiting for them.
     ///
     /// It deletes nothing, and the node may be running. The node no longer counts those blocks as
     /// lacking, and its backups may have a hole there. It still takes them if some node offers them
