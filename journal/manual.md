@@ -21,3 +21,23 @@ These were only reasoned. No newcomer had tried the result when this was written
 - The page on members said that a node is an archive by default. Only a devnet's is. On a network that was set up by the operator's steps, `history` failed until `chain.archive` was set, and no step said to set it.
 - A link to `127.0.0.1`, which is the address that a devnet prints, cannot be claimed in Chromium, because a passkey needs a domain. One to `localhost` can.
 - Only the settings file said that a producer's seeds should be the other producers.
+- The steps of an emergency restart did not say that `plan` and `sign` need the node's `--marks`.
+- The page on upgrading promised that a payment named `2027-Q1` is refused after an old one named `2027 Q1`. Only a key's own payments had that check, and a dividend was paid again.
+
+## Shortening the reference
+
+Sorting the pages did not shorten them, and with new features the manual reached 93,000 words. Of those, 28,300 were reference pages that are written by hand. The aim was to take a third off
+those without compressing any sentence. They came to about 22,000, which includes 600 that moved in from the tasks. That is about a quarter less, so the aim was missed.
+
+| What was cut | Where it still stands |
+| --- | --- |
+| tables of commands, and examples of them | the commands' help, and the tasks |
+| the list of routes, and of their fields | `/openapi.json`, which is generated from the code |
+| two separate accounts of how a client retries and changes nodes | one page for both clients |
+| each metric of the producers' health | its help in `/metrics` |
+| how to build the console and the contracts, and the treasury's calls | `web/README.md` and `contracts/README.md` |
+| timings of failover and of the audit | [typescript-failover.md](typescript-failover.md) and [audit.md](audit.md) |
+
+What is left is mostly rules, limits and formats that stand nowhere else. The pages on encodings, prices and host functions did not shrink, because people who work in another language need every row.
+
+The generated list of commands explained `--wait`, `--timeout`, `--max-units` and `--tip` again under each command that takes them. It now explains them once.
