@@ -15,6 +15,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use marrowgate_api::{Demand, ErrorCode, Health, Level, Problem, header};
 use marrowgate_index::Snapshot;
+use marrowgate_ledger::State;
 use marrowgate_process::moment;
 use marrowgate_replica::{Activity, AsOf, Hindrance, Moment, PassedOn, View, window_ms};
 use marrowgate_types::{Height, Round, Timestamp};
@@ -39,7 +40,8 @@ const REBUILDING: &str =
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Freshness {
     window_ms: u64,
-    old_slot_ms: u64,
+    /// How long after the block at `height` the next is overdue.
+    overdue_ms: u64,
     activity: Activity,
     hindrance: Option<Hindrance>,
     lacks_place: bool,
@@ -63,17 +65,17 @@ pub(super) struct Freshness {
     saved_at: Moment,
 }
 
-/// How much longer than usual the next block takes, because the block time has just been shortened.
-fn old_slot_ms(view: &View) -> u64 {
-    let state = &view.confirmed.state;
-    state.next_slot_start().ms_since(state.time()).saturating_sub(state.params().block_time_ms)
+/// The usual window, and the rest of an old slot if the block time has just been shortened.
+fn overdue_ms(state: &State) -> u64 {
+    let slot_ms = state.next_slot_start().ms_since(state.time());
+    window_ms(state.params()) + slot_ms.saturating_sub(state.params().block_time_ms)
 }
 
 impl Freshness {
     pub(super) fn at_start(view: &View) -> Self {
         Self {
             window_ms: window_ms(&view.epoch().params),
-            old_slot_ms: old_slot_ms(view),
+            overdue_ms: overdue_ms(&view.confirmed.state),
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
@@ -183,7 +185,7 @@ impl Freshness {
         let still_ms = moment().ms_since(self.confirmed_at);
         let (height, seconds) = (self.height, still_ms / 1_000);
         let stopped = || format!("the chain has stopped: no block since {height}, {seconds} s ago");
-        let is_overdue = still_ms > self.window_ms + self.old_slot_ms;
+        let is_overdue = still_ms > self.overdue_ms;
         self.doubt()
             .or_else(|| is_overdue.then(|| self.with_hindrance(stopped())))
             .or_else(|| self.is_rebuilding.then(|| REBUILDING.into()))
@@ -260,7 +262,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
         }
         api.freshness.send_replace(Freshness {
             window_ms: window_ms(&view.epoch().params),
-            old_slot_ms: old_slot_ms(&view),
+            overdue_ms: overdue_ms(&confirmed.state),
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
@@ -445,7 +447,7 @@ mod tests {
     fn a_final_state_that_stays_in_doubt_is_stale_for_a_read_that_demands_no_age() {
         let freshness = Freshness {
             window_ms: 600_000,
-            old_slot_ms: 0,
+            overdue_ms: 600_000,
             activity: Activity::Current,
             hindrance: None,
             lacks_place: false,
