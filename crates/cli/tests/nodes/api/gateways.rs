@@ -1,11 +1,11 @@
 //! The commands and the client through a real nginx, with its defaults. Run them with
 //! `cargo test -p marrowgate --test nodes -- --ignored gateways`.
 
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use marrowgate_client::{Client, Error};
-use marrowgate_testkit::devnet::Plan;
+use marrowgate_testkit::devnet::{Plan, Ports};
 use marrowgate_types::{Address, Amount, Hash, Height, encode};
 
 use super::harness::{FINAL, pay, plan, user};
@@ -15,12 +15,14 @@ use crate::support::{Network, Running, block_on, client, until};
 struct Nginx {
     host: String,
     _running: Running,
+    _ports: Ports,
 }
 
 impl Nginx {
     /// `server` is the inside of its one server, where `NODE` is node 0 and `both` adds node 1.
     fn start(net: &Network, listen: &str, server: &str) -> Self {
-        let host = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let mut ports = Ports::default();
+        let host = format!("127.0.0.1:{}", ports.claim_many(None, 1).unwrap()[0]);
         let node = |index: usize| net.apis(&[index.min(net.devnet.nodes().len() - 1)]);
         let [first, second] = [0, 1].map(|index| node(index).replace("http://", ""));
         let folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
@@ -47,7 +49,7 @@ impl Nginx {
             assert!(running.0.try_wait().unwrap().is_none(), "nginx has exited");
             TcpStream::connect(&host).ok()
         });
-        Self { host, _running: running }
+        Self { host, _running: running, _ports: ports }
     }
 
     fn url(&self) -> String {
