@@ -116,6 +116,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [spreading](spreading.md) | How does one producer reach 59 others over a thin link? |
 | [second-holders](second-holders.md) | How does a pending transaction outlive its node? |
 | [followers](followers.md) | How do blocks reach thousands of followers? |
+| [three-thousand-nodes](three-thousand-nodes.md) | Does the tree of followers carry a whole dividend day, and what fails first beyond that size? |
 | [catch-up](catch-up.md) | Should a node that is behind fetch blocks, or a state? |
 | [coming-back](coming-back.md) | How does it fetch a busy chain's state over ordinary links? |
 | [overload](overload.md) | Why did overload outlast its cause, and what controls it now? |
