@@ -18,6 +18,7 @@ impl Replica {
             final_as_of: self.pulses.final_as_of,
             doubts_time: self.timekeeper.is_in_doubt(),
             lacks_place: matches!(&self.role, Role::Follower(it) if it.lacks_place(self.port.uptime_ms)),
+            depth: self.position().path().len().saturating_sub(1),
             history: self.archive.report(self.readiness.is_ready()),
             producer: self.port.me.producer(),
             voting: self.is_voting(),

@@ -38,6 +38,7 @@ fn followers_with_one_seed_form_a_shallow_tree_of_bounded_fan_out() {
     }
     let deepest = (4..154).max_by_key(|&node| depth(&net, node)).unwrap();
     assert!(depth(&net, deepest) <= 5, "{}", depth(&net, deepest));
+    assert!((0..154).all(|node| net.view(node).depth == depth(&net, node)));
     let sent = net.now();
     net.pay(deepest, ALICE, 10);
     net.until_paid(ALICE, 10);
