@@ -336,8 +336,25 @@ impl BlockStore {
         Ok(())
     }
 
-    /// Whether this node does its part for a segment without the log. Followers seldom have any.
+    /// The segment whose last block is not final yet.
+    fn open_segment(&self) -> u64 {
+        self.segment_store.segment_of(self.log.finalized().next())
+    }
+
+    /// The last height of the segment with the block at `height`, if that is too recent to be sure of a
+    /// seal: it is the open one, or the one before. No peer gives a block without a seal.
+    pub fn may_await_seal(&self, height: Height) -> Option<Height> {
+        let segment = self.segment_store.segment_of(height);
+        (segment + 1 >= self.open_segment())
+            .then(|| Height(*self.segment_store.heights_of(segment).end()))
+    }
+
+    /// Whether this node does its part for a segment without the log. Followers seldom have any, but
+    /// while they have room they keep the open segment, which they could not fetch again.
     fn is_behind_log(&self, segment: u64) -> bool {
+        if segment >= self.open_segment() && !self.is_tight() {
+            return false;
+        }
         let (segment_store, stage) = (&self.segment_store, self.segment_store.sound_stage(segment));
         let is_last_copy =
             segment_store.is_producer() && stage < Some(Stage::Shared) && self.is_logged(segment);

@@ -69,7 +69,7 @@ impl Error {
     }
 
     /// How long the node or its gateway asks to be left alone.
-    pub(crate) fn retry_after(&self) -> Option<Duration> {
+    pub fn retry_after(&self) -> Option<Duration> {
         match self {
             Self::Gateway { retry_after, .. } => retry_after.filter(|pause| !pause.is_zero()),
             _ => self.problem()?.retry_after_ms.map(Duration::from_millis),

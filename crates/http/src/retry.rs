@@ -7,7 +7,7 @@ use axum::extract::Request;
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use marrowgate_api::ErrorCode;
+use marrowgate_api::{ErrorCode, Problem};
 use marrowgate_types::Height;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,8 @@ use super::{Api, App, freshness};
 const PATIENCE: Duration = Duration::from_secs(8);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// When to ask again for a block whose segment has yet to be sealed.
+const SEAL_RETRY_MS: u64 = 1_000;
 
 /// Marks a refusal that another attempt may turn into an answer.
 #[derive(Clone, Copy)]
@@ -47,6 +49,14 @@ fn give_up(api: &Api, height: Height) -> Refused {
             "the node's copy of block {height} had to be corrected, and it is waiting for a peer's"
         );
         return freshness::not_ready(&cause).into();
+    }
+    if let Some(last) = api.node.blocks().store.may_await_seal(height) {
+        let message = format!(
+            "this node lacks block {height}, and can fetch it only once block {last} is final and \
+             enough producers are up to seal both: try again later, or ask another node"
+        );
+        let problem = Problem::new(ErrorCode::HistoryUnavailable, message);
+        return problem.retry_after_ms(SEAL_RETRY_MS).into();
     }
     let message = format!(
         "this node does not keep block {height}, and too few producers have sent their pieces of \

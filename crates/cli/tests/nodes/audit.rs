@@ -51,6 +51,23 @@ fn an_audit_that_is_told_to_stop_removes_its_folder() {
 }
 
 #[test]
+fn an_audit_waits_for_the_seal_of_the_blocks_that_its_node_has_just_skipped() {
+    let network = Network::launch(1, 1, |plan| {
+        plan.settings.chain.keep_blocks = Some(1);
+        plan.settings.chain.checkpoint_blocks = 2;
+    });
+    let follower = network.devnet.node(1);
+    follower.kill().unwrap();
+    follower.wipe().unwrap();
+    // The rest of this segment takes longer than a node holds a request.
+    until("a second segment", || (network.heights(0).1 > Height(67)).then_some(()));
+    follower.start().unwrap();
+    network.devnet.wait_ready(PATIENCE).unwrap();
+    let report = support::json(network.dir.path(), &format!("audit --api {}", follower.api()));
+    assert_eq!(report["complete"], true, "{report}");
+}
+
+#[test]
 fn a_node_that_joined_by_state_sync_is_audited_from_the_producers_pieces_or_gets_no_verdict() {
     let mut network = Network::launch(4, 1, |plan| {
         plan.params.block_time_ms = 100;

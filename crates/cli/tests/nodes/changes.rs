@@ -7,6 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Stdio;
 
+use marrowgate_node::{Home, Settings};
 use marrowgate_testkit::devnet::Ports;
 use marrowgate_types::Height;
 use serde_json::Value;
@@ -85,6 +86,14 @@ impl Operators {
         self.nodes[node].take().unwrap().stop();
     }
 
+    /// Changes the settings with which a node next starts.
+    fn set(&self, node: usize, change: impl FnOnce(&mut Settings)) {
+        let home = self.dir().join(node.to_string());
+        let mut settings = Home::new(&home).settings().unwrap();
+        change(&mut settings);
+        fs::write(home.join("settings.toml"), toml::to_string(&settings).unwrap()).unwrap();
+    }
+
     fn log(&self, node: usize) -> String {
         fs::read_to_string(self.dir().join(format!("{node}.log"))).unwrap_or_default()
     }
@@ -117,13 +126,6 @@ impl Operators {
         text(&json(self.dir(), &format!("transfer {to} 1 --key bank.json --api {api}"))["fee"])
             .parse()
             .unwrap()
-    }
-
-    /// The blocks that a state sync skipped can be fetched only once their segment is complete.
-    fn until_skipped_blocks_are_sealed(&self, node: usize) {
-        let status = block_on(client(&self.api(node)).status()).unwrap();
-        let skipped = Height(status.first_height.0.max(2) - 1);
-        until("their seal", || block_on(client(&self.api(node)).seal(skipped)).ok());
     }
 
     fn until_healthy(&self, node: usize) {
@@ -187,7 +189,6 @@ fn every_founder_is_replaced_and_the_genesis_alone_still_proves_everything() {
     until("a further segment", || (height(&net, 6) > sealed_by_newcomers).then_some(()));
     net.join(8, 7);
     net.pay(8);
-    net.until_skipped_blocks_are_sealed(8);
     let (api, bank) = (net.api(8), &net.bank);
     let balance = json(net.dir(), &format!("balance {bank} --genesis genesis.json --api {api}"));
     assert_eq!(balance["verified"], true, "{balance}");
@@ -327,10 +328,7 @@ fn the_last_long_slot_before_a_shorter_block_time_is_not_taken_for_a_stop() {
 fn the_fee_accounts_history_adds_up_when_a_call_outlasts_a_price() {
     let mut net = Operators::start(1, 0, "100ms");
     net.stop(0);
-    let settings = net.dir().join("0/settings.toml");
-    let archive =
-        fs::read_to_string(&settings).unwrap().replace("keep_blocks = 8", "archive = true");
-    fs::write(settings, archive).unwrap();
+    net.set(0, |it| (it.chain.keep_blocks, it.chain.archive) = (None, Some(true)));
     net.run(0, false);
     let code = wat::parse_str(r#"(module (func (export "spin") (loop (br 0))))"#).unwrap();
     fs::write(net.dir().join("spin.wasm"), code).unwrap();

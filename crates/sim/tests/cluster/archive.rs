@@ -77,6 +77,19 @@ fn with_1_to_7_producers_and_no_archive_every_node_gives_every_deleted_block() {
 }
 
 #[test]
+fn a_follower_deletes_no_block_that_it_could_not_fetch_again() {
+    let mut net = Net::set_up(4, 1, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (32, 2);
+        setup.settings.keep_blocks = Some(1);
+    });
+    net.run_slots(24);
+    assert!((1..=16).all(|height| recall_ms(&mut net, 4, height) == 0));
+    net.run_slots(24);
+    assert!(net.replica(4).block_log().oldest() > Height(16));
+    recall_all(&mut net, 4, 40);
+}
+
+#[test]
 fn any_of_60_producers_gives_an_old_block_in_2_s_with_21_lying_and_19_down() {
     let mut net = Net::set_up(60, 1, |setup| {
         (setup.segment_blocks, setup.settings.checkpoint_blocks) = (4, 2);

@@ -15,12 +15,13 @@ mod rerun;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use books::{Accounts, Span};
 pub use dividends::Dividend;
 use futures_util::{StreamExt, stream};
 use marrowgate_client::Client;
-use marrowgate_client::api::ErrorCode;
+use marrowgate_client::api::{BlockOutcomes, ErrorCode, RawBlock};
 use marrowgate_disk::FsDisk;
 use marrowgate_state::{Options, StateError, Store};
 use marrowgate_types::{BadGenesis, BlockHash, Genesis, Height};
@@ -30,6 +31,8 @@ pub use report::{Check, Report, Violation};
 
 /// The blocks that are fetched while an earlier one runs.
 const BLOCKS_AHEAD: usize = 4;
+/// A chain that makes no block final in so many slots is not waited for.
+const STILL_SLOTS: u32 = 4;
 /// The state goes to disk when this much of it is only in memory.
 const MAX_DIRTY_BYTES: u64 = 128 << 20;
 
@@ -94,16 +97,8 @@ pub async fn run_with(
         _ => Some(client.balance_proof(genesis.fee_account).await?.certificate),
     };
     let last = certificate.as_ref().map_or(0, |certificate| certificate.block.height.0);
-    let fetches = stream::iter(1..=last).map(|height| {
-        let (client, height) = (client.clone(), Height(height));
-        tokio::spawn(async move {
-            let both = tokio::try_join!(client.raw_block(height), client.block_outcomes(height));
-            both.map_err(|error| match error.code() {
-                Some(ErrorCode::HistoryUnavailable) => Error::ShortHistory { missing: height },
-                _ => error.into(),
-            })
-        })
-    });
+    let fetches =
+        stream::iter(1..=last).map(|height| tokio::spawn(fetch(client.clone(), Height(height))));
     let mut fetches = fetches.buffered(BLOCKS_AHEAD);
     while let Some(fetched) = fetches.next().await {
         let (raw, served) = fetched.expect("a fetch does not panic")?;
@@ -114,4 +109,24 @@ pub async fn run_with(
         progress(height.0, last);
     }
     replay.finish(certificate.as_ref())
+}
+
+/// A final block and its outcomes. One that the node has skipped can be had once its segment is
+/// sealed, which is waited for as long as blocks become final.
+async fn fetch(client: Client, height: Height) -> Result<(RawBlock, BlockOutcomes), Error> {
+    let mut reached = Height::ZERO;
+    loop {
+        let error = match tokio::try_join!(client.raw_block(height), client.block_outcomes(height))
+        {
+            Err(error) if error.code() == Some(ErrorCode::HistoryUnavailable) => error,
+            both => return Ok(both?),
+        };
+        let pause = error.retry_after().ok_or(Error::ShortHistory { missing: height })?;
+        let before = std::mem::replace(&mut reached, client.status().await?.final_height);
+        if reached <= before {
+            return Err(error.into());
+        }
+        let slot = Duration::from_millis(client.params().await?.block_time_ms);
+        tokio::time::sleep(pause.max(STILL_SLOTS * slot)).await;
+    }
 }

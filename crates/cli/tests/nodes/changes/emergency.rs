@@ -57,6 +57,12 @@ impl Operators {
 #[test]
 fn four_of_seven_restart_in_mid_payout_and_everything_that_accepts_it_follows() {
     let mut net = Operators::start(7, 2, "200ms");
+    // The import looks its transactions up by id, at times later than 8 blocks. This lasts until the restart.
+    net.stop(0);
+    net.set(0, |it| it.chain.keep_blocks = Some(10_000));
+    net.run(0, false);
+    net.pay(0);
+    net.set(0, |it| it.chain.keep_blocks = Some(8));
     let rows: String = (0..100_000).map(|row| format!("m{row},{}\n", 1 + row % 100)).collect();
     fs::write(net.dir().join("sheet.csv"), format!("member,shares\n{rows}")).unwrap();
     let as_bank = format!("--key bank.json --api {}", net.api(0));
@@ -97,10 +103,10 @@ fn four_of_seven_restart_in_mid_payout_and_everything_that_accepts_it_follows() 
     }
     assert_eq!(block_on(client(&net.api(8)).block(Height(1))).unwrap().height, Height(1));
     json(net.dir(), &dividend);
-    net.until_skipped_blocks_are_sealed(8);
     let against = format!("--genesis genesis.json --api {}", net.api(8));
     let [balance, audit] = [&format!("balance {treasury}"), "audit"].map(|words| {
-        assert!(refusal(net.dir(), &format!("{words} {against}")).contains("emergency restart"));
+        let said = refusal(net.dir(), &format!("{words} {against}"));
+        assert!(said.contains("emergency restart"), "{said}");
         json(net.dir(), &format!("{words} {against} --committee {hash}"))
     });
     assert_eq!(balance["verified"], true);
