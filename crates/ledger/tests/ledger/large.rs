@@ -15,6 +15,9 @@ static SPRAWL: LazyLock<Vec<u8>> =
     LazyLock::new(|| wat::parse_str(include_str!("sprawl.wat")).unwrap());
 const PAGES_PER_MIB: u32 = 256;
 const ENDLESS: u32 = u32::MAX;
+/// The bytes that a block may save, and those that it may while new computations borrow pages.
+const MOST_SAVED: u64 = 24_000_000;
+const MOST_SAVED_ON_LOAN: u64 = 80_000_000;
 
 fn sprawlers(chain: &mut Sandbox, count: usize) -> Vec<Address> {
     puppets(chain, 0, 0);
@@ -174,18 +177,28 @@ fn until_started(chain: &mut Sandbox) -> Vec<u64> {
     each
 }
 
+/// The most that one block's steps save once the whole crowd has started.
+fn most_saved_by_steps(bytes: u32) -> u64 {
+    let mut chain = Sandbox::new();
+    let contracts = sprawlers(&mut chain, 500);
+    send_crowd(&mut chain, &contracts, bytes, 1);
+    let starts = until_started(&mut chain);
+    assert!(starts.len() < 30 && starts.iter().all(|&it| it < MOST_SAVED_ON_LOAN), "{starts:?}");
+    let steps = Vec::from_iter((0..25).map(|_| saved(&mut chain)));
+    println!("{starts:?} and then {steps:?} with writes of {bytes}");
+    steps.into_iter().max().unwrap()
+}
+
 #[test]
-fn no_way_of_touching_pages_makes_a_blocks_steps_save_more_than_24_mb() {
-    let most = [0, 320].map(|bytes| {
-        let mut chain = Sandbox::new();
-        let contracts = sprawlers(&mut chain, 500);
-        send_crowd(&mut chain, &contracts, bytes, 1);
-        let starts = until_started(&mut chain);
-        assert!(starts.len() < 30 && starts.iter().all(|&it| it < 96_000_000), "{starts:?}");
-        println!("{starts:?} with writes of {bytes}");
-        (0..25).map(|_| saved(&mut chain)).max().unwrap()
-    });
-    assert!((8_000_000..24_000_000).contains(&most[0].max(most[1])), "{most:?}");
+fn steps_that_rewrite_every_page_that_they_may_touch_save_under_24_mb() {
+    let (whole_pages, most) = (3_906 * 4_096, most_saved_by_steps(320));
+    assert!((whole_pages..MOST_SAVED).contains(&most), "{most}");
+}
+
+#[test]
+fn steps_that_change_a_word_of_each_page_save_only_patches() {
+    let most = most_saved_by_steps(0);
+    assert!((4_000_000..8_000_000).contains(&most), "{most}");
 }
 
 #[test]
@@ -209,9 +222,10 @@ fn start_a_crowd_twice(bytes: u32) {
         until_started(&mut chain)
     });
     println!("{first:?} and then {second:?} with writes of {bytes}");
-    assert!(first.iter().chain(&second).all(|&it| it < 96_000_000));
-    let beyond: u64 = first.iter().chain(&second).map(|it| it.saturating_sub(24_000_000)).sum();
+    assert!(first.iter().chain(&second).all(|&it| it < MOST_SAVED_ON_LOAN));
+    let beyond: u64 = first.iter().chain(&second).map(|it| it.saturating_sub(MOST_SAVED)).sum();
     assert!(beyond < 500 * (2 << 20), "{beyond}");
-    let most_at_last = second.iter().rev().take(20).max().unwrap();
-    assert!((4_000_000..24_000_000).contains(most_at_last), "{second:?}");
+    // What the first crowd left of the loan lasts for nine blocks.
+    let most_after_the_loan = second[9..].iter().max().unwrap();
+    assert!((12_000_000..MOST_SAVED).contains(most_after_the_loan), "{second:?}");
 }

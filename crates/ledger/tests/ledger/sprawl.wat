@@ -1,7 +1,7 @@
 ;; Writes all over a memory of any size, and returns a digest of what it reads back.
 ;;
 ;; The input is the memory's size in pages of 4 KiB, the number of writes, the bytes in each, and a
-;; seed: 4 bytes each. A write of no bytes changes the word that lies across two pages.
+;; seed: 4 bytes each. A write changes the word that lies across two pages, and that many bytes of both.
 (module
   (import "marrowgate" "input" (func $input (param i32 i32) (result i32)))
   (import "marrowgate" "output" (func $output (param i32 i32)))
@@ -26,6 +26,7 @@
       (local.set $state (i64.xor (local.get $state) (i64.load offset=4092 (local.get $at))))
       (i64.store offset=4092 (local.get $at) (i64.rotl (local.get $state) (i64.const 7)))
       (memory.fill (local.get $at) (local.get $left) (local.get $bytes))
+      (memory.fill (i32.add (local.get $at) (i32.const 4100)) (local.get $left) (local.get $bytes))
       (br_if $writes (local.tee $left (i32.sub (local.get $left) (i32.const 1)))))
     (i64.store (i32.const 0) (local.get $state))
     (call $output (i32.const 0) (i32.const 8))))
