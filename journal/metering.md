@@ -9,7 +9,7 @@ whatever its contracts do. And a payout to 400,000 should come to about 3 millio
 
 ## Prices
 
-The ledger's `prices` example repeats each host call through whole blocks on a contract with 400,000 keys, so freezing, hashing and folding are
+The ledger's `host_prices` example repeats each host call through whole blocks on a contract with 400,000 keys, so freezing, hashing and folding are
 in the time. Checkpoints are not. These runs set the prices, on a shared 32-core AMD EPYC at a load of 13 to 16. The times include the loop around the call.
 
 | Call | First measured, ns | After the change below | Price |

@@ -305,7 +305,7 @@ The landing block is timed 21 times, in turn with its neighbours. All that it ad
 | 24 or 25 of 499 payouts land together, 400,000 accounts | 49 | 51 | 53 | 9% |
 | the same, 4 million accounts | 84 | 91 | 96 | 15% |
 
-`--example prices` gives the time of each host call for its fuel. The median of 23 cases is 1.0 ns. The slowest are a write that an iterator
+`--example host_prices` gives the time of each host call for its fuel. The median of 23 cases is 1.0 ns. The slowest are a write that an iterator
 forces into the tree at once, at 3.4, and the same 500 branches deep, at 3.0.
 
 ## The API
