@@ -88,8 +88,8 @@ pub enum Cause {
     #[error("{0}")]
     CannotReserve(BadReservation),
     #[error(
-        "the contract allows this method {cap} units, and the call needs more: send less at once, \
-         or ask its author to mark the method `long`"
+        "the contract allows this method {cap} units, and the call needs more: send less at once. \
+         Unless the contract is `callable`, its author can allow more with `long` or `max_units`"
     )]
     OverCap { cap: Units },
     #[error("another transaction used its nonce first, so it only paid for its room in the block")]

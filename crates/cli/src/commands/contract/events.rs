@@ -4,6 +4,7 @@ use marrowgate_client::api::LandedEvent;
 use marrowgate_types::{Address, Height};
 use serde_json::json;
 
+use super::interface_of;
 use crate::send::connect_to_show;
 use crate::{Global, show};
 
@@ -39,6 +40,15 @@ pub(super) async fn run(
         if !page.more {
             break;
         }
+    }
+    // The name is judged only now, since code that an upgrade has replaced may have used it.
+    if let Some(name) = name.filter(|_| events.is_empty())
+        && let Some(interface) = interface_of(&client, address).await?
+        && interface.event(&name).is_none()
+    {
+        let known = Vec::from_iter(interface.events.iter().map(|it| &*it.name)).join(", ");
+        let known = show::printable(if known.is_empty() { "none" } else { &known });
+        anyhow::bail!("no event is named {name:?}: this contract's code declares {known}");
     }
     let line = |LandedEvent { height, transaction, name, data, value, .. }: &LandedEvent| {
         let content = show::value(value.as_ref(), data).unwrap_or_default();

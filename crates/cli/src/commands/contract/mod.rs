@@ -8,7 +8,7 @@ mod upgrade;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
-use marrowgate_abi::{Interface, lists_types};
+use marrowgate_abi::{Interface, Kind, lists_types};
 use marrowgate_client::Client;
 use marrowgate_client::api::{Bytes, CallRequest, FunctionCost, Level};
 use marrowgate_types::{Action, Address, Amount, Hash, MAX_MEMORY_MIB, Units};
@@ -268,10 +268,24 @@ async fn simulate(args: Simulate, global: &Global) -> anyhow::Result<()> {
 
 async fn view(args: View, global: &Global) -> anyhow::Result<()> {
     let client = connect_to_show(global).await?.at(args.at);
-    let viewed = client.view(args.target.address, &args.request(global)?).await;
+    let Target { address, method, .. } = &args.target;
+    let interface = interface_of(&client, *address).await?;
+    // A node runs any method as a view, and the result would look as if the call had been made.
+    if interface.is_some_and(|it| it.method(method).is_ok_and(|it| it.kind == Kind::Call)) {
+        bail!(
+            "{method:?} is a call, and a view would drop its effects: send it with `contract call`, \
+             or try it with `contract simulate`"
+        );
+    }
+    let viewed = client.view(*address, &args.request(global)?).await;
     let view = viewed.map_err(|error| anyhow::anyhow!(show::printable(&error.to_string())))?;
     let text = show::value(view.result.as_ref(), &view.output).unwrap_or_default();
     global.print(&view, show::printable(&text))
+}
+
+/// What a contract's present code says of itself, if that can be read.
+async fn interface_of(client: &Client, contract: Address) -> anyhow::Result<Option<Interface>> {
+    Ok(client.contract(contract).await?.interface.and_then(|it| serde_json::from_value(it).ok()))
 }
 
 impl Target {

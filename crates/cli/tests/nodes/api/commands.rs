@@ -78,6 +78,34 @@ fn a_long_call_does_and_costs_what_its_simulation_said() {
     assert_eq!(starved.json()["failure"]["code"], "out_of_units");
 }
 
+#[test]
+fn a_view_of_a_call_and_a_name_that_no_event_has_are_refused() {
+    let net = Network::start(&plan(1, 0));
+    let interface = json!({
+        "version": 1,
+        "methods": [{ "name": "sell", "kind": "call", "inputs": [], "output": "unit" }],
+        "events": [{ "name": "Sold", "type": "unit" }],
+    });
+    // It emits an event that it does not declare, as code before an upgrade may have.
+    let code = format!(
+        r#"(module (import "marrowgate" "event" (func $event (param i32 i32 i32 i32)))
+            (memory (export "memory") 1) (data (i32.const 0) "Old")
+            (func (export "sell") (call $event (i32.const 0) (i32.const 3) (i32.const 0) (i32.const 0)))
+            (@custom "marrowgate.interface" {:?}))"#,
+        interface.to_string()
+    );
+    std::fs::write(net.dir.path().join("m"), wat::parse_str(code).unwrap()).unwrap();
+    let deployed = net.json("contract deploy m");
+    let shop = text(&deployed["contract"]);
+    net.run(&format!("contract view {shop} sell")).assert_error("`contract call`");
+
+    net.json(&format!("contract call {shop} sell"));
+    let named = |name| format!("contract events {shop} --name {name}");
+    net.run(&named("sold")).assert_error("declares Sold");
+    assert_eq!(net.json(&named("Sold"))["events"], json!([]));
+    assert_eq!(net.json(&named("Old"))["events"][0]["name"], "Old");
+}
+
 #[tokio::test]
 async fn a_waiting_call_says_why_and_goes_through_when_the_lock_is_cancelled() {
     let net = Network::start(&plan(1, 0));
