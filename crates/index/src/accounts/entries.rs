@@ -30,8 +30,11 @@ pub(super) fn payment_key(address: Address, place: Location) -> Vec<u8> {
 }
 
 /// What a call moved as it landed. An other end that is the contract is left out, since a payout has
-/// many, and its receipt names that.
-pub(super) fn landed(landing: &Landing, receipt: &Receipt) -> BTreeMap<Address, Vec<Moved>> {
+/// many, and its receipt names that. Rows are made one at a time, since a payout has millions.
+pub(super) fn landed(
+    landing: &Landing,
+    receipt: &Receipt,
+) -> impl Iterator<Item = (Address, Vec<Moved>)> {
     let Landing { contract, value, ref credits, .. } = *landing;
     let paid = credits.iter().map(|&(_, amount)| amount).sum();
     let payee = credits.first().filter(|_| credits.len() == 1).map(|&(to, _)| to);
@@ -48,13 +51,16 @@ pub(super) fn landed(landing: &Landing, receipt: &Receipt) -> BTreeMap<Address, 
             [(*payer, (Reason::Payment, Change::Out(amount), Some(to))), paid]
         })
     });
-    let mut rows = BTreeMap::<_, Vec<_>>::new();
-    for (address, moved) in own.into_iter().chain(credits).chain(between_contracts) {
-        if moved.1.size() > Amount::ZERO {
-            rows.entry(address).or_default().push(moved);
-        }
-    }
-    rows
+    own.into_iter()
+        .sorted_by_key(|it| it.0)
+        .merge_by(credits, |one, other| one.0 <= other.0)
+        .merge_by(between_contracts.sorted_by_key(|it| it.0), |one, other| one.0 <= other.0)
+        .filter(|(_, moved)| moved.1.size() > Amount::ZERO)
+        .peekable()
+        .batching(|rest| {
+            let address = rest.peek()?.0;
+            Some((address, rest.peeking_take_while(|it| it.0 == address).map(|it| it.1).collect()))
+        })
 }
 
 type Places = (BTreeSet<Location>, BTreeMap<Location, Vec<Moved>>);

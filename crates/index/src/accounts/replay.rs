@@ -17,7 +17,7 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::{Landing, Ledger, Outcome, State};
 use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
 use marrowgate_state::{Options, Store, Tree, Value};
-use marrowgate_types::{BlockRef, Genesis, Height, Ranges, Timestamp, encode};
+use marrowgate_types::{BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode};
 use parking_lot::Mutex;
 
 use super::entries::{Statements, landed, payment_key};
@@ -25,6 +25,7 @@ use super::events;
 use super::lines::{Line, LineWriter, lines_of};
 use crate::IndexError;
 use crate::index::{Index, Key, Location};
+use crate::permit::{ReadPermit, heap_bytes};
 
 /// The key in the tree of payments under which the last block is. No account's key is so short. It
 /// changes with what the books hold, so that an earlier release's are made again.
@@ -37,15 +38,33 @@ const SAVE_BLOCKS: u64 = 1_024;
 const MAX_ADVANCE_TIME: Duration = Duration::from_millis(200);
 /// Past this many blocks to run, another thread reads the next meanwhile.
 const FEW_BLOCKS: u64 = 4;
+/// A row takes more memory on its way into the tree than in it, so a payout goes in by slices.
+const SLICE_ROWS: usize = 1 << 16;
+/// The index holds only one outcome above this size at a time. Under rules 2, a block's events can
+/// take over 500 MB.
+const HUGE_BYTES: usize = 64 << 20;
 
-/// A block, its lines, and the accounts that those show to have changed.
-type Prepared = (LoggedBlock, Vec<Line>, Vec<(Key, usize)>);
+struct Prepared {
+    logged: LoggedBlock,
+    /// Stands in for a huge outcome, which has been freed because running the block makes another.
+    digest: Option<Hash>,
+    lines: Vec<Line>,
+    /// The accounts that the lines show to have changed.
+    keys: Vec<(Key, usize)>,
+}
 
 fn prepare(blocks: &BlockStore, height: Height) -> Result<Option<Prepared>, IndexError> {
-    let Lookup::Found(block) = blocks.block(height)? else { return Ok(None) };
-    let lines = lines_of(&block);
-    let keys = keys_of(&lines);
-    Ok(Some((block, lines, keys)))
+    let permit = ReadPermit::wait(height)?;
+    let Lookup::Found(mut logged) = blocks.block(height)? else { return Ok(None) };
+    let permit = (heap_bytes(&logged.outcome) > HUGE_BYTES).then_some(permit);
+    let lines = lines_of(&logged);
+    let digest = permit.is_some().then(|| digest_of(std::mem::take(&mut logged.outcome).as_ref()));
+    Ok(Some(Prepared { logged, digest, keys: keys_of(&lines), lines }))
+}
+
+fn digest_of(Outcome { receipts, repeats }: &Outcome) -> Hash {
+    let receipts = Vec::from_iter(receipts.iter().map(|it| Hash::of(&encode(it))));
+    Hash::of(&encode(&(receipts, repeats)))
 }
 
 fn keys_of(lines: &[Line]) -> Vec<(Key, usize)> {
@@ -119,8 +138,9 @@ impl Replayer {
         let (start, from) = (Instant::now(), self.tip);
         let heights =
             (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < MAX_ADVANCE_TIME);
-        let mut prepared =
-            heights.map_while(move |height| prepare(blocks, Height(height)).transpose());
+        let mut prepared = heights
+            .map_while(move |height| prepare(blocks, Height(height)).transpose())
+            .take_while_inclusive(|it| it.as_ref().is_ok_and(|it| it.digest.is_none()));
         if target.0 <= from.height.0 + FEW_BLOCKS {
             prepared.try_for_each(|it| self.enter(it?))?;
         } else {
@@ -157,17 +177,22 @@ impl Replayer {
         self.is_checked.then_some(Statements { height, state, payments, hints, lines, lines_from })
     }
 
-    fn enter(&mut self, (logged, mut lines, mut keys): Prepared) -> Result<(), IndexError> {
-        let height = logged.reference.height;
+    fn enter(&mut self, prepared: Prepared) -> Result<(), IndexError> {
+        let height = prepared.logged.reference.height;
+        let _permit = prepared.digest.map(|_| ReadPermit::wait(height)).transpose()?;
+        let Prepared { mut logged, digest, mut lines, mut keys } = prepared;
         if logged.block.parent != self.tip.hash {
             return Err(IndexError::Diverged(height));
         }
         let (state, outcome) =
             self.ledger.run_block(&self.state, &logged.block, logged.transactions())?;
-        if state.root() != logged.reference.state_root || outcome != *logged.outcome {
+        let is_same =
+            digest.map_or_else(|| outcome == *logged.outcome, |it| it == digest_of(&outcome));
+        if state.root() != logged.reference.state_root || !is_same {
             return Err(IndexError::Diverged(height));
         }
         self.note_payments(height, &outcome)?;
+        logged.outcome = Arc::new(outcome);
         // An earlier state, such as one from before the block was prepared, may not know its price.
         if let Some(line) = Line::income(&logged, &state) {
             keys.push((Key::Account(self.ledger.genesis().fee_account), lines.len()));
@@ -208,7 +233,7 @@ impl Replayer {
             })
             .chain(events::rows(receipt, place, log))
         });
-        Ok(self.payments.update(rows)?)
+        Ok(rows.chunks(SLICE_ROWS).into_iter().try_for_each(|it| self.payments.update(it))?)
     }
 
     fn save(&mut self) -> Result<(), IndexError> {

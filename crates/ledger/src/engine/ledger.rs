@@ -37,7 +37,7 @@ pub struct Landing {
     pub contract: Address,
     /// What the sender attached for it.
     pub value: Amount,
-    /// What it paid to each account.
+    /// What it paid to each account, in the order of their addresses.
     pub credits: Vec<(Address, Amount)>,
     /// In place of those, if contracts that called each other have paid anything: all that, in order.
     pub payments: Vec<Payments>,

@@ -5,11 +5,13 @@ use std::collections::VecDeque;
 
 use marrowgate_api::{Change, Reason};
 use marrowgate_disk::FsDisk;
-use marrowgate_types::{Address, Amount, Hash, Params, TxId};
+use marrowgate_ledger::{Entry, Kind, Receipt, Status};
+use marrowgate_types::{Address, Amount, Nonce, Params, TxId, Units};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::accounts::entries::Moved;
 use crate::accounts::lines::{Effect, Lines, Short};
 
 const ACCOUNTS: f64 = 400_000.0;
@@ -170,4 +172,57 @@ fn time_the_latest_100_entries() {
         let times = rig.check();
         println!("cold: {is_cold}, median {:?}, worst {:?}", times[times.len() / 2], times.last());
     }
+}
+
+/// Enters a call that pays `count` accounts, among them its own sender, and checks some of their rows.
+fn pay_out(count: u32) {
+    let (mut rig, height, id) = (Rig::new(0), Height(1), TxId([1; 32]));
+    let (sender, contract, value) = (account(7), account(u32::MAX), Amount(5));
+    let credits = (1..=count).map(|rank| (account(rank), Amount(rank.into()))).sorted().collect();
+    let (payments, more_events) = Default::default();
+    let landing = Landing { call: id, contract, value, credits, payments, more_events };
+    rig.replayer.landings.lock().push(landing);
+    let receipt = Receipt {
+        id,
+        sender,
+        nonce: Nonce(0),
+        entry: Entry::Included,
+        status: Status::Succeeded,
+        units: Units(0),
+        fee: Amount::ZERO,
+        sponsored: false,
+        kind: Kind::Transfer,
+    };
+    let outcome = Outcome { receipts: vec![receipt], repeats: Vec::new() };
+    rig.replayer.note_payments(height, &outcome).unwrap();
+
+    let row = |address| {
+        let key = payment_key(address, Location { height, ordinal: 0 });
+        let row = rig.replayer.payments.get(&key).unwrap().unwrap();
+        borsh::from_slice::<Vec<Moved>>(&row.bytes).unwrap()
+    };
+    let paid = |rank: u32| (Reason::Payment, Change::In(Amount(rank.into())), None);
+    for rank in 8..=count.min(200_000) {
+        assert_eq!(row(account(rank)), [paid(rank)]);
+    }
+    assert_eq!(row(sender), [(Reason::Value, Change::Out(value), None), paid(7)]);
+    let total = Amount((1..=u128::from(count)).sum());
+    let own = [
+        (Reason::Value, Change::In(value), Some(sender)),
+        (Reason::Payment, Change::Out(total), None),
+    ];
+    assert_eq!(row(contract), own);
+}
+
+#[test]
+fn a_payout_that_is_entered_in_slices_has_every_row_whole() {
+    pay_out(150_000);
+}
+
+#[test]
+#[ignore = "a measurement, of a payout to $MILLIONS of accounts"]
+fn weigh_a_payout() {
+    pay_out(std::env::var("MILLIONS").map_or(1, |it| it.parse().unwrap()) * 1_000_000);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    println!("{}", status.lines().find(|it| it.starts_with("VmHWM")).unwrap());
 }
