@@ -32,13 +32,18 @@ export function useHealth(): Health {
   const finality = useRef(new Finality()).current;
   const load = async () => {
     try {
+      const isDue = performance.now() - (known.current?.at ?? -Infinity) >= SLOW();
+      const asked = isDue
+        ? Promise.all([node.genesis(), node.chain(AbortSignal.timeout(SILENCE_MS))])
+        : null;
+      // A node that has no block yet refuses, and its status says why.
+      asked?.catch(() => {});
       const status = await node.status(AbortSignal.timeout(SILENCE_MS));
       const [height, now] = [status.confirmed_height, performance.now()];
       if (height !== rise.current.height) rise.current = { height, at: now };
-      if (status.confirmed && now - (known.current?.at ?? -Infinity) >= SLOW()) {
-        const terms = node.chain(AbortSignal.timeout(SILENCE_MS));
-        const [genesis, present] = await Promise.all([node.genesis(), terms]);
-        known.current = { genesis, terms: present, at: now };
+      if (status.confirmed && asked) {
+        const [genesis, terms] = await asked;
+        known.current = { genesis, terms, at: now };
       }
       const history = await finality.check(status);
       if (history === "rewritten") return history;

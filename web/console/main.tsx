@@ -10,11 +10,11 @@ import { Banner, useHealth } from "./health.tsx";
 import { CashOutPage } from "./member/cashout.tsx";
 import { ClaimPage, JoinPage } from "./member/claim.tsx";
 import { AddKeyPage, DevicesPage } from "./member/devices.tsx";
-import { HomePage } from "./member/home.tsx";
+import { type Balance, HomePage, useBalance } from "./member/home.tsx";
 import { useMembership } from "./member/membership.ts";
 import { ForMember } from "./member/parts.tsx";
 import { PayPage, RequestPage, type Terms } from "./member/pay.tsx";
-import { ChainContext, node } from "./node.ts";
+import { ChainContext } from "./node.ts";
 import { AccountPage } from "./pages/account.tsx";
 import { BallotPage } from "./pages/ballot.tsx";
 import { BlockPage } from "./pages/block.tsx";
@@ -37,8 +37,6 @@ function memberPage(page: string | undefined, parts: string[], hash: string) {
       return <InTreasury fund={subject}>{(it) => <JoinPage treasury={it} id={id} />}</InTreasury>;
     case "request":
       return <RequestPage address={subject} />;
-    case "member":
-      return <ForMember>{(it) => <HomePage key={it.account} member={it} />}</ForMember>;
     case "devices":
       return <ForMember>{(it) => <DevicesPage member={it} />}</ForMember>;
     case "cash-out":
@@ -61,7 +59,8 @@ function memberPage(page: string | undefined, parts: string[], hash: string) {
   return null;
 }
 
-function Page({ hash, isMember }: { hash: string; isMember: boolean }) {
+/** `home` is given if the page is a member's first. */
+function Page({ hash, home }: { hash: string; home: Balance | null }) {
   const [error] = useErrorBoundary();
   if (error)
     return (
@@ -71,7 +70,11 @@ function Page({ hash, isMember }: { hash: string; isMember: boolean }) {
     );
   const [page, ...parts] = parseRoute(hash) ?? [];
   const [subject = "", id = ""] = parts;
-  const forMembers = memberPage(page === "" && isMember ? "member" : page, parts, hash);
+  const forMembers = home ? (
+    <ForMember>{(it) => <HomePage key={it.account} member={it} found={home} />}</ForMember>
+  ) : (
+    memberPage(page, parts, hash)
+  );
   if (forMembers) return <div class="stack narrow">{forMembers}</div>;
   switch (page) {
     case "":
@@ -127,6 +130,9 @@ function Console() {
   const [hash, key, member] = [useHash(), useKey(), useMembership()];
   const health = useHealth();
   const { chain } = health;
+  const [page] = parseRoute(hash) ?? [];
+  const isHome = page === "member" || (page === "" && !!member);
+  const balance = useBalance(isHome ? member : null);
   return (
     <>
       <header class="top">
@@ -150,7 +156,7 @@ function Console() {
         {chain && (
           <ChainContext.Provider value={chain}>
             <Fragment key={hash}>
-              <Page hash={hash} isMember={!!member} />
+              <Page hash={hash} home={isHome ? balance : null} />
             </Fragment>
           </ChainContext.Provider>
         )}
@@ -170,6 +176,4 @@ function Console() {
   );
 }
 
-// No page is drawn without it, so it is asked for beside the status and not after.
-node.genesis().catch(() => {});
 render(<Console />, document.body);

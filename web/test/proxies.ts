@@ -54,7 +54,12 @@ export interface Nginx {
 export async function nginx(
   t: TestContext,
   net: Devnet,
-  { server, http = "", tls = false }: { server: string; http?: string; tls?: boolean },
+  {
+    server,
+    http = "",
+    tls = false,
+    http2 = false,
+  }: { server: string; http?: string; tls?: boolean; http2?: boolean },
 ): Promise<Nginx> {
   const [dir, port] = [await mkdtemp(join(net.dir, "nginx-")), await freePort()];
   const request =
@@ -66,7 +71,7 @@ export async function nginx(
     http {
       access_log off; ${folders.map((name) => `${name}_temp_path ${name};`).join(" ")} ${http}
       server {
-        listen 127.0.0.1:${port} ${tls ? "ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem" : ""};
+        listen 127.0.0.1:${port} ${http2 ? "http2" : ""} ${tls ? "ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem" : ""};
         ${server}
       }
     }`;

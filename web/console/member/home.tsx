@@ -1,9 +1,9 @@
 // A member's first page: their money, any open ballot, and what came in and went out.
 
 import { useState } from "preact/hooks";
-import { type AccountEntry, type Ballot, Treasury } from "../../client/index.ts";
+import { type Account, type AccountEntry, type Ballot, Treasury } from "../../client/index.ts";
 import { day, shorten } from "../format.ts";
-import { confirmed, node, SETTLED, SLOW, useLoad } from "../node.ts";
+import { confirmed, type Loading, node, SETTLED, SLOW, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Text } from "../parts/basics.tsx";
 import { useTiming } from "../parts/stage.tsx";
 import { routes } from "../routes.ts";
@@ -80,9 +80,16 @@ function OpenBallot(props: { treasury: Treasury; ballot: Ballot; member: Members
   );
 }
 
-export function HomePage({ member }: { member: Membership }) {
+export type Balance = Loading<Account>;
+
+/** The frame asks for this beside the node's status, since it draws no page before that has come. */
+export function useBalance(member: Membership | null): Balance {
+  const load = async () => (member ? node.account(member.account) : undefined);
+  return useLoad(load, [member?.account], member ? SLOW : SETTLED);
+}
+
+export function HomePage({ member, found }: { member: Membership; found: Balance }) {
   const { account } = member;
-  const found = useLoad(() => node.account(account), [account], SLOW);
   // Its contracts' interfaces are large, and on a slow link would hold the balance up.
   const hasBalance = !!found.value;
   const treasury = useLoad(
