@@ -3,11 +3,15 @@
 // Everything is read from the confirmed state, on which an approval will run. An approval names the
 // proposal's id, which is the hash of the action that the contract would take.
 
-import type { Action, Address, Amount, Hex, Motion } from "./api.ts";
+import type { Action, Address, Amount, Hex, Level, Motion, Transaction } from "./api.ts";
 import type { Client } from "./client.ts";
 import type { Contract } from "./contract.ts";
 import { Refused, WouldFail } from "./errors.ts";
+import { type Excerpt, type ImportTerms, misfit, PublishedImport } from "./imports.ts";
+import type { SigningKey } from "./key.ts";
 import { strandsMoney } from "./recipient.ts";
+import type { Signer } from "./transaction.ts";
+import { pause } from "./transport.ts";
 import {
   type Ballot,
   type BallotRules,
@@ -42,7 +46,7 @@ export interface Batch {
 export type Role = "Clerk" | { Registrar: { changes: string; shares: string } };
 
 export type RegisterAction =
-  | { Import: { revision: string; root: Hex; chunks: number } }
+  | { Import: ImportTerms }
   | { Amend: Change[] }
   | { SetOfficers: { addresses: Address[]; threshold: number } }
   | { Recover: { to: Address; from_register: Amount; from_ballots: Amount } }
@@ -91,9 +95,18 @@ const UNITS = { any: 7_000, row: 11, move: 6, laterMove: 30, change: 200, return
 /** A payout offers at most this many times the unit price as its tip. */
 const TIP_CAP = 10n;
 const IDS_PER_VIEW = 500;
+/** How many of an import's chunks are signed and sent together. */
+const WINDOW_CHUNKS = 1_000;
+const UNSEEN =
+  "its rows are missing, or are not the ones that it loads. Its proposer must run `marrowgate treasury import` again";
 
 export class Board {
   readonly #client: Client;
+  /** The import that was read last. It lapses if the register changes, so the excerpt stays true. */
+  #import?: {
+    name: string;
+    read: Promise<{ published: PublishedImport; excerpt: Excerpt } | null>;
+  };
 
   constructor(
     client: Client,
@@ -176,25 +189,93 @@ export class Board {
 
   /** What `changes` make of each member whom they name. */
   async rowChanges(changes: Change[]): Promise<RowChange[]> {
-    const ids = [...new Set(changes.flatMap((change) => memberOf(change) ?? []))];
-    const before = new Map<string, Member>();
-    for (let start = 0; start < ids.length; start += IDS_PER_VIEW) {
-      const asked = { ids: ids.slice(start, start + IDS_PER_VIEW), addresses: [] };
-      const { members } = await view<{ members: Member[] }>(
-        this.treasury.register,
-        "excerpt",
-        asked,
+    return rowsOf(changes, await this.#excerpt(idsOf(changes), []));
+  }
+
+  /** The changes of `action`, and their rows. It is null if it is an import whose own are not published. */
+  async review(action: RegisterAction): Promise<{ changes: Change[]; rows: RowChange[] } | null> {
+    if (!("Import" in action)) {
+      const changes = await this.changes(action);
+      return { changes, rows: await this.rowChanges(changes) };
+    }
+    const read = await this.#proposedImport(action.Import);
+    const changes = read?.published.chunks.flat() ?? [];
+    return read && { changes, rows: rowsOf(changes, read.excerpt) };
+  }
+
+  /** The most that the last approver pays besides the approval, in order to load an import. */
+  async loadingFee({ action }: Proposal, unitPrice: Amount): Promise<bigint> {
+    const read = "Import" in action ? await this.#proposedImport(action.Import) : null;
+    return read?.published.maxFee(unitPrice) ?? 0n;
+  }
+
+  /** The import that is approved and not wholly loaded, if there is one. */
+  async unfinishedImport(level: Level = "confirmed"): Promise<RegisterSummary["import"]> {
+    const latest = (await this.treasury.register.view<RegisterSummary>("summary", {}, level))
+      .import;
+    return latest && latest.loaded < latest.chunks ? latest : null;
+  }
+
+  /** Loads what is left of that import, as an officer. It may be interrupted and called again. */
+  async finishImport(signer: Signer<SigningKey>): Promise<void> {
+    const [{ register }, terms] = [this.treasury, await this.unfinishedImport()];
+    if (!terms) return;
+    const published = await PublishedImport.read(register, terms);
+    if (!published) {
+      throw new Error(
+        "its rows are not on the chain, so an officer must run `marrowgate treasury import` with the sheet",
       );
-      for (const member of members) before.set(member.id, member);
     }
-    const after = new Map(before);
-    for (const change of changes) {
-      const [id, fields] = [memberOf(change), Object.values(change)[0]];
-      if (id === null) continue;
-      if ("Remove" in change || "Leave" in change) after.delete(id);
-      else after.set(id, { ...after.get(id), ...fields });
+    for (const stage of await published.stages()) await this.#sendAll(signer, stage);
+    // Until it is final, a fork could undo a chunk, and someone would need the rows again.
+    for (; ; await pause(500)) {
+      const final = (await register.view<RegisterSummary>("summary", {}, "final")).import;
+      const isLater = BigInt(final?.revision ?? -1) >= BigInt(terms.revision);
+      if (isLater && final?.loaded === final?.chunks) break;
+      if (await this.unfinishedImport()) return;
     }
-    return ids.map((id) => ({ id, before: before.get(id) ?? null, after: after.get(id) ?? null }));
+    await this.#sendAll(signer, published.clearing());
+  }
+
+  async #sendAll(signer: Signer<SigningKey>, calls: Iterable<Action>): Promise<void> {
+    const window: Transaction[] = [];
+    for (const call of calls) {
+      window.push(await signer.signAsync(call));
+      if (window.length === WINDOW_CHUNKS) await this.#client.sendAll(window.splice(0));
+      // A page must go on drawing while it signs.
+      else if (window.length % 100 === 0) await pause(0);
+    }
+    await this.#client.sendAll(window);
+  }
+
+  async #proposedImport(terms: ImportTerms) {
+    const name = JSON.stringify(terms);
+    const read = async () => {
+      const published = await PublishedImport.read(this.treasury.register, terms);
+      const changes = published?.chunks.flat() ?? [];
+      const addresses = changes.flatMap((change) => Object.values(change)[0].address ?? []);
+      return published && { published, excerpt: await this.#excerpt(idsOf(changes), addresses) };
+    };
+    if (this.#import?.name !== name) this.#import = { name, read: read() };
+    let found = null;
+    try {
+      found = await this.#import.read;
+      return found;
+    } finally {
+      if (!found) this.#import = undefined;
+    }
+  }
+
+  async #excerpt(ids: string[], addresses: Address[]): Promise<Excerpt> {
+    const all: Excerpt = { members: [], former: [] };
+    for (let start = 0; start < Math.max(ids.length, addresses.length); start += IDS_PER_VIEW) {
+      const part = (list: string[]) => list.slice(start, start + IDS_PER_VIEW);
+      const asked = { ids: part(ids), addresses: part(addresses) };
+      const { members, former } = await view<Excerpt>(this.treasury.register, "excerpt", asked);
+      all.members.push(...members);
+      all.former.push(...former);
+    }
+    return all;
   }
 
   /** What the register would be once `action` is taken. It throws `Refused` if that would fail. */
@@ -212,7 +293,9 @@ export class Board {
     if (proposal.part !== "register") return null;
     const { action } = proposal;
     if ("Import" in action) {
-      return "this import is too large to be checked and loaded in a browser. Approve it with `marrowgate treasury approve`";
+      const read = await this.#proposedImport(action.Import);
+      const fault = read ? misfit(read.published.chunks, read.excerpt) : UNSEEN;
+      if (fault) return fault;
     }
     if ("Recover" in action) return this.#strands([action.Recover.to]);
     try {
@@ -222,7 +305,7 @@ export class Board {
       throw error;
     }
     if ("SetOfficers" in action) return this.#unproven(action.SetOfficers, officer);
-    const rows = await this.rowChanges(await this.changes(action));
+    const rows = (await this.review(action))?.rows ?? [];
     const arriving = rows.filter(({ before, after }) => after && after.address !== before?.address);
     if (
       arriving.some(({ before }) => before) &&
@@ -325,6 +408,25 @@ export class Board {
 
 function view<T>(contract: Contract, method: string, args: object = {}): Promise<T> {
   return contract.view(method, args, "confirmed");
+}
+
+const idsOf = (changes: Change[]) => [...new Set(changes.flatMap((it) => memberOf(it) ?? []))];
+
+function rowsOf(changes: Change[], { members }: Excerpt): RowChange[] {
+  const before = new Map(members.map((member) => [member.id, member]));
+  const after = new Map(before);
+  for (const change of changes) {
+    const [id, fields] = [memberOf(change), Object.values(change)[0]];
+    if (id === null) continue;
+    if ("Remove" in change || "Leave" in change) after.delete(id);
+    else after.set(id, { ...after.get(id), ...fields });
+  }
+  const row = (id: string) => ({
+    id,
+    before: before.get(id) ?? null,
+    after: after.get(id) ?? null,
+  });
+  return idsOf(changes).map(row);
 }
 
 /** The id of the member whose row a change writes, unless it concerns only an address or the past. */

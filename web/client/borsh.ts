@@ -81,6 +81,11 @@ export class Reader {
     return this.#rest.length === 0;
   }
 
+  /** How many bytes have not been read. */
+  get left(): number {
+    return this.#rest.length;
+  }
+
   take(length: number): Bytes {
     if (length > this.#rest.length) throw new RangeError("the bytes end too soon");
     const taken = this.#rest.subarray(0, length);

@@ -221,6 +221,14 @@ export class Client {
   }
 
   /**
+   * Sends many short calls that are harmless to repeat, and waits until their success is confirmed.
+   * If it throws, any of them may still take effect.
+   */
+  sendAll(transactions: api.Transaction[]): Promise<void> {
+    return this.#delivery.sendAll(transactions);
+  }
+
+  /**
    * Waits until a transaction that was sent to any node has succeeded or failed. One that this client
    * has submitted is sent again whenever the node does not know it.
    */

@@ -3,7 +3,7 @@
 // `Refused` is thrown only if nothing that this client sent can still make it take effect. In any
 // doubt the error is `OutcomeUnknown`.
 
-import type { Hex, Level, Status, Transaction, TransactionInfo } from "./api.ts";
+import type { Hex, Level, Problem, Status, Transaction, TransactionInfo } from "./api.ts";
 import { fromHex } from "./borsh.ts";
 import { BadValue, OutcomeUnknown, Refused, Unreachable, unlessNotFound } from "./errors.ts";
 import { Funds } from "./funds.ts";
@@ -21,6 +21,8 @@ const HOLD_MS = 3_000;
 /** A browser opens six connections to a node, so further waits on a page do not have theirs held. */
 const holds = { free: "document" in globalThis ? 3 : Number.POSITIVE_INFINITY };
 const MAX_REMEMBERED = 65_536;
+/** This many calls of 4 KB fit the 1 MB that nginx lets a request have by default. */
+const LIST_LENGTH = 100;
 
 export interface WaitOptions {
   /** How firmly the chain must hold the outcome. By default, final. */
@@ -117,6 +119,40 @@ export class Delivery {
       await pause(Math.max(0, asked + gapMs - performance.now()), signal).catch((error) =>
         Promise.reject(new OutcomeUnknown(id, error)),
       );
+    }
+  }
+
+  /** Sends short calls in lists, again whenever the node does not know them, until all have succeeded. */
+  async sendAll(transactions: Transaction[]): Promise<void> {
+    type Verdicts = { transactions: Partial<Problem>[] };
+    type Outcomes = { outcomes: (Pick<TransactionInfo, "id" | "status"> | null)[] };
+    let open = transactions.map((body) => ({ id: transactionId(body), body }));
+    let [unknown, lastProgress] = [open, performance.now()];
+    while (open.length > 0) {
+      let refusal: Partial<Problem> | undefined;
+      for (let at = 0; at < unknown.length && !refusal; at += LIST_LENGTH) {
+        const body = unknown.slice(at, at + LIST_LENGTH).map((it) => it.body);
+        const reply = await this.#http.request<Verdicts>("/v1/transactions", { body });
+        refusal = reply.transactions.find(({ code }) => code !== undefined);
+      }
+      await pause(LOOK_MS.pending);
+      const asked = { query: LATEST, body: { ids: open.map(({ id }) => id) } };
+      const { outcomes } = await this.#http.request<Outcomes>("/v1/outcomes", asked);
+      const failed = outcomes.find((it) => it?.status === "failed");
+      if (failed) {
+        const { failure } = await this.watch(failed.id, { level: "confirmed" });
+        throw new Error(failure?.message);
+      }
+      // A refusal may pass once others have ended, and have freed their money and their room.
+      if (outcomes.some(Boolean)) lastProgress = performance.now();
+      else if (
+        performance.now() - lastProgress > this.#http.policy.patienceMs ||
+        refusal?.code === "cannot_pay"
+      ) {
+        throw new Error(refusal?.message ?? "the node does not keep what it is sent");
+      }
+      unknown = open.filter((_, at) => !outcomes[at]);
+      open = open.filter((_, at) => outcomes[at]?.status !== "succeeded");
     }
   }
 

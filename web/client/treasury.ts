@@ -19,7 +19,7 @@ export interface Member {
 export interface RegisterSummary {
   members: string;
   total_shares: string;
-  import: { chunks: number; loaded: number } | null;
+  import: { revision: string; root: string; chunks: number; loaded: number } | null;
 }
 
 /** How a dividend turns a member's exact share into what they are paid. */

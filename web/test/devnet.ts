@@ -129,7 +129,10 @@ export class Devnet {
   /** Runs a command with the devnet's key, and gives what it printed. */
   async run(...args: string[]): Promise<Record<string, string>> {
     const env = { ...process.env, MARROWGATE_API: this.api, MARROWGATE_KEY: this.described.key };
-    return JSON.parse((await promisify(execFile)(PROGRAM, ["--json", ...args], { env })).stdout);
+    return JSON.parse(
+      (await promisify(execFile)(PROGRAM, ["--json", ...args], { env, maxBuffer: 64 << 20 }))
+        .stdout,
+    );
   }
 
   send(action: Action) {

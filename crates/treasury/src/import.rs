@@ -2,7 +2,7 @@
 //!
 //! It can be interrupted anywhere. Importing the same sheet again sends only what is missing.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Mutex;
 
 use borsh::BorshDeserialize;
@@ -10,16 +10,16 @@ use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
-use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units, encode};
+use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units};
 
 use crate::narrowing::Narrowing;
 use crate::plan::check_one;
 use crate::reader::ATTEMPTS;
 use crate::stranding::check_each_payable;
 use crate::{
-    BadMembers, Basis, Decision, Difference, Error, FirstImport, Import, ImportPlan, LoadedChunk,
-    MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction, Replaced, Review,
-    Roster, Summary, Totals, Treasury, approval_nonce, on,
+    BadMembers, Basis, Change, Decision, Difference, Error, FirstImport, Import, ImportPlan,
+    LoadedChunk, MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction,
+    Replaced, Roster, Summary, Totals, Treasury, approval_nonce, on,
 };
 
 /// How many chunks are signed and sent together. The largest fill two blocks, and 40 MB.
@@ -240,10 +240,10 @@ pub async fn proposed_import(
 ) -> Result<Option<ImportPlan>, Error> {
     let RegisterAction::Import { root, .. } = action else { return Ok(None) };
     let published = reader.published(*root).await?.concat();
-    let edits = <(Vec<String>, Vec<Member>)>::deserialize(&mut &published[..]);
-    let Ok((gone, come)) = edits else { return Ok(None) };
+    let Some(Edits { gone, come, shares }) = Edits::decode(&published) else { return Ok(None) };
     let Ok(coming) = Roster::of(&come) else { return Ok(None) };
-    let named: HashSet<_> = gone.iter().chain(come.iter().map(|it| &it.id)).collect();
+    let named: HashSet<_> =
+        gone.iter().chain(shares.keys()).chain(come.iter().map(|it| &it.id)).collect();
     let begin = |register: Register| {
         (Narrowing::new(reader.treasury().register, register.clone(), &coming), register)
     };
@@ -253,11 +253,40 @@ pub async fn proposed_import(
         }
     };
     let ((_, register), totals, _) = read_register(reader, begin, add).await?;
-    let sheet = Review::sheet_from(&register, (gone, come));
+    let kept = register.members.iter().filter(|it| !gone.contains(&it.id));
+    let kept =
+        kept.map(|it| Member { shares: *shares.get(&it.id).unwrap_or(&it.shares), ..it.clone() });
+    let sheet = Vec::from_iter(kept.chain(come));
     let plan = ImportPlan::between(&register, &sheet, Replaced::Restore).ok();
     let plan = plan.map(|plan| plan.within(totals));
     let first_run = first_run(reader.client()).await?;
     Ok(plan.map(|plan| plan.fitted(first_run)).filter(|plan| plan.action() == *action))
+}
+
+/// What a proposer says that their import does to the register's rows.
+struct Edits {
+    gone: HashSet<String>,
+    come: Vec<Member>,
+    shares: HashMap<String, u64>,
+}
+
+impl Edits {
+    /// Reads what [`ImportPlan::published`] gives, or what an earlier release published.
+    fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let (gone, come) = <(Vec<String>, Vec<Member>)>::deserialize(&mut bytes).ok()?;
+        let mut edits = Self { gone: HashSet::from_iter(gone), come, shares: HashMap::new() };
+        if edits.gone.is_empty() && edits.come.is_empty() {
+            for change in Vec::<Vec<Change>>::deserialize(&mut bytes).ok()?.into_iter().flatten() {
+                match change {
+                    Change::Add(new) => edits.come.push(new),
+                    Change::Remove { id } | Change::Leave { id } => _ = edits.gone.insert(id),
+                    Change::SetShares { id, shares } => _ = edits.shares.insert(id, shares),
+                    _ => {}
+                }
+            }
+        }
+        Some(edits)
+    }
 }
 
 /// An import, with the chunks that are loaded.
@@ -307,8 +336,7 @@ pub async fn import(
     let decision = begun.output.and_then(|output| borsh::from_slice(&output).ok());
     match decision.ok_or_else(|| Error::BadReply("propose".into()))? {
         pending @ Decision::Pending { .. } => {
-            let (edits, present) =
-                (encode(&plan.review().edits()), reader.published(plan.root()).await?);
+            let (edits, present) = (plan.published(), reader.published(plan.root()).await?);
             // An empty piece ends the list, whatever has been published past it.
             let missing = edits.chunks(PIECE_BYTES).chain([&[][..]]).enumerate();
             let missing =
@@ -335,7 +363,7 @@ pub async fn load_import(
     let reader = |level| Reader::new(&sender.client.at(level), treasury);
     let pieces = reader(Level::Confirmed).published(plan.root()).await?.len();
     let clearing = (0..pieces as u32).map(|index| treasury.publish(plan.root(), index, &[]));
-    let stages = [plan.removals().len(), plan.additions().len() + pieces];
+    let stages = [plan.removals().len(), plan.additions().len(), pieces];
     sender.send_stages(&stages, treasury.chunks(plan).chain(clearing), progress).await?;
     reader(sender.wait.level).summary().await
 }

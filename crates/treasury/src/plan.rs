@@ -9,7 +9,7 @@
 use std::collections::{HashMap, HashSet};
 
 use marrowgate_treasury_types::{Digest, leaf_of};
-use marrowgate_types::{Address, Units};
+use marrowgate_types::{Address, Units, encode};
 
 use crate::accounts::lacks_address;
 use crate::merkle::{PADDING, Tree};
@@ -232,6 +232,12 @@ impl ImportPlan {
     /// The revision that it was planned from, and all its changes in order.
     pub(crate) fn changes(&self) -> (u64, impl Iterator<Item = &Change>) {
         (self.revision, self.removals.iter().chain(&self.additions).flatten())
+    }
+
+    /// What its proposer publishes: the very chunks, which a browser can check and load with no plan
+    /// of its own. They follow two empty lists, in which earlier releases gave the rows.
+    pub(crate) fn published(&self) -> Vec<u8> {
+        encode(&(0u32, 0u32, Vec::from_iter(self.removals.iter().chain(&self.additions))))
     }
 
     /// What is left to change.

@@ -223,22 +223,6 @@ impl Review {
             Some(Large::LikeIds { old: (*old).clone(), new: new.id.clone() })
         })
     }
-
-    /// What [`Review::sheet_from`] needs: the ids of the rows that go, and the rows that come.
-    pub(crate) fn edits(&self) -> (Vec<&String>, Vec<&Member>) {
-        let ids = self.rows.iter().filter_map(RowChange::before).map(|old| &old.id);
-        (ids.collect(), self.rows.iter().filter_map(RowChange::after).collect())
-    }
-
-    /// The sheet that these edits make of the register.
-    pub(crate) fn sheet_from(
-        register: &Register,
-        edits: (Vec<String>, Vec<Member>),
-    ) -> Vec<Member> {
-        let gone: HashSet<_> = edits.0.into_iter().collect();
-        let kept = register.members.iter().filter(|member| !gone.contains(&member.id));
-        kept.cloned().chain(edits.1).collect()
-    }
 }
 
 /// The ids that pass from one member to another, as when 1 and 2 become 2 and 3.

@@ -76,17 +76,19 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
   const [trouble, setTrouble] = useState<string | null>(null);
   const [signing, setSigning] = useState(false);
   const hasApproved = proposal.approvers.includes(officer);
+  const isLast = proposal.approvers.length + 1 >= threshold;
   // It is made ready before the press, so it names the treasury as this page has shown it.
   const load = async () => {
     const approval = await board.approval(proposal, officer);
-    const [obstacle, { balance }, { calls }] = await Promise.all([
+    const [obstacle, { balance }, { calls }, loading] = await Promise.all([
       hasApproved ? null : board.obstacle(proposal, officer),
       confirmed.account(officer),
       confirmed.openCalls(officer),
+      isLast ? board.loadingFee(proposal, terms.params.unit_price) : 0n,
     ]);
     const hasOpenCall =
       approval.type === "call" && calls.some(({ contract }) => contract === approval.contract);
-    return { approval, obstacle, balance, hasOpenCall };
+    return { approval, obstacle, balance, hasOpenCall, loading };
   };
   const ready = useLoad(load, [officer, proposal.approvers.join()], SLOW);
   const send = async (action: Action, choice: number) => {
@@ -108,9 +110,13 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
     obstacle,
     balance,
     hasOpenCall,
+    loading,
   }: Awaited<ReturnType<typeof load>>) => {
     // An order about members' accounts is no call, and pays only for its size.
-    const fee = approval.type === "call" ? maxFee(approval, terms.params.unit_price) : null;
+    const fee =
+      approval.type === "call"
+        ? `${BigInt(maxFee(approval, terms.params.unit_price)) + loading}`
+        : null;
     const isAffordable = BigInt(balance) >= BigInt(fee ?? 1);
     return (
       <>
@@ -125,8 +131,11 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
             Another call of yours runs or waits here. If it approves this, you need not sign again.
           </Notice>
         )}
-        {!obstacle && proposal.approvers.length + 1 >= threshold && (
+        {!obstacle && isLast && (
           <p>Yours would be the last approval, and would carry this out. That cannot be undone.</p>
+        )}
+        {!obstacle && loading > 0n && (
+          <p>This tab then loads the rows, so keep it open until that is done.</p>
         )}
         <div class="actions">
           <Deliberate

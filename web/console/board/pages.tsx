@@ -13,6 +13,7 @@ import { PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
 import { useAttempts } from "../sent.ts";
 import { Answer, isOver, Outcome } from "./answer.tsx";
+import { RestOfImport } from "./loading.tsx";
 import { RestOfRecovery } from "./recovery.tsx";
 import { CandidateRows, ChangedRows, PaymentRows, ReturnedRows } from "./rows.tsx";
 import { inWords } from "./words.ts";
@@ -36,6 +37,7 @@ export function BoardPage({ treasury }: { treasury: Treasury }) {
   return (
     <>
       <Heading above={<TreasuryLink treasury={treasury} />} title="Proposals" />
+      <RestOfImport board={board} />
       <RestOfRecovery board={board} />
       <Loaded from={pending}>
         {([proposals, { threshold }]) => (
@@ -128,24 +130,29 @@ function Rows({ board, proposal }: { board: Board; proposal: Proposal }) {
   if (proposal.part === "fund" && record) {
     return <PaymentRows board={board} order={proposal.action.order} members={record.members} />;
   }
-  const hasRows = proposal.part === "register" && "Batch" in proposal.action;
+  const hasRows =
+    proposal.part === "register" && ("Batch" in proposal.action || "Import" in proposal.action);
   return hasRows ? <ChangedRows board={board} action={proposal.action} /> : null;
 }
 
 /** What became of a proposal that is not pending, as far as the treasury records that. */
-function Gone({ treasury: { fund, register }, id }: { treasury: Treasury; id: string }) {
+function Gone({ board, id }: { board: Board; id: string }) {
+  const { fund, register } = board.treasury;
   const load = async () => {
-    const isDoneAt = async (level: "final" | "confirmed") =>
-      Boolean(
-        (await fund.view("payment_of", { proposal: id }, level)) ??
-          (await register.view("was_taken", { proposal: id }, level)),
-      );
-    return { isFinal: await isDoneAt("final"), isDone: await isDoneAt("confirmed") };
+    const stateAt = async (level: "final" | "confirmed") => {
+      if (await fund.view("payment_of", { proposal: id }, level)) return "done";
+      if (!(await register.view("was_taken", { proposal: id }, level))) return "unknown";
+      // The register counts an import as taken before its first chunk is loaded.
+      return (await board.unfinishedImport(level)) ? "approved" : "done";
+    };
+    return { isFinal: (await stateAt("final")) === "done", state: await stateAt("confirmed") };
   };
   return (
     <Loaded from={useLoad(load, [id], SLOW)}>
-      {({ isFinal, isDone }) =>
-        isFinal || isDone ? (
+      {({ isFinal, state }) =>
+        state === "approved" ? (
+          <Notice tone="plain">The board has approved this.</Notice>
+        ) : state === "done" ? (
           <Notice tone="good">
             This has been carried out{isFinal ? "." : ", which is not final yet."}
           </Notice>
@@ -177,6 +184,7 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
   return (
     <>
       <Heading above={above} title="Proposal" id={id} />
+      <RestOfImport board={board} approval={last?.info} />
       <RestOfRecovery board={board} />
       <Loaded from={pending}>
         {([proposals, { addresses, threshold }]) => {
@@ -184,7 +192,7 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
           if (!proposal) {
             return (
               <>
-                {!busy && <Gone treasury={treasury} id={id} />}
+                {!busy && <Gone board={board} id={id} />}
                 {outcome}
               </>
             );

@@ -113,6 +113,9 @@ function weight(row: RowChange): number {
   return isMoved(row) ? Math.max(before, after) : Math.abs(after - before);
 }
 
+const total = (rows: RowChange[], when: "before" | "after") =>
+  `${rows.reduce((sum, row) => sum + BigInt(row[when]?.shares ?? 0), 0n)}`;
+
 function What({ row }: { row: RowChange }) {
   if (isMoved(row)) return <Badge tone="warn">new address</Badge>;
   if (!row.after) return <Badge tone="bad">leaves</Badge>;
@@ -121,8 +124,9 @@ function What({ row }: { row: RowChange }) {
 
 export function ChangedRows({ board, action }: { board: Board; action: RegisterAction }) {
   const load = async () => {
-    const changes = await board.changes(action);
-    const rows = await board.rowChanges(changes);
+    const review = await board.review(action);
+    if (!review) return null;
+    const { changes, rows } = review;
     // New addresses come first, since they send a member's money elsewhere.
     rows.sort(
       (one, other) => Number(isMoved(other)) - Number(isMoved(one)) || weight(other) - weight(one),
@@ -137,36 +141,41 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
   return (
     <Card title="Rows" aside="new addresses first, and then the most shares">
       <Loaded from={useLoad(load, [], SETTLED)}>
-        {({ rows, others }) => (
-          <>
-            {others.length > 0 && (
-              <Notice tone="warn">
-                <Text>{others.map(change).join(" ")}</Text>
-              </Notice>
-            )}
-            <p>
-              Joining: {count(rows.filter((row) => !row.before).length)}. Leaving:{" "}
-              {count(rows.filter((row) => !row.after).length)}. New addresses:{" "}
-              {count(rows.filter(isMoved).length)}.
-            </p>
-            <PagedTable
-              items={rows}
-              size={ROWS_PER_PAGE}
-              empty="It changes no member's row."
-              columns={[
-                { name: "Member", cell: ({ id }) => <Text>{id}</Text> },
-                { name: "Change", cell: (row) => <What row={row} /> },
-                {
-                  name: "Address",
-                  cell: ({ before, after }) => (
-                    <AccountLink address={(after ?? before)?.address ?? ""} whole />
-                  ),
-                },
-                { name: "Shares", kind: "number", cell: shares },
-              ]}
-            />
-          </>
-        )}
+        {(found) => {
+          if (!found) return <p class="empty">Its own rows have not been published.</p>;
+          const { rows, others } = found;
+          return (
+            <>
+              {others.length > 0 && (
+                <Notice tone="warn">
+                  <Text>{others.map(change).join(" ")}</Text>
+                </Notice>
+              )}
+              <p>
+                Joining: {count(rows.filter((row) => !row.before).length)}. Leaving:{" "}
+                {count(rows.filter((row) => !row.after).length)}. New addresses:{" "}
+                {count(rows.filter(isMoved).length)}. The shares of these members go from{" "}
+                {count(total(rows, "before"))} to {count(total(rows, "after"))}.
+              </p>
+              <PagedTable
+                items={rows}
+                size={ROWS_PER_PAGE}
+                empty="It changes no member's row."
+                columns={[
+                  { name: "Member", cell: ({ id }) => <Text>{id}</Text> },
+                  { name: "Change", cell: (row) => <What row={row} /> },
+                  {
+                    name: "Address",
+                    cell: ({ before, after }) => (
+                      <AccountLink address={(after ?? before)?.address ?? ""} whole />
+                    ),
+                  },
+                  { name: "Shares", kind: "number", cell: shares },
+                ]}
+              />
+            </>
+          );
+        }}
       </Loaded>
     </Card>
   );

@@ -77,7 +77,8 @@ function terms({ round_to, minimum, withheld_ppm }: Terms, money: Money): string
 
 function registerAction(action: RegisterAction, money: Money): string {
   if ("Amend" in action) return action.Amend.map(change).join(" ");
-  if ("Import" in action) return "Make the register equal to a large sheet.";
+  if ("Import" in action)
+    return `Make the register equal to a sheet, which is loaded in ${counted(action.Import.chunks, "part")} after the last approval.`;
   if ("Batch" in action) {
     const what = action.Batch.is_whole
       ? "Make the register equal to a sheet"

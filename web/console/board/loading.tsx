@@ -1,0 +1,87 @@
+// Loading an import that the board has approved. The tab that gave the last approval begins it
+// unasked, and every officer is offered the rest until it is done.
+
+import { useEffect } from "preact/hooks";
+import {
+  type Address,
+  Board,
+  messageOf,
+  type RegisterSummary,
+  type TransactionInfo,
+} from "../../client/index.ts";
+import { keyOf, useKey } from "../device.ts";
+import { count } from "../format.ts";
+import { LIVE, sender, useChain, useLoad } from "../node.ts";
+import { Card, Notice, Text } from "../parts/basics.tsx";
+import { Deliberate } from "../parts/deliberate.tsx";
+import { KeyForm } from "../parts/keyform.tsx";
+import { useWatched, Watched } from "../storage.ts";
+
+/** It outlasts the page that began it. */
+const work = new Watched<{ busy: boolean; trouble?: string }>({ busy: false });
+
+async function load({ treasury }: Board, officer: Address): Promise<void> {
+  if (work.value.busy) return;
+  work.value = { busy: true };
+  // The key is looked up for each signature, so that forgetting it ends the work.
+  const sign = async (message: Uint8Array) => {
+    const key = keyOf(officer);
+    if (!key) throw new Error("the key is no longer open");
+    return key.sign(message);
+  };
+  try {
+    await new Board(sender, treasury).finishImport(await sender.signer({ address: officer, sign }));
+    work.value = { busy: false };
+  } catch (error) {
+    work.value = { busy: false, trouble: messageOf(error) };
+  }
+}
+
+/** `approval` is one that this browser has given. */
+export function RestOfImport({
+  board,
+  approval,
+}: {
+  board: Board;
+  approval?: TransactionInfo | null;
+}) {
+  const [address, { moving }, { busy, trouble }] = [
+    useKey()?.address,
+    useChain(),
+    useWatched(work),
+  ];
+  const look = () => Promise.all([board.unfinishedImport(), board.officers()]);
+  const [unfinished, officers] = useLoad(look, [], LIVE).value ?? [];
+  const officer = officers?.addresses.find((it) => it === address);
+  const begun = (approval?.result as { Done?: RegisterSummary } | undefined)?.Done?.import;
+  const isDue = !!officer && !!unfinished && begun?.revision === unfinished.revision;
+  useEffect(() => {
+    if (isDue && officer) load(board, officer);
+  }, [isDue]);
+  if (!unfinished) return null;
+  return (
+    <Card title="An import is approved, and not yet loaded">
+      <p>
+        {count(unfinished.loaded)} of its {count(unfinished.chunks)} parts are in the register.
+        Nothing can be paid or voted on by the register until all are.
+      </p>
+      {busy ? (
+        <Notice tone="warn">Loading it. Keep this tab open.</Notice>
+      ) : officer ? (
+        <Deliberate primary disabled={!moving} press={() => load(board, officer)}>
+          Finish the import
+        </Deliberate>
+      ) : (
+        <>
+          <p>Open an officer's key to finish it.</p>
+          <KeyForm />
+        </>
+      )}
+      {trouble && (
+        <Notice tone="bad">
+          Loading has stopped: <Text>{trouble}</Text>.
+        </Notice>
+      )}
+    </Card>
+  );
+}
