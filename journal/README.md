@@ -75,6 +75,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [members-accounts](members-accounts.md) | How can a member be paid before they have a key, and after they lose it? |
 | [console](console.md) | How does the console stay light, hold a key, and show strangers' text safely? |
 | [board-in-the-console](board-in-the-console.md) | What does an officer read and sign in a browser? |
+| [large-imports-in-the-console](large-imports-in-the-console.md) | How can a browser check and load a large import? |
 | [elections-on-a-phone](elections-on-a-phone.md) | How do elections, cash-outs and QR codes fit a phone? |
 
 ## Clients and the API
