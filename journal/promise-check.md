@@ -257,3 +257,6 @@ The earlier 52 checks passed unchanged on rules 4. The new ones found three bugs
 Other alarms were the checker's own mistakes. An export shows the address that was paid, and not that of the record date. The first approval of an order
 that cannot be carried out already fails, as does an invitation that has expired. Adding a key that the account has succeeds. `/v1/chain` shows a change once the block before its first is final. A cash-out's second cancel is refused.
 In the fast profile a call that had touched 992 pages waited eight blocks behind a twentieth of its tip, as the rule for pages allows.
+
+One more alarm said that a retired key had voted. Block 42 had held the vote and then made the move, and the vote ran in block 43, as promised. The checker had judged it by the register at the *end* of block 42.
+It now goes by the start of that block for a vote that waits past it. A contract sees only a block's time, so the order within the block cannot matter, and the manual now says so.

@@ -419,6 +419,7 @@ class Model:
                 register = self.roles[call.contract][0].register
                 first = self.first_revisions.setdefault(register, basis["revision"] - books.register.revision)
                 basis = basis | {"revision": basis["revision"] - first}
+            before, after = (self.books_at(call.contract, height) for height in (life.held - 1, life.held))
             run = Run(
                 role,
                 books,
@@ -427,7 +428,7 @@ class Model:
                 self.time,
                 held_ms,
                 life.cancels_when_held,
-                self.books_at(call.contract, life.held).register,
+                (before.register, after.register),
                 self.halts,
                 self.named,
                 int(life.signed.transaction.nonce),

@@ -172,7 +172,8 @@ class Run:
     time_ms: int
     held_ms: int
     cancels_when_held: int
-    register_when_held: Register
+    registers_when_held: tuple[Register, Register]
+    """Before and after the first block that held it."""
     halts: Halts
     named: Mapping[str, Proposal]
     """The proposal that each hash has stood for."""
@@ -329,8 +330,10 @@ class Run:
             return self.refuse("refusals of a vote for nothing")
         if ballot.is_over(self.held_ms, self.halts):
             return self.refuse("refusals of a late vote")
-        keys = self.register_when_held if self.caller in now.retired else now
-        if self.caller in keys.retired:
+        # A vote that waits past its block was held before every move that this block made.
+        since_held = (*self.registers_when_held, now) if self.held_ms < self.time_ms else (now,)
+        keys = next((it for it in reversed(since_held) if self.caller not in it.retired), None)
+        if not keys:
             return self.refuse("refusals of a retired key")
         member = keys.by_address.get(self.caller) or ballot.register.by_address.get(self.caller)
         if not member or member.id not in ballot.register.members:
