@@ -64,6 +64,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [cash-out-payees](cash-out-payees.md) | Whom does a bank file pay, in what currency, and with whose coins? |
 | [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
 | [books](books.md) | Where do a treasury's books come from? |
+| [ids-with-two-readings](ids-with-two-readings.md) | What does a command do when an id may mean two people? |
 | [treasury-at-size](treasury-at-size.md) | What do its commands cost with 25 million members? |
 | [treasury-model](treasury-model.md) | How are the treasury's features tested together? |
 | [treasury-trial](treasury-trial.md) | What went wrong when it was first used from the docs alone? |

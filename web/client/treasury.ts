@@ -324,9 +324,9 @@ export class Treasury {
     return all(this.fund, "cash_outs_of", { who }, level);
   }
 
-  /** A call to sign, which hands in `amount` to be paid to the member's bank account. */
-  prepareCashOut(member: Address, amount: Amount): Promise<PreparedCall> {
-    return this.fund.prepare(member, "cash_out", {}, { value: amount });
+  /** A call to sign, which hands in `amount` for the bank. It fails unless the terms still have `currency`. */
+  prepareCashOut(member: Address, amount: Amount, currency: string): Promise<PreparedCall> {
+    return this.fund.prepare(member, "cash_out", { currency }, { value: amount });
   }
 
   /** A call to sign, which takes back a cash-out that is in no bank run yet. */

@@ -87,16 +87,17 @@ impl Found {
 }
 
 /// Records the coins that came with the call, and returns their number.
-pub(crate) fn ask() -> u64 {
+pub(crate) fn ask(currency: String) -> u64 {
     let context = context();
     let terms = REGISTER.cash_out_offer().0.or_fail("this treasury takes no cash-outs");
+    require!(currency == terms.currency, "this treasury now pays in another currency: ask again");
     let (address, amount, time_ms) = (context.caller, context.value, context.time_ms);
     let (owner, member) = REGISTER.owner_of(&address).or_fail("only a member can cash out");
     let fits = amount >= terms.minimum.max(terms.step)
         && mul_div(mul_div(amount.0, 1, terms.step.0), terms.step.0, 1) == amount.0;
     require!(fits, "the amount is below the minimum, or has more decimal places than a bank pays");
     let number = LAST_NUMBER.get().unwrap_or(0) + 1;
-    let (member, currency, stage) = (member.id, terms.currency, CashOutStage::Asked);
+    let (member, stage) = (member.id, CashOutStage::Asked);
     let cash_out = CashOut { number, member, address, amount, currency, time_ms, stage };
     LAST_NUMBER.set(&number);
     adjust(number, amount, Amount::ZERO);

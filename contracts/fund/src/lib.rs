@@ -135,10 +135,11 @@ mod methods {
         lists::discard(&action.order);
     }
 
-    /// A member hands in the attached coins, to be paid by the bank. Returns the cash-out's number.
-    #[call(payable, max_input = 0)]
-    fn cash_out() -> u64 {
-        let number = cash_outs::ask();
+    /// A member hands in the attached coins, to be paid by the bank in the `currency` that they were
+    /// shown. Returns the cash-out's number.
+    #[call(payable, max_input = 7)]
+    fn cash_out(currency: String) -> u64 {
+        let number = cash_outs::ask(currency);
         emit(&Memo(format!("{CASH_OUT_MEMO}{number}")));
         number
     }
@@ -333,7 +334,7 @@ mod methods {
     #[view]
     fn payees(upload: Option<Order>, ids: Vec<String>) -> (u64, Vec<Payee>) {
         let register = upload.map_or(REGISTER, |order| lists::upload_record(&order).register);
-        (register.settled().revision, ids.iter().map(|id| register.payee(id)).collect())
+        (register.settled().revision, ids.iter().map(|id| register.listed_payee(id)).collect())
     }
 
     /// A member's part in each dividend or list of the same page of `dividends`.

@@ -7,7 +7,7 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Cause, Member, Payee, Who};
 
 use crate::identity::{Claim, Person};
-use crate::layout::{ADDRESSES, LATEST, MOVED_FROM, MOVES, Register, key_of, member};
+use crate::layout::{ADDRESSES, LATEST, MOVED_FROM, MOVES, Register, TRACES, key_of, member};
 
 /// The first release recorded too little to tell whether a row is someone's.
 pub struct Unknown;
@@ -69,7 +69,19 @@ impl Register {
         Some((last.number(), Member { id: last.id.into(), address: *address, shares: 0 }))
     }
 
-    /// Where a list pays this id.
+    /// Where a list pays this id, and whether the list's author may have meant someone else by it.
+    pub fn listed_payee(self, id: &str) -> Payee {
+        let is_shared = |address| {
+            TRACES.at(self.0).contains(&key_of(id))
+                && self.owner_of(address).is_some_and(|it| self.was_anothers(id, it.0))
+        };
+        match &self.payee(id) {
+            Payee::At(address) if is_shared(address) => Payee::Latest(*address),
+            payee => *payee,
+        }
+    }
+
+    /// Where the last member to have this id is paid.
     pub fn payee(self, id: &str) -> Payee {
         if let Some(address) = ADDRESSES.at(self.0).get(&key_of(id)) {
             return Payee::At(address);
@@ -91,7 +103,7 @@ impl Register {
         let moved = MOVES.at(self.0).iter_from(&(person.number, kept.summary().revision)).next();
         let moved = moved.filter(|((of, _), _)| *of == person.number).map(|(_, address)| address);
         let by_id = match kept.payee(&String::from(person.id)) {
-            Payee::At(address) => Some(address),
+            Payee::At(address) | Payee::Latest(address) => Some(address),
             Payee::Unknown | Payee::Untraced => None,
         };
         let mut known = [moved, person.address, by_id].into_iter().flatten();

@@ -85,6 +85,8 @@ pub enum Payee {
     Unknown,
     /// They have left, and that address is no longer theirs, or 0.1.0 did not record what became of them.
     Untraced,
+    /// The same as `At`, but another member had the id before them.
+    Latest(Address),
 }
 
 /// One row.

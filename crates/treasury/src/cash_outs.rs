@@ -27,9 +27,9 @@ pub fn currency_decimals(code: &str) -> Option<u8> {
 }
 
 impl Treasury {
-    /// A member hands in coins, to be paid by the bank.
-    pub fn cash_out(&self, value: Amount) -> Call {
-        Call { value, ..call(self.fund, "cash_out", &(), units::CASH_OUT) }
+    /// A member hands in coins, to be paid by the bank. It fails unless the terms still have this `currency`.
+    pub fn cash_out(&self, value: Amount, currency: &str) -> Call {
+        Call { value, ..call(self.fund, "cash_out", &currency, units::CASH_OUT) }
     }
 
     /// Gives back the coins of a cash-out that is in no bank run.

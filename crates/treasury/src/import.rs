@@ -220,8 +220,7 @@ pub async fn plan_import(
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
     let begin = |register| Narrowing::new(treasury.register, register, sheet);
     let (narrowing, _, unfinished) = read_register(&reader, begin, Narrowing::add).await?;
-    let batches = reader.client().invitations(treasury.register).await?;
-    let plan = narrowing.plan(replaced, |number| batches.iter().any(|it| it.covers(number)))?;
+    let plan = narrowing.plan(replaced)?;
     let first_run = first_run(client).await?;
     Ok(match unfinished {
         Some((import, loaded)) => Some(plan.resuming_or_fitted(&import, &loaded, first_run)),

@@ -17,6 +17,7 @@ mod error;
 mod export;
 mod founding;
 mod import;
+mod invitees;
 mod list;
 pub mod load;
 mod merkle;
@@ -26,6 +27,7 @@ mod packing;
 pub mod pain001;
 mod plan;
 mod reader;
+mod respelling;
 mod retirement;
 mod review;
 mod roster;
@@ -51,7 +53,8 @@ pub use import::{
     Sender, create, deploy, found_for, import, load_first, load_import, plan_import,
     proposed_import,
 };
-pub use list::{ListPlan, Listed};
+pub use invitees::Invitees;
+pub use list::{ListPlan, Listed, SharedIds};
 pub use marrowgate_treasury_types::{
     BEYOND_REGISTRAR, BadName, Ballot, BallotAction, BallotDetails, BallotResult, BallotRules,
     BankRun, Basis, Batch, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, Cause, Change,
@@ -66,6 +69,7 @@ pub use marrowgate_treasury_types::{
 pub use new_accounts::NewAccounts;
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
+pub use respelling::may_respell;
 pub use retirement::Replaced;
 pub use review::{Large, Review, RowChange, Totals};
 pub use roster::{IdSet, Roster};

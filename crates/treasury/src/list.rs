@@ -13,11 +13,12 @@ use marrowgate_treasury_types::{ListRows, MAX_LIST_CHUNK_BYTES};
 use marrowgate_types::{Address, Amount, Call, Hash, Units};
 
 use crate::accounts::in_order_of_joining;
+use crate::batch::NAMES_PER_VIEW;
 use crate::merkle::Tree;
 use crate::sheet::{BadRows, Mistake, SheetErrors};
 use crate::{
-    Error, List, ListChunk, ListRow, NOBODY, Order, Payee, PaymentKind, Reader, Sender, Treasury,
-    units,
+    Cause, Error, List, ListChunk, ListRow, NOBODY, Order, Payee, PaymentKind, Reader, Sender,
+    Treasury, units,
 };
 
 /// How many ids one view looks up. The longest still fit its input.
@@ -85,6 +86,15 @@ impl Listed {
     }
 }
 
+/// What becomes of a row whose id two members have had.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SharedIds {
+    /// It is refused.
+    Refuse,
+    /// It pays the later of them.
+    PayLatest,
+}
+
 /// A list as the fund takes it.
 pub struct ListPlan<'a> {
     order: Order,
@@ -116,6 +126,7 @@ impl<'a> ListPlan<'a> {
         reader: &Reader,
         id: &str,
         listed: &'a Listed,
+        shared: SharedIds,
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Self, Error> {
         let paid = reader.payment(id).await?.map(|payment| payment.order);
@@ -129,7 +140,16 @@ impl<'a> ListPlan<'a> {
         let mut begun = reader.uploads(id).await?;
         begun.sort_by_key(|upload| std::cmp::Reverse(upload.time_ms));
         for order in begun.iter().map(|upload| &upload.order).filter(|order| may_be_it(order)) {
-            match Self::look_up(reader, id, listed, Some(order), &mut progress).await {
+            match Self::look_up(
+                reader,
+                id,
+                listed,
+                SharedIds::PayLatest,
+                Some(order),
+                &mut progress,
+            )
+            .await
+            {
                 Ok(plan) if plan.order == *order => return Ok(plan),
                 Ok(_) | Err(Error::Sheet(_)) => {}
                 Err(error) => return Err(error),
@@ -139,18 +159,19 @@ impl<'a> ListPlan<'a> {
             return Err(Error::PaidOtherwise(id.into()));
         }
         for _ in 1..ATTEMPTS {
-            match Self::look_up(reader, id, listed, None, &mut progress).await {
+            match Self::look_up(reader, id, listed, shared, None, &mut progress).await {
                 Err(Error::KeepsChanging) => {}
                 planned => return planned,
             }
         }
-        Self::look_up(reader, id, listed, None, &mut progress).await
+        Self::look_up(reader, id, listed, shared, None, &mut progress).await
     }
 
     async fn look_up(
         reader: &Reader,
         id: &str,
         listed: &'a Listed,
+        shared: SharedIds,
         upload: Option<&Order>,
         progress: &mut impl FnMut(u64, u64),
     ) -> Result<Self, Error> {
@@ -159,7 +180,7 @@ impl<'a> ListPlan<'a> {
         let rows = Vec::from_iter(in_order_of_joining(&id_of, 0..listed.rows() as u32));
         let ask = |rows: &[u32]| {
             let (ids, rows) = (Vec::from_iter(rows.iter().copied().map(id_of)), rows.to_vec());
-            async move { Ok::<_, Error>((rows, reader.payees(upload, &ids).await?)) }
+            async move { Ok::<_, Error>((rows, payees(reader, upload, &ids, shared).await?)) }
         };
         let mut answers = stream::iter(rows.chunks(IDS_PER_VIEW)).map(ask).buffered(VIEWS_AT_ONCE);
         let (mut placing, mut first_revision) = (Placing::of(listed), None);
@@ -214,6 +235,35 @@ impl<'a> ListPlan<'a> {
         let calls = missing.iter().map(|&index| self.call(treasury, index));
         sender.send_stages(&[missing.len()], calls, progress).await
     }
+}
+
+/// Where a list pays each of these names, which are ids or else addresses, and the revision that this is of.
+async fn payees(
+    reader: &Reader,
+    upload: Option<&Order>,
+    names: &[&str],
+    shared: SharedIds,
+) -> Result<(u64, Vec<Payee>), Error> {
+    let (revision, mut payees) = reader.payees(upload, names).await?;
+    let mut addressed = Vec::new();
+    for (payee, name) in payees.iter_mut().zip(names) {
+        match *payee {
+            Payee::Latest(address) if shared == SharedIds::PayLatest => *payee = Payee::At(address),
+            Payee::Unknown => addressed.extend(name.parse::<Address>().map(|it| (payee, it))),
+            _ => {}
+        }
+    }
+    for rows in addressed.chunks_mut(NAMES_PER_VIEW) {
+        let known = reader.excerpt(&[], &Vec::from_iter(rows.iter().map(|it| it.1))).await?;
+        // A member may have moved since the record date of an upload.
+        let left = known.former.iter().filter(|it| it.cause == Cause::Left || upload.is_some());
+        let payable = known.members.iter().map(|it| it.address).chain(left.map(|it| it.address));
+        let payable = BTreeSet::from_iter(payable);
+        for (payee, address) in rows.iter_mut().filter(|it| payable.contains(&it.1)) {
+            **payee = Payee::At(*address);
+        }
+    }
+    Ok((revision, payees))
 }
 
 /// Rows with their addresses. Members' accounts differ only in their last four bytes, and share the rest.
@@ -278,6 +328,7 @@ impl<'a> Placing<'a> {
             match payee {
                 Payee::At(address) => self.rows.push(address, row as usize),
                 Payee::Unknown => self.bad_rows.add(line, Mistake::UnknownMember(id())),
+                Payee::Latest(address) => self.bad_rows.add(line, Mistake::SharedId(id(), address)),
                 Payee::Untraced => self.bad_rows.add(line, Mistake::Untraced(id())),
             }
         }

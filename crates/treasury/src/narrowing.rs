@@ -72,17 +72,11 @@ impl<'a> Narrowing<'a> {
         }
     }
 
-    /// No joiner gets an account that `is_invited`. They would have no link, and could lose its money when the
-    /// invitation expires.
-    pub(crate) fn plan(
-        mut self,
-        replaced: Replaced,
-        is_invited: impl Fn(u32) -> bool,
-    ) -> Result<ImportPlan, BadMembers> {
+    pub(crate) fn plan(mut self, replaced: Replaced) -> Result<ImportPlan, BadMembers> {
         let rows = (0..self.sheet.len()).filter(|&row| !self.is_left_out[row as usize]);
         let sheet = Vec::from_iter(rows.map(|row| self.sheet.member(row)));
         self.numbers.sort_unstable();
-        let is_taken = |number| is_invited(number) || self.numbers.binary_search(&number).is_ok();
+        let is_taken = |number| self.numbers.binary_search(&number).is_ok();
         let sheet = give_accounts_but(self.guardian, &self.register, &sheet, 1, is_taken)?;
         Ok(ImportPlan::between(&self.register, &sheet, replaced)?.within(self.totals))
     }
@@ -136,7 +130,7 @@ mod tests {
             let narrowed = Roster::of(&sheet).and_then(|roster| {
                 let mut narrowing = Narrowing::new(GUARDIAN, bare.clone(), &roster);
                 members.iter().for_each(|it| narrowing.add(it.clone()));
-                narrowing.plan(replaced, |_| false)
+                narrowing.plan(replaced)
             });
             let register = Register { members, ..bare };
             let whole = give_accounts(GUARDIAN, &register, &sheet, 1)

@@ -58,11 +58,6 @@ impl NewAccounts {
         Ok(Self { guardian, proposed, lowest_free })
     }
 
-    /// The numbers of those that pending proposals give.
-    pub fn proposed_numbers(&self) -> impl Iterator<Item = u32> {
-        self.proposed.values().filter_map(|&it| account_number(self.guardian, it))
-    }
-
     /// The account for one member.
     pub fn for_member(&self, id: &str) -> Address {
         self.proposed

@@ -20,6 +20,8 @@ interface Props {
 
 type LinkProps = Props & { coins: string; occasion: string };
 
+const NOT_OFFERED = "The cooperative does not offer this now.";
+
 const STAGES = {
   Asked: "Waits for the next bank run",
   Cancelled: "Cancelled, and back in your balance",
@@ -58,7 +60,7 @@ function AmountForm({ treasury }: Props) {
             </button>
           </form>
         ) : (
-          <p>The cooperative does not offer this now.</p>
+          <p>{NOT_OFFERED}</p>
         )
       }
     </Loaded>
@@ -70,16 +72,35 @@ function Request({ member, treasury, coins, occasion }: LinkProps) {
   const amount = parseCoins(coins, genesis.params.decimals);
   const nonce = nonceOf(JSON.stringify(["cash-out", amount, occasion]));
   const { reload, ...sent } = useEarlier(member.account, nonce);
-  const ask = async () => {
-    const { action } = await treasury.prepareCashOut(member.account, amount);
+  // Read once, so that the currency cannot change under the member's finger.
+  const offer = useLoad(
+    () => treasury.cashOutTerms(),
+    [],
+    () => null,
+  );
+  const ask = async (currency: string) => {
+    const { action } = await treasury.prepareCashOut(member.account, amount, currency);
     await sendAs(member, action, nonce).finally(reload);
   };
   const state = ({ info }: NonNullable<typeof sent.value>) => {
     if (info === null)
       return (
-        <Act primary work={ask} disabled={!moving}>
-          Cash out
-        </Act>
+        <Loaded from={offer}>
+          {(terms) =>
+            terms ? (
+              <>
+                <p>
+                  You will be paid in <Text>{terms.currency}</Text>.
+                </p>
+                <Act primary work={() => ask(terms.currency)} disabled={!moving}>
+                  Cash out
+                </Act>
+              </>
+            ) : (
+              <p>{NOT_OFFERED}</p>
+            )
+          }
+        </Loaded>
       );
     if (info === "forgotten") return <Notice tone="plain">You asked for this long ago.</Notice>;
     if (!info.final) return <Notice tone="plain">It is on its way.</Notice>;

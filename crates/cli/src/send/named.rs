@@ -75,6 +75,19 @@ fn terms_of(action: Action) -> Action {
     }
 }
 
+/// Whether an `earlier` payment has these `terms`. Those of a cash-out leave its currency open, since the
+/// user gives none, and the treasury's may have changed since.
+fn has_terms(earlier: Action, terms: Action) -> bool {
+    match (terms_of(earlier), terms_of(terms)) {
+        (Action::Call(sent), Action::Call(open))
+            if open.method == "cash_out" && open.input.is_empty() =>
+        {
+            Call { input: Default::default(), ..sent } == open
+        }
+        (earlier, terms) => earlier == terms,
+    }
+}
+
 /// The first nonce of a series that may still pay, or has.
 struct Attempt {
     nonce: Nonce,
@@ -232,7 +245,7 @@ impl Session<'_> {
             own => own,
         };
         ensure!(
-            terms_of(body.action) == terms_of(terms) && found.is_none_or(|it| it == mark),
+            has_terms(body.action, terms) && found.is_none_or(|it| it == mark),
             anothers(name, user)
         );
         eprintln!("{name:?} was sent before, as {}, and is not paid again", user.id);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Wait};
-use marrowgate_treasury::{ListPlan, ListRow, Listed, NOBODY, Order, Reader, Sender, Treasury};
+use marrowgate_treasury::{
+    ListPlan, ListRow, Listed, NOBODY, Order, Reader, Sender, SharedIds, Treasury,
+};
 use marrowgate_types::{Action, Amount, Call};
 use serde::Serialize;
 use tokio::runtime::Handle;
@@ -108,7 +110,14 @@ async fn upload(
     listed: &Listed,
 ) -> anyhow::Result<(Order, Ms)> {
     let progress = |what| move |done, total| (run.news)(News::Progress { what, done, total });
-    let plan = ListPlan::read(reader, "purchases", listed, progress("looking up the list")).await?;
+    let plan = ListPlan::read(
+        reader,
+        "purchases",
+        listed,
+        SharedIds::Refuse,
+        progress("looking up the list"),
+    )
+    .await?;
     let sender = Sender { client, signer: &run.operator, wait: Wait::FINAL };
     let began = run.now();
     plan.upload(sender, reader, progress("uploading the list")).await?;

@@ -3,9 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use super::records::{self, Record, Source};
-use super::{COLUMNS, Mistake, SheetErrors, id};
+use super::{BadRows, COLUMNS, Mistake, SheetErrors, id};
 use crate::pain001::BankAccount;
-use crate::table::Column;
+use crate::table::{Column, number};
 
 const DETAIL_COLUMNS: [(&str, &[&str]); 4] =
     [COLUMNS[0], ("name", &["accountholder", "holder"]), ("iban", &[]), ("bic", &["swift"])];
@@ -21,13 +21,19 @@ pub fn read(
         let (name, also) = DETAIL_COLUMNS[at];
         Column { name, also, chosen: headings[at], is_optional: name == "bic" }
     });
-    let (mut accounts, mut lines) = (HashMap::new(), HashMap::new());
+    let (mut accounts, mut lines, mut rewritten) = (HashMap::new(), HashMap::new(), Vec::new());
     let wanted_id = |record: &Record<'_>| {
         record.cell(0).and_then(id::read).ok().filter(|id| wanted.contains(&**id))
     };
     let is_wanted = |record: &Record<'_>| wanted_id(record).is_some();
     records::read(source, &columns, is_wanted, |record| {
-        let Some(id) = wanted_id(&record) else { return Ok(()) };
+        let Some(id) = wanted_id(&record) else {
+            let cell = record.cell(0).unwrap_or_default();
+            let id = number::parse(cell, None).ok().map(|it| it.value.to_string());
+            let id = id.filter(|id| wanted.contains(&**id));
+            rewritten.extend(id.map(|id| (record.line(), cell.to_owned(), id)));
+            return Ok(());
+        };
         if let Some(first_line) = lines.insert(id.clone(), record.line()) {
             return Err(Mistake::RepeatedId { id, first_line });
         }
@@ -37,5 +43,9 @@ pub fn read(
         }
         Ok(())
     })?;
-    Ok(accounts)
+    let mut bad_rows = BadRows::default();
+    for (line, cell, id) in rewritten.into_iter().filter(|(.., id)| !lines.contains_key(id)) {
+        bad_rows.add(line, Mistake::RewrittenId { cell, id });
+    }
+    bad_rows.check().map(|()| accounts)
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use marrowgate_treasury_types::{MAX_CANDIDATES, MAX_CHOICE_BYTES, check_text};
 
 use super::records::{self, Record, Source};
-use super::{Mistake, SheetErrors};
+use super::{Mistake, SheetErrors, id};
 use crate::skeleton;
 use crate::table::Column;
 
@@ -22,6 +22,8 @@ pub fn read(source: Source<'_>, heading: Option<&str>) -> Result<Vec<String>, Sh
             return Err(Mistake::Candidate(name, why));
         } else if !name.contains(char::is_alphanumeric) {
             return Err(Mistake::NoName(name));
+        } else if id::only_labels_total(&name) {
+            return Err(Mistake::TotalAsName(name));
         }
         let first_line = *lines.entry(skeleton(&name)).or_insert(record.line());
         if first_line != record.line() {

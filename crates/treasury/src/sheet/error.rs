@@ -177,6 +177,15 @@ pub enum Mistake {
     )]
     Untraced(String),
     #[error(
+        "two members have had the id {}, and the later is at {}. In place of the id, write the address \
+         of the one whom you mean. If you always mean the later, add --latest-holders", quoted(.0), .1
+    )]
+    SharedId(String, Address),
+    #[error("{} may be member {id:?}, who has no row: write the id as the register has it", quoted(.cell))]
+    RewrittenId { cell: String, id: String },
+    #[error("{} may be a row of totals: remove it, or write the candidate's whole name", quoted(.0))]
+    TotalAsName(String),
+    #[error(
         "member {:?} has left. To bring them back, give their address {}. For a new member with this id, \
          give another, or write `new`", .0.id, .0.address
     )]

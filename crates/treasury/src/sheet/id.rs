@@ -39,6 +39,14 @@ pub(super) fn may_label_total(cell: &str) -> bool {
     cell.split(|c: char| !c.is_alphabetic()).any(is_label)
 }
 
+/// Whether the cell has no other words than such a label does, unlike the name "Suma Rao".
+pub(super) fn only_labels_total(cell: &str) -> bool {
+    const FILLERS: [&str; 7] = ["grand", "in", "of", "all", "number", "candidates", "names"];
+    let is_filler = |word: &str| FILLERS.iter().any(|it| it.eq_ignore_ascii_case(word));
+    let mut words = cell.split(|c: char| !c.is_alphabetic());
+    may_label_total(cell) && words.all(|it| it.is_empty() || may_label_total(it) || is_filler(it))
+}
+
 /// Whether the cell is what a program or a clerk writes for a value that is missing.
 pub(super) fn may_stand_for_none(cell: &str) -> bool {
     const WORDS: [&str; 9] =

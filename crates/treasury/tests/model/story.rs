@@ -363,8 +363,11 @@ impl Story {
             people.chain(leavers.map(|(&who, row)| (who, Member { shares: 0, ..row.clone() })));
         let (mut listed, mut rows, mut payees) = (Listed::default(), Rows::new(), Vec::new());
         for (who, row) in people.collect::<Vec<_>>() {
-            let (_, found): (u64, Vec<Payee>) =
+            let (_, mut found): (u64, Vec<Payee>) =
                 self.world.chain.view(treasury.fund, "payees", (None::<Order>, vec![&row.id]));
+            if let Payee::Latest(address) = found[0] {
+                found[0] = Payee::At(address);
+            }
             let is_in_doubt = matches!(found[0], Payee::Unknown | Payee::Untraced)
                 && self.world.may_lose_leaver(who);
             if is_in_doubt || self.chance(0.2) {

@@ -30,7 +30,8 @@ fn no_members_call_locks_the_fund_and_the_most_returns_fit_their_units() {
     let treasury = chain.treasury;
     offer(&mut chain);
     members.iter().for_each(|it| chain.sandbox.fund(it.address, Amount(1 << 40)));
-    let asked = chain.run_all(members.iter().map(|it| (it.address, treasury.cash_out(Amount(70)))));
+    let asked =
+        chain.run_all(members.iter().map(|it| (it.address, treasury.cash_out(Amount(70), "EUR"))));
     let returned = Vec::from_iter(all(&chain).into_iter().map(|(it, _)| it));
     let cancels = returned.iter().map(|it| (it.address, treasury.cancel_cash_out(it.number)));
     let cancelled = chain.clone().run_all(cancels);
@@ -54,10 +55,10 @@ fn a_newcomers_bank_details_are_never_taken_for_a_leavers() {
     let mut chain = Chain::with(&[member("ann", ANN, 1), member("7", BOB, 1)]);
     offer(&mut chain);
     for amount in [0, 40, 55] {
-        chain.refuses(BOB, chain.treasury.cash_out(Amount(amount)), "below the minimum");
+        chain.refuses(BOB, chain.treasury.cash_out(Amount(amount), "EUR"), "below the minimum");
     }
     chain.amend(&[Change::Remove { id: "7".into() }]);
-    assert_eq!(chain.run::<u64>(BOB, chain.treasury.cash_out(Amount(50))), 1);
+    assert_eq!(chain.run::<u64>(BOB, chain.treasury.cash_out(Amount(50), "EUR")), 1);
     assert_eq!(all(&chain)[0].1.as_deref(), Some("7"));
     chain.amend(&[Change::Add(member("7", CAT, 1))]);
     assert_eq!(all(&chain)[0].1, None);
@@ -68,7 +69,7 @@ fn a_newcomers_bank_details_are_never_taken_for_a_leavers() {
 fn an_id_that_has_changed_or_was_anothers_leads_to_no_bank_details() {
     let mut chain = Chain::with(&[member("ann", ANN, 1), member("3", BOB, 1), member("4", CAT, 1)]);
     offer(&mut chain);
-    let ask = chain.treasury.cash_out(Amount(50));
+    let ask = chain.treasury.cash_out(Amount(50), "EUR");
     chain.run::<u64>(BOB, ask.clone());
     for (old, new, address) in [("4", "X4", CAT), ("3", "4", BOB)] {
         chain.amend(&[Change::Leave { id: old.into() }, Change::Add(member(new, address, 1))]);
@@ -110,7 +111,7 @@ fn no_payment_spends_the_coins_of_a_cash_out_that_waits() {
     offer(&mut chain);
     let own = chain.sandbox.balance(treasury.fund);
     for number in 1..=800 {
-        chain.run::<u64>(BOB, treasury.cash_out(Amount(50 + 10 * number)));
+        chain.run::<u64>(BOB, treasury.cash_out(Amount(50 + 10 * number), "EUR"));
     }
     let order = |kind, amount| Order { id: "all".into(), kind, amount };
     let withdrawal = PaymentKind::Withdrawal { to: CAT };
@@ -130,4 +131,16 @@ fn no_payment_spends_the_coins_of_a_cash_out_that_waits() {
         let set_aside: Amount = chain.view(treasury.fund, "set_aside", ());
         assert_eq!(set_aside, waiting.map(|it| it.0.amount).sum(), "after {last}");
     }
+}
+
+#[test]
+fn a_request_fails_and_keeps_its_coins_if_the_currency_changes_on_its_way() {
+    let mut chain = Chain::with(&[member("ann", ANN, 1), member("7", BOB, 1)]);
+    offer(&mut chain);
+    let (treasury, held) = (chain.treasury, chain.sandbox.balance(chain.treasury.fund));
+    let signed = treasury.cash_out(Amount(50), "EUR");
+    chain.done::<Summary>(ANN, offering(&chain, "JPY", 1));
+    chain.refuses(BOB, signed, "another currency");
+    assert_eq!((all(&chain), chain.sandbox.balance(treasury.fund)), (Vec::new(), held));
+    chain.run::<u64>(BOB, treasury.cash_out(Amount(50), "JPY"));
 }

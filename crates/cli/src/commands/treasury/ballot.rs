@@ -219,13 +219,9 @@ async fn open(
     let rules = BallotRules { by_shares: !one_member_one_vote, quorum, seats, slate };
     if plan.is_some() {
         question.choices.clear();
-    } else {
-        let choices = question.choices.len().max(2);
-        ensure!(
-            usize::from(seats) <= choices,
-            "nothing was sent: there are more seats than choices"
-        );
     }
+    let choices = names.as_ref().map_or(question.choices.len().max(2), Vec::len);
+    ensure!(usize::from(seats) <= choices, "nothing was sent: there are more seats than choices");
     let is_new = reader.ballot(&id).await?.is_none();
     if let (true, Quorum::Members(least @ 1..)) = (is_new, quorum) {
         let members = reader.summary().await?.members;

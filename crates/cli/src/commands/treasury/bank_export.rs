@@ -4,8 +4,9 @@
 //! take the same cash-outs, and the bank would pay them all the same.
 
 use std::collections::HashSet;
-use std::io::{self, BufWriter, Write};
-use std::path::PathBuf;
+use std::io::{self, BufWriter};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -14,9 +15,8 @@ use marrowgate_treasury::pain001::{BankAccount, BankFile, Version};
 use marrowgate_treasury::sheet::bank_details;
 use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Reader, Traced};
 use marrowgate_types::{Call, Timestamp};
-use tempfile::NamedTempFile;
 
-use super::bank_record::{Record, folder_of};
+use super::bank_record::{Instruction, Record, folder_of};
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
 use super::{cash_out, table_file};
@@ -24,6 +24,8 @@ use crate::{Global, show};
 
 /// Banks limit the size of a file. The rest wait for the next run.
 const MOST_PER_RUN: u64 = 100_000;
+/// No time zone is further behind.
+const MOST_BEHIND_UTC: Duration = Duration::from_hours(12);
 const NAMED_IN_ERRORS: usize = 20;
 const CANCELS_AT_ONCE: usize = 32;
 
@@ -91,6 +93,15 @@ struct Matched {
 }
 
 impl Export {
+    fn payer(&self) -> anyhow::Result<BankAccount> {
+        BankAccount::new(&self.payer, &self.iban, self.bic.as_deref().unwrap_or_default())
+            .context("nothing was sent, because of --payer, --iban or --bic")
+    }
+
+    fn instruction(&self) -> anyhow::Result<Instruction> {
+        Ok(Instruction { payer: self.payer()?.parts().map(String::from), day: self.date.clone() })
+    }
+
     /// A row names a cash-out by its reference, or else its member by an id that can mean nobody else.
     fn with_details(&self, desk: &Desk<'_>, mut all: Vec<Traced>) -> anyhow::Result<Matched> {
         all.retain(|(it, _)| it.stage != CashOutStage::Cancelled);
@@ -154,6 +165,7 @@ impl Export {
         };
         let all = reader.many_cash_outs(Some(run.first - 1), run.last - run.first + 1).await?;
         let (record, mut matched) = (Record::load(&self.details, &run)?, Matched::default());
+        record.require(&self.instruction()?)?;
         for (cash_out, _) in all.into_iter().filter(|it| it.0.stage != CashOutStage::Cancelled) {
             let payee = record.payee(cash_out.number)?;
             matched.payments.push((cash_out, payee));
@@ -163,6 +175,13 @@ impl Export {
 
     /// The run that these `waiting` cash-outs would make.
     fn next(&self, desk: &Desk<'_>, waiting: Vec<Traced>) -> anyhow::Result<(BankRun, Matched)> {
+        if let Some(day) = &self.date {
+            let earliest = humantime::format_rfc3339(SystemTime::now() - MOST_BEHIND_UTC);
+            ensure!(
+                **day >= earliest.to_string()[..day.len()],
+                "nothing was sent: {day} has passed"
+            );
+        }
         let [first, last] =
             [waiting.first(), waiting.last()].map(|it| it.map_or(0, |it| it.0.number));
         let matched = self.with_details(desk, waiting)?;
@@ -188,8 +207,7 @@ fn keep_one_currency(waiting: &mut Vec<Traced>) -> Option<String> {
 }
 
 pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
-    let payer = BankAccount::new(&args.payer, &args.iban, args.bic.as_deref().unwrap_or_default());
-    let payer = payer.context("nothing was sent, because of --payer, --iban or --bic")?;
+    let payer = args.payer()?;
     let desk = args.send.open(global).await?;
     let awaits_final = !desk.session.is_hasty() && desk.session.wait().level == Level::Final;
     ensure!(awaits_final, "nothing was sent: a bank's file must be final, so leave out --wait");
@@ -223,16 +241,15 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     };
     ensure!(!path.try_exists()?, "nothing was sent: {} exists already", path.display());
     let cannot_write = || format!("cannot write {}", path.display());
-    let mut out =
-        BufWriter::new(NamedTempFile::new_in(folder_of(path)).with_context(cannot_write)?);
+    // Tries the folder while nothing has been sent.
+    tempfile::tempfile_in(folder_of(path)).with_context(cannot_write)?;
     if is_new {
         close(&args, &desk, &mut run, &matched).await?;
     }
     let written = async {
         let (run, payments) = read_final(&args, &desk).await?;
         let file = args.file(&desk, (&run, &payer), &payments);
-        file.write(&mut out).and_then(|()| out.flush()).with_context(cannot_write)?;
-        out.into_parts().0.persist_noclobber(path).with_context(cannot_write)?;
+        save(&file, path).with_context(cannot_write)?;
         add_sums(&file, &mut notes).add("file", path.to_string_lossy());
         anyhow::Ok(show::time(Timestamp(run.time_ms)))
     };
@@ -245,6 +262,17 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
         notes.text.add("warning", format_args!("this run was closed at {time}. {warning}"));
     }
     notes.print(global)
+}
+
+/// The file appears whole or not at all. What a crash leaves has bank details, so its name is not hidden.
+fn save(file: &BankFile<'_>, path: &Path) -> io::Result<()> {
+    let draft =
+        tempfile::Builder::new().prefix("unfinished-bank-file-").tempfile_in(folder_of(path))?;
+    let mut out = BufWriter::new(draft);
+    file.write(&mut out)?;
+    let draft = out.into_inner()?;
+    draft.as_file().sync_all()?;
+    Ok(draft.persist_noclobber(path).map(drop)?)
 }
 
 fn add_sums<'a>(file: &BankFile<'_>, notes: &'a mut Notes) -> &'a mut Notes {
@@ -278,7 +306,7 @@ async fn close(
     if let Some(why) = desk.refusal_of(closing(run)).await? {
         bail!("nothing was sent: {}", show::printable(&why));
     }
-    Record::save(&args.details, run, payments)?;
+    Record::save(&args.details, run, args.instruction()?, payments)?;
     let cancels = missing.iter().map(|(it, _)| confirm(desk.treasury.cancel_cash_out(it.number)));
     stream::iter(cancels).buffer_unordered(CANCELS_AT_ONCE).try_collect::<()>().await?;
     confirm(closing(run)).await
@@ -291,6 +319,7 @@ async fn read_final(
     await_what_was_read(&desk.session, desk.books.client.height()).await?;
     let settled = Reader::new(&desk.books.client.at(Level::Final), desk.treasury);
     let (run, matched) = args.closed(&settled).await?.context("the run is not final yet")?;
+    ensure!(!matched.payments.is_empty(), "all its cash-outs were cancelled just before it closed");
     if let Some((it, _)) =
         matched.payments.iter().find(|(it, _)| it.stage == CashOutStage::Returned)
     {

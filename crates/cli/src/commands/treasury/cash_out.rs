@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use marrowgate_treasury::{CashOut, CashOutStage, CashOutTerms, Cause, Treasury, Who};
-use marrowgate_types::{Action, Address, Amount, Timestamp};
+use marrowgate_types::{Action, Address, Amount, Call, Timestamp};
 use serde_json::json;
 
 use super::books::Books;
@@ -41,7 +41,7 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         return desk.send(call, describe).await;
     }
     let amount = desk.session.amount(&args.amount.unwrap_or_default())?;
-    let check = async |action| {
+    let check = async |_| {
         let terms = books.reader.cash_out_terms().await?;
         let terms = terms.context("nothing was sent: this treasury takes no cash-outs")?;
         let fits = amount >= terms.minimum.max(terms.step) && amount.0 % terms.step.0 == 0;
@@ -54,10 +54,11 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         );
         let (coins, currency) = (books.coins(amount), &terms.currency);
         eprintln!("asking for {coins} {currency} from the bank, for {coins} of your coins");
-        Ok(action)
+        Ok(Action::Call(treasury.cash_out(amount, currency)))
     };
     let words = format!("cash out {} at {}", books.coins(amount), treasury.fund);
-    desk.session.pay(args.name, words, Action::Call(treasury.cash_out(amount)), check).await?;
+    let in_any_currency = Call { input: Default::default(), ..treasury.cash_out(amount, "") };
+    desk.session.pay(args.name, words, Action::Call(in_any_currency), check).await?;
     eprintln!("`treasury statement` shows this cash-out, and whether it has gone to the bank");
     Ok(())
 }

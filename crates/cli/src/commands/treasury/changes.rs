@@ -9,7 +9,7 @@ use marrowgate_treasury::{
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
-use super::old_keys::OldKeys;
+use super::old_keys::{OldKeys, require_same_people};
 use super::review;
 use super::sheet::{self, Import, PUBLIC, sender, with_progress};
 use super::undo::{Wish, check_own_approvals, void_earlier};
@@ -78,6 +78,7 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
              address. Split the file, or import the whole sheet"
         )
     })?;
+    require_same_people(&books, &plan, args.same_people).await?;
     let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
     args.consent.ask(&plan, replaced)?;

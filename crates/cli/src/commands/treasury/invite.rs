@@ -1,16 +1,17 @@
 //! `invite`: a link for each member who has never had a key.
 //!
 //! The batch's key exists only in this process. The board approves it first, and the links are then
-//! signed and printed a page of the register at a time, so any number fit in memory.
+//! signed and printed a few thousand at a time.
 //!
 //! A batch covers no member who gets no link, since its expiry lets the board empty their account.
 
 use std::io::{self, BufWriter, Write};
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use marrowgate_client::Invitation;
-use marrowgate_treasury::{Member, NewAccounts, Who, account_number, escape_cell};
+use marrowgate_treasury::{Invitees, Who, escape_cell};
 use marrowgate_types::{Address, ChainId, MAX_ORDER_MEMBERS, Order, SecretKey};
 use rayon::prelude::*;
 use serde_json::json;
@@ -19,6 +20,8 @@ use super::motions::{Board, BoardArgs};
 use super::notes::Notes;
 use crate::progress::Progress;
 use crate::{Global, show};
+
+const LINKS_AT_ONCE: usize = 4_000;
 
 #[derive(clap::Args)]
 pub(super) struct Invite {
@@ -44,46 +47,43 @@ fn console_address(url: &str) -> Result<String, &'static str> {
         !it.is_empty() && it.chars().all(|c| c.is_ascii_graphic() && !"#?,;\"".contains(c))
     };
     let why = "write an address such as https://pay.coop.example, with no # or ? in it";
-    host.filter(|it| is_plain(it)).map(|_| url.into()).ok_or(why)
+    let host =
+        host.filter(|it| is_plain(it)).and_then(|it| it.split(['/', ':']).next()).ok_or(why)?;
+    if host.starts_with('[') || host.parse::<Ipv4Addr>().is_ok() {
+        return Err("browsers make no passkey at an IP address: give a domain name, or localhost");
+    }
+    Ok(url.into())
 }
 
 pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> {
     let board = args.board.open(global).await?;
     let (client, reader) = (&board.books.client, &board.books.reader);
-    let (named, claimed, ranges) = match args.members.is_empty() {
+    let (named, mut progress) = (named_members(&board, &args.members).await?, Progress::new());
+    let (all, claimed) = match named.is_empty() {
         true => {
-            let last = reader.next_account().await? - 1;
-            let ranges = all_but(NewAccounts::read(reader).await?.proposed_numbers(), last);
-            (None, client.claimed(board.register).await?, ranges)
+            let hear = |done, total| progress.count("accounts read", done, total);
+            (Invitees::read(reader, hear).await?, client.claimed(board.register).await?)
         }
-        false => {
-            let named = named_members(&board, &args.members).await?;
-            let ranges =
-                ranges_of(named.iter().filter_map(|it| account_number(board.register, it.address)));
-            (Some(named), Vec::new(), ranges)
-        }
+        false => Default::default(),
     };
+    drop(progress);
+    let covered = || all.iter().chain(named.iter().map(|(number, id)| (*number, &**id)));
+    let unclaimed = || covered().filter(|(number, _)| claimed.binary_search(number).is_err());
+    let (ranges, total) = (ranges_of(covered().map(|it| it.0)), unclaimed().count() as u64);
     ensure!(
         ranges.len() <= MAX_ORDER_MEMBERS,
         "nothing was sent, because a batch holds only {MAX_ORDER_MEMBERS} scattered accounts: name fewer at \
          a time, or none to invite all who have no key"
     );
-    let is_covered =
-        |number: &u32| ranges.iter().any(|&(first, last)| (first..=last).contains(number));
-    let last = ranges.last().map_or(0, |&(_, last)| last);
     let in_ms = |it: Duration| u64::try_from(it.as_millis()).ok().filter(|&ms| ms < 1 << 48);
     let (expires, delay_ms) =
         in_ms(args.expires).zip(in_ms(args.delay)).context("that time is too long")?;
     let (inviter, expires) = (marrowgate_keyfile::generate(), board.now.after_ms(expires));
     let mut notes = Notes::default();
-    let has_anyone = claimed.len() < last as usize;
+    let has_anyone = total > 0;
     if has_anyone {
-        let order = Order::Invite {
-            inviter: inviter.address(),
-            members: ranges.clone(),
-            expires,
-            delay_ms,
-        };
+        let order =
+            Order::Invite { inviter: inviter.address(), members: ranges, expires, delay_ms };
         notes = board.propose(order).await?;
         notes
             .add("batch", inviter.address().to_string())
@@ -91,26 +91,12 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
     }
     let chain = client.genesis().await?.chain();
     let mut links = Links::begin(chain, inviter, &args, &notes, global.json)?;
-    match named {
-        Some(named) => links.write(&named)?,
-        None => {
-            let read = |from| {
-                let reader = reader.clone();
-                tokio::spawn(async move { reader.account_holders(from).await })
-            };
-            let (mut progress, mut reading) = (Progress::new(), has_anyone.then(|| read(1)));
-            while let Some(page) = reading {
-                let (mut page, next) = page.await??;
-                // The node reads the next page while this one is signed.
-                reading = next.map(read);
-                page.retain(|(number, _)| {
-                    is_covered(number) && claimed.binary_search(number).is_err()
-                });
-                links.write(&Vec::from_iter(page.into_iter().map(|(_, member)| member)))?;
-                progress.count("accounts", next.unwrap_or(last).into(), last.into());
-            }
-        }
+    let (mut progress, mut rest) = (Progress::new(), unclaimed());
+    while links.count < total {
+        links.write(board.register, &Vec::from_iter(rest.by_ref().take(LINKS_AT_ONCE)))?;
+        progress.count("links", links.count, total);
     }
+    drop(progress);
     notes.add("invited", links.end()?);
     eprintln!("{}", notes.text);
     if has_anyone {
@@ -121,10 +107,12 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
     Ok(())
 }
 
-async fn named_members(board: &Board<'_>, ids: &[String]) -> anyhow::Result<Vec<Member>> {
-    let mut members = Vec::<Member>::new();
+/// The numbers of their accounts, each with its member's id.
+async fn named_members(board: &Board<'_>, ids: &[String]) -> anyhow::Result<Vec<(u32, String)>> {
+    let mut members = Vec::<(u32, String)>::new();
     for id in ids {
-        let address = Address::of_member(board.register, board.number_of(id).await?);
+        let number = board.number_of(id).await?;
+        let address = Address::of_member(board.register, number);
         let is_claimed = !board.books.client.account_keys(address, None).await?.keys.is_empty();
         ensure!(
             !is_claimed,
@@ -133,8 +121,8 @@ async fn named_members(board: &Board<'_>, ids: &[String]) -> anyhow::Result<Vec<
         );
         let id =
             board.books.reader.member(&Who::Address(address)).await?.map_or(id.clone(), |it| it.id);
-        if !members.iter().any(|it| it.address == address) {
-            members.push(Member { id, address, shares: 0 });
+        if !members.iter().any(|it| it.0 == number) {
+            members.push((number, id));
         }
     }
     Ok(members)
@@ -146,12 +134,6 @@ fn ranges_of(numbers: impl Iterator<Item = u32>) -> Vec<(u32, u32)> {
     numbers.sort_unstable();
     let ends = |run: &[u32]| (run[0], run[run.len() - 1]);
     numbers.chunk_by(|one, next| next - one == 1).map(ends).collect()
-}
-
-/// Ranges that hold the numbers from 1 to `last`, but for those that are `left_out`.
-fn all_but(left_out: impl Iterator<Item = u32>, last: u32) -> Vec<(u32, u32)> {
-    let gaps = ranges_of(left_out.filter(|&it| 0 < it && it <= last).chain([0, last + 1]));
-    gaps.windows(2).map(|pair| (pair[0].1 + 1, pair[1].0 - 1)).collect()
 }
 
 /// The links on standard output: CSV, or one JSON object that ends with their list.
@@ -185,10 +167,12 @@ impl<'a> Links<'a> {
         Ok(Self { chain, inviter, args, is_json, count: 0, out })
     }
 
-    fn write(&mut self, members: &[Member]) -> anyhow::Result<()> {
-        let row = |(at, Member { id, address, .. }): (usize, &Member)| {
+    fn write(&mut self, register: Address, members: &[(u32, &str)]) -> anyhow::Result<()> {
+        let sponsor = Address::of_member(register, 0);
+        let row = |(at, &(number, id)): (usize, &(u32, &str))| {
+            let address = sponsor.with_number(number);
             let invitation =
-                Invitation::new(self.chain, &self.inviter, self.args.board.treasury, *address);
+                Invitation::new(self.chain, &self.inviter, self.args.board.treasury, address);
             let (link, comma) = (
                 invitation.link(&self.args.url),
                 if at == 0 && self.count == 0 { "" } else { "," },

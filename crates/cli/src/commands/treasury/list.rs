@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::sheet::list::{self, ListOptions};
-use marrowgate_treasury::{Ahead, Error, ListPlan, Listed, Order, check_new_name};
+use marrowgate_treasury::{Ahead, Error, ListPlan, Listed, Order, SharedIds, check_new_name};
 use serde_json::json;
 
 use super::books::Books;
@@ -28,6 +28,9 @@ pub(super) struct Pay {
     id: String,
     #[command(flatten)]
     title: Title,
+    /// An id that two members have had means the later of them [default: refuse, and name its line]
+    #[arg(long)]
+    latest_holders: bool,
     /// Send nothing. Check every row, and print the totals and what would stop the payment
     #[arg(long)]
     dry_run: bool,
@@ -104,10 +107,11 @@ impl ListFile {
         books: &Books,
         id: &str,
         listed: &'a Listed,
+        shared: SharedIds,
     ) -> anyhow::Result<ListPlan<'a>> {
         let mut progress = Progress::new();
         let hear = |done, total| progress.count("members looked up", done, total);
-        match ListPlan::read(&books.reader, id, listed, hear).await {
+        match ListPlan::read(&books.reader, id, listed, shared, hear).await {
             Err(Error::Sheet(mistakes)) => Err(mistakes).with_context(|| self.blame()),
             planned => planned.context("nothing was sent"),
         }
@@ -119,19 +123,24 @@ impl ListFile {
 }
 
 pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
-    let Pay { send, file, id, title, dry_run } = args;
+    let Pay { send, file, id, title, latest_holders, dry_run } = args;
+    let shared = if latest_holders { SharedIds::PayLatest } else { SharedIds::Refuse };
     if let Err(why) = check_new_name(&id) {
         bail!("nothing was sent: the id {why}. Put any other words in --title");
     }
     if dry_run {
         let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
         let listed = file.read(&books)?;
-        return report_dry_run(&books, file.plan(&books, &id, &listed).await?.order(), global)
-            .await;
+        return report_dry_run(
+            &books,
+            file.plan(&books, &id, &listed, shared).await?.order(),
+            global,
+        )
+        .await;
     }
     let desk = send.open(global).await?;
     let listed = file.read(&desk.books)?;
-    let plan = file.plan(&desk.books, &id, &listed).await?;
+    let plan = file.plan(&desk.books, &id, &listed, shared).await?;
     let order = plan.order();
     if desk.books.reader.payment(&id).await?.is_none() {
         upload(&desk, &plan).await?;

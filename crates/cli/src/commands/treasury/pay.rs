@@ -222,6 +222,7 @@ pub(super) async fn approval(
     {
         bail!("nothing was sent: {to} is {what}, and money that is paid to it is stranded");
     }
+    slips::refuse_respelt(books, order).await?;
     let is_empty = slips::pays_nobody(books, order).await?;
     ensure!(!is_empty, "nothing was sent: with this rounding and minimum, no member gets anything");
     if let Some(warning) = slips::warning(books, order).await? {

@@ -13,7 +13,7 @@ use super::books::Books;
 use super::changes;
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
-use super::old_keys::{Despite, OldKeys};
+use super::old_keys::{Despite, OldKeys, require_same_people};
 use super::reserve::Reservation;
 use super::review::{self, Consent};
 use super::sheet_file::{Ask, Sheet};
@@ -48,6 +48,9 @@ pub(super) struct Import {
     /// Undo a mistaken import: accept addresses that an import replaced, though not those a move did
     #[arg(long)]
     pub(super) restore: bool,
+    /// Each member who gets another address is the same person, and no newcomer who takes over the id
+    #[arg(long)]
+    pub(super) same_people: bool,
     #[command(flatten)]
     pub(super) despite: Despite,
     #[command(flatten)]
@@ -129,6 +132,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         return notes.print(global);
     }
     let books = Books::open(client, args.treasury).await?;
+    require_same_people(&books, &plan, args.same_people).await?;
     let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
     args.consent.ask(&plan, replaced)?;

@@ -1,6 +1,7 @@
 //! Payments that the fund allows, and that are more likely a slip than meant.
 
-use marrowgate_treasury::{List, Order, PaymentKind};
+use anyhow::bail;
+use marrowgate_treasury::{Ahead, List, Order, PaymentKind, check_new_name, may_respell};
 use marrowgate_types::Amount;
 
 use super::books::Books;
@@ -24,6 +25,29 @@ pub(super) async fn warning(
             format!("the list {id:?} has the same count and totals, and was paid. This pays AGAIN")
         },
     ))
+}
+
+/// Stops if `order` repeats a payment of an earlier release, whose name its sender has had to spell anew.
+pub(super) async fn refuse_respelt(
+    Books { reader, .. }: &Books,
+    order: &Order,
+) -> anyhow::Result<()> {
+    if check_new_name(&order.id).is_err() {
+        return Ok(());
+    }
+    // Read first, so that a payout which ends meanwhile is not missed.
+    let under_way = Ahead::read(reader).await?.payments.into_iter().map(|(order, _)| order);
+    let paid = reader.payments().await?.into_iter().map(|it| it.payment.order);
+    let alike =
+        paid.chain(under_way).filter(|it| (it.kind, it.amount) == (order.kind, order.amount));
+    let names = Vec::from_iter(alike.map(|it| it.id));
+    match names.iter().find(|old| may_respell(old, &order.id)) {
+        Some(old) if !names.contains(&order.id) => bail!(
+            "nothing was sent: the same payment has been made as {old:?}. If you mean that one, give \
+             its id exactly. Otherwise use a clearly different one"
+        ),
+        _ => Ok(()),
+    }
 }
 
 /// Whether `order` is a dividend whose rounding or minimum leaves nothing for anyone.

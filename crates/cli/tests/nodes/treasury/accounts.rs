@@ -406,3 +406,24 @@ fn no_batch_of_links_covers_a_member_who_got_none() {
     });
     assert_eq!(covered, [true, true, false, false]);
 }
+
+#[test]
+fn a_batch_of_all_covers_exactly_the_accounts_that_it_has_links_for() {
+    let coop = Coop::open();
+    let (office, leaver) = (&coop.office, coop.account("002"));
+    // Account 5 is a gap, which an import that is planned already might fill.
+    let rows = format!("member,shares,address\n002,remove,\n6,1,{}\n", leaver.with_number(6));
+    office.run("ann", &(coop.import(&rows) + " --changes"));
+    let invited = coop.board("invite", "--url https://pay.coop.example");
+    let links = invited["links"].as_array().unwrap();
+    let link_of = |address: Address| links.iter().find(|it| it["address"] == json!(address));
+    let register = coop.board("show", "")["register"].as_str().unwrap().parse().unwrap();
+    let batch = block_on(office.network.client(0).invitations(register)).unwrap().remove(0);
+    for number in (1..=7).rev() {
+        assert_eq!(batch.covers(number), link_of(leaver.with_number(number)).is_some(), "{number}");
+    }
+    assert_eq!((links.len(), &link_of(leaver).unwrap()["member"]), (5, &json!("002 (former)")));
+    for url in ["https://192.0.2.7", "http://127.0.0.1:7400/", "https://[::1]:7400"] {
+        office.refuses("ann", &coop.words("invite", &format!("--url {url}")), "no passkey");
+    }
+}

@@ -135,9 +135,10 @@ fn only_the_board_changes_the_currency_and_a_file_has_one() {
     for code in ["EUO", "XAU", "HRK"] {
         office.refuses("ann", &offer(code), "no currency in use");
     }
-    assert!(office.text(&ask("6")).1.contains("EUR from the bank"));
+    assert!(office.text(&ask("6 --id six")).1.contains("EUR from the bank"));
     let proposal = proposed["proposal"].as_str().unwrap();
     office.run("bob", &format!("treasury approve {treasury} {proposal}"));
+    assert_eq!(office.run("ann", &ask("6 --id six"))["sent_before"], true);
     office.refuses("ann", &ask("7.5"), "in JPY");
     assert!(office.text(&ask("7")).1.contains("JPY from the bank"));
     assert_eq!(office.run("ann", &format!("treasury show {treasury}"))["set_aside"], "18000000");
@@ -145,4 +146,52 @@ fn only_the_board_changes_the_currency_and_a_file_has_one() {
         let run = office.run("ann", &format!("{export} {currency} --out {currency}.xml"));
         assert_eq!([&run["currency"], &run["total"]], [currency, total]);
     }
+}
+
+#[test]
+fn a_run_keeps_its_payer_and_its_date() {
+    let (office, _, _, export) = with_a_request();
+    office.run("ann", &format!("{export} may --out a.xml --date 2999-01-31"));
+    let again = format!("{export} may --out b.xml --date 2999-01-31");
+    for (first, other) in [
+        ("Co-op", "Other"),
+        ("DE89370400440532013000", "GB29NWBK60161331926819"),
+        ("--payer", "--bic COBADEFF --payer"),
+        ("01-31", "02-28"),
+        (" --date 2999-01-31", ""),
+    ] {
+        office.refuses("ann", &again.replace(first, other), "was closed with --payer \"Co-op\"");
+    }
+    office.run("ann", &again);
+    let [one, other] = ["a.xml", "b.xml"].map(|it| std::fs::read(office.dir().join(it)).unwrap());
+    assert_eq!(one, other);
+    office.refuses("ann", &format!("{export} june --out c.xml --date 2020-01-31"), "has passed");
+}
+
+#[test]
+fn an_import_does_not_guess_that_a_leavers_cash_out_follows_their_id() {
+    let (office, treasury, mut all, export) = with_a_request();
+    all[0].address = office.address("bob");
+    office.write_sheet(&all);
+    let import = format!("treasury import {treasury} sheet.csv --yes");
+    for words in [&import, &format!("{import} --changes")] {
+        office.refuses("ann", words, "--same-people");
+    }
+    office.write("day.csv", "member,shares\nm00000,remove\n");
+    office.run("ann", &format!("treasury import {treasury} day.csv --changes"));
+    office.run("ann", &import);
+    office.refuses("ann", &format!("{export} may --out a.xml"), "may mean someone else");
+}
+
+#[test]
+fn a_number_that_a_spreadsheet_has_rewritten_cancels_no_cash_out() {
+    let (office, treasury, _, export) = with_a_request();
+    office.write("day.csv", &format!("member,shares,address\n2,1,{}\n", office.address("bob")));
+    office.run("ann", &format!("treasury import {treasury} day.csv --changes"));
+    office.run("bob", &format!("treasury cash-out {treasury} 5"));
+    office.write("details.csv", &DETAILS.replace("m00001", "2.0"));
+    let export = format!("{export} may --out a.xml --cancel-missing");
+    office.refuses("ann", &export, "line 3: \"2.0\" may be member \"2\"");
+    office.write("details.csv", &(DETAILS.replace("m00001", "2.0") + "2,Bob,\n"));
+    assert_eq!(office.run("ann", &export)["without_details"], 1);
 }

@@ -41,7 +41,7 @@ fn a_registrar_makes_the_days_changes_and_the_board_approves_the_rest() {
 
     // That was the fifth change today, and a new address needs the board on any day.
     office.write("day.csv", &format!("member,address,shares\nm00002,{},\n", office.address("ann")));
-    let proposed = office.run("member", &import);
+    let proposed = office.run("member", &format!("{import} --same-people"));
     assert_eq!((&proposed["decision"], &proposed["approvals"]), (&json!("pending"), &json!(0)));
     let over =
         office.run("member", &format!("treasury move-shares {treasury} m00009 x1 1 --id form-2"));

@@ -26,6 +26,12 @@ fn a_board_withdraws_a_mistake_and_members_elect_two_of_two_thousand() {
     office.refuses("ann", &open, "at most 2000 rows");
     office.write("all.csv", "Ada\nBen\ncandidate\nDi\nEve\nFay\n");
     office.refuses("ann", &open, "line 2: this row stands above the header");
+    for total in ["Total", "Grand total:", "Total candidates: 2"] {
+        office.write("all.csv", &format!("candidate\nAda\nSuma Rao\n{total}\n"));
+        office.refuses("ann", &open, "mistakes:\n  line 4: ");
+    }
+    office.write("all.csv", "candidate\nAda\nBen\n");
+    office.refuses("ann", &open.replace("--seats 2", "--seats 3"), "more seats than");
     office.write("all.csv", &format!("candidate,region\n{names}"));
     office.refuses("member", &open, "only an officer");
     let proposed = office.run("ann", &open);

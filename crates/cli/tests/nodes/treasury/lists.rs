@@ -1,7 +1,7 @@
 //! Lists, and dividends with terms and a record date.
 
-use marrowgate_treasury::ListPlan;
 use marrowgate_treasury::sheet::list::{self, ListOptions};
+use marrowgate_treasury::{ListPlan, SharedIds};
 
 use super::*;
 
@@ -117,7 +117,8 @@ fn an_upload_resumes_after_the_register_has_changed_and_another_is_discarded() {
         assert_eq!(info.status, TxStatus::Succeeded);
     };
     let [order, _] = ["kept", "dropped"].map(|id| {
-        let plan = block_on(ListPlan::read(&reader, id, &listed, |_, _| ())).unwrap();
+        let plan =
+            block_on(ListPlan::read(&reader, id, &listed, SharedIds::Refuse, |_, _| ())).unwrap();
         send(reader.treasury().begin_list(plan.order()));
         plan.calls(reader.treasury()).step_by(3).for_each(send);
         plan.order().clone()
@@ -197,4 +198,49 @@ fn a_treasurers_likely_slips_are_named() {
     assert_eq!(unpaid, json!([{ "id": "a", "uploaded": 1, "rows": 1 }]));
     assert!(office.text(&pay("b")).1.contains("pays AGAIN"));
     assert!(office.text(&format!("treasury proposals {treasury}")).0.contains("pays AGAIN"));
+}
+
+#[test]
+fn a_list_does_not_guess_whom_it_means_by_an_id_that_two_members_have_had() {
+    let (office, mut all) = (Office::on(Network::launch(1, 0, |_| ())), members(3));
+    let (treasury, leaver, newcomer) =
+        (office.create(&all), all[0].address, office.address("member"));
+    all[0].address = newcomer;
+    for sheet in [&all[1..], &all] {
+        office.write_sheet(sheet);
+        office.run("ann", &format!("treasury import {treasury} sheet.csv --yes"));
+    }
+    let pay = |rest: &str| format!("treasury pay {treasury} list.csv --rows 2 --total 3 {rest}");
+    office.write("list.csv", "member,amount\nm00001,1\nm00000,2\n");
+    office.refuses("ann", &pay("--id a"), "line 3: two members have had the id \"m00000\"");
+    office.run("ann", &pay("--id a --latest-holders"));
+    assert_eq!(office.run("ann", &pay("--id a"))["decision"], "already_done");
+    office.write("list.csv", &format!("member,amount\n{leaver},1\n{},2\n", office.address("bob")));
+    office.refuses("ann", &pay("--id b"), "is not in the register");
+    office.write("list.csv", &format!("member,amount\nm00000,1\n{newcomer},2\n"));
+    office.refuses("ann", &pay("--id b --latest-holders"), "is already on line 2");
+    office.write("list.csv", &format!("member,amount\n{leaver},1\n{newcomer},2\n"));
+    office.run("ann", &pay("--id b"));
+    assert_eq!([leaver, newcomer].map(|it| office.balance(it).0), [1_000_000, 4_000_000]);
+    office.run("ann", &format!("treasury move {treasury} m00000 {}", office.address("bob")));
+    assert_eq!(office.run("ann", &pay("--id b"))["decision"], "already_done");
+    let statement = office.run("ann", &format!("treasury statement {treasury} {leaver}"));
+    assert_eq!(statement["lists"].as_array().unwrap().last().unwrap()["paid"], "1000000");
+    assert_eq!(office.run("ann", &format!("treasury totals {treasury}"))["members"], 3);
+}
+
+#[test]
+fn an_import_does_not_guess_that_a_pending_payment_follows_an_id() {
+    let (office, mut all) = (Office::on(Network::launch(1, 0, |_| ())), members(3));
+    let treasury = office.create(&all);
+    office.share_with_bob(treasury);
+    let dividend = format!("treasury dividend {treasury} 6 --id d");
+    office.run("ann", &dividend);
+    all[0].address = office.address("member");
+    office.write_sheet(&all);
+    let import = format!("treasury import {treasury} sheet.csv");
+    office.refuses("ann", &import, "--same-people");
+    office.both_run(&format!("{import} --same-people"));
+    office.run("bob", &dividend);
+    assert_eq!(office.balance(all[0].address), Amount(1_000_000));
 }

@@ -75,7 +75,7 @@ impl Story {
         let (sender, amount) = (self.members_key(), Amount(self.rng.random_range(1..1_000)));
         self.world.send(
             sender,
-            self.world.chain.treasury.cash_out(amount),
+            self.world.chain.treasury.cash_out(amount, "EUR"),
             Request::CashOut(amount),
         );
         self.world.block()
