@@ -1,5 +1,6 @@
 // Builds the console into the node's crate, which embeds it. With --check it only compares.
 
+import { createHash } from "node:crypto";
 import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { basename, join } from "node:path";
 import { build } from "esbuild";
@@ -37,12 +38,23 @@ const { outputFiles } = await build({
   write: false,
 });
 
-for (const { path, text } of outputFiles) {
+// The styles go into the page, which saves a phone a round trip. The node's policy names their hash.
+const files = new Map(outputFiles.map(({ path, text }) => [basename(path), text]));
+const styles = files.get("console.css");
+files.delete("console.css");
+files.set(
+  "index.html",
+  files.get("index.html").replace("<style>", (tag) => tag + styles),
+);
+files.set("styles.sha256", createHash("sha256").update(styles).digest("base64"));
+
+for (const [name, text] of files) {
+  const path = join(outdir, name);
   if (!process.argv.includes("--check")) {
     await mkdir(outdir, { recursive: true });
     await writeFile(path, text);
   } else if (text !== (await readFile(path, "utf8"))) {
-    console.error(`${basename(path)} does not match its source: run \`npm run build\` in web/`);
+    console.error(`${name} does not match its source: run \`npm run build\` in web/`);
     process.exitCode = 1;
   }
 }

@@ -177,7 +177,9 @@ test("a phone first sees its balance, over 1 Mbit/s with 150 ms of delay, from f
   await device.open("member");
   await device.page.locator(".large").waitFor();
   const [ms, bytes] = await device.page.evaluate(() => {
-    const all = performance.getEntriesByType("resource") as PerformanceResourceTiming[];
+    const all = ["navigation", "resource"].flatMap((it) =>
+      performance.getEntriesByType(it),
+    ) as PerformanceResourceTiming[];
     const end = all.find((it) => /accounts\/\w+\?/.test(it.name))?.responseEnd ?? Number.NaN;
     const earlier = all.filter((it) => !(it.startTime > end));
     return [end, earlier.reduce((sum, it) => sum + it.transferSize, 0)] as const;

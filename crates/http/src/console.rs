@@ -16,16 +16,18 @@ use flate2::read::GzEncoder;
 use marrowgate_types::Hash;
 use serde::{Deserialize, Serialize};
 
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-    require-trusted-types-for 'script'";
+const POLICY: &str = concat!(
+    "default-src 'none'; script-src 'self'; style-src 'sha256-",
+    include_str!("../console/styles.sha256"),
+    "'; img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; ",
+    "frame-ancestors 'none'; require-trusted-types-for 'script'"
+);
 
 /// Each file's path, media type and content.
-const FILES: [(&str, &str, &str); 5] = [
+const FILES: [(&str, &str, &str); 4] = [
     ("/", "text/html; charset=utf-8", include_str!("../console/index.html")),
     ("/console.js", "text/javascript; charset=utf-8", include_str!("../console/console.js")),
     ("/decoder.js", "text/javascript; charset=utf-8", include_str!("../console/decoder.js")),
-    ("/console.css", "text/css; charset=utf-8", include_str!("../console/console.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../console/icon.svg")),
 ];
 
