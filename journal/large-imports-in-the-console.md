@@ -12,4 +12,6 @@ The command still plans again, from the rows that the chunks imply. The browser 
 
 The register calls an import taken from its last approval on, so the page would have said "carried out" of one that was half loaded. It now waits for the last chunk. What was published is removed only once all is loaded, so that any officer can finish after a tab has been closed.
 
+With 100,000 joiners in the fast profile, at 1 s blocks, the page showed the rows after 12 s with 121 MB of memory, and loaded them in 13 s. That is one run on a busy machine, over loopback. Nothing larger was tried, and the page holds every row, so millions would need the command.
+
 The test's first version failed by luck. It falsified a row on the first page of what was published, but a random address decided on which page that row was.

@@ -16,6 +16,7 @@ An archive of 25 million members had reached 13 GB after a large list. The index
 
 | Payees | Peak before | Peak after |
 | --- | --- | --- |
-| 4 million | 3.1 GB | 0.66 GB |
+| 4 million, in three runs | 3.1 GB | 0.65 to 0.66 GB |
+| 12 million, in one run | not measured | 1.6 GB |
 
-The ignored test `weigh_a_payout` gives these, for the index alone. The two changes were not measured apart. At the earlier rate, 12 million payees would take over 9 GB, which would explain most of the 13 GB. That archive was not run again. About 160 bytes a payee remain, because a block's rows stay in memory until the block is saved.
+The ignored test `weigh_a_payout` gives these, for the index alone. The two changes were not measured apart. At the earlier rate, 12 million payees would take over 9 GB, which would explain most of the 13 GB. That archive was not run again. About 120 bytes a payee remain, because a block's rows stay in memory until the block is saved.
