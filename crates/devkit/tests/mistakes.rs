@@ -328,3 +328,20 @@ fn compiled_heads_that_are_not_a_values_first_fields_fail_the_build() {
     read_as("u128").unwrap();
     assert!(matches!(read_as("u32"), Err(BuildError::Compiler)));
 }
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn a_build_script_can_give_a_contract_a_larger_stack() {
+    let mut chain = Chain::new();
+    let user = chain.user(0);
+    let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join("deep");
+    fs::create_dir_all(&dir).unwrap();
+    let [usual, larger] = ["", "cargo::rustc-link-arg=-zstack-size=262144"].map(|line| {
+        fs::write(dir.join("build.rs"), format!("fn main() {{ println!({line:?}); }}")).unwrap();
+        let code = built("deep", "", "core::hint::black_box(&mut [n; 100_000])[9]").unwrap().code;
+        let contract = chain.deploy(user, &code, &[]);
+        chain.call(user, contract, "run", json!({ "n": 7 }))
+    });
+    assert!(usual.unwrap_err().contains("limit of 32 KiB"));
+    assert_eq!(larger.unwrap(), 7);
+}
