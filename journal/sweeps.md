@@ -180,3 +180,8 @@ virtual time, and 5 s with 60 producers. The 100,000 take five minutes on 20 cor
 | call waited for a place | 9,969 | 36,319 | 17 |
 | open call cancelled | 7,855 | 8,756 | 19 |
 | duplicate or nonce conflict in a block | 77,336 | 495,494 | 148 |
+
+## The sweep at `993d9ee`
+
+Seeds 0 to 149,999 passed, in about 280 minutes of processor time. So did seeds 0 to 199 with 60 producers.
+The seeds [with changes of producers](handover.md#what-was-checked) and [with an emergency restart](emergency-restart.md) were run later, and in far smaller numbers.
