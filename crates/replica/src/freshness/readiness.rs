@@ -80,7 +80,7 @@ impl Readiness {
 
     /// Stops serving, whatever the chain shows.
     pub(crate) fn withdraw(&mut self) {
-        self.ready = false;
+        (self.ready, self.goal) = (false, None);
     }
 
     /// Judges the node afresh. It `is_informed` once it has been told how far the chain has come.

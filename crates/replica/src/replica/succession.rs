@@ -9,7 +9,7 @@ use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::Producer;
 use crate::succession::Condition;
-use crate::{Action, Activity, Halt, Peer};
+use crate::{Action, Activity, Halt, Peer, Update};
 
 impl Replica {
     pub(super) fn take_handovers(
@@ -106,6 +106,9 @@ impl Replica {
                 self.port.now,
             )?;
             self.role = Role::Producer(Box::new(producer));
+            // It was ready on one upstream's word, and a producer must have heard from the others.
+            self.readiness.withdraw();
+            self.publish(Update::Ready(false));
             met.into_iter().for_each(|endpoint| self.port.io().act(Action::Dial(endpoint)));
         } else {
             tracing::warn!(
