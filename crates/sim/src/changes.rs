@@ -4,6 +4,7 @@
 //! disk that is wiped. Followers get seats in their order. Those who leave go on as followers.
 
 use marrowgate_ledger::State;
+use marrowgate_replica::{Hindrance, View};
 use marrowgate_types::{
     Action, Body, Change, ChangeStep, Committee, Nonce, Params, Producer, ProducerId,
 };
@@ -33,6 +34,8 @@ pub(crate) const FAULTS: [Fault; 13] = [
 ];
 /// Operators think again if their change has not been decided after so many slots.
 const PATIENT_SLOTS: u64 = 12;
+/// A producer goes on on its operator's word within this time.
+pub(crate) const TRUSTING_MS: u64 = 20_000;
 
 impl Cluster {
     /// The state after the last block that is final anywhere.
@@ -112,7 +115,8 @@ impl Run {
             run.limits.suspects = vec![random.random_range(0..founders)];
             faults.push(Fault::Lie);
         }
-        let mut may_wipe = run.limits.suspects.is_empty() && random.random();
+        let may_wipe = run.limits.suspects.is_empty() && random.random();
+        let (mut empty, mut may_stop) = (Vec::new(), false);
         let mut sleeper = random.random_ratio(1, 3).then(|| random.random_range(0..run.size()));
         sleeper.into_iter().for_each(|at| run.cluster.kill(at));
         let (end_ms, mut goal) =
@@ -134,7 +138,10 @@ impl Run {
                 run.repair(Repair::Restart(at))?;
             }
             match random.random_range(0..if is_handing_over { 4 } else { 10 }) {
-                0 if may_wipe && is_handing_over => may_wipe = !run.wipe_in_handover(),
+                0 if may_wipe && empty.is_empty() && is_handing_over => {
+                    empty = run.wipe_in_handover();
+                    may_stop = empty.len() >= run.cluster.seated().majority();
+                }
                 1 if is_handing_over => run.leave_a_bare_majority()?,
                 2 if !is_handing_over && run.decide_on_both_sides()? => goal = None,
                 3 | 4 => run.inflict(pick(&mut random, &faults))?,
@@ -142,6 +149,9 @@ impl Run {
             }
         }
         run.stop_lying();
+        if may_stop {
+            run.trust_if_stranded(&empty)?;
+        }
         run.heal()
     }
 
@@ -172,25 +182,37 @@ impl Run {
         }
     }
 
-    /// Empties the disk of a producer of either committee, if both have enough others to be witnesses.
-    fn wipe_in_handover(&mut self) -> bool {
+    /// Empties the disk of a producer of either committee, if there are over two. Returns all who then
+    /// have empty disks, as a newcomer does until it has recovered.
+    fn wipe_in_handover(&mut self) -> Vec<ProducerId> {
         let committee = self.cluster.seated();
-        // A newcomer that was down at its handover has an empty disk too, until it has recovered.
-        let newcomers = committee.ids().filter(|id| id.index() >= self.cluster.setup.producers);
-        let empty: Vec<_> =
-            newcomers.filter(|&id| !self.cluster.audit.has_ever_voted(id)).collect();
-        let can_spare = |id: &ProducerId| {
-            let others = empty.iter().filter(|&it| it != id).count();
-            committee.size() > 2 && others + 1 < committee.majority()
-        };
-        let Some(id) = committee.ids().choose(&mut self.cluster.random).filter(can_spare) else {
-            return false;
-        };
+        let chosen = committee.ids().choose(&mut self.cluster.random);
+        let Some(id) = chosen.filter(|_| committee.size() > 2) else { return Vec::new() };
         self.cluster.replace_disk(id.index(), marrowgate_disk::MemDisk::new());
         self.cluster.audit.counts[Seen::WipedInHandover] += 1;
         let down_ms = self.cluster.random.random_range(0..self.cluster.slot_ms());
         self.repair_after(down_ms, Repair::Restart(id.index()));
-        true
+        let Cluster { setup, audit, .. } = &self.cluster;
+        let is_new = |it: ProducerId| it.index() >= setup.producers && !audit.has_ever_voted(it);
+        committee.ids().filter(|&it| it == id || is_new(it)).collect()
+    }
+
+    /// Where a majority's disks are `empty` the chain may stop, and must then say so. Their operators
+    /// start every node, and restart theirs with `--trust-disk`. No block may be lost by that.
+    fn trust_if_stranded(&mut self, empty: &[ProducerId]) -> Checked {
+        self.repair_all()?;
+        self.pass_ms(TRUSTING_MS)?;
+        let is_stranded =
+            |it: View| matches!(it.hindrance, Some(Hindrance::TooManyRestored { .. }));
+        if self.cluster.views().any(is_stranded) {
+            self.cluster.audit.counts[Seen::TrustedAfterWipe] += 1;
+            for at in empty.iter().map(|id| id.index()) {
+                self.cluster.kill(at);
+                self.cluster.nodes[at].config.trust_disk = true;
+                self.repair(Repair::Restart(at))?;
+            }
+        }
+        Ok(())
     }
 
     /// Cuts off all the producers that a majority can spare, for a few slots.

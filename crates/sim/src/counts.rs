@@ -139,6 +139,7 @@ seen! {
     PledgedAgain: "pledge overtaken by a change",
     StoppedForRestart: "node stops at a restart that it has not accepted",
     WipedAfterRestart: "disk wiped after a restart",
+    TrustedAfterWipe: "wipe that stopped the chain until operators trusted their disks",
     SleptThroughTwo: "node slept through two changes",
     Untimely: "message passed over for its epoch or its seats",
     HeldPlaces: "stranger takes the places",

@@ -13,13 +13,10 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::changes::FAULTS;
+use crate::changes::{FAULTS, TRUSTING_MS};
 use crate::faults::{Fault, Repair};
 use crate::setup::{address, pick};
 use crate::{Checked, Cluster, Report, Run, Seen, Setup};
-
-/// A producer goes on on its operator's word within this time.
-const TRUSTING_MS: u64 = 20_000;
 
 impl Cluster {
     /// Stops node `at`, and has it pledge for a restart without the nodes that are `gone`, if it may.

@@ -258,18 +258,23 @@ impl Run {
         self.cluster.nodes.iter_mut().for_each(|node| (node.lie, node.has_twin) = (None, false));
     }
 
+    /// Ends every fault but the lies.
+    pub(crate) fn repair_all(&mut self) -> Checked {
+        self.repairs.clear();
+        self.repair(Repair::OwnDisks)?;
+        let machines = (0..self.cluster.nodes.len()).map(Repair::Machine);
+        let repairs = machines.chain((0..self.size()).map(Repair::Restart));
+        repairs
+            .chain([Repair::Weather, Repair::Network, Repair::Lines, Repair::Processors])
+            .try_for_each(|it| self.repair(it))
+    }
+
     /// Ends every fault but the lies. Then each honest node must catch up, vote if it is a
     /// producer and make a new transaction final, and all that is open or owed must end.
     pub fn heal(mut self) -> Checked<Report> {
         let (start_ms, size) = (self.cluster.now_ms(), self.size());
         self.traffic_ms = None;
-        self.repairs.clear();
-        self.repair(Repair::OwnDisks)?;
-        let machines = (0..self.cluster.nodes.len()).map(Repair::Machine);
-        let repairs = machines.chain((0..size).map(Repair::Restart));
-        repairs
-            .chain([Repair::Weather, Repair::Network, Repair::Lines, Repair::Processors])
-            .try_for_each(|it| self.repair(it))?;
+        self.repair_all()?;
         let honest =
             |&at: &usize| self.cluster.nodes[at].lie.is_none() && !self.cluster.nodes[at].has_twin;
         let honest: Vec<_> = (0..size).filter(honest).collect();

@@ -59,6 +59,12 @@ fn join(parts: impl Iterator<Item = Claims>) -> Claims {
 }
 
 impl Verifier {
+    /// The verifier that this node would have if it knew just the committees that `other`'s does.
+    #[must_use]
+    pub fn with_committees_of(self, other: &Self) -> Self {
+        Self { epochs: other.epochs.clone(), ..self }
+    }
+
     /// Decodes and verifies a message.
     pub fn open(&self, from: Peer, bytes: &[u8]) -> Result<Message, BadMessage> {
         let message = Message::decode(bytes)?;

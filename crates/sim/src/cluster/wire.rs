@@ -120,10 +120,21 @@ impl Cluster {
     fn claims(&self, from: usize, to: usize, message: &Message) -> Checked<Option<Vec<Claim>>> {
         match self.replica(to).verifier().claims(self.peer_at(to, from), message) {
             Err(error) if self.setup.seats_change && error.is_untimely() => Ok(None),
+            // It was shown to be sound by its sender's committees when it was sent.
             Err(_) if self.is_overruled(from) != self.is_overruled(to) => Ok(None),
             claims => {
                 claims.map(Some).map_err(|error| violation!(Wire, "node {from} to {to}: {error}"))
             }
+        }
+    }
+
+    /// Demands that a receiver who knew the same committees as the sender would take the message.
+    fn check_as_meant(&self, from: usize, to: usize, message: &Message) -> Checked {
+        let verifier =
+            self.replica(to).verifier().with_committees_of(&self.replica(from).verifier());
+        match verifier.claims(self.peer_at(from, from), message) {
+            Err(error) if !error.is_untimely() => Err(violation!(Wire, "node {from}: {error}")),
+            _ => Ok(()),
         }
     }
 
@@ -243,6 +254,9 @@ impl Cluster {
             self.nodes[from].sent_bytes += packet.bytes.len() as u64;
             if !is_checked && self.nodes[to].replica.is_some() {
                 is_checked = self.claims(from, to, &message)?.is_some();
+                if !is_checked {
+                    self.check_as_meant(from, to, &message)?;
+                }
             }
             let cost = packet.bytes.len() as u64;
             match self.nodes[from].lie.and_then(|lie| lie.tell(&message, to, &mut self.audit)) {

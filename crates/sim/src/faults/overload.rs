@@ -95,8 +95,9 @@ impl Run {
         let ended_ms = self.cluster.now_ms();
         self.pay_through_each(honest)?;
         let took_ms = self.cluster.now_ms() - ended_ms;
-        tracing::info!(took_ms, slot_ms, "recovered");
-        if honest.len() == self.size() && stops(self) == stops_before {
+        let is_bound = honest.len() == self.size() && stops(self) == stops_before;
+        tracing::info!(took_ms, slot_ms, is_bound, "recovered");
+        if is_bound {
             demand!(
                 took_ms <= RECOVERY_MS + RECOVERY_SLOTS * slot_ms,
                 Recovery,

@@ -20,6 +20,7 @@ fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     let elsewhere = [Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad, Seen::Starved];
     let elsewhere = [
         &elsewhere[..],
+        &[Seen::TrustedAfterWipe],
         &Seen::OF_UPGRADES,
         &Seen::OF_MEMBERS,
         &Seen::OF_CHANGES,
@@ -100,6 +101,11 @@ fn the_seeds_that_once_found_bugs_pass() {
 #[test]
 fn a_wiped_node_keeps_its_link_though_it_is_shown_handovers_that_it_cannot_check_yet() {
     passes([3_011_039, 3_015_307].into_iter(), None);
+}
+
+#[test]
+fn a_follower_that_is_behind_when_it_gets_a_seat_is_not_ready_until_it_has_caught_up() {
+    passes([3_000_398].into_iter(), None);
 }
 
 #[test]
