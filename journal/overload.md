@@ -78,7 +78,26 @@ About one in 1,000 of the seeds with changes still misses the bound. Of 19 that 
 and each move sends its pool again. In seed 3,017,353 each producer checked about 190 signatures for 120 payments. With the moves for lack of word switched off, all 19 recovered in 9 to 17 slots, where 28 are allowed.
 
 **Tried, and dropped:** after a move with no word, sending only cancels at once, and the rest on word or after four blocks. That cured 18 of the 19. But one moment of word releases every pool at once,
-so seed 3,010,891 still took 33 slots, and seed 1,000,227 began to fail. The fault is open. The moves themselves would have to go, and they are what frees a follower from an upstream that withholds everything.
+so seed 3,010,891 still took 33 slots, and seed 1,000,227 began to fail.
+
+**Two causes (F851).** Single seeds were a poor guide, since any change moves their schedules: the five known ones all passed on a later commit, and others failed. So the overload alone was run
+on 300 seeds with one producer and 300 with two, half of them after the block time had been halved. That took a minute, and showed a second cause that needs no move at all.
+
+- **Moves.** A lack of word now counts against the upstream only once 3 blocks have come without it, or after 24 slots. That replaced the doubling of F661, whose first two moves came too soon.
+- **Repeats.** A follower repeated each transaction every 3 blocks, even while the first copy was still in its upstream's queue of checks. A lone producer makes blocks throughout an overload, so the repeats
+  kept its queue full. A follower now repeats nothing while a receipt is over a slot late. Receipts follow the checks, and the link loses nothing.
+
+The figures are slots to recover, where 28 are allowed.
+
+| | One producer: median, 99th percentile, worst | Two producers |
+| --- | --- | --- |
+| before | 6, 25, 25.5 | 3.5, 21.5, **37** |
+| only the rule for moves | 6, 25, 25.5 | 3.5, 13.5, 14.2 |
+| only the rule for repeats | 3, 8.5, 8.5 | 3.5, 21, 25.5 |
+| both | 3, 8.5, 8.5 | 3.5, 12.8, 14.2 |
+
+The cost, only reasoned: a follower with no spare stays 24 slots with an upstream that withholds both blocks and word, where it stayed 3. It says meanwhile that it is not current. One with a spare
+sees that the spare is ahead, and leaves as soon as before.
 
 ## A pool that drains too slowly (F662)
 

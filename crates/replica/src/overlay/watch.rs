@@ -21,8 +21,10 @@ const LEAST_STARVED_BLOCKS: u64 = 12;
 /// for this long. It may be blameless, and the only node there is.
 const AVOIDED_BEATS: u64 = 4;
 /// While the producers are overloaded no upstream has word, and each move sends them a follower's whole
-/// pool again. So a move that brings no word doubles the patience with the next upstream, so many times.
-const MAX_DOUBLINGS: u32 = 3;
+/// pool again. So a lack of word counts against the upstream only once so many blocks have come without
+/// any, or once it has lasted so many times as long as word stays fresh.
+const WORDLESS_BLOCKS: u64 = 3;
+const WORDLESS_WINDOWS: u64 = 8;
 /// An upstream is left when it says nothing for this long while a spare is heard. That is three of
 /// its beats, and more than one lost packet takes to repair.
 const SILENT_MS: u64 = 500;
@@ -56,8 +58,8 @@ pub(super) struct Watch {
     replies: Wait<Headway>,
     transactions: Wait<(Location, u64)>,
     word: Wait<(Peer, u64)>,
-    /// When it last had word, and how many upstreams have kept it waiting since.
-    left_since: (u64, u32),
+    /// The same wait in blocks, from when the last word went stale.
+    stale: Wait<(Peer, u64)>,
     /// Since when the upstream has given cause to leave it.
     faltering_ms: Option<u64>,
 }
@@ -114,8 +116,7 @@ impl Watch {
         tracing::info!(%upstream, silent, lagging, starved, "leaving the upstream");
         self.faltering_ms = None;
         if starved {
-            let (word_ms, left) = self.left_since;
-            *self = Self { left_since: (word_ms, MAX_DOUBLINGS.min(left + 1)), ..Self::default() };
+            *self = Self::default();
             around.peers.shunned.insert(upstream, now_ms + AVOIDED_BEATS * beat_ms);
         }
         Some(upstream)
@@ -123,18 +124,17 @@ impl Watch {
 
     fn is_starved(&mut self, around: &mut Around<'_>, waiting: Waiting) -> bool {
         let Waiting { headway, oldest, word_ms, confirmed, .. } = waiting;
-        if self.left_since.0 != word_ms {
-            self.left_since = (word_ms, 0);
-        }
-        let patience_ms = window_ms(around.io.params) << self.left_since.1;
         let word = around.peers.upstream().map(|(upstream, _)| (upstream, word_ms));
-        let wordless_ms = self.word.since(word, around.io.uptime_ms);
+        let (now_ms, fresh_ms) = (around.io.uptime_ms, window_ms(around.io.params));
+        let wordless_ms = self.word.since(word, now_ms).map_or(0, |since_ms| now_ms - since_ms);
+        let stale_at = self.stale.since(word.filter(|_| wordless_ms >= fresh_ms), confirmed.0);
         let headway = headway.filter(|_| around.peers.upstream().is_some());
         let asked_ms = self.replies.since(headway, around.io.uptime_ms);
         let sent_at = self.transactions.since(oldest.filter(|_| around.ready), confirmed.0);
         let blocks = blocks_in(around.io.params, STARVED_MS, LEAST_STARVED_BLOCKS);
         asked_ms.is_some_and(|since_ms| around.io.reached(since_ms + STARVED_MS))
-            || wordless_ms.is_some_and(|since_ms| since_ms + patience_ms <= around.io.uptime_ms)
+            || stale_at.is_some_and(|height| confirmed.0 >= height + WORDLESS_BLOCKS)
+            || wordless_ms >= WORDLESS_WINDOWS * fresh_ms
             || sent_at.is_some_and(|height| confirmed.0 >= height + blocks)
     }
 }

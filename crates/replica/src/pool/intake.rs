@@ -201,7 +201,8 @@ impl Mempool {
         let finalized = around.chain.finalized().block.height;
         self.custody.sift(&self.intake.pool);
         let is_backed_up = self.outbox.is_backed_up(&around.io) || self.custody.is_backed_up();
-        let resending = around.ready && !is_backed_up;
+        let resending =
+            around.ready && !is_backed_up && !self.outbox.is_upstream_behind(&around.io);
         let resend = if resending { resend_weight(around.io.params) } else { Units::ZERO };
         let is_ready = around.ready;
         let settle = move || {

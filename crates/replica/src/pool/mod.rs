@@ -40,7 +40,7 @@ use self::intake::Intake;
 use self::outbox::Outbox;
 use self::overload::{Budgets, Measures};
 pub use self::overload::{Door, Passage, Shortage};
-use self::receipts::{Receipts, stands_for};
+use self::receipts::Receipts;
 use self::relay::Relay;
 use self::spreader::SMALL_BYTES;
 pub(crate) use self::verified::Verified;
@@ -238,13 +238,7 @@ impl Mempool {
             }
             Exchange::Piece(piece) => self.take_piece(around, from, piece),
             Exchange::Receipts(names) => {
-                names.into_iter().for_each(|name| {
-                    self.outbox.window.receipt(
-                        from,
-                        name,
-                        stands_for(from, name, around.io.producers),
-                    )
-                });
+                names.into_iter().for_each(|name| self.outbox.receipt(&around.io, from, name));
             }
         }
     }

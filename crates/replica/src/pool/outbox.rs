@@ -6,7 +6,7 @@
 //! nears, and a busy one at every step of the grid, or every third if each batch is many messages. The last seal leaves just enough time for the
 //! batch to reach the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use marrowgate_types::{Batch, BatchHash, BatchKind, Slots, Timestamp, Transaction, Units};
@@ -14,14 +14,15 @@ use marrowgate_types::{Batch, BatchHash, BatchKind, Slots, Timestamp, Transactio
 use super::Around;
 use super::overload::{Backlog, Measures};
 use super::queue::Queue;
+use super::receipts::stands_for;
 use super::spreader::{MANY_PRODUCERS, Spreader};
-use super::window::Window;
+use super::window::{Name, Window};
 use crate::chain::batches::{Batches, waiting_batch_bytes};
 use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, fill};
 use crate::pool::inbox::{Class, Pending};
 use crate::wire::pace::forwarded_bytes_per_s;
-use crate::{Allowance, HeldBatch, LoggedBlock, Message, Pool, WaitStage};
+use crate::{Allowance, HeldBatch, LoggedBlock, Message, Peer, Pool, WaitStage};
 
 /// How long before the slot the last batch is sealed: one trip between distant sites, and its checks.
 const LEAD_MS: u64 = 70;
@@ -38,6 +39,10 @@ const STEPS_AMONG_MANY: u64 = 3;
 const LEAST_BATCH_BYTES: usize = 16 << 10;
 /// A follower forwards at most once in this time.
 const FORWARD_GAP_MS: u64 = 5;
+/// Its upstream is behind once a receipt has taken a slot, and at least this long.
+const LEAST_BEHIND_MS: u64 = 500;
+/// It waits for the receipts of only so many of its latest messages.
+const MAX_UNCHECKED: usize = 1_024;
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -52,6 +57,8 @@ pub(super) struct Outbox {
     admitted: BTreeMap<BatchHash, Timestamp>,
     forward_at_ms: u64,
     forwarded: Allowance,
+    /// What a follower has forwarded and when, until its upstream has checked that or something later.
+    unchecked: VecDeque<(Name, u64)>,
 }
 
 /// The first time after `now` at which a batch is sealed, on a grid of steps of `interval`. The gaps
@@ -98,6 +105,21 @@ impl Outbox {
     /// Whether it holds more than what has only just come. A busy relay's is seldom empty.
     pub(super) fn is_backed_up(&self, io: &Io<'_>) -> bool {
         self.queues.iter().any(|queue| queue.waited_ms(io.uptime_ms) > batch_interval_ms(io.params))
+    }
+
+    /// Whether what a follower has forwarded is queued at its upstream. The link loses nothing, so a
+    /// repeat would only lengthen that queue.
+    pub(super) fn is_upstream_behind(&self, io: &Io<'_>) -> bool {
+        let patience_ms = io.params.block_time_ms.max(LEAST_BEHIND_MS);
+        self.unchecked.front().is_some_and(|(_, sent_ms)| sent_ms + patience_ms <= io.uptime_ms)
+    }
+
+    /// Notes that a peer has checked what this node sent it.
+    pub(super) fn receipt(&mut self, io: &Io<'_>, from: Peer, name: Name) {
+        self.window.receipt(from, name, stands_for(from, name, io.producers));
+        if let Some(at) = self.unchecked.iter().position(|it| it.0 == name) {
+            self.unchecked.drain(..=at);
+        }
     }
 
     /// The weight of the cancels in this node's queue and batches, and in the other authors' batches.
@@ -246,6 +268,7 @@ impl Outbox {
         self.window.allow_for_stalls();
         self.window.update(now_ms, 1);
         let Some(upstream) = upstream else {
+            self.unchecked.clear();
             return self.queues.iter_mut().for_each(|queue| queue.held_up_ms = None);
         };
         if self.bytes() == 0 || !around.io.reached(self.forward_at_ms) {
@@ -264,7 +287,10 @@ impl Outbox {
                 let transactions = queue.take(batch_weight(params), most_bytes, |_| true);
                 let bytes = before - queue.bytes;
                 self.forwarded.spend(now_ms, bytes as u64, forwarded_bytes_per_s(params));
-                self.window.send(transactions[0].id().0, bytes, class.in_background(), now_ms);
+                let name = transactions[0].id().0;
+                self.window.send(name, bytes, class.in_background(), now_ms);
+                self.unchecked.drain(..self.unchecked.len().saturating_sub(MAX_UNCHECKED - 1));
+                self.unchecked.push_back((name, now_ms));
                 around.io.send(vec![upstream], &Message::Transactions(transactions));
             }
         }

@@ -461,3 +461,21 @@ fn in_a_halt_a_follower_catches_up_from_a_second_producer_if_its_first_is_behind
     net.start(1);
     net.until("it has caught up", 30_000, |net| net.final_height(4) >= reached);
 }
+
+#[test]
+fn a_follower_repeats_nothing_that_is_queued_for_its_upstream_s_checks() {
+    let mut net = Net::new(1, 1);
+    net.run_slots(5);
+    let (signature_ns, forwarded) = (net.slot_ms() * 200_000, Rc::new(Cell::new(0)));
+    net.nodes[0].processor = Processor { signature_ns, ..Processor::SMALL };
+    let count = forwarded.clone();
+    net.tamper = Some(Box::new(move |_, _, message| {
+        if let Message::Transactions(transactions) = &message {
+            count.update(|it| it + transactions.len());
+        }
+        Some(message)
+    }));
+    net.pay(1, ALICE, 80);
+    net.run_slots(40);
+    assert_eq!(forwarded.get(), 80);
+}

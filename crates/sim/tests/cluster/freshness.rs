@@ -93,6 +93,21 @@ fn a_follower_leaves_an_upstream_that_gives_it_blocks_but_no_word() {
 }
 
 #[test]
+fn a_follower_bears_long_with_an_upstream_that_has_neither_blocks_nor_word() {
+    let mut net = Net::new(2, 1);
+    net.run_slots(10);
+    let upstream = related(&net, 2, Relation::Upstream);
+    net.tamper = Some(Box::new(|_, to, message| match message {
+        Message::Pulse(_) | Message::Consensus(_) if to < 2 => None,
+        other => Some(other),
+    }));
+    let has_moved = |net: &Net| related(net, 2, Relation::Upstream) != upstream;
+    let (began_ms, window_ms) = (net.now_ms(), window_ms(&net.setup.params));
+    net.until("it tries another", 10 * window_ms, has_moved);
+    assert!(net.now_ms() - began_ms > 7 * window_ms);
+}
+
+#[test]
 fn a_follower_on_a_copied_disk_shows_nothing_in_a_halt_until_it_has_once_caught_up() {
     let mut net = Net::new(4, 2);
     net.run_slots(10);
