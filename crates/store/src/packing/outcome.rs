@@ -173,7 +173,7 @@ impl Cursor {
             }
             _ => {}
         }
-        *next += 1;
+        *next = next.checked_add(1).ok_or(InvalidData)?;
         let effect = match form {
             OF_THIS_BLOCK => section.sparse()?,
             _ => (USUAL_ENTRY, Status::Succeeded, prices[0].0, prices[0].1, Kind::Transfer),

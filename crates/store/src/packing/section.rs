@@ -10,6 +10,10 @@ use marrowgate_types::{Address, encode};
 /// Fewer zeros than this are cheaper to write out than to count.
 const LEAST_ZEROS: usize = 3;
 const MAX_SLOTS: usize = 1 << 13;
+/// A sparse value is at most this long, plus so many times the rest of its section. Only an action or
+/// a receipt can be mostly zeros, and their own limits keep those far shorter.
+const MAX_FREE_BYTES: usize = 16 << 20;
+const MAX_GROWTH: usize = 16;
 
 pub(super) struct Writer {
     pub(super) bytes: Vec<u8>,
@@ -78,7 +82,7 @@ impl Writer {
     }
 }
 
-/// Reads only bytes that have passed a check, so it need not bound what they ask for.
+/// Its bytes may be from anyone's backup, so it checks each length before it makes room for that.
 pub(super) struct Reader<'a> {
     bytes: &'a [u8],
     addresses: &'a [[u8; 32]],
@@ -131,9 +135,13 @@ impl<'a> Reader<'a> {
 
     pub(super) fn sparse<T: BorshDeserialize>(&mut self) -> io::Result<T> {
         let (len, mut encoded) = (self.number()?, Vec::new());
+        if len > self.bytes.len().saturating_mul(MAX_GROWTH).saturating_add(MAX_FREE_BYTES) {
+            return Err(InvalidData.into());
+        }
         while encoded.len() < len {
             encoded.extend_from_slice(self.blob()?);
-            encoded.resize(encoded.len() + self.number::<usize>()?, 0);
+            let end = encoded.len().checked_add(self.number()?).filter(|&end| end <= len);
+            encoded.resize(end.ok_or(InvalidData)?, 0);
         }
         borsh::from_slice(&encoded)
     }
