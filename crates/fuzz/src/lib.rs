@@ -3,6 +3,7 @@
 //! A panic anywhere stops a node, so each target first of all proves that there is none. The same
 //! targets run on seeded mutations in `cargo test`, and under libFuzzer through `crates/fuzz/run`.
 
+mod backup;
 mod chain;
 mod collections;
 mod pledges;
@@ -21,7 +22,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 12] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
     Target { name: "pledges", seeds: pledges::seeds, check: pledges::check },
     Target { name: "interface", seeds: wire::interfaces, check: wire::check_interface },
@@ -32,6 +33,8 @@ pub const TARGETS: [Target; 10] = [
     Target { name: "file", seeds: storage::files, check: storage::check_file },
     Target { name: "log", seeds: storage::logs, check: storage::check_log },
     Target { name: "chunks", seeds: storage::chunks, check: storage::check_chunks },
+    Target { name: "parcel", seeds: backup::parcels, check: backup::check_parcel },
+    Target { name: "bundle", seeds: backup::bundles, check: backup::check_bundle },
 ];
 
 /// The value that `bytes` encode, which must have no other encoding: ids and hashes rely on that.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use marrowgate_disk::{Disk, Format, MemDisk, RecordWriter, Scanned};
 use marrowgate_ledger::BalanceProof;
 use marrowgate_ledger::sandbox::{FAUCET, Sandbox};
-use marrowgate_replica::{Action, Event, Moment, Now, Replica, create_producer};
+use marrowgate_replica::{Action, Config, Event, Moment, Now, Replica, create_producer};
 use marrowgate_state::{Proof, Store};
 use marrowgate_types::{Amount, Hash, Height, Timestamp, encode};
 
@@ -32,11 +32,16 @@ pub(crate) fn at(wall: Timestamp) -> Now {
 
 /// The disk of a lone producer that has made three blocks.
 fn short_chain() -> MemDisk {
-    let (disk, config) = (MemDisk::new(), config(0));
+    produce(config(0), Height(3)).0
+}
+
+/// A lone producer that has made the blocks up to `last`, and its disk.
+pub(crate) fn produce(config: Config, last: Height) -> (MemDisk, Replica) {
+    let disk = MemDisk::new();
     create_producer(&(Arc::new(disk.clone()) as Arc<dyn Disk>), &config.genesis).unwrap();
     let mut now = config.genesis.time;
     let mut replica = Replica::open(config, Arc::new(disk.clone()), at(now)).unwrap();
-    while replica.view().finalized.block.height < Height(3) {
+    while replica.view().finalized.block.height < last {
         now = now.after_ms(100);
         replica.handle(at(now), Event::Tick);
         while let Some(action) = replica.poll() {
@@ -45,7 +50,7 @@ fn short_chain() -> MemDisk {
             }
         }
     }
-    disk
+    (disk, replica)
 }
 
 pub(crate) fn files() -> Vec<Vec<u8>> {
