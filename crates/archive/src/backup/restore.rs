@@ -173,10 +173,7 @@ impl Restore {
             }
         }
         // The node's own piece does not make up for a full backup's blocks, since it gives none alone.
-        let promised = self.merged.sources.iter().filter_map(|it| it.due).max();
-        let promised = promised.filter(|_| self.keeps_history()).unwrap_or_default();
-        let lacking =
-            Ranges::from(1..=promised.0).without(&self.inventory.blocks).with(&self.lacking());
+        let lacking = self.lost().with(&self.lacking());
         let undeclared = lacking.without(&self.merged.layout().heights_in(&self.forgotten));
         if undeclared.is_empty() { Ok(()) } else { Err(Flaw::Lacks(undeclared)) }
     }
@@ -185,11 +182,18 @@ impl Restore {
         self.setup.archive.me.is_some() || self.setup.archive.is_archive
     }
 
-    /// The blocks that no source has, and of which none has this node's piece either.
+    /// The blocks that some full backup should have, and that no source has.
+    fn lost(&self) -> Ranges {
+        let promised = self.merged.sources.iter().filter_map(|it| it.due).max();
+        Ranges::from(1..=promised.unwrap_or_default().0).without(&self.inventory.blocks)
+    }
+
+    /// The blocks that no source has, and of which none has this node's piece either. A follower has no
+    /// share, so it lacks only what the backups have lost.
     fn lacking(&self) -> Ranges {
         let layout = self.merged.layout();
         if !self.keeps_history() {
-            return Ranges::default();
+            return self.lost();
         }
         let lacking = Ranges::from(1..=self.merged.last().0).without(&self.inventory.blocks);
         let segments = layout.touched_by(&lacking);
