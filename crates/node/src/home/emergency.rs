@@ -14,6 +14,7 @@ use marrowgate_types::{Committee, Hash, ProducerId, encode};
 
 use super::{Home, HomeError, HomeLock, at, exists, invalid};
 
+const RESTARTS_FILE: &str = "restarts";
 const RESTARTS: &[u8] = b"marrowgate restarts 1\n";
 const PLEDGE: &[u8] = b"marrowgate pledge 1\n";
 /// Enough for the handovers of 10,000 changes among 60 producers.
@@ -31,6 +32,11 @@ pub enum RestartError {
     OtherRestart(PathBuf),
     #[error("these files do not make a restart")]
     Unsound(#[source] BadPledges),
+    #[error(
+        "nothing was signed, because a home keeps its own file under the name `{RESTARTS_FILE}`: give \
+         --out another name"
+    )]
+    ReservedName,
     #[error("nothing was signed, because {0} cannot be written")]
     Unwritable(PathBuf, #[source] io::Error),
     #[error(
@@ -103,6 +109,9 @@ impl Signing<'_> {
 
     /// Ends this producer's voting until a restart, and then writes its pledge to `file`.
     pub fn sign(mut self, leavers: &[ProducerId], file: &Path) -> Result<(), RestartError> {
+        if file.file_name().is_some_and(|name| name.eq_ignore_ascii_case(RESTARTS_FILE)) {
+            return Err(RestartError::ReservedName);
+        }
         let signed = self.node.pledge(&mut self.config, leavers)?;
         let bind = || self.home.save_restarts(&self.config.restarts);
         bind_and_write(bind, file, &contents(PLEDGE, &signed))
@@ -111,7 +120,7 @@ impl Signing<'_> {
 
 impl Home {
     fn restarts_file(&self) -> PathBuf {
-        self.0.join("restarts")
+        self.0.join(RESTARTS_FILE)
     }
 
     fn save_restarts(&self, restarts: &Restarts) -> Result<(), HomeError> {
