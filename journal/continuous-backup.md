@@ -55,3 +55,20 @@ The first pass over empty blocks, among four producers on loopback, in memory, o
 | the same | continuous | 19,309 | 1.9 s, with its start | 26 min |
 
 The second row is probably bound by the allowance for fetching old blocks, in which each small piece counts as 32 KiB. That was not profiled.
+
+## Three defaults that were not safe
+
+**Two nodes with one place (F853).** A sender that found another's manifest stood back for a while, and then took the place over. So the two took turns. A test showed the backup to stay sound, but reading found a way to lose blocks.
+If two manifests cross, the loser has already handed the parcels that it joined to its upkeep. That deletes them after 20 s if it is still busy sending a state, although the winner's manifest needs them. This was only reasoned.
+A longer delay would only make it rarer, so a place now belongs to one key. A node puts `writer/KEY` if there is no such object, and writes only if it then finds no other. That needs no conditional write, which not every bucket has.
+Two processes with one key still take turns.
+
+**Empty producers on `--trust-disk` (F854)** began again at block 0, though their own backup had the chain. A producer whose disk is in doubt now reads its backup's manifest first, and exits with status 78 if that is ahead or cannot be read.
+One with a sound disk does not look, so a bucket that is down never keeps it from starting.
+
+**A restore into a follower (F855)** passed over blocks that a full backup had lost, since a follower need keep none. But a restored follower is where producers may get their history back from. It now needs `--partial`, as any other node does.
+
+## Fuzzing
+
+`crates/fuzz` has the targets `parcel` and `bundle`. The first found a fault in its first 3,000 mutations (F856). The decoder of packed blocks was written for bytes that have passed a check, and made room for
+any count of zeros that it read. A parcel need only match its own manifest, and `restore --partial` reads one without that. So one wrong number aborted the process. The decoder now bounds each value's length.

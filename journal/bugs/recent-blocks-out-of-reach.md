@@ -17,6 +17,6 @@ Fetching unsealed blocks from the upstream was considered and not built. Nothing
 **Tests.** `a_follower_deletes_no_block_that_it_could_not_fetch_again` in the simulator, and `an_audit_waits_for_the_seal_of_the_blocks_that_its_node_has_just_skipped` on real nodes.
 
 **A second cause, in the test.** One of the next ten runs failed in its import, whose client came to look a transaction up after that had left the node's window of 1.6 s. The command rightly said that the outcome
-was unknown. That node now has a long window until the restart.
+was unknown. That node now has a long window until the restart. Sixty runs of sixty then passed, four at a time on four cores of a busy machine.
 
 **Cost.** A follower whose window is under 64 blocks keeps up to that many.

@@ -26,6 +26,7 @@ struct Operators {
     ports: Vec<u16>,
     hash: String,
     bank: String,
+    keep_blocks: u64,
     dir: TempDir,
     _claims: Ports,
 }
@@ -33,6 +34,10 @@ struct Operators {
 impl Operators {
     /// Starts a chain of so many `founders`, with homes for `others`.
     fn start(founders: usize, others: usize, block_time: &str) -> Self {
+        Self::start_keeping(8, founders, others, block_time)
+    }
+
+    fn start_keeping(keep_blocks: u64, founders: usize, others: usize, block_time: &str) -> Self {
         let (dir, mut claims) = (tempfile::tempdir().unwrap(), Ports::default());
         let ports = claims.claim_many(None, 2 * (founders + others)).unwrap();
         for (node, port) in ports.iter().step_by(2).enumerate() {
@@ -43,7 +48,8 @@ impl Operators {
         let terms = format!("--block-time {block_time} --fee-account {bank} --fund {bank}=1000");
         let genesis = json(dir.path(), &format!("genesis assemble --name coop {terms}{cards}"));
         let (hash, nodes) = (text(&genesis["hash"]).into(), (0..founders + others).map(|_| None));
-        let mut this = Self { nodes: nodes.collect(), ports, hash, bank, dir, _claims: claims };
+        let mut this =
+            Self { nodes: nodes.collect(), ports, hash, bank, keep_blocks, dir, _claims: claims };
         (0..founders).for_each(|node| this.join(node, 0));
         this.pay(0);
         this
@@ -57,12 +63,13 @@ impl Operators {
         format!("http://127.0.0.1:{}", self.ports[2 * node + 1])
     }
 
-    /// Starts a node from the genesis and one seed. It keeps few blocks, and no archive.
+    /// Starts a node from the genesis and one seed. It is no archive.
     fn join(&mut self, node: usize, seed: usize) {
         let (hash, seed, api) = (&self.hash, self.ports[2 * seed], self.ports[2 * node + 1]);
         let settings = format!(
-            "--setting api.listen=127.0.0.1:{api} --setting chain.keep_blocks=8 \
+            "--setting api.listen=127.0.0.1:{api} --setting chain.keep_blocks={} \
              --setting chain.checkpoint_blocks=8 --setting peers.listen=127.0.0.1:{}",
+            self.keep_blocks,
             self.ports[2 * node]
         );
         let options = format!("--home {node} --hash {hash} --seeds 127.0.0.1:{seed} {settings}");

@@ -37,10 +37,14 @@ fn pass_blocks(network: &Network, blocks: u64) {
     until("later blocks", || (network.heights(0).1.0 >= last).then_some(()));
 }
 
-fn send_backup(node: &Node, place: &str) {
+fn name_place(node: &Node, place: &str) {
     let mut settings = Home::new(node.home()).settings().unwrap();
     (settings.backup.to, settings.backup.state_blocks) = (Some(place.into()), 16);
     fs::write(node.home().join("settings.toml"), toml::to_string(&settings).unwrap()).unwrap();
+}
+
+fn send_backup(node: &Node, place: &str) {
+    name_place(node, place);
     node.restart().unwrap();
 }
 
@@ -190,6 +194,26 @@ fn damage_is_named_and_a_partial_restore_takes_what_is_left() {
 }
 
 #[test]
+fn a_follower_is_restored_from_a_backup_that_has_lost_old_blocks_only_in_part() {
+    let chain = BackedUp::begin(launch(1, 1), "../backup", Vec::new());
+    chain.catch_up();
+    let (first, states) =
+        (chain.verified_height(), || files_in(&chain.folder().join("lists")).len());
+    // A later state than the first parcel's blocks makes up for them.
+    pass_blocks(&chain.network, 20);
+    until("a state", || chain.folder().join("lists").try_exists().unwrap().then_some(()));
+    let before = states();
+    until("later states", || (states() > before + 2).then_some(()));
+    chain.lose_every_disk();
+    assert!(chain.verified_height() > first);
+    let parcels = files_in(&chain.folder().join("blocks/000000"));
+    let is_first = |it: &&PathBuf| it.to_string_lossy().contains("/000000000001_");
+    parcels.iter().filter(is_first).for_each(|it| fs::remove_file(it).unwrap());
+    chain.assert_refused("restore --home node1", "missing or damaged");
+    assert_eq!(chain.json("restore --partial --home node1")["lacking"][0][0], 1);
+}
+
+#[test]
 fn a_node_leaves_alone_a_place_with_another_branch_or_other_files() {
     let mut chain = BackedUp::begin(launch(1, 0), "../backup", Vec::new());
     chain.catch_up();
@@ -200,8 +224,15 @@ fn a_node_leaves_alone_a_place_with_another_branch_or_other_files() {
     let node = chain.network.devnet.node(0);
     node.kill().unwrap();
     let manifests = files_in(&chain.folder().join("manifests"));
+    let saved = chain.verified_height();
     node.roll_back().unwrap();
     node.start_trusting_disk().unwrap();
+    assert_eq!(until("the exit", || node.exit_status()).code(), Some(78));
+    chain.until_logged("run `marrowgate restore");
+    name_place(node, "../elsewhere");
+    node.start_trusting_disk().unwrap();
+    until("the new branch", || node.status().filter(|it| it.final_height.0 > saved));
+    send_backup(node, "../backup");
     chain.until_logged("holds another branch");
     assert_eq!(files_in(&chain.folder().join("manifests")), manifests);
     until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
@@ -214,13 +245,35 @@ fn a_node_leaves_alone_a_place_with_another_branch_or_other_files() {
 }
 
 #[test]
-fn two_nodes_with_one_place_say_so_and_leave_it_sound() {
+fn an_empty_producer_is_not_trusted_while_its_backup_has_blocks_or_cannot_be_read() {
+    let chain = BackedUp::begin(launch(1, 0), "../backup", Vec::new());
+    chain.catch_up();
+    chain.lose_every_disk();
+    let node = chain.network.devnet.node(0);
+    for (place, reason) in
+        [("../backup", "this disk only up to 0"), ("../unmounted/b", "unmounted")]
+    {
+        name_place(node, place);
+        node.start_trusting_disk().unwrap();
+        assert_eq!(until("the exit", || node.exit_status()).code(), Some(78));
+        chain.until_logged(reason);
+    }
+}
+
+#[test]
+fn a_second_node_leaves_a_place_alone_until_it_is_given_up_and_then_carries_it_on() {
     let chain = BackedUp::begin(launch(1, 1), "../backup", Vec::new());
     chain.catch_up();
-    let nodes = chain.network.devnet.nodes();
-    send_backup(&nodes[0], "../backup");
-    let complaints = || nodes.iter().map(|it| it.log().matches("another node is writing").count());
-    until("several clashes", || (complaints().sum::<usize>() >= 2).then_some(()));
+    let second = chain.network.devnet.node(0);
+    send_backup(second, "../backup");
+    until("its refusal", || second.log().contains("belongs to another node").then_some(()));
+    pass_blocks(&chain.network, 30);
+    chain.catch_up();
+    assert!(!chain.network.devnet.node(1).log().contains("another node"));
+
+    // The first is still writing, so the two clash until it has stood back.
+    fs::remove_file(&files_in(&chain.folder().join("writer"))[0]).unwrap();
+    chain.until_logged("belongs to another node");
     pass_blocks(&chain.network, 50);
     let last = chain.network.heights(0).1.0;
     until("the backup", || (chain.verified_height() >= last).then_some(()));

@@ -55,6 +55,16 @@ pub enum BackupError {
     #[error("another node is writing to {0}: give each node a place of its own in `backup.to`")]
     OtherWriter(PathBuf),
     #[error(
+        "{0} belongs to another node: give each node a place of its own in `backup.to`. If that node is \
+         gone for good, delete `{1}` there, and this one carries its backup on"
+    )]
+    Claimed(PathBuf, String),
+    #[error(
+        "the continuous backup holds final blocks up to {saved}, and this disk only up to {own}. First \
+         run `marrowgate restore --home HOME {place}`"
+    )]
+    Unrestored { place: PathBuf, saved: Height, own: Height },
+    #[error(
         "{0} holds another branch than this node's, and is left as it is: name a new place in `backup.to`"
     )]
     OtherBranch(PathBuf),

@@ -119,6 +119,11 @@ pub enum NodeError {
     NoSeeds,
     #[error("`backup.to` in the settings does not work: {0}")]
     Backup(crate::BackupError),
+    #[error(
+        "--trust-disk could lose blocks that are backed up: {0}. To go on without that backup, change or \
+         remove `backup.to` in the settings"
+    )]
+    BehindBackup(crate::BackupError),
     #[error("only a node of a devnet can be told to crash")]
     NotADevnet,
     #[error("the HTTP API has failed")]
@@ -136,7 +141,7 @@ impl NodeError {
             }
             Self::Halt(halt) => !matches!(halt, Halt::Log(_) | Halt::State(_) | Halt::Ledger(_)),
             Self::Home(home) => !matches!(home, HomeError::Io { .. } | HomeError::InUse(_)),
-            Self::NoSeeds | Self::Backup(_) | Self::NotADevnet => true,
+            Self::NoSeeds | Self::Backup(_) | Self::BehindBackup(_) | Self::NotADevnet => true,
             Self::Listen { .. } | Self::Api(_) | Self::System(_) => false,
         }
     }
@@ -156,6 +161,12 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
             let (config, settings) = configure(&opening, &given)?;
             let replica = Replica::open(config.clone(), opening.open_disk()?, clocks());
             let replica = replica.map_err(NodeError::Halt)?;
+            let may_lose_blocks = config.trust_disk && replica.has_old_disk();
+            if let Some(place) = settings.backup.to.as_ref().filter(|_| may_lose_blocks) {
+                let own = *replica.block_log().heights().end();
+                continuous::check_not_ahead(place, &config.genesis, own)
+                    .map_err(NodeError::BehindBackup)?;
+            }
             Ok::<_, NodeError>((config, settings, replica))
         });
         let life = async {
@@ -332,6 +343,7 @@ impl Parts<'_> {
             blocks: replica.block_store(),
             views,
             recall: Box::new(move |needs| drop(inputs.send(recall(needs).into()))),
+            key: self.config.key.address(),
             state_blocks: self.settings.backup.state_blocks,
         }
     }

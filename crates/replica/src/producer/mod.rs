@@ -207,9 +207,11 @@ impl Producer {
         }
     }
 
-    /// A recovery is a trouble only once it is slow, but one that cannot end is so at once.
+    /// A recovery is a trouble only once it is slow, but one that cannot end is so at once. One that
+    /// waits for followers will end on its operator's word.
     fn report_hindrance(&mut self, committee: &Committee, uptime_ms: u64, patience_ms: u64) {
-        let is_stranded = |it| matches!(it, Hindrance::TooManyRestored { .. });
+        let is_stranded =
+            |it| matches!(it, Hindrance::TooManyRestored { .. }) && !self.seeks_chain();
         self.hindered = self.hindrance().map(|hindrance| {
             let (before, due_ms) = self.hindered.unzip();
             let due_ms = due_ms.unwrap_or(uptime_ms + patience_ms);

@@ -31,7 +31,8 @@ impl Replica {
         Some(result)
     }
 
-    pub(super) fn has_old_disk(&self) -> bool {
+    /// Whether this is a producer that may have forgotten blocks that it helped to confirm.
+    pub fn has_old_disk(&self) -> bool {
         self.role.producer().is_some_and(Producer::has_old_disk)
     }
 

@@ -128,6 +128,7 @@ fn a_pledge_that_cannot_be_written_binds_nobody_and_plan_says_who_has_signed() {
     let hash = text(&planned["hash"]);
     let sign = |out| format!("chain restart sign --home 0 --without 3 4 --hash {hash} --out {out}");
 
+    assert!(refusal(net.dir(), &sign("0/restarts")).contains("another name"));
     let said = refusal(net.dir(), &sign("nodir/0.pledge"));
     assert!(!net.dir().join("0/restarts").try_exists().unwrap(), "the producer is bound");
     assert!(said.contains("nothing was signed") && said.contains("nodir/0.pledge"), "{said}");
@@ -191,4 +192,62 @@ fn a_backup_from_before_two_of_five_left_says_so_and_a_restart_carries_it_on() {
     net.stop(0);
     (0..3).for_each(|node| net.accept(node, hash, files));
     net.pay(0);
+}
+
+#[test]
+fn one_continuous_backup_spans_a_change_a_crash_a_state_sync_and_an_emergency_restart() {
+    const SENDER: usize = 5;
+    let mut net = Operators::start_keeping(10_000, 4, 2, "100ms");
+    net.join(SENDER, 0);
+    net.set(SENDER, |it| (it.backup.to, it.backup.state_blocks) = (Some("../saved".into()), 16));
+    net.nodes[SENDER] = None;
+    net.run(SENDER, false);
+    let pay_and_back_up = |net: &Operators| {
+        net.pay(0);
+        let (paid, sender) = (net.status(0).final_height.0, net.api(SENDER));
+        until("the backup", || {
+            let metrics = block_on(client(&sender).metrics()).unwrap();
+            let saved = metrics.lines().find_map(|it| it.strip_prefix("marrowgate_backup_height "));
+            (saved?.parse::<u64>().unwrap() >= paid).then_some(paid)
+        })
+    };
+    pay_and_back_up(&net);
+
+    net.join(4, 0);
+    net.change(0..4, "--add 4/card.json");
+    net.nodes[SENDER] = None;
+    net.run(SENDER, false);
+    let saved = pay_and_back_up(&net);
+
+    net.nodes[SENDER] = None;
+    fs::remove_dir_all(net.dir().join("5/data")).unwrap();
+    let skipped = Height(saved.max(64) + 24);
+    until("blocks to skip", || (net.status(0).final_height > skipped).then_some(()));
+    net.run(SENDER, false);
+    pay_and_back_up(&net);
+    assert!(net.log(SENDER).contains("fetched a final state"));
+
+    (3..5).for_each(|node| net.nodes[node] = None);
+    net.until_finality_stalls(0);
+    let (hash, files) = &net.sign_restart(0..3, "3 4");
+    (0..3).for_each(|node| net.accept(node, hash, files));
+    net.until_stopped_for_a_restart(SENDER);
+    net.accept(SENDER, hash, "");
+    let saved = pay_and_back_up(&net);
+
+    net.nodes.fill_with(|| None);
+    assert_eq!(json(net.dir(), "backup verify saved")["producers"].as_array().unwrap().len(), 3);
+    for node in 0..3 {
+        fs::remove_dir_all(net.dir().join(format!("{node}/data"))).unwrap();
+        let restored = json(net.dir(), &format!("restore --home {node} saved"));
+        assert!(restored["final_height"].as_u64() >= Some(saved), "{restored}");
+        assert_eq!(restored["unverified"], serde_json::json!([]));
+        net.run_with(node, "--trust-disk", false);
+    }
+    net.pay(1);
+    let against = format!("--genesis genesis.json --committee {hash} --api {}", net.api(1));
+    assert_eq!(json(net.dir(), &format!("audit {against}"))["complete"], true);
+    let paid =
+        json(net.dir(), &format!("balance {} {against}", marrowgate_types::Address([7; 32])));
+    assert_eq!(paid["balance"], "6000000");
 }

@@ -7,6 +7,7 @@
 //! | `lists/blocks_TAG` | a manifest of older parcels, and of the list before it |
 //! | `lists/state_TAG` | a manifest of a state's parts |
 //! | `manifests/NUMBER_TAG` | a manifest of `genesis.json`, the latest list of each kind, and the later parcels |
+//! | `writer/KEY` | nothing. It says which node the place belongs to |
 //!
 //! The backup is what the manifest with the highest number leads to. That is put after all of it, so
 //! a crash at any point leaves a sound backup. No name is used twice. So a request that timed out and
@@ -23,6 +24,7 @@ use crate::backup::{BackupError, Result};
 
 pub(super) const FOLDERS: [&str; 4] = ["blocks", "state", "lists", MANIFESTS];
 pub(in crate::backup) const MANIFESTS: &str = "manifests";
+pub(super) const WRITER: &str = "writer";
 pub(super) const BLOCK_LIST: &str = "lists/blocks";
 pub(super) const STATE_LIST: &str = "lists/state";
 const BLOCKS_IN_A_FOLDER: u64 = 50_000;

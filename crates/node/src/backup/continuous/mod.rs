@@ -26,7 +26,7 @@ use marrowgate_disk::sync_name;
 use marrowgate_http::figures;
 use marrowgate_process::Priority;
 use marrowgate_replica::{BlockStore, Need, View};
-use marrowgate_types::{Genesis, Height};
+use marrowgate_types::{Address, Genesis, Height};
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
@@ -55,9 +55,22 @@ pub(crate) fn destination(home: &Home, to: &Path) -> Result<PathBuf> {
     place::check_outside(&folder, &home.data()).map(|()| folder)
 }
 
+/// Fails if the backup in `place` can restore a later block of this chain than `own`, or cannot be read.
+pub(crate) fn check_not_ahead(place: &Path, genesis: &Genesis, own: Height) -> Result<()> {
+    let manifest = catalog::latest(&open(place)?)?.filter(|(_, it)| it.genesis == genesis.hash());
+    match manifest.and_then(|(_, it)| it.contents).map(|it| catalog::restorable(&it)) {
+        Some(saved) if saved > own => {
+            Err(BackupError::Unrestored { place: place.into(), saved, own })
+        }
+        _ => Ok(()),
+    }
+}
+
 /// What the backup reads of a running node.
 pub(crate) struct Origin {
     pub(crate) genesis: Arc<Genesis>,
+    /// The node's own, by which it claims the place.
+    pub(crate) key: Address,
     /// The folder with the state's files.
     pub(crate) chain_data: PathBuf,
     pub(crate) blocks: BlockStore,

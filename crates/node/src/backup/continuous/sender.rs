@@ -14,9 +14,9 @@ use std::time::{Duration, Instant};
 use marrowgate_archive::backup::Item;
 use marrowgate_replica::Lookup;
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
-use marrowgate_types::{BlockHash, Hash, Height, Ranges, encode};
+use marrowgate_types::{Address, BlockHash, Hash, Height, Ranges, encode};
 
-use super::catalog::{self, BLOCK_LIST, Names, STATE_LIST, heights, stem};
+use super::catalog::{self, BLOCK_LIST, Names, STATE_LIST, WRITER, heights, stem};
 use super::upkeep::{Commit, SentState, Upkeep};
 use super::{Origin, Progress, RETRY};
 use crate::backup::objects::Objects;
@@ -60,22 +60,37 @@ pub(super) struct Sender<'a> {
     unsealed: VecDeque<Height>,
 }
 
+/// Makes the place this node's, unless it is another's. Of two that try at once, at most one finds
+/// itself alone afterwards.
+fn claim(origin: &Origin, objects: &Objects) -> Result<()> {
+    let own = format!("{WRITER}/{}", origin.key);
+    let is_claim =
+        |name: &String| name.rsplit('/').next().is_some_and(|it| it.parse::<Address>().is_ok());
+    if !objects.all_in(WRITER)?.iter().any(is_claim) {
+        objects.put(&own, &[])?;
+    }
+    let other = objects.all_in(WRITER)?.into_iter().find(|it| is_claim(it) && *it != own);
+    other.map_or(Ok(()), |other| Err(BackupError::Claimed(objects.place.clone(), other)))
+}
+
 /// The latest manifest of `objects` with its name. If the place is empty, it makes the first.
 fn adopt(origin: &Origin, objects: &Objects, names: &Names) -> Result<(String, Manifest)> {
     let (place, genesis) = (objects.place.clone(), origin.genesis.hash());
     match catalog::latest(objects)? {
         Some((_, found)) if found.genesis != genesis => return Err(BackupError::OtherChain(place)),
-        Some(found) => return Ok(found),
+        Some(found) => return claim(origin, objects).map(|()| found),
         None => {}
     }
-    let is_foreign =
-        |name: &String| !["", GENESIS, catalog::MANIFESTS].contains(&&**name) && !is_clutter(name);
+    let is_foreign = |name: &String| {
+        !["", GENESIS, catalog::MANIFESTS, WRITER].contains(&&**name) && !is_clutter(name)
+    };
     let json = serde_json::to_vec_pretty(&*origin.genesis).expect("a genesis is JSON");
     if objects.top()?.iter().any(is_foreign)
         || objects.get(GENESIS, json.len() as u64)?.is_some_and(|found| found != json)
     {
         return Err(BackupError::Occupied(place));
     }
+    claim(origin, objects)?;
     let contents = Contents {
         final_height: Height::ZERO,
         certificate: None,
