@@ -4,7 +4,7 @@
 //! disk that is wiped. Followers get seats in their order. Those who leave go on as followers.
 
 use marrowgate_ledger::State;
-use marrowgate_replica::{Hindrance, View};
+use marrowgate_replica::Hindrance;
 use marrowgate_types::{
     Action, Body, Change, ChangeStep, Committee, Nonce, Params, Producer, ProducerId,
 };
@@ -116,7 +116,7 @@ impl Run {
             faults.push(Fault::Lie);
         }
         let may_wipe = run.limits.suspects.is_empty() && random.random();
-        let (mut empty, mut may_stop) = (Vec::new(), false);
+        let mut wiped = None;
         let mut sleeper = random.random_ratio(1, 3).then(|| random.random_range(0..run.size()));
         sleeper.into_iter().for_each(|at| run.cluster.kill(at));
         let (end_ms, mut goal) =
@@ -138,9 +138,8 @@ impl Run {
                 run.repair(Repair::Restart(at))?;
             }
             match random.random_range(0..if is_handing_over { 4 } else { 10 }) {
-                0 if may_wipe && empty.is_empty() && is_handing_over => {
-                    empty = run.wipe_in_handover();
-                    may_stop = empty.len() >= run.cluster.seated().majority();
+                0 if may_wipe && wiped.is_none() && is_handing_over => {
+                    wiped = run.wipe_in_handover()
                 }
                 1 if is_handing_over => run.leave_a_bare_majority()?,
                 2 if !is_handing_over && run.decide_on_both_sides()? => goal = None,
@@ -149,9 +148,7 @@ impl Run {
             }
         }
         run.stop_lying();
-        if may_stop {
-            run.trust_if_stranded(&empty)?;
-        }
+        wiped.into_iter().try_for_each(|id| run.trust_if_stranded(id))?;
         run.heal()
     }
 
@@ -182,31 +179,39 @@ impl Run {
         }
     }
 
-    /// Empties the disk of a producer of either committee, if there are over two. Returns all who then
-    /// have empty disks, as a newcomer does until it has recovered.
-    fn wipe_in_handover(&mut self) -> Vec<ProducerId> {
+    /// Empties the disk of a producer, if there are over two, and names it.
+    fn wipe_in_handover(&mut self) -> Option<ProducerId> {
         let committee = self.cluster.seated();
-        let chosen = committee.ids().choose(&mut self.cluster.random);
-        let Some(id) = chosen.filter(|_| committee.size() > 2) else { return Vec::new() };
+        let id =
+            committee.ids().choose(&mut self.cluster.random).filter(|_| committee.size() > 2)?;
         self.cluster.replace_disk(id.index(), marrowgate_disk::MemDisk::new());
         self.cluster.audit.counts[Seen::WipedInHandover] += 1;
         let down_ms = self.cluster.random.random_range(0..self.cluster.slot_ms());
         self.repair_after(down_ms, Repair::Restart(id.index()));
-        let Cluster { setup, audit, .. } = &self.cluster;
-        let is_new = |it: ProducerId| it.index() >= setup.producers && !audit.has_ever_voted(it);
-        committee.ids().filter(|&it| it == id || is_new(it)).collect()
+        Some(id)
     }
 
-    /// Where a majority's disks are `empty` the chain may stop, and must then say so. Their operators
-    /// start every node, and restart theirs with `--trust-disk`. No block may be lost by that.
-    fn trust_if_stranded(&mut self, empty: &[ProducerId]) -> Checked {
+    /// A newcomer that has never voted has an empty disk too. If those are a majority with the `wiped` one,
+    /// the chain stops and must say so. Their operators then start every node, and restart theirs with
+    /// `--trust-disk`. No block may be lost by that.
+    fn trust_if_stranded(&mut self, wiped: ProducerId) -> Checked {
         self.repair_all()?;
-        self.pass_ms(TRUSTING_MS)?;
-        let is_stranded =
-            |it: View| matches!(it.hindrance, Some(Hindrance::TooManyRestored { .. }));
-        if self.cluster.views().any(is_stranded) {
+        self.pass_until(TRUSTING_MS, |cluster| {
+            let replica = cluster.nodes[wiped.index()].replica.as_ref();
+            replica.is_some_and(|it| !it.has_old_disk() && it.view().ready)
+        })?;
+        let Cluster { setup, audit, nodes, .. } = &self.cluster;
+        let mut replicas = nodes.iter().filter_map(|it| it.replica.as_ref());
+        let stranded = replicas
+            .find(|it| matches!(it.view().hindrance, Some(Hindrance::TooManyRestored { .. })));
+        let Some(committee) = stranded.map(|it| it.epochs().committees().latest().clone()) else {
+            return Ok(());
+        };
+        let is_new = |it: ProducerId| it.index() >= setup.producers && !audit.has_ever_voted(it);
+        let empty = Vec::from_iter(committee.ids().filter(|&it| it == wiped || is_new(it)));
+        if empty.len() >= committee.majority() {
             self.cluster.audit.counts[Seen::TrustedAfterWipe] += 1;
-            for at in empty.iter().map(|id| id.index()) {
+            for at in empty.into_iter().map(ProducerId::index) {
                 self.cluster.kill(at);
                 self.cluster.nodes[at].config.trust_disk = true;
                 self.repair(Repair::Restart(at))?;
