@@ -185,3 +185,5 @@ virtual time, and 5 s with 60 producers. The 100,000 take five minutes on 20 cor
 
 Seeds 0 to 149,999 passed, in about 280 minutes of processor time. So did seeds 0 to 199 with 60 producers.
 The seeds [with changes of producers](handover.md#what-was-checked) and [with an emergency restart](emergency-restart.md) were run later, and in far smaller numbers.
+
+In the directed run with 3 of 5 producers up for 5,000 blocks, a node's memory grew by about 260 bytes a block.
