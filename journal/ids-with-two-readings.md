@@ -4,7 +4,7 @@ The known issues listed several ways in which money could reach the wrong person
 
 ## A move, or a newcomer with a leaver's id (F820)
 
-Both are one row with an old id and a new address, and the register takes that for a move. The issue named only waiting cash-outs. But returns and pending payments follow a move too.
+Both are one row with an old id and a new address, and the register takes that for a move. The bug as first reported concerned only waiting cash-outs. But returns and pending payments follow a move too.
 
 | Option | Verdict |
 | --- | --- |

@@ -17,7 +17,7 @@ None but the last was built. The figures are worked out from sizes and prices.
 
 ## What counts as large
 
-The plan said 2 KiB. A node takes four transactions for a nonce, so one cancel of 33 units would still have bought 2,048 units of room through one node. At 512 bytes it buys 512.
+The first choice was 2 KiB. A node takes four transactions for a nonce, so one cancel of 33 units would still have bought 2,048 units of room through one node. At 512 bytes it buys 512.
 At 256 bytes, token calls and votes would each write a record. A record is a key of 33 bytes, and the transaction that makes it has paid at least 129 units.
 
 ## Nonces from before the rule

@@ -14,7 +14,7 @@ These were only reasoned. No newcomer had tried the result when this was written
 - **The moves came first, with no change of wording**, so that Git could follow them in the branches that were open.
 - **The first day is a test.** It uses the runner that already checked the contract author's page. The price is a few lines of `awk` on the page, where a reader could have copied an address by hand.
 - **Links are checked by a short script.** It also checks the pages that code and comments name, which a checker of Markdown would not.
-- **The internals still name versions of the rules and of the disk format**, since today's code reads them all. What a user must do or know about an earlier release is in `upgrading.md`.
+- **One page of the internals still names versions of the rules and of the disk format**, since today's code reads them all. What a user must do or know about an earlier release is in `upgrading.md`.
 
 ## What following the steps found
 
@@ -41,3 +41,15 @@ those without compressing any sentence. They came to about 22,000, which include
 What is left is mostly rules, limits and formats that stand nowhere else. The pages on encodings, prices and host functions did not shrink, because people who work in another language need every row.
 
 The generated list of commands explained `--wait`, `--timeout`, `--max-units` and `--tip` again under each command that takes them. It now explains them once.
+
+A comparison with the longer pages afterwards found about 30 small facts that had been lost, such as the priority of a node's threads, and three sentences whose meaning had shifted. They were put back.
+No encoding and no step of an upgrade had been lost.
+
+## Rewriting the internals
+
+The aim was to make the internals both readable at first sight and shorter. They went from 29,500 words to 30,600, so the second aim was missed.
+They had little repetition to cut. They were short because they left out the reason for a rule, used words before defining them, and packed whole rules into cells of tables.
+Undoing that added about 1,700 words. Leaving timers that only tune a rule to the code, where each has its reason beside it, took about 600 off again.
+Nobody new to the project has read the result yet.
+
+Checking the pages against the code's constants found a few stale statements: the time that a handshake may take, the number of requests for chunks, and what the tree of facts holds.

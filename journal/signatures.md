@@ -84,7 +84,7 @@ With 19 producers paused, neither design holds 120,000. Everybody checking gave 
 That is one run each, of different builds and 40 minutes apart, so it does not show that word is the cause. It has not been ruled out.
 
 **The price is in the fault model.** A forged transaction took a majority of liars, and now takes 22, who could already make two blocks final. `audit` finds it afterwards.
-The first version asked only for the overlap of two final quorums. A reviewer saw that this is one producer if the quorum is lowered to a majority, so it is now over a third in any case.
+The first version asked only for the overlap of two final quorums. A review showed that this is one producer if the quorum is lowered to a majority, so it is now over a third in any case.
 
 ### Why it was taken out
 
