@@ -16,7 +16,8 @@ The bounded parts add up to far less: a cache of 192 MiB, 96 MiB of dirty chunks
 The memory is from single runs, read at different heights. The times are from the ledger's `blocks` example, one run each on 2 cores of a quiet machine.
 A node that had just started held 152 MB with them and 57 without. Copy-on-write leaves a few live chunks in nearly every 2 MiB, so almost nothing could be given back.
 
-They are off. **That costs a fifth of the ledger's speed**, which is 4 ms of an ordinary block's 2,000. An operator with memory to spare can set `MIMALLOC_ALLOW_THP=2`.
+They are off. **That costs a fifth of the ledger's speed**, which is 4 ms of an ordinary block's 2,000. An operator with memory to spare can set `MIMALLOC_ALLOW_THP=2`,
+which makes blocks about a sixth faster for some 300 MB more.
 
 ## Passing memory
 
