@@ -21,6 +21,8 @@ What is left is in the [limits](../docs/reference/limits.md#what-cannot-be-known
 A refund for last year's purchases may well mean the leaver, whom no list could name any more. The fund's look-up now marks such an id, at the cost of one more read for each row, and the command refuses the row.
 An address may stand in place of the id. That alone would be too much work after a renumbering, which marks every id, so `--latest-holders` settles them all.
 
+The model demands the mark exactly where another person has had the id. One story broke that, in which 0.1.0 had taken the id from its first holder. So the model excuses a missing mark only for an id that was given up before the upgrade.
+
 ## An invitation covered accounts that got no link (F822)
 
 `invite` covered every number up to the highest, less those of pending proposals, and an import avoided numbers that were covered. That was two patches, and both missed a large import that was pending.

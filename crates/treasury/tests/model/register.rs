@@ -44,7 +44,12 @@ impl Register {
 
     /// Whether `person` is the member with this id, and nobody else has ever had it.
     pub(crate) fn is_only(&self, person: Person, id: &str) -> bool {
-        self.with_id(id) == Some(person) && self.ids.iter().all(|it| it.0 == person || it.1 != id)
+        self.with_id(id) == Some(person) && !self.was_anothers(person, id)
+    }
+
+    /// Whether anyone but `person` has ever had this id.
+    pub(crate) fn was_anothers(&self, person: Person, id: &str) -> bool {
+        self.ids.iter().any(|it| it.0 != person && it.1 == id)
     }
 
     /// A member's address, or the one with which they left.

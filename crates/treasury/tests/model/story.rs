@@ -363,20 +363,21 @@ impl Story {
             people.chain(leavers.map(|(&who, row)| (who, Member { shares: 0, ..row.clone() })));
         let (mut listed, mut rows, mut payees) = (Listed::default(), Rows::new(), Vec::new());
         for (who, row) in people.collect::<Vec<_>>() {
-            let (_, mut found): (u64, Vec<Payee>) =
+            let (_, found): (u64, Vec<Payee>) =
                 self.world.chain.view(treasury.fund, "payees", (None::<Order>, vec![&row.id]));
-            if let Payee::Latest(address) = found[0] {
-                found[0] = Payee::At(address);
-            }
             let is_in_doubt = matches!(found[0], Payee::Unknown | Payee::Untraced)
                 && self.world.may_lose_leaver(who);
             if is_in_doubt || self.chance(0.2) {
                 continue;
             }
+            let is_forgotten =
+                matches!(found[0], Payee::At(_)) && self.world.may_forget_holder(who, &row.id);
+            let is_shared = self.world.model.register.was_anothers(who, &row.id) && !is_forgotten;
+            let right = if is_shared { Payee::Latest } else { Payee::At };
             self.world.expect(
                 Rule::ListIsPaid,
                 (&row.id, found[0]),
-                (&row.id, Payee::At(row.address)),
+                (&row.id, right(row.address)),
             )?;
             let [amount, withheld, retained] =
                 [1_000..2_000, 0..300, 0..2].map(|range| Amount(self.rng.random_range(range)));
@@ -385,7 +386,7 @@ impl Story {
                 &row.id,
                 ListRow { address: row.address, amount, withheld, retained, note: b"" },
             );
-            payees.push(found[0]);
+            payees.push(Payee::At(row.address));
             rows.insert(who, (row, amount - withheld - retained));
         }
         let (revision, officer) =

@@ -87,8 +87,8 @@ pub(crate) struct World {
     own_money: BTreeMap<Address, Amount>,
     /// The members when the first release ended, unless the third followed it at once.
     handed_on: Option<BTreeMap<Person, Member>>,
-    /// Those who had left by the move to the present rules.
-    early_leavers: BTreeSet<Person>,
+    /// The register at the move to the present rules.
+    inherited: crate::register::Register,
     /// How many calls an earlier release ended wrongly, and how many answers were unknown.
     pub(crate) followed: usize,
     pub(crate) unknown: usize,
@@ -158,7 +158,7 @@ impl World {
             log,
             own_money,
             handed_on,
-            early_leavers: BTreeSet::new(),
+            inherited: Default::default(),
             followed,
             unknown,
         }
@@ -191,7 +191,7 @@ impl World {
             self.model.register.doubt_those_overwritten(rows);
         }
         if rules == Rules::CURRENT {
-            self.early_leavers = self.model.register.leavers.keys().copied().collect();
+            self.inherited = self.model.register.clone();
         }
         let last_ms = if rules == Rules::CURRENT { self.next_ms() - SLOT_MS } else { u64::MAX };
         let judged = self.open.values_mut().filter_map(|open| open.judged.as_mut());
@@ -427,8 +427,14 @@ impl World {
     /// Whether `person` has left, and an earlier release may have recorded too little of that.
     pub(crate) fn may_lose_leaver(&self, person: Person) -> bool {
         self.handed_on.is_some()
-            && self.early_leavers.contains(&person)
+            && self.inherited.leavers.contains_key(&person)
             && self.model.register.leavers.contains_key(&person)
+    }
+
+    /// Whether another gave up `person`'s id under an earlier release, which did not always record that.
+    pub(crate) fn may_forget_holder(&self, person: Person, id: &str) -> bool {
+        self.inherited.was_anothers(person, id)
+            && self.inherited.with_id(id).is_none_or(|it| it == person)
     }
 
     /// A statement's lines, each with whether it is unknown. The first release's did not say that.
