@@ -19,6 +19,23 @@ These are single runs of the development build, on a machine whose load was two 
 
 A list of 400,000, on four producers in the fast profile, took 7.3 s to accounts. To members' own addresses, whose rows are six times as long, it took 15.6, 11.3 and 8.4 s.
 
+## A year at 400,000 members, on nodes of 2 cores
+
+Four producers ran the fast profile as archives, each pinned to 2 cores at a high priority. It was the development build, and the machine's load was near 120. The members had accounts, and skewed shares.
+The commands were those of [the treasurer's tasks](../docs/tasks/treasurer.md), but for the lost key. A clerk proposed, and two of three officers approved. The audit then found no fault in the chain, the books or the totals.
+
+| Command | Took | Most memory |
+| --- | --- | --- |
+| `create` | 25.7 s | 74 MB |
+| a list of 400,000 by a sole officer, from the command to final | 10.7, 10.8 and 10.3 s | 65 MB |
+| the same by a clerk, and then the last approval | 10.8 + 1.8 s | 60 MB |
+| `invite` | 10.2 s | 54 MB |
+| 3,000 changes | 3.0 s | 34 MB |
+| `books`, straight after each of the three lists | 0.7, 1.9 and 2.7 s | 24 MB |
+| `books` at the year's end | 0.2 s | 23 MB |
+| `totals`, of 2 million rows | 20.5 s | 43 MB |
+| `audit --books --totals` | 35.7 s | 295 MB |
+
 ## The price of a payout
 
 Building the fund for size had made a dividend 2.3% dearer. Each row adds to the one above, at 40,000 members.

@@ -93,7 +93,8 @@ async fn main() -> Result<()> {
     let members = sheet(&people);
     timed("import, 1% moved", async {
         let sheet = treasury::Roster::of(&members)?;
-        let plan = treasury::plan_import(client, treasury, &sheet, Replaced::Refuse).await?;
+        let plan =
+            treasury::plan_import(client, treasury, &sheet, Replaced::Refuse, |_, _| ()).await?;
         treasury::import(sender, treasury, &plan.expect("members have moved"), |_, _| {}).await
     })
     .await?;

@@ -204,11 +204,13 @@ pub async fn create(
 
 /// What it takes to make the register equal to `sheet`, or nothing if it is. If an import of the
 /// same sheet was interrupted, this is the rest of that one, and needs no new approvals.
+/// `progress` hears how many of the register's members have been read, of how many.
 pub async fn plan_import(
     client: &Client,
     treasury: Treasury,
     sheet: &Roster,
     replaced: Replaced,
+    progress: impl FnMut(u64, u64),
 ) -> Result<Option<ImportPlan>, Error> {
     for member in sheet.iter() {
         check_one(&member)?;
@@ -219,7 +221,8 @@ pub async fn plan_import(
     check_each_payable(client, sheet.iter()).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
     let begin = |register| Narrowing::new(treasury.register, register, sheet);
-    let (narrowing, _, unfinished) = read_register(&reader, begin, Narrowing::add).await?;
+    let (narrowing, _, unfinished) =
+        read_register(&reader, begin, Narrowing::add, progress).await?;
     let plan = narrowing.plan(replaced)?;
     let first_run = first_run(client).await?;
     Ok(match unfinished {
@@ -251,7 +254,7 @@ pub async fn proposed_import(
             register.members.push(old);
         }
     };
-    let ((_, register), totals, _) = read_register(reader, begin, add).await?;
+    let ((_, register), totals, _) = read_register(reader, begin, add, |_, _| ()).await?;
     let kept = register.members.iter().filter(|it| !gone.contains(&it.id));
     let kept =
         kept.map(|it| Member { shares: *shares.get(&it.id).unwrap_or(&it.shares), ..it.clone() });
@@ -296,6 +299,7 @@ async fn read_register<T>(
     reader: &Reader,
     begin: impl Fn(Register) -> T,
     add: impl Fn(&mut T, Member),
+    mut progress: impl FnMut(u64, u64),
 ) -> Result<(T, Totals, Option<Unfinished>), Error> {
     // Chunks that an interrupted import had already sent may still be arriving.
     for _ in 0..ATTEMPTS {
@@ -306,7 +310,7 @@ async fn read_register<T>(
         };
         let (revision, former) = (summary.revision, reader.former().await?);
         let mut read = begin(Register { revision, members: Vec::new(), former });
-        reader.each_member(|member| add(&mut read, member)).await?;
+        reader.each_member(|member| add(&mut read, member), &mut progress).await?;
         if reader.summary().await? == summary {
             let totals = Totals { members: summary.members, shares: summary.total_shares };
             return Ok((read, totals, unfinished));

@@ -177,13 +177,20 @@ impl Reader {
     }
 
     /// Hands over every member in the order of their addresses, and keeps none. The register may change meanwhile.
-    pub async fn each_member(&self, mut visit: impl FnMut(Member)) -> Result<()> {
-        let mut from = Some(None::<Address>);
+    /// `progress` hears how many of how many have been read.
+    pub async fn each_member(
+        &self,
+        mut visit: impl FnMut(Member),
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<()> {
+        let (mut from, mut read, total) = (Some(None::<Address>), 0, self.summary().await?.members);
         while let Some(first) = from {
             let input = (first, Some(MAX_PAGE));
             let page: Page<Member> =
                 view(&self.client, self.treasury.register, "members", &input).await?;
+            read += page.items.len() as u64;
             page.items.into_iter().for_each(&mut visit);
+            progress(read.min(total), total);
             from = page.next.map(Some);
         }
         Ok(())

@@ -239,7 +239,13 @@ async fn open(
         let uploading = async |progress: &mut dyn FnMut(u64, u64)| {
             plan.upload(sender(&desk.session), reader, progress).await
         };
-        let uploaded = with_progress(&desk.session, "parts of the list uploaded", uploading).await;
+        let uploaded = with_progress(
+            &desk.session,
+            desk.treasury.ballots,
+            "parts of the list uploaded",
+            uploading,
+        )
+        .await;
         uploaded.context("no ballot was opened, and the upload stopped: run the command again")?;
     }
     decide(desk, desk.treasury.propose_to_ballots(&BallotAction::open(id, question, rules))).await

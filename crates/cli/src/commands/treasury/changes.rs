@@ -100,7 +100,9 @@ pub(super) async fn send_batch(
     let uploading = async |progress: &mut dyn FnMut(u64, u64)| {
         batch.upload(sender(session), reader, progress).await
     };
-    let uploaded = with_progress(session, "parts of the changes uploaded", uploading).await;
+    let uploaded =
+        with_progress(session, desk.treasury.register, "parts of the changes uploaded", uploading)
+            .await;
     uploaded.context("nothing has changed, and the upload stopped: the same command resumes it")?;
     let mut action = RegisterAction::Batch(own);
     // Another officer may have proposed the same changes before some other member changed.

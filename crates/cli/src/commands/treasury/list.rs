@@ -172,7 +172,8 @@ async fn upload(desk: &Desk<'_>, plan: &ListPlan<'_>) -> anyhow::Result<()> {
     let uploading = async |progress: &mut dyn FnMut(u64, u64)| {
         plan.upload(sender(session), &books.reader, progress).await
     };
-    let uploaded = with_progress(session, "parts of the list uploaded", uploading).await;
+    let uploaded =
+        with_progress(session, desk.treasury.fund, "parts of the list uploaded", uploading).await;
     uploaded.context("nobody has been paid, and the upload stopped: the same command resumes it")
 }
 

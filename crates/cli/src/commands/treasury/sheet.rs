@@ -1,6 +1,10 @@
 //! `create` and `import`: from a member sheet to the register.
 
+use std::convert::Infallible;
+use std::time::Duration;
+
 use anyhow::Context;
+use marrowgate_client::Client;
 use marrowgate_client::api::Level;
 use marrowgate_treasury::{
     self as treasury, BadMembers, BatchPlan, Decision, Difference, IdSet, ImportPlan,
@@ -24,6 +28,7 @@ use crate::send::{Session, WaitArgs};
 
 pub(super) const PUBLIC: &str =
     "note: each member's id, address and shares become public for good. No other column is sent";
+const BETWEEN_LOOKS_AT_A_LOCK: Duration = Duration::from_secs(5);
 const CHUNKS: &str = "chunks of members";
 
 #[derive(clap::Args)]
@@ -77,9 +82,14 @@ pub(super) async fn create(
     notes
         .add("register", treasury.register.to_string())
         .add("ballots", treasury.ballots.to_string());
-    let loading = with_progress(&session, CHUNKS, async |progress: &mut dyn FnMut(u64, u64)| {
-        treasury::load_first(sender(&session), treasury, &plan, progress).await
-    });
+    let loading = with_progress(
+        &session,
+        treasury.register,
+        CHUNKS,
+        async |progress: &mut dyn FnMut(u64, u64)| {
+            treasury::load_first(sender(&session), treasury, &plan, progress).await
+        },
+    );
     let (loaded, reservation) = tokio::join!(loading, Reservation::attempt(&session, treasury));
     let summary = loaded.with_context(|| stopped(treasury, &sheet))?;
     describe_decision(Decision::Done(summary), treasury.fund, &mut notes);
@@ -94,14 +104,22 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     let present = async || {
         let client = args.wait.connect(global).await?.at(Level::Confirmed);
         let (reader, mut ids) = (Reader::open(&client, args.treasury).await?, IdSet::default());
-        reader.each_member(|member| ids.insert(&member.id)).await?;
+        reader.each_member(|member| ids.insert(&member.id), counting("ids read")).await?;
         Ok(ids)
     };
     let members = args.sheet.read_for_import(present).await?;
     let client = args.wait.connect(global).await?.at(Level::Confirmed);
     let reader = Reader::open(&client, args.treasury).await?;
     let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
-    let planning = || treasury::plan_import(&client, reader.treasury(), &members, replaced);
+    let planning = || {
+        treasury::plan_import(
+            &client,
+            reader.treasury(),
+            &members,
+            replaced,
+            counting("members compared"),
+        )
+    };
     let mut plan = planning().await;
     if matches!(plan, Ok(None)) && !args.consent.dry_run {
         let session = Session::open(global, &args.wait).await?;
@@ -162,13 +180,22 @@ pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> a
             treasury::load_import(sender(session), desk.treasury, plan, progress).await
         };
         let stopped = "the import is approved, but loading stopped: `treasury import` with the sheet resumes it";
-        loaded = Some(with_progress(session, CHUNKS, loading).await.context(stopped)?);
+        loaded = Some(
+            with_progress(session, desk.treasury.register, CHUNKS, loading)
+                .await
+                .context(stopped)?,
+        );
     }
     let describe = desk.if_taken(|begun, notes| describe(loaded.unwrap_or(begun), notes));
     desk.report(&session.join(approval.id).await?, |decision, notes| {
         review::note(plan.difference(), plan.review(), notes);
         describe(decision, notes);
     })
+}
+
+fn counting(label: &str) -> impl FnMut(u64, u64) {
+    let mut progress = Progress::new();
+    move |done, total| progress.count(label, done, total)
 }
 
 pub(super) fn sender<'a>(session: &'a Session) -> Sender<'a> {
@@ -193,15 +220,18 @@ async fn load(
     let loading = async |progress: &mut dyn FnMut(u64, u64)| {
         treasury::import(sender(session), treasury, plan, progress).await
     };
-    let decision =
-        with_progress(session, CHUNKS, loading).await.with_context(|| stopped(treasury, sheet))?;
+    let decision = with_progress(session, treasury.register, CHUNKS, loading)
+        .await
+        .with_context(|| stopped(treasury, sheet))?;
     describe_decision(decision, treasury.fund, notes);
     Ok(())
 }
 
-/// Shows how `work` advances, and gives up only if it stalls.
+/// Shows how `work` advances, and gives up only if it stalls. It has not while a call that locks its
+/// `contract` advances.
 pub(super) async fn with_progress<T>(
     session: &Session<'_>,
+    contract: Address,
     label: &str,
     work: impl AsyncFnOnce(&mut dyn FnMut(u64, u64)) -> Result<T, treasury::Error>,
 ) -> anyhow::Result<T> {
@@ -213,7 +243,22 @@ pub(super) async fn with_progress<T>(
         }
         progress.count(label, done, total);
     };
-    session.unless_stalled(&moved, work(&mut hear)).await
+    tokio::select! {
+        done = session.unless_stalled(&moved, work(&mut hear)) => done,
+        never = watch_lock(&session.client, contract, &moved) => match never {},
+    }
+}
+
+async fn watch_lock(client: &Client, contract: Address, moved: &Notify) -> Infallible {
+    let mut last = None;
+    loop {
+        tokio::time::sleep(BETWEEN_LOOKS_AT_A_LOCK).await;
+        let running = client.computations().await.into_iter().flat_map(|it| it.computations);
+        let own = running.filter(|it| it.contract == contract).map(|it| (it.id, it.units)).next();
+        if own.is_some() && std::mem::replace(&mut last, own) != own {
+            moved.notify_one();
+        }
+    }
 }
 
 fn describe_decision(decision: Decision<Summary>, treasury: Address, notes: &mut Notes) {
