@@ -2,8 +2,7 @@
 //!
 //! Every chain reaches rules 4 through rules 3, so the new module converts only the storage of rules 3.
 //!
-//! The modules here are part of rules 4. `contracts/build` writes them until those rules are
-//! released, and must not afterwards: other bytes would give stored blocks other roots.
+//! The modules here are part of rules 4, and must never change: other bytes would give stored blocks other roots.
 
 use marrowgate_types::{Address, Hash};
 
@@ -34,4 +33,21 @@ fn convert_storage(
     (to_rules_3::SUCCESSION.convert_storage)(world, modules, contract, writer)?;
     let code = world.contract(contract)?.code.clone();
     take_over(world, modules, &code, contract, "take_over_from_rules_3")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_modules_of_rules_4_are_the_released_ones() {
+        assert_eq!(
+            MODULES.map(|code| Hash::of(code).to_string()),
+            [
+                "7145bf9debe4fbc6f56fcde2a7e1a0d63bf7068745fd0f013f136539d0f8b851",
+                "78ed469deb8fb8c1bae9973c457ff643e2ead630f191ca44c9613e05e4273e10",
+                "e25f5383b885ee69ced5d347f758310cac9f4732b56d30b5a1b83b73f81c3830"
+            ]
+        );
+    }
 }
