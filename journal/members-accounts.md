@@ -100,6 +100,10 @@ A payment's nonce is a hash of the terms in its link. So pressing twice, reloadi
 
 The two rows end at different moments, so the gain is less than they suggest. Chromium's throttle does not delay the handshakes, which a real link would add: about 0.3 s.
 
+## A key file's passphrase
+
+`key new --passphrase` encrypts the file. It is off by default, since a node cannot open such a key, and a forgotten passphrase loses it. That was only reasoned.
+
 ## What a trial from the docs changed
 
 | Found | Now | Why this way |

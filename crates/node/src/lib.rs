@@ -30,6 +30,8 @@ pub use settings::{BackupSettings, PeerSettings, ProcessSettings, Settings};
 ///
 /// A build for tests also contains trial rules, but plays a release that lacks them unless
 /// `MARROWGATE_TRIAL_RULES` is set. So one binary can stand for both ends of an upgrade.
+/// It is off because no release could replay a chain with those rules, so set it only in tests of an
+/// upgrade. See `journal/handover.md`.
 pub fn latest_rules() -> marrowgate_types::Rules {
     #[cfg(debug_assertions)]
     if std::env::var_os("MARROWGATE_TRIAL_RULES").is_some() {

@@ -32,6 +32,8 @@ pub(crate) struct Args {
     home: Option<PathBuf>,
     /// Copy only what is on the disk, and fetch no old block. Those that the node has only a piece of,
     /// or none, can then be restored only with other backups or other nodes' help
+    // It is small and needs no peer, and is off because such a backup cannot restore a chain alone.
+    // Turn it on where no node can give the old blocks. See `journal/bugs/backups-of-different-ages.md`.
     #[arg(long)]
     partial: bool,
     /// A new or empty folder, which becomes the backup

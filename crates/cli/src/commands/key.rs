@@ -20,6 +20,8 @@ enum Action {
         /// Where to keep it. An existing file is never overwritten
         file: PathBuf,
         /// Encrypt it with a passphrase, which you type or set in MARROWGATE_PASSPHRASE
+        // It protects a file that is stolen, and is off because a node cannot open such a key, and a
+        // forgotten passphrase loses it. Turn it on for a person's key. See `journal/members-accounts.md`.
         #[arg(long)]
         passphrase: bool,
     },

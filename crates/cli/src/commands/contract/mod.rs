@@ -61,6 +61,9 @@ struct Deploy {
     #[arg(long, value_name = "ADDRESS")]
     reads: Vec<Address>,
     /// Let the contract's authority, who is at first you or its board, replace its code later
+    // It lets a bug be fixed in place, and is off because users must then trust the authority as well
+    // as the code. Turn it on for a contract that must outlive its first version. See
+    // `journal/contract-upgrades.md`.
     #[arg(long)]
     upgradable: bool,
     #[command(flatten)]
