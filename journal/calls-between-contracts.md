@@ -38,3 +38,6 @@ With the transaction's own units, its receipt shows 182.
 
 Three producers on one busy machine, at 2 s blocks, were sent 40,000 swaps at 2,500 a second. Each full block held 5,000, the last swap was final 1.9 s after it was sent,
 and both traders' balances were right. A swap took 32 µs of the executing thread. No higher rate was tried.
+
+A second such run, at a5b3ece8, also kept up with 2,500 a second, and its last swap was final after 1.1 s. Its two contracts were built in a new project, and the escrow held 40,000 offers.
+A swap then simulated at 122 units, and a receipt showed 183. The example's own test still passes its bound of 120. Whether the build or the larger storage adds the two units was not traced.

@@ -27,6 +27,15 @@ An ordinary block is the median of the same call's others.
 | and a changed row for each; two runs with slots of 400 ms | 7.9 and 7.8 ms, 7.0 and 7.4 ms | 15.1 and 14.9 ms, 18.9 and 19.5 ms |
 
 Executing the landing takes no longer than an ordinary block. With the rows, the whole node spends 25% and 31% more in that slot, which misses 20%.
-Those 4 ms are on other threads, and events alone add under 2 ms. Freeing the old rows is a likely cause, but it was not profiled.
+Those 4 ms are on other threads, and events alone add under 2 ms.
+
+Three more runs with the rows, at a5b3ece8 and the default slot of 2 s, gave 35.3, 39.7 and 42.6 ms for the landing, against medians of 30.2, 30.3 and 29.6. **That is 17, 31 and 44% more, so the target is still missed.**
+The machine was very busy. One block in ten took over 34 ms anyway, and the slowest of each run took 72 to 80.
+
+A fourth run, with slots of 400 ms, was profiled. Its landing took 39 ms against 14. All of the excess was on the replica's thread, and over half of that thread's samples were in dropping the tree's cells and in the allocator's freeing.
+So the cost comes with the changed rows, and not with the events. A call lands whole or not at all, so the old rows must be kept until it lands, and are then freed together.
+
+The miss stands. The 5 to 13 ms come to 13 to 33 ns for each row, which is less than one miss of the cache, and to under 1% of a slot.
+Another thread would spend the same processor time. Freeing a little in each block would meet the figure, but needs a queue and a bound on it, and saves no work. Neither was built.
 
 The price is that only an archive can list the rest, and that they come with no proof.

@@ -60,7 +60,7 @@ These are of three producers at the default budgets, over 400,000 rows. A separa
 | largest-remainder dividend | 68 MB | 6,267,478 | 630 | 660 |
 
 Each is within four blocks of what its units alone would take, so the bound on pages cost these jobs next to nothing.
-In the ledger's test of 492 hostile calls of 2 MiB and 8 large ones, no block saves over 24 MB.
+In the ledger's test of 492 hostile calls of 2 MiB and 8 large ones, no block saved over 24 MB, until [starts could borrow pages](#what-the-loan-of-pages-costs).
 
 One real producer, held to 2 cores of a busy machine, ran 500 such calls with the whole pool claimed. It lost none of 150 slots of 2 s, and wrote 11.5 MB a block.
 Its executing thread took a median of 33 ms of processor time for a block, and at most 349 ms.
@@ -95,6 +95,52 @@ A first attempt gave the large calls no tip. The oldest then kept all the spare 
 Under that load, one producer was wiped and held to 100 Mbit/s each way, with no added delay or loss. The 179 computations held 1,145 MB.
 It reported that it was voting 111 s after its start, against a target of 300 s. It had received 1,344 MB, which takes the link 107 s.
 All 499 would add 640 MB, or about 55 s, which is only reasoned. Its log expected 2,492 MB, which is twice too much.
+
+### The whole day
+
+Once starts could borrow pages, the day ran to its end at a5b3ece8, on three producers. It had all 499 computations, which held 1,792 MB, the payout to 400,000 members, and the 50,000 waiting calls.
+A wiped producer took the place of the killed leader. The bench found no violation among 4.55 million transactions and 400,000 balances.
+The machine was very busy, with a load of 76 to 183 on 32 cores, and the nodes ran at a higher priority than the rest.
+
+The run without large calls began at the same moment. **It was stopped after 760 s**, because the two together had used the 22 GB of disk that was set aside for them.
+The run with large calls alone reached 6 GB a node, since files may hold 2.5 times the live state.
+
+| | Without | With |
+| --- | --- | --- |
+| p99 of the whole run (13 and 38 minutes) | 2,237 ms | 2,266 ms, which is 1.3% more |
+| p99 of each 10 s, over the same 440 s of both payouts: median and worst | 2,246 and 2,428 ms | 2,267 and 2,584 ms |
+| the worst 10 s of the whole run; the longest wait | 2,520 ms; 2,619 ms | 2,982 ms; 5,117 ms |
+| times that a node said it was full, after which the sender tried again | 67 | 17,103 |
+
+Three of those 44 pairs of windows differ by more than 5%, and the worst by 11%. The last two rows compare unequal runs, since only one reached the landing, the rush and the wipe. When the refusals came was not recorded.
+
+The payout took 795 blocks, and the waiting calls ran within 4.0 s of their release. No computation went more than 20 blocks without a step, and no two blocks were more than 2.5 s apart.
+A node used 0.29 cores and about 730 MB of memory.
+
+The producer that was wiped a minute after the landing voted after 172 s at 100 Mbit/s, against a target of 300. It had received 2,098 MB, which takes the link 168 s.
+Its log expected 3,239 MB, and two seconds before it had the state it still said that 115 s were left.
+
+### What the loan of pages costs
+
+The aim was that no block saves over 24 MB of pages. Steps keep to it: at worst they save 17.9 MB, of which 16 are the 3,906 pages themselves.
+**Starts miss it while they [borrow](truer-effort.md#regressions-at-the-first-users-size).** The 23 blocks in which 500 full computations start save 44 to 75 MB each. Once the loan is spent, starts and steps together save at most 20.1 MB.
+
+The aim was there to protect slots and disks, so those were measured. Three producers, each held to 2 cores of the busy machine, ran 492 calls of 2 MiB and 8 of 128 MiB at the default genesis.
+Each call changed too much of every page for a patch. The table gives one node's figures for a slot of 2 s, from two runs.
+
+| | Slots lost | The node's processor time: median; most | Written to disk: mean; most |
+| --- | --- | --- | --- |
+| all 500 start, on the loan | 0 of 23, twice | 169 and 176 ms; 755 and 745 ms | 47 and 50 MB; 93 and 138 MB |
+| they only step | 0 of 40, twice | 83 and 83 ms; 284 and 295 ms | 17 and 17 MB; 110 and 109 MB |
+| the 492 are cancelled and start again | 0 of 40, twice | 100 and 105 ms; 555 and 651 ms | 28 and 27 MB; 92 and 126 MB |
+
+Checkpoints write several blocks at once, which is why the most is so far above the mean. No slow disk was tried.
+
+So the loan stays. The worst slot takes under a fifth of what two cores have, and the loan is 1 GiB in all, which only unused pages repay.
+The one simple way to keep every block under 24 MB is to lend nothing. That was how it first worked, and beside eight large calls the day's 491 others would then have needed 17 minutes to start.
+
+**The test had grown weak.** Its floor of 12 MB had always been reached by starts, and not by steps. Each write filled only one of the two pages that it touched, and the other was saved as a patch, so steps saved just 10 MB.
+A write now fills both, and the test requires 16 MB of the steps alone. Steps that change one word of each page save 5 MB, all as patches, and have a bound of their own.
 
 ## Left as it was
 
