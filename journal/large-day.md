@@ -172,3 +172,9 @@ It had 60 producers, 6 followers and a newcomer on ordinary links, a million mem
 | The list's ids were looked up at 400 a second, where one machine does 130,000. | Not found. The node that was asked was one of those producers. | Nothing. |
 
 It has not been run again.
+
+## The second trial on sixty producers
+
+The question is whether the large day holds on ordinary links with CUBIC, now that the bench reads outcomes from a near node and a newcomer fetches over more links, and what gives way first if it does not.
+One machine cannot say: 67 nodes need over 100 cores and about a terabyte of disk, and its kernel cannot delay packets. A short day with a million members comes first, with profiles,
+to explain the two findings above that have no cause, and to show whether the full day can end in time and fit the disks.
