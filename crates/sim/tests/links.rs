@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use marrowgate_replica::{Exchange, Message, Refusal};
+use marrowgate_replica::{Exchange, Message, Refusal, Response};
 use marrowgate_sim::{Cluster, Line, Setup, key};
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Nonce, Signature, Transaction, TxId, Units, encode,
@@ -226,4 +226,50 @@ fn what_a_cut_off_author_sealed_goes_out_once_on_its_return() {
     load.offer(0, 6_000);
     load.p99_ms();
     assert!(load.copies(0, before) <= 3);
+}
+
+#[test]
+fn producers_that_return_to_full_blocks_fetch_them_about_once() {
+    const PRODUCERS: usize = 31;
+    let (mut load, away) = (Load::new(PRODUCERS, 0, Line::ORDINARY, 0), 22..PRODUCERS);
+    // Blocks of about 3 MB, in hundreds of batches. One connection needs 8 s for one.
+    let second = |load: &mut Load| {
+        for _ in 0..10 {
+            for door in 0..away.start {
+                let Action::Call(call) = payment() else { unreachable!() };
+                let call = Action::Call(Call { input: vec![7; 1_700], ..call });
+                let sent = (0..4).map(|_| load.transaction(0, call.clone())).collect();
+                load.cluster.submit(door, sent);
+            }
+            load.cluster.run_ms(100).unwrap();
+        }
+    };
+    let fetched = std::rc::Rc::new(std::cell::Cell::new(0));
+    load.cluster.partition(away.clone());
+    (0..20).for_each(|_| second(&mut load));
+    load.cluster.partition([]);
+    let (count, mut replies, before) = (fetched.clone(), 0, load.fetched());
+    load.cluster.tamper = Some(Box::new(move |_, _, message| {
+        if let Message::Reply { response: Response::Batches { batches, .. }, .. } = &message {
+            // Stands for a peer that is busy for a moment.
+            replies += 1;
+            if replies % 50 == 0 {
+                return None;
+            }
+            count.set(count.get() + batches.len() as u64);
+        }
+        Some(message)
+    }));
+    let is_back = |load: &Load| {
+        let height = |node| load.cluster.view(node).confirmed.block.height;
+        away.clone().all(|node| height(node) >= height(0))
+    };
+    let seconds = (1..=30).find(|_| {
+        second(&mut load);
+        is_back(&load)
+    });
+    let (sent, needed) = (fetched.get(), load.fetched() - before);
+    println!("back after {seconds:?} s, with {sent} batches sent for {needed} needed");
+    assert!(seconds.is_some_and(|seconds| seconds <= 20));
+    assert!(2 * sent <= 3 * needed);
 }

@@ -9,8 +9,9 @@ mod stripes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_types::{BlockHash, Height};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
+use self::stripes::Striping;
 use super::serve::BLOCKS_PER_REPLY;
 use super::{Around, Syncer};
 use crate::chain::tree::{Stage, Tree};
@@ -23,6 +24,9 @@ const MAX_BY_HASH: usize = 4;
 /// A request's first time-out. It doubles with each that passes, up to the longest.
 const TIMEOUT_MS: u64 = 500;
 const LONGEST_TIMEOUT_MS: u64 = 8_000;
+/// The most batches that one peer is asked for beside a block's stripes. A far and lossy connection
+/// needs 10 s for a full reply, in which the same would be asked of four more peers.
+const BATCHES_BESIDE_STRIPES: usize = 8;
 /// The pause after each empty reply grows by this, up to the longest.
 const PAUSE_MS: u64 = 10;
 const LONGEST_PAUSE_MS: u64 = 500;
@@ -54,7 +58,7 @@ pub(super) struct Fetcher {
     last_id: u64,
     /// When a peer may next be asked for a state to sync to.
     pub(super) target_due_ms: u64,
-    /// The batches of old blocks that are on their way, by block and position.
+    /// The batches that are on their way, by block and position.
     stripes: Pipes<(BlockHash, u16)>,
 }
 
@@ -67,6 +71,12 @@ impl Fetcher {
             }
         }
     }
+}
+
+/// How long after a batch has come by itself the others of a new block are left to do the same. They race
+/// its proposal, and asking for what is about to arrive would double the checks when they are scarcest.
+fn grace_ms(around: &Around<'_>) -> u64 {
+    (around.io.params.block_time_ms / 16).min(100)
 }
 
 impl Syncer {
@@ -97,13 +107,16 @@ impl Syncer {
             known.entry(Want::Batches(hash)).or_default();
         }
         for want in wants {
-            if matches!(want, Want::Batches(hash) if !known.contains_key(&want) && self.stripe(around, hash))
-            {
+            let striping = match want {
+                Want::Batches(hash) => self.stripe(around, hash),
+                Want::Confirmed(_) | Want::Block(..) => Striping::No,
+            };
+            if striping == Striping::FromHolders && !known.contains_key(&want) {
                 continue;
             }
             let mut attempts = known.remove(&want).unwrap_or_default();
             if around.io.reached(attempts.until_ms) {
-                self.attempt(around, want, &mut attempts);
+                self.attempt(around, want, striping, &mut attempts);
             }
             self.fetcher.attempts.insert(want, attempts);
         }
@@ -128,7 +141,13 @@ impl Syncer {
         wants
     }
 
-    fn attempt(&mut self, around: &mut Around<'_>, want: Want, attempts: &mut Attempts) {
+    fn attempt(
+        &mut self,
+        around: &mut Around<'_>,
+        want: Want,
+        striping: Striping,
+        attempts: &mut Attempts,
+    ) {
         let (request, height, leader) = match want {
             Want::Confirmed(from) => (Request::Confirmed { from }, from, None),
             Want::Block(height, hash) => {
@@ -143,16 +162,17 @@ impl Syncer {
                 let Stage::Gathering(gathering) = &candidate.stage else { return };
                 let (height, certified) = (candidate.block.height, candidate.certified);
                 let leader = Peer::Producer(candidate.block.producer);
-                // The last batches before a slot race its proposal, and asking for what is about to
-                // arrive would double the checks when they are scarcest.
-                let grace_ms =
-                    if certified { 0 } else { (around.io.params.block_time_ms / 16).min(100) };
-                let due_ms = gathering.progress_ms + grace_ms;
+                let due_ms = gathering.progress_ms + if certified { 0 } else { grace_ms(around) };
                 if due_ms > around.io.uptime_ms {
                     around.io.reached(due_ms);
                     return;
                 }
-                let positions = gathering.missing_positions();
+                let mut positions = gathering.missing_positions();
+                if striping != Striping::No {
+                    positions.shuffle(around.random);
+                    positions.truncate(BATCHES_BESIDE_STRIPES);
+                    positions.sort_unstable();
+                }
                 (Request::Batches { hash, height, positions, certified }, height, Some(leader))
             }
         };
@@ -226,8 +246,13 @@ impl Syncer {
             }
             Response::Nothing | Response::Checkpoint { .. } | Response::Chunks(_) => false,
         };
-        if let Some(&(hash, _)) = stripe.as_ref().and_then(|it| it.first()).filter(|_| !useful) {
-            self.fetcher.attempts.entry(Want::Batches(hash)).or_default();
+        if let Some(&(hash, _)) = stripe.as_ref().and_then(|it| it.first()) {
+            let attempts = self.fetcher.attempts.entry(Want::Batches(hash));
+            if useful {
+                attempts.and_modify(|attempts| attempts.failures = 0);
+            } else {
+                attempts.or_default();
+            }
         }
         let mut all = self.fetcher.attempts.values_mut();
         let Some(attempts) = all.find(|attempts| attempts.asked == Some((id, from))) else {

@@ -76,6 +76,10 @@ pub(crate) struct Gathering {
 }
 
 impl Gathering {
+    pub(crate) fn missing_count(&self) -> usize {
+        self.missing.len()
+    }
+
     pub(crate) fn missing_positions(&self) -> Vec<u16> {
         let missing = (0..).zip(&self.batches).filter(|(_, batch)| batch.is_none());
         missing.map(|(position, _)| position).collect()
