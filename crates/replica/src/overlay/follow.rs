@@ -27,10 +27,6 @@ use crate::{Action, Endpoint, Message, Peer, Place};
 /// When a fifth of the followers vanish, one orphan in 3,000 has lost this many spares as well.
 const SPARES: usize = 5;
 const ENOUGH_SPARES: usize = 2;
-/// Only nodes that give it a place send it state, and one far and lossy link carries about 200 kB a
-/// second. So a follower looks for this many spares once a fetch has lasted [`LONG_FETCH_MS`].
-const SPARES_IN_A_LONG_FETCH: usize = 40;
-const LONG_FETCH_MS: u64 = 15_000;
 /// A follower that loses a spare and has enough others looks for the next after between one and two
 /// times this many heartbeats, which leaves the network to those who have lost their upstream.
 const CALM_BEATS: u64 = 12;
@@ -69,8 +65,6 @@ pub(crate) struct Follower {
     pub(crate) up_to_date: bool,
     /// Whether it has acknowledged transactions that no other node is known to keep.
     has_unkept: bool,
-    /// Since when it has been fetching a state.
-    fetch_began_ms: Option<u64>,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -115,9 +109,6 @@ impl Follower {
     /// Does what is due.
     pub(crate) fn pass(&mut self, around: &mut Around<'_>, feed: &Feed, waiting: Waiting) {
         self.has_unkept = waiting.has_unkept;
-        // The blocks that it missed meanwhile are part of the fetch.
-        let is_catching_up = self.fetch_began_ms.is_some() && !around.ready;
-        self.note_fetch(around, waiting.is_fetching_state || is_catching_up);
         match self.watch.upstream_to_leave(around, waiting) {
             Some(upstream) if around.position().is_outlet(&around.peers.links[&upstream]) => {
                 Self::keep_as_spare(around, upstream);
@@ -164,9 +155,6 @@ impl Follower {
                 self.leads.sweep(around).into_iter().for_each(|it| around.io.act(Action::Dial(it)));
                 return self.fail(around);
             }
-            if self.need == Need::MoreSpares && self.is_in_long_fetch(around) {
-                self.leads.draw_on_reserve(around);
-            }
             match self.leads.next(around) {
                 Some(endpoint) => {
                     around.io.act(Action::Dial(endpoint.clone()));
@@ -177,20 +165,6 @@ impl Follower {
         }
     }
 
-    fn is_in_long_fetch(&self, around: &Around<'_>) -> bool {
-        self.fetch_began_ms.is_some_and(|began_ms| began_ms + LONG_FETCH_MS <= around.io.uptime_ms)
-    }
-
-    /// When a long fetch has ended, the places that it took go back to the other followers.
-    fn note_fetch(&mut self, around: &mut Around<'_>, is_fetching: bool) {
-        if !is_fetching && self.is_in_long_fetch(around) {
-            let spares = around.peers.matching(|_, link| link.gets == Place::Spare);
-            spares.into_iter().skip(SPARES).for_each(|spare| self.leave(around, spare));
-        }
-        self.fetch_began_ms =
-            is_fetching.then(|| self.fetch_began_ms.unwrap_or(around.io.uptime_ms));
-    }
-
     /// Notes what it lacks now. A new lack starts a new search.
     fn take_stock(&mut self, around: &mut Around<'_>) {
         let spares = around.peers.matching(|_, link| link.gets == Place::Spare).len();
@@ -198,7 +172,6 @@ impl Follower {
             _ if around.peers.upstream().is_none() => Need::Upstream,
             ..ENOUGH_SPARES => Need::Spares,
             ENOUGH_SPARES..SPARES => Need::MoreSpares,
-            ..SPARES_IN_A_LONG_FETCH if self.is_in_long_fetch(around) => Need::MoreSpares,
             _ => Need::Nothing,
         };
         let lost_spare = spares < std::mem::replace(&mut self.spares, spares);
@@ -354,8 +327,6 @@ impl Follower {
         }
         if granted && place == Place::Fed {
             self.leads.add_seeds(around, &referrals);
-        } else if granted {
-            self.leads.keep_in_reserve(&referrals);
         }
         // Those whom a node feeds share its fate, so they make poor spares beside it.
         if !granted && (!dependent || around.peers.upstream().is_none()) {

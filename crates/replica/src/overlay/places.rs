@@ -134,13 +134,8 @@ fn tell_place(around: &mut Around<'_>, status: &Status, peer: Peer, asked: Place
     let mut producers = peers.endpoints(|other, _| other.producer().is_some());
     producers.shuffle(around.random);
     // A spare is as good at any depth, so the search for one should not linger at the top.
-    // One who has got the place goes on to these only if it needs many sources for a state.
     let for_spare = usize::from(around.io.me.producer().is_some());
-    producers.truncate(match (asked, place) {
-        (Place::Fed, _) => REFERRED_PRODUCERS,
-        (_, Place::Spare) => 2 * REFERRED_PRODUCERS,
-        _ => for_spare,
-    });
+    producers.truncate(if asked == Place::Fed { REFERRED_PRODUCERS } else { for_spare });
     let mut referrals = peers.endpoints(|other, link| other != peer && link.gives == Place::Fed);
     referrals.append(&mut producers);
     referrals.shuffle(around.random);

@@ -86,8 +86,6 @@ pub(super) struct Leads {
     endpoints: VecDeque<Endpoint>,
     /// What the last upstreams named, without which a follower would die with its only seed.
     more_seeds: Vec<Endpoint>,
-    /// What the nodes that gave it a spare's place have named. Only a long fetch needs them.
-    reserve: Vec<Endpoint>,
     /// The refusals since the seeds last had their turn.
     steps: u32,
 }
@@ -141,16 +139,6 @@ impl Leads {
             }
         }
         self.endpoints.truncate(MAX_LEADS);
-    }
-
-    pub(super) fn keep_in_reserve(&mut self, referrals: &[Endpoint]) {
-        self.reserve.splice(..0, referrals.iter().cloned());
-        self.reserve.truncate(MAX_LEADS);
-    }
-
-    pub(super) fn draw_on_reserve(&mut self, around: &Around<'_>) {
-        let reserve = std::mem::take(&mut self.reserve);
-        self.refer(around, reserve);
     }
 
     /// Takes the names that an upstream gave.

@@ -38,7 +38,6 @@ pub(crate) struct Waiting {
     pub(crate) oldest: Option<(Location, u64)>,
     /// Whether it has acknowledged transactions that no other node is known to keep.
     pub(crate) has_unkept: bool,
-    pub(crate) is_fetching_state: bool,
     /// The uptime at which it last had word of the chain.
     pub(crate) word_ms: u64,
     pub(crate) confirmed: Height,

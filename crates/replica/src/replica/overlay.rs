@@ -71,7 +71,6 @@ impl Replica {
             headway,
             oldest: self.mempool.oldest().map(|at| (at, self.mempool.slow_headway())),
             has_unkept: self.mempool.has_unkept(),
-            is_fetching_state: self.syncer.is_fetching_state(),
             word_ms: self.pulses.heard_ms,
             confirmed,
         };

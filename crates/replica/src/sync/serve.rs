@@ -18,7 +18,7 @@ use crate::limits::{FULL_MESSAGE_BYTES, fill_message};
 use crate::sync::{Lease, Leases};
 use crate::wire::pace::chain_bytes_per_s;
 use crate::{
-    Action, Allowance, BlockLog, BlockStore, Halt, Header, HeldBatch, JobKind, Message, Peer,
+    Action, Allowance, BlockLog, BlockStore, Halt, Header, HeldBatch, JobKind, Lane, Message, Peer,
     Place, Request, Response,
 };
 
@@ -28,6 +28,9 @@ pub(super) const BLOCKS_PER_REPLY: usize = 32;
 const MAX_READS: usize = 20;
 /// Replies to followers may take as much as feeding them full blocks would, and at least this.
 const LEAST_BYTES_PER_S: u64 = 32 << 20;
+/// A follower has few sources, and one far and lossy connection carries about 250 kB a second. So one
+/// that is this far behind gets its replies on the lane that widens.
+const WIDE_LAG_BLOCKS: u64 = 3;
 
 /// The service of peers' requests. The turns are the followers'.
 #[derive(Default)]
@@ -263,12 +266,17 @@ impl Syncer {
         around.peers.links.entry(peer).and_modify(|link| link.reads += 1);
         let work = move || Ok(Message::Reply { id, response: read()? }.packet());
         let kind = if matter == Matter::State { JobKind::ServeState } else { JobKind::Serve };
-        around.run(kind, work, move |syncer, around, packet| {
+        around.run(kind, work, move |syncer, around, mut packet| {
             if peer.producer().is_none() {
                 syncer.served_follower(around, matter, packet.bytes.len());
             }
             if let Some(link) = around.peers.links.get_mut(&peer) {
                 link.reads = link.reads.saturating_sub(1);
+                let confirmed = around.chain.confirmed().block.height;
+                let lag_blocks = confirmed.0.saturating_sub(link.status.confirmed.0);
+                if peer.producer().is_none() && lag_blocks >= WIDE_LAG_BLOCKS {
+                    packet.lane = Lane::Batches;
+                }
                 around.io.act(Action::Send { to: vec![peer], packet });
             }
         });

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use marrowgate_replica::{
-    Action, Endpoint, Event, Job, JobKind, Message, Moment, Now, Refusal, Replica, View,
+    Action, Endpoint, Event, Job, JobKind, Lane, Message, Moment, Now, Refusal, Replica, View,
 };
 use marrowgate_types::{Address, Committee, Epochs, Genesis, Timestamp, Transaction, TxId};
 use rand::{RngExt, SeedableRng};
@@ -50,6 +50,7 @@ enum Step {
 struct Delivery {
     from: usize,
     link: u64,
+    lane: Lane,
     message: Rc<Message>,
 }
 

@@ -258,25 +258,27 @@ impl Cluster {
                     self.check_as_meant(from, to, &message)?;
                 }
             }
-            let cost = packet.bytes.len() as u64;
             match self.nodes[from].lie.and_then(|lie| lie.tell(&message, to, &mut self.audit)) {
                 Some(told) => {
                     self.nodes[from].has_lied = true;
-                    told.into_iter().for_each(|it| self.post(from, identity, Rc::new(it), cost))
+                    told.into_iter().for_each(|it| self.post(from, identity, Rc::new(it), packet))
                 }
-                None => self.post(from, identity, message.clone(), cost),
+                None => self.post(from, identity, message.clone(), packet),
             }
         }
         Ok(())
     }
 
-    fn post(&mut self, from: usize, identity: usize, message: Rc<Message>, bytes: u64) {
+    fn post(&mut self, from: usize, identity: usize, message: Rc<Message>, packet: &Packet) {
+        let bytes = packet.bytes.len() as u64;
         let Weather { delay_ms, duplicate_percent, .. } = self.weather;
         let twice = duplicate_percent > 0 && self.random.random_ratio(duplicate_percent, 100);
         self.audit.counts[Seen::Delayed] += u64::from(delay_ms > 0);
         self.audit.counts[Seen::Duplicated] += u64::from(twice);
         for message in std::iter::repeat_n(message, 1 + usize::from(twice)) {
-            let lane = message.lane();
+            // A vote's second copy takes another lane too, but is left with the votes here.
+            let is_reply = matches!(*message, Message::Reply { .. });
+            let lane = if is_reply { packet.lane } else { message.lane() };
             let mut link = self.nodes[from].links[&identity];
             let (line, far) = (self.nodes[from].line, self.nodes[link.to].line);
             let (in_mesh, now_us) = (self.in_mesh(from, link.to), self.now_ms * 1_000);
@@ -294,7 +296,7 @@ impl Cluster {
             }
             let last_ms = &mut link.last_ms[lane as usize];
             *last_ms = (time_ms + self.random.random_range(2..=5 + delay_ms)).max(*last_ms);
-            let delivery = Delivery { from, link: link.number, message };
+            let delivery = Delivery { from, link: link.number, lane, message };
             self.schedule(link.to, *last_ms, Step::Arrive(delivery, bytes));
             self.nodes[from].links.insert(identity, link);
         }
@@ -309,10 +311,10 @@ impl Cluster {
     ) -> Checked<Option<Event>> {
         let in_mesh = self.in_mesh(delivery.from, to);
         let (node, now_us) = (&mut self.nodes[to], self.now_ms * 1_000);
-        if in_mesh && node.inward.sheds(delivery.message.lane(), now_us) {
+        if in_mesh && node.inward.sheds(delivery.lane, now_us) {
             return Ok(None);
         }
-        let passed_us = node.inward.pass(node.line, delivery.message.lane(), bytes, now_us);
+        let passed_us = node.inward.pass(node.line, delivery.lane, bytes, now_us);
         if passed_us == now_us {
             return self.check(to, delivery);
         }
@@ -325,7 +327,7 @@ impl Cluster {
         let (identity, from) =
             (self.nodes[delivery.from].identity, self.peer_at(to, delivery.from));
         let node = &mut self.nodes[to];
-        if delivery.message.lane() == Lane::Votes {
+        if delivery.lane == Lane::Votes {
             if node.votes.is_empty() && node.processor.message_ns == 0 {
                 return self.deliver(to, delivery);
             }
@@ -365,7 +367,7 @@ impl Cluster {
         }
         // A lane's next message waits for the last one's checks, and for no other lane's.
         if let Some(link) = node.links.get_mut(&identity).filter(|it| it.number == delivery.link) {
-            let last_ms = &mut link.checked_ms[delivery.message.lane() as usize];
+            let last_ms = &mut link.checked_ms[delivery.lane as usize];
             checked_ms = checked_ms.max(*last_ms);
             *last_ms = checked_ms;
         }
@@ -397,7 +399,7 @@ impl Cluster {
     }
 
     pub(super) fn deliver(&mut self, to: usize, delivery: Delivery) -> Checked<Option<Event>> {
-        let Delivery { from, link: number, message } = delivery;
+        let Delivery { from, link: number, message, .. } = delivery;
         let (identity, peer) = (self.nodes[from].identity, self.peer_at(to, from));
         let reaches = self.reaches(from, to);
         let strict = !self.in_mesh(from, to);

@@ -98,21 +98,15 @@ fn a_state_is_fetched_once_though_it_changes_faster_than_the_line_carries() {
 }
 
 #[test]
-fn a_follower_has_many_sources_for_a_long_fetch_and_gives_them_up_afterwards() {
-    const FOLLOWER: usize = 16;
-    let mut net = Net::with(FOLLOWER, 1, |_, settings| settings.checkpoint_blocks = 8);
-    open_accounts(&mut net, 0..30_000);
-    net.run_slots(80);
-    net.nodes[FOLLOWER].line = thin(300);
+fn a_follower_fetches_a_state_faster_than_one_lossy_connection_to_each_source_carries() {
+    const FOLLOWER: usize = 4;
+    let mut net = churning();
+    // A connection then carries 39 kB a second, so four need 20 s for the heaps.
+    net.nodes.iter_mut().for_each(|node| node.line.loss_per_10k = 500);
+    net.nodes[FOLLOWER].line.delay_ms = 100;
     wipe(&mut net, FOLLOWER);
-    let most = Cell::new(0);
-    net.until("it is ready", 200_000, |net| {
-        most.set(most.get().max(net.view(FOLLOWER).peers.len()));
-        net.view(FOLLOWER).ready
-    });
-    assert!(most.get() >= 12, "{most:?}");
-    net.run_ms(5_000);
-    assert!(net.view(FOLLOWER).peers.len() <= 7, "{}", net.describe());
+    net.until("it has the state", 12_000, |net| net.view(FOLLOWER).counters.state_syncs == 1);
+    net.until("it is ready", 20_000, |net| net.view(FOLLOWER).ready);
 }
 
 #[test]
