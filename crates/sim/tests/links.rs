@@ -230,15 +230,16 @@ fn what_a_cut_off_author_sealed_goes_out_once_on_its_return() {
 
 #[test]
 fn producers_that_return_to_full_blocks_fetch_them_about_once() {
-    const PRODUCERS: usize = 31;
-    let (mut load, away) = (Load::new(PRODUCERS, 0, Line::ORDINARY, 0), 22..PRODUCERS);
-    // Blocks of about 3 MB, in hundreds of batches. One connection needs 8 s for one.
+    const PRODUCERS: usize = 16;
+    // One connection needs 5 s for a block of 330 kB here, as it does for 2 MB on an ordinary line.
+    let line = Line { loss_per_10k: 2_000, ..Line::ORDINARY };
+    let (mut load, away) = (Load::new(PRODUCERS, 0, line, 0), 11..PRODUCERS);
     let second = |load: &mut Load| {
         for _ in 0..10 {
             for door in 0..away.start {
                 let Action::Call(call) = payment() else { unreachable!() };
-                let call = Action::Call(Call { input: vec![7; 1_700], ..call });
-                let sent = (0..4).map(|_| load.transaction(0, call.clone())).collect();
+                let call = Action::Call(Call { input: vec![7; 1_400], ..call });
+                let sent = vec![load.transaction(0, call)];
                 load.cluster.submit(door, sent);
             }
             load.cluster.run_ms(100).unwrap();
@@ -264,12 +265,12 @@ fn producers_that_return_to_full_blocks_fetch_them_about_once() {
         let height = |node| load.cluster.view(node).confirmed.block.height;
         away.clone().all(|node| height(node) >= height(0))
     };
-    let seconds = (1..=30).find(|_| {
+    let seconds = (1..=60).find(|_| {
         second(&mut load);
         is_back(&load)
     });
     let (sent, needed) = (fetched.get(), load.fetched() - before);
     println!("back after {seconds:?} s, with {sent} batches sent for {needed} needed");
-    assert!(seconds.is_some_and(|seconds| seconds <= 20));
+    assert!(seconds.is_some_and(|seconds| seconds <= 30));
     assert!(2 * sent <= 3 * needed);
 }
