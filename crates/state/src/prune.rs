@@ -4,8 +4,9 @@
 //!    and flag what they write or reuse as fresh. A fresh chunk's children are fresh too, or were
 //!    reachable at that instant.
 //! 2. *Sweep* from the index whatever is neither marked nor fresh.
-//! 3. *Compact* the emptiest packs, until the packs are within twice the live chunks: copy what
+//! 3. *Compact* the emptiest packs, until the dead bytes are within the *slack*: copy what
 //!    lives, then remove the pack. Most chunks die soon, so a pack that can wait is seldom copied.
+//!    The slack is as large as the live chunks, unless the disk is too small for that.
 //!    The writer is held for one pack at a time, so checkpoints pass in between.
 //!
 //! Only the last step touches the disk. A crash brings swept chunks back, perhaps without their
@@ -36,6 +37,9 @@ const MARKED_AT_ONCE: usize = 1 << 17;
 
 /// A pack is compacted whenever one part in this many of it is live at most.
 const NEARLY_EMPTY: u64 = 16;
+
+/// The slack is at least one part in this many of the live chunks, which bounds how often each is copied.
+const LEAST_SLACK: u64 = 8;
 
 /// A pruning is late once the packs have grown by one part in this many since it began.
 const LATE_GROWTH: u64 = 8;
@@ -82,10 +86,10 @@ impl Store {
         let swept = self.write(|writer| {
             Ok((self.syncs_if_idle() == Some(syncs)).then(|| self.sweep(writer)))
         })?;
-        let Some((live_bytes, sparse)) = swept else { return Ok(Pruned::default()) };
+        let Some((slack_bytes, sparse)) = swept else { return Ok(Pruned::default()) };
 
         let mut pruned = Pruned::default();
-        let spare_packs = (live_bytes / 2 / u64::from(self.0.options.pack_bytes)) as usize;
+        let spare_packs = (slack_bytes / 2 / u64::from(self.0.options.pack_bytes)) as usize;
         for Sparse { pack, size, live_bytes, mut live } in sparse {
             live.sort_unstable_by_key(|entry| entry.offset);
             if self.write(|writer| writer.compact(pack, &live, self.roots()))? {
@@ -95,7 +99,7 @@ impl Store {
             }
         }
         self.write(|writer| writer.remove_spares(spare_packs))?;
-        let growth_bytes = self.least_growth_bytes().max(live_bytes / 2);
+        let growth_bytes = self.least_growth_bytes().max(slack_bytes / 2);
         self.0.packs.prune_at_bytes.store(self.0.packs.bytes.load(SeqCst) + growth_bytes, SeqCst);
         Ok(pruned)
     }
@@ -146,7 +150,14 @@ impl Store {
         Ok(())
     }
 
-    /// Returns the size of all live chunks, and the packs to compact. The emptiest come first, so
+    /// How many dead bytes may stay. Half as many again come before the next pruning, which leaves a
+    /// quarter of the disk's room for what is written while that runs.
+    fn slack_bytes(&self, live_bytes: u64) -> u64 {
+        let room_bytes = self.0.packs.room_bytes().unwrap_or(u64::MAX).saturating_sub(live_bytes);
+        (room_bytes / 2).clamp(live_bytes / LEAST_SLACK, live_bytes)
+    }
+
+    /// Returns the slack, and the packs to compact. The emptiest come first, so
     /// that a nearly full disk gains room before it needs any.
     fn sweep(&self, writer: &Writer) -> (u64, Vec<Sparse>) {
         let index = &self.0.packs.index;
@@ -164,9 +175,13 @@ impl Store {
         }));
         sparse.sort_by_key(|sparse| sparse.live_bytes);
         let all_live: u64 = live_bytes.values().sum();
-        let mut excess = writer.sealed.values().sum::<u64>().saturating_sub(2 * all_live);
+        let slack_bytes = self.slack_bytes(all_live);
+        let allowed = all_live + slack_bytes;
+        let mut excess = writer.sealed.values().sum::<u64>().saturating_sub(allowed);
         sparse.retain(|&Sparse { size, live_bytes, .. }| {
-            let is_taken = live_bytes * if excess > 0 { 2 } else { NEARLY_EMPTY } <= size;
+            let is_sparse = u128::from(live_bytes) * u128::from(allowed)
+                <= u128::from(size) * u128::from(all_live);
+            let is_taken = excess > 0 && is_sparse || live_bytes * NEARLY_EMPTY <= size;
             excess = excess.saturating_sub(if is_taken { size - live_bytes } else { 0 });
             is_taken
         });
@@ -175,7 +190,7 @@ impl Store {
             lists.entry(entry.pack).and_modify(|live| live.push(entry));
             true
         });
-        (all_live, sparse)
+        (slack_bytes, sparse)
     }
 }
 

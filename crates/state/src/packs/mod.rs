@@ -20,7 +20,10 @@ pub(crate) mod writer;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use index::{Entry, Index, Tag};
@@ -122,6 +125,11 @@ impl Packs {
             self.index.remove(entry);
         }
         Ok(found)
+    }
+
+    /// How large the packs could be before the disk is full, if that is known.
+    pub(crate) fn room_bytes(&self) -> Option<u64> {
+        Some(self.disk.free_bytes()?.saturating_add(self.bytes.load(Relaxed)))
     }
 
     /// The fault for a chunk that ought to be here and is not.

@@ -34,6 +34,22 @@ fn pruning_when_due_bounds_the_disk() {
 }
 
 #[test]
+fn a_disk_of_under_twice_the_live_chunks_does_not_fill() {
+    let disk = MemDisk::new();
+    let store = open(&disk);
+    let mut world = World::new(&store, 1);
+    world.advance(10_000);
+    disk.set_capacity(Some(disk.used_bytes() * 7 / 4));
+    for _ in 0..400 {
+        world.advance(20);
+        if store.prune_is_due() {
+            store.prune().unwrap();
+        }
+    }
+    world.check_in(&open(&disk.crash(0)));
+}
+
+#[test]
 fn whatever_a_caller_still_holds_survives() {
     let disk = MemDisk::new();
     let store = open(&disk);
