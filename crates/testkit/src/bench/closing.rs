@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use marrowgate_client::Client;
 use marrowgate_client::api::CallRequest;
-use marrowgate_client::api::limits::BALANCE_ADDRESSES;
 use marrowgate_types::{Address, Amount, Height};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
@@ -19,7 +18,11 @@ use super::token;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// So many blocks must also have become final without it: a chain that stands still has lost nothing.
 const IDLE_BLOCKS: u32 = 10;
-const READS_AT_ONCE: usize = 2;
+/// A far and lossy connection carries this many addresses well within a request's time-out.
+const BALANCES_PER_READ: usize = 5_000;
+/// The nodes take turns, and each may be slow, so the reads that are open grow with their number.
+const READS_PER_NODE: usize = 2;
+const MOST_READS_AT_ONCE: usize = 128;
 
 /// Waits for every transaction in flight. Returns how many vanished with a disk that was destroyed.
 pub(super) async fn drain(run: &Run) -> u64 {
@@ -74,7 +77,7 @@ pub(super) async fn check_balances(run: &Run, height: Height) {
         let read = run.ask_from(height, request, |read| read.height).await;
         (read.height, read.balances.iter().map(|it| it.0).collect())
     };
-    compare(run, "coins", run.population.len(), BALANCE_ADDRESSES, read, Book::balance).await;
+    compare(run, "coins", run.population.len(), BALANCES_PER_READ, read, Book::balance).await;
 }
 
 /// The same for every holder's tokens.
@@ -114,7 +117,8 @@ async fn compare(
             }
         }
     };
-    stream::iter(accounts.chunks(group)).for_each_concurrent(READS_AT_ONCE, |it| read(it)).await;
+    let at_once = MOST_READS_AT_ONCE.min(READS_PER_NODE * run.nodes.len());
+    stream::iter(accounts.chunks(group)).for_each_concurrent(at_once, |it| read(it)).await;
 }
 
 /// Checks a balance that is not in the book, at a height from which it no longer changes.

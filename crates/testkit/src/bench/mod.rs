@@ -207,5 +207,8 @@ pub async fn run(
     tokio::select! {
         report = script::play(&run, client, &stage, props) => report,
         what = watch::stalled(&run) => Ok(script::cut_short(&run, what)),
+        Ok(()) = tokio::signal::ctrl_c(), if devnet.is_none() => {
+            Ok(script::cut_short(&run, "the run was interrupted".into()))
+        }
     }
 }

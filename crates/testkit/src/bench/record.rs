@@ -379,6 +379,11 @@ impl Record {
                 }
                 if outcome.status == TxStatus::Waiting {
                     self.parked_calls += u64::from(!sent.held);
+                    if !self.crowded && self.parked_calls > 1 {
+                        // They come in thousands, and as examples would hide every other violation.
+                        self.violations.count += 1;
+                        return Ok(());
+                    }
                     return self.crowded.then_some(()).ok_or("an ordinary call was parked");
                 }
                 match work {

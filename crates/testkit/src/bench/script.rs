@@ -102,7 +102,7 @@ pub(super) async fn play(
     })
 }
 
-/// The report of a run whose chain has stood still for too long. No balance has been checked.
+/// The report of a run that was interrupted, or whose chain has stood still for too long. No balance has been checked.
 pub(super) fn cut_short(run: &Run, what: String) -> Report {
     let mut record = run.record.lock();
     let unfinished = record.in_flight.len();
