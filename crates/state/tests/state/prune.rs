@@ -1,9 +1,13 @@
 //! Pruning frees what nothing needs, and nothing else.
 
-use std::{collections::BTreeMap, sync::mpsc, thread};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, mpsc},
+    thread,
+};
 
 use marrowgate_disk::MemDisk;
-use marrowgate_state::{Pruned, Store, Value};
+use marrowgate_state::{Options, Pruned, Store, Value};
 use marrowgate_types::Hash;
 
 use crate::{
@@ -36,7 +40,9 @@ fn pruning_when_due_bounds_the_disk() {
 #[test]
 fn a_disk_of_under_twice_the_live_chunks_does_not_fill() {
     let disk = MemDisk::new();
-    let store = open(&disk);
+    // The bound leaves out a few packs, so those must be small beside the state.
+    let options = Options { pack_bytes: 2 << 10, ..SMALL };
+    let store = Store::new(Arc::new(disk.clone()), options).unwrap();
     let mut world = World::new(&store, 1);
     world.advance(10_000);
     disk.set_capacity(Some(disk.used_bytes() * 7 / 4));
