@@ -20,6 +20,9 @@ pub(crate) const MAX_CHUNKS_ASKED: usize = 1_024;
 pub const MAX_ENDPOINT_BYTES: usize = 255;
 /// The most endpoints in one referral.
 pub(crate) const MAX_REFERRALS: usize = 16;
+/// A follower has few sources, and one far and lossy connection carries about 250 kB a second. So one
+/// that is this far behind gets its replies on the lane that widens.
+pub(crate) const WIDE_LAG_BLOCKS: u64 = 3;
 /// The most nodes between a producer and a follower, both included.
 pub(crate) const MAX_DEPTH: usize = 16;
 

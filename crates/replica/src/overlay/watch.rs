@@ -9,7 +9,7 @@ use marrowgate_store::segments::Location;
 use marrowgate_types::Height;
 
 use super::Around;
-use crate::limits::{blocks_in, heartbeat_ms};
+use crate::limits::{WIDE_LAG_BLOCKS, blocks_in, heartbeat_ms};
 use crate::peers::Link;
 use crate::{Peer, Place, window_ms};
 
@@ -86,6 +86,7 @@ impl Watch {
         around: &mut Around<'_>,
         waiting: Waiting,
     ) -> Option<Peer> {
+        let confirmed = waiting.confirmed;
         let starved = self.is_starved(around, waiting);
         let (now_ms, beat_ms) = (around.io.uptime_ms, heartbeat_ms(around.io.params));
         let Some((upstream, link)) = around.peers.upstream() else {
@@ -98,8 +99,10 @@ impl Watch {
             let is_fit = |link: &&Link| link.gets == Place::Spare && position.can_feed(link);
             around.peers.links.values().filter(is_fit)
         };
-        let (rooted, lagging) =
-            (position.is_rooted(), spares().any(|spare| around.is_ahead(spare)));
+        // While it catches up, the feed waits behind its own replies, and it has no use for a newer block.
+        let is_behind = confirmed.0 + WIDE_LAG_BLOCKS <= around.known.0;
+        let lagging = !is_behind && spares().any(|spare| around.is_ahead(spare));
+        let rooted = position.is_rooted();
         let others_are_heard = spares().any(|spare| spare.heard_ms > heard_ms + SILENT_MS / 2);
         let silent = around.io.reached(heard_ms + SILENT_MS) && others_are_heard
             || around.io.reached(quiet_ms);

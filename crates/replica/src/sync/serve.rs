@@ -14,7 +14,7 @@ use marrowgate_store::segments::Location;
 use marrowgate_types::{BlockHash, Hash, Height};
 
 use super::{Around, Syncer};
-use crate::limits::{FULL_MESSAGE_BYTES, fill_message};
+use crate::limits::{FULL_MESSAGE_BYTES, WIDE_LAG_BLOCKS, fill_message};
 use crate::sync::{Lease, Leases};
 use crate::wire::pace::chain_bytes_per_s;
 use crate::{
@@ -28,9 +28,6 @@ pub(super) const BLOCKS_PER_REPLY: usize = 32;
 const MAX_READS: usize = 20;
 /// Replies to followers may take as much as feeding them full blocks would, and at least this.
 const LEAST_BYTES_PER_S: u64 = 32 << 20;
-/// A follower has few sources, and one far and lossy connection carries about 250 kB a second. So one
-/// that is this far behind gets its replies on the lane that widens.
-const WIDE_LAG_BLOCKS: u64 = 3;
 
 /// The service of peers' requests. The turns are the followers'.
 #[derive(Default)]
