@@ -178,3 +178,49 @@ It has not been run again.
 The question is whether the large day holds on ordinary links with CUBIC, now that the bench reads outcomes from a near node and a newcomer fetches over more links, and what gives way first if it does not.
 One machine cannot say: 67 nodes need over 100 cores and about a terabyte of disk, and its kernel cannot delay packets. A short day with a million members comes first, with profiles,
 to explain the two findings above that have no cause, and to show whether the full day can end in time and fit the disks.
+
+### The short day
+
+It ran `a5b3ece8` with a million members, a list of 500,000, a surge of three minutes and a partition of 30 s. The rates, the 499 heaps of 2 MB and the 500,000 waiting calls were those of the full day.
+No node was an archive. The first trial's recipe did not turn that off, and a devnet's nodes are archives by default. Traffic went through tunnels that use the machines' own cores.
+
+**The p99 was 66 s.** Every balance was right, and so was every root but the newcomer's, which again did not catch up. The bench also counted 3,384 ordinary calls that were parked before they ran.
+
+| Part of the day | The p99 of each 10 s |
+| --- | --- |
+| 2,000 a second beside the heaps, and the dividend, which took 5.7 s | 2.4 to 2.6 s |
+| the surge's first minute, with the waiting calls arriving and a leader killed | 6 to 13 s |
+| from the partition to the end of the surge | 48 to 85 s |
+
+In that first minute the median producer's machine was 63 to 82% busy, and executed a block in 0.4 to 0.7 s. The slowest machines took twice as long or more, and fell up to 5 s behind.
+Node 0 was one of them, and since the bench reads outcomes there, its lag was in every sender's wait. This is 15 s of one producer's profile:
+
+| Work | Share of the two cores |
+| --- | --- |
+| the tunnel, with its kernel threads | 26% |
+| execution, where no function of the node's has over 0.9% | 17% |
+| signatures | 11% |
+| clients' requests and the inbox | 9% |
+| links to peers | 6% |
+| checkpoints | 4% |
+| the replica, the log, the index and history | 7% |
+| idle | 18% |
+
+The list's ids were looked up at 15,000 a second, so the first trial's 400 did not come back. Its cause is still unknown.
+
+The rest of the miss had causes that could be fixed:
+
+| Found | Fix | Its gain by itself |
+| --- | --- | --- |
+| [The 19 producers fell further behind after their return](bugs/returning-producers-fetch-copies.md), and their requests slowed the other 41. | A block stays in stripes when one is late. | In the simulator they are back in 21 s, and were not back in 60. |
+| [The newcomer's many spares sent it nothing](bugs/late-spares-lack-the-state.md). | Its few sources answer over 24 connections each. | In the simulator a state that needs 20 s on single connections comes within 12. |
+| By arithmetic, [dead state would fill the disks](bugs/dead-state-fills-a-small-disk.md) of the full day. | Pruning takes the free room into account. | A disk of 1.75 times the state is enough in a test. |
+| By arithmetic, the bench's closing check would take most of an hour at 25 million, with two requests open over lossy links. | It opens two for each node, of a tenth the size. | Not measured by itself. |
+
+## An audit of a dividend to 25 million
+
+Two earlier audits at this size had stopped at a root that differed, which was put down to a change of the rules between two builds. That had not been confirmed.
+So one binary, of `a5b3ece8`, loaded 25 million members, paid the dividend and audited the chain. Up to 34,000 transactions a second became final during the payout, since the earlier audit had stopped at a heavy block.
+
+**The audit passed.** It replayed all 601 blocks and 3.7 million transactions to the same roots, and found each member paid once. It took 841 s on a busy machine, and at least 11 GiB of scratch space.
+The earlier chains are gone, so this supports their explanation and does not prove it.
