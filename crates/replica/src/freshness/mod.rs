@@ -4,7 +4,8 @@
 //! certificate may have reached one node alone, but a majority has voted to confirm it, and a word counts such
 //! a vote. So a node that has reached the blocks in the words of a majority lacks nothing that was confirmed
 //! before the oldest of them. A follower has only its
-//! upstream's word, which carries the age of the upstream's own knowledge.
+//! upstream's word, which comes from a producer and carries the age of that producer's knowledge. Followers
+//! pass it on as they do blocks, without waiting until they have run those.
 //!
 //! A producer's own votes count against it in the same way, also if it is the only one: its followers
 //! may have a certificate before it has saved and indexed the block itself.
@@ -68,6 +69,8 @@ struct Witness {
     stamp: Option<(Moment, u64)>,
     /// The date of its last word.
     heard: Option<Moment>,
+    /// That word, and the moment at which it had its ages.
+    word: Option<(Moment, Word)>,
     blocks: Trail,
     finality: Trail,
 }
@@ -108,7 +111,7 @@ impl Witnesses {
         let echo = pulse.echo.filter(|&echo| echo <= now.after_ms(DRIFT_MS));
         if let (Some(echo), Some(word), true) = (echo, pulse.word, counts) {
             let date = echo.min(now).before_ms(word.age_ms);
-            witness.heard = Some(date);
+            (witness.heard, witness.word) = (Some(date), Some((echo.min(now), word)));
             witness.blocks.add(date, word.reach);
             if let Some((finalized, age_ms)) = word.finality {
                 let reach = Reach { finalized, ..word.reach };
@@ -116,6 +119,14 @@ impl Witnesses {
             }
         }
         is_new || pulse.echo.is_none()
+    }
+
+    /// The last word of `peer`, with the ages that it has `now`.
+    fn word_of(&self, peer: Peer, now: Moment) -> Option<Word> {
+        let (given, Word { reach, age_ms, finality }) = self.0.get(&peer)?.word?;
+        let aged = |age_ms: u64| age_ms.saturating_add(now.ms_since(given));
+        let finality = finality.map(|(finalized, age_ms)| (finalized, aged(age_ms)));
+        Some(Word { reach, age_ms: aged(age_ms), finality })
     }
 
     /// Forgets the peers that are not `linked`.

@@ -138,7 +138,10 @@ impl Pulses {
         } else {
             self.witnesses.dates(around.ours, needed)
         };
+        let is_producer = around.io.is_producer();
         if dates.heard > self.heard {
+            let worth_telling = self.heard.map(|last| last.after_ms(PUBLISH_GAP_MS));
+            self.has_news |= !is_producer && dates.heard >= worth_telling;
             self.heard = dates.heard;
             if self.has_word(around.io.params, now) {
                 self.heard_ms = around.io.uptime_ms;
@@ -162,7 +165,7 @@ impl Pulses {
             }
         }
         if is_news {
-            self.has_news = true;
+            self.has_news |= is_producer;
             around.io.act(Action::Publish(Update::Fresh));
         }
     }
@@ -179,8 +182,8 @@ impl Pulses {
         }
     }
 
-    /// A producer tells the others what it knows of or has voted for, run or not. A follower gets what this node
-    /// has run, and the age of that.
+    /// A producer tells the others what it knows of or has voted for, run or not. It tells a follower what it
+    /// has run, and the age of that. A follower passes its upstream's word on, and only without one says what it has run.
     fn word_for(&self, around: &Around<'_>, peer: Peer) -> Option<Word> {
         match (around.io.me, peer) {
             (Peer::Producer(_), Peer::Producer(_)) => {
@@ -191,6 +194,10 @@ impl Pulses {
             }
             _ => {
                 let (reach, now) = (around.ours, around.now.steady);
+                let upstream = around.peers.upstream().filter(|_| !around.io.is_producer());
+                if let Some(word) = upstream.and_then(|(it, _)| self.witnesses.word_of(it, now)) {
+                    return Some(word);
+                }
                 let finality = self.final_as_of.age_ms(now).map(|age_ms| (reach.finalized, age_ms));
                 Some(Word { reach, age_ms: self.as_of.age_ms(now)?, finality })
             }

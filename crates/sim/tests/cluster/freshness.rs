@@ -3,10 +3,12 @@
 use marrowgate_consensus::Message::Vote;
 use marrowgate_disk::{COPY_MARK, Disk};
 use marrowgate_replica::{Activity, AsOf, Message, Moment, Relation, window_ms};
+use marrowgate_sim::Processor;
 use marrowgate_types::Phase;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::ALICE;
 use crate::followers::related;
 use crate::net::{Net, SLOT_MS};
 
@@ -65,6 +67,30 @@ fn a_sound_node_is_never_a_second_old_however_deep_it_follows() {
         let oldest = net.views().map(|view| view.as_of.age_ms(net.clock(0).steady).unwrap()).max();
         assert!(oldest < Some(1_000), "{oldest:?}");
     }
+}
+
+#[test]
+fn a_follower_that_is_slow_to_run_blocks_leaves_those_below_it_fresh_and_in_place() {
+    let mut net = Net::with(4, 30, |params, settings| {
+        (params.block_time_ms, settings.max_followers) = (2_000, 2);
+    });
+    net.run_slots(20);
+    let slow = (4..34).find(|&it| related(&net, it, Relation::Downstream).len() == 2).unwrap();
+    let upstreams =
+        |net: &Net| Vec::from_iter((4..34).map(|it| related(net, it, Relation::Upstream)));
+    let age_ms = |net: &Net, node| net.view(node).as_of.age_ms(net.clock(0).steady).unwrap();
+    let before = upstreams(&net);
+    // A block of these takes it 13 s.
+    net.nodes[slow].processor =
+        Processor { signature_ns: 0, unit_ns: 3_000_000, ..Processor::SMALL };
+    net.pay(0, ALICE, 100);
+    for _ in 0..12_000 / STEP_MS {
+        net.run_ms(STEP_MS);
+        let oldest = (4..34).filter(|&it| it != slow).map(|it| age_ms(&net, it)).max();
+        assert!(oldest < Some(1_000), "{oldest:?}");
+    }
+    assert!(age_ms(&net, slow) > 9_000, "it must know that it is behind itself");
+    assert_eq!(upstreams(&net), before);
 }
 
 #[test]
