@@ -64,6 +64,16 @@ A later run bore that out. Pinned to two cores at a high priority, one producer 
 Signing 400,000 links took 9.9 s and 36 MB, with 20 s of processor time: 50 µs a member. From a real register of 25 million, `invite` took 432 s on four threads, with 1,147 s of processor time and 37 MB.
 It sent one transaction. Ten links from across the list were then claimed.
 
+A later run for 400,000 took 45 s, with 21 s of processor time, at a low priority under a load near 100. So it was timed again at a high priority, with a release build,
+one producer and blocks of 2 s, while others kept the load at 60 to 70. The time is the whole command's, including its wait for a final block.
+
+| Three runs each | Seconds | The command's processor time, s | Its memory, MB |
+| --- | --- | --- | --- |
+| free to use all 32 cores | 8.8; 7.0; 7.7 | 17.2; 16.8; 19.1 | 41 to 43 |
+| the command and the node pinned to the same three cores | 14.3; 14.4; 13.3 | 15.3; 14.5; 13.0 | 32 to 34 |
+
+The aim of 10 s is met with enough cores, and missed on three. Each run printed one distinct link for every member without a key. Seven links of the pinned runs were claimed.
+
 ## The sponsor
 
 A flag in the transaction was planned. It was dropped: nobody wants to pay a fee that the sponsor would, and a client that sets a flag must guess whether the allowance will last. The sponsor pays whenever it can pay the whole.

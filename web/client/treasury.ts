@@ -159,7 +159,7 @@ export interface CashOut {
 }
 
 export interface Standing {
-  /** As they were when the ballot was opened. Their shares then are their weight. */
+  /** As they were when the ballot was proposed. Their shares then are their weight. */
   member: Member;
   choice: number | null;
 }
@@ -322,6 +322,22 @@ export class Treasury {
 
   cashOutsOf(who: Who, level?: Level): Promise<CashOut[]> {
     return all(this.fund, "cash_outs_of", { who }, level);
+  }
+
+  /**
+   * The amounts of a member's cash-outs that wait for the fund, and so are not in `cashOutsOf` yet.
+   * One is null if the node has deleted the block that holds it.
+   */
+  async waitingCashOuts(member: Address): Promise<(Amount | null)[]> {
+    const { calls } = await this.client.openCalls(member);
+    const amounts = calls
+      .filter(({ contract, method }) => contract === this.address && method === "cash_out")
+      .map(async ({ id }) => {
+        const signed = await this.client.signedTransaction(id).catch(nullIf(() => true));
+        const action = signed?.transaction.action;
+        return action?.type === "call" ? action.value : null;
+      });
+    return Promise.all(amounts);
   }
 
   /** A call to sign, which hands in `amount` for the bank. It fails unless the terms still have `currency`. */

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, type TestContext, test } from "node:test";
 import { type Key, Treasury } from "../client/index.ts";
 import { launch, PHONE, type Visit, visit } from "./browser.ts";
-import { crowd, Devnet } from "./devnet.ts";
+import { crowd, Devnet, until } from "./devnet.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
@@ -147,4 +147,27 @@ test("an order about members' accounts is approved like any other", async (t) =>
   await tab.see("Sponsor up to 0.50 coins of each member's fees");
   await approve(tab);
   assert.equal((await net.client.guardian(treasury.register.info.address)).allowance, "500000");
+});
+
+test("a proposal about accounts names their members, a page at a time", async (t) => {
+  const ids = Array.from({ length: 24 }, (_, index) => `joiner-${index}`);
+  const sheet = ["member,shares", ...ids.map((id) => `${id},1`)].join("\n");
+  const joining = await propose("import", await file("joiners.csv", sheet), "--changes");
+  for (const officer of [ann, bob]) await as(officer, "treasury", "approve", fund, joining);
+  const look = async (verb: string, ...words: string[]) =>
+    open(t, bob, (await as(ann, "treasury", verb, fund, ...words)).proposal ?? "", PHONE);
+  const named = ({ page }: Visit, count: number) =>
+    until(async () => {
+      const cells = await page.locator("td:first-child").allInnerTexts();
+      return cells.length === count ? cells : null;
+    });
+  const replacing = await look("replace-key", "joiner-7", clerk.address);
+  assert.deepEqual(await named(replacing, 1), ["joiner-7"]);
+  await replacing.shoot("replace-key");
+  const invited = ids.slice(0, 13);
+  const inviting = await look("invite", ...invited, "--url", "https://coop.example");
+  const first = await named(inviting, 10);
+  await inviting.shoot("invite");
+  await inviting.press("Next");
+  assert.deepEqual([...first, ...(await named(inviting, 3))].sort(), invited.sort());
 });

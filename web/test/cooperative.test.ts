@@ -114,7 +114,8 @@ test("members elect 3 of 2,000 candidates with one vote each, and one abstains",
         await ada.press("Cash out");
       };
       await approve(t, "bank offer", "--currency EUR --minimum 5", ["at 1 EUR for each coin"]);
-      await ask("4");
+      await ada.open("cash-out", "4", "a-link");
+      await ada.press("Cash out");
       await ada.see("the amount is below the minimum");
       await ask("12,50");
       await ada.see("You have asked for this.");

@@ -17,12 +17,15 @@ export async function phone(t: TestContext, browser: Browser, url: string, hasPr
   await tools.send("WebAuthn.enable");
   const abilities = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true };
   const options = { protocol: "ctap2", ctap2Version: "ctap2_1", transport: "internal" } as const;
-  await tools.send("WebAuthn.addVirtualAuthenticator", {
+  const { authenticatorId } = await tools.send("WebAuthn.addVirtualAuthenticator", {
     options: { ...options, ...abilities, hasPrf },
   });
   const follow = (link: string) =>
     seen.open(...decodeURIComponent(link.split("#/")[1] ?? "").split("/"));
-  return { ...seen, tools, follow };
+  /** Whether the member confirms each passkey's prompt, or leaves it open. */
+  const answerPrompts = (enabled: boolean) =>
+    tools.send("WebAuthn.setAutomaticPresenceSimulation", { authenticatorId, enabled });
+  return { ...seen, tools, follow, answerPrompts };
 }
 
 export async function claim(device: Visit & { follow: (link: string) => unknown }, link: string) {

@@ -15,7 +15,7 @@ import { useAttempts } from "../sent.ts";
 import { Answer, isOver, Outcome } from "./answer.tsx";
 import { RestOfImport } from "./loading.tsx";
 import { RestOfRecovery } from "./recovery.tsx";
-import { CandidateRows, ChangedRows, PaymentRows, ReturnedRows } from "./rows.tsx";
+import { AccountRows, CandidateRows, ChangedRows, PaymentRows, ReturnedRows } from "./rows.tsx";
 import { inWords } from "./words.ts";
 
 function useBoard(treasury: Treasury) {
@@ -90,6 +90,7 @@ function Details({
       <p>
         <Text>{inWords(proposal, useChain().genesis.params.decimals)}</Text>
       </p>
+      {proposal.part === "accounts" && <AccountRows board={board} motion={proposal.action} />}
       <dl>
         {title && (
           <Fact name="Its proposer says">

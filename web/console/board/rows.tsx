@@ -6,6 +6,8 @@ import {
   type Address,
   type Board,
   listOf,
+  type Motion,
+  memberAddress,
   type PaymentOrder,
   type Row,
   type Slate,
@@ -101,6 +103,56 @@ export function ReturnedRows({ board, hash }: { board: Board; hash: string }) {
         )}
       </Loaded>
     </Card>
+  );
+}
+
+/** The accounts that an order concerns, as ranges of their numbers. */
+function rangesOf({ order }: Motion): [first: number, last: number][] {
+  if (order.type === "invite") return order.members;
+  if (order.type === "replace_keys") return [[order.member, order.member]];
+  return "members" in order ? order.members.map((number) => [number, number]) : [];
+}
+
+/** Each takes a request. */
+const ACCOUNTS_PER_PAGE = 10;
+
+/** An order names only accounts, and officers know members by their ids. */
+export function AccountRows({ board, motion }: { board: Board; motion: Motion }) {
+  const [page, turn] = useState(0);
+  const shown: Address[] = [];
+  let total = 0;
+  for (const [first, last] of rangesOf(motion)) {
+    const from = first + Math.max(0, page * ACCOUNTS_PER_PAGE - total);
+    for (let number = from; number <= last && shown.length < ACCOUNTS_PER_PAGE; number++) {
+      shown.push(memberAddress(motion.guardian, number));
+    }
+    total += last - first + 1;
+  }
+  const withId = async (address: Address) => ({
+    address,
+    id: (await board.treasury.member({ Address: address }))?.id,
+  });
+  const rows = useLoad(() => Promise.all(shown.map(withId)), shown, SETTLED);
+  if (total === 0) return null;
+  return (
+    <>
+      <Loaded from={rows}>
+        {(items) => (
+          <Table
+            items={items}
+            columns={[
+              {
+                name: "Member",
+                cell: ({ id }) =>
+                  id ? <Text>{id}</Text> : <Badge tone="warn">not in the register</Badge>,
+              },
+              { name: "Account", cell: ({ address }) => <AccountLink address={address} /> },
+            ]}
+          />
+        )}
+      </Loaded>
+      <Pager page={page} size={ACCOUNTS_PER_PAGE} total={total} turn={turn} />
+    </>
   );
 }
 

@@ -2,14 +2,25 @@
 //
 // As with a payment, a request's nonce follows from its link, so each link asks once.
 
-import { type CashOut, nonceOf, parseCoins, type Treasury } from "../../client/index.ts";
-import { day } from "../format.ts";
-import { LIVE, SLOW, useChain, useLoad } from "../node.ts";
+import { useState } from "preact/hooks";
+import {
+  type Amount,
+  BadValue,
+  type CashOut,
+  type CashOutTerms,
+  messageOf,
+  nonceOf,
+  parseCoins,
+  type Treasury,
+} from "../../client/index.ts";
+import { CURRENCY, day, coins as inCoins } from "../format.ts";
+import { confirmed, LIVE, SLOW, useChain, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Reason, Text } from "../parts/basics.tsx";
 import { Paged } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
+import { ComingCashOuts } from "./coming.tsx";
 import { sendAs } from "./membership.ts";
-import { Act } from "./parts.tsx";
+import { Act, sentence } from "./parts.tsx";
 import type { Membership } from "./passkey.ts";
 import { newOccasion, useEarlier, withPoint } from "./pay.tsx";
 
@@ -29,20 +40,43 @@ const STAGES = {
   Returned: "Returned by the bank, and back in your balance",
 };
 
-function AmountForm({ treasury }: Props) {
-  const review = (event: Event) => {
+const least = ({ minimum, step }: CashOutTerms) =>
+  BigInt(minimum) > BigInt(step) ? minimum : step;
+
+/** Throws if the fund would refuse this many coins, or the member does not have them. */
+function check(coins: string, terms: CashOutTerms, balance: Amount, decimals: number): void {
+  const amount = BigInt(parseCoins(coins, decimals));
+  const refusal = (words: string, limit: Amount) =>
+    new BadValue(`${words} ${inCoins(limit, decimals)} ${CURRENCY}`);
+  if (amount < BigInt(least(terms)))
+    throw refusal("the amount is below the minimum of", least(terms));
+  if (amount % BigInt(terms.step)) throw refusal("the bank pays only multiples of", terms.step);
+  if (amount > BigInt(balance)) throw refusal("you have only", balance);
+}
+
+function AmountForm({ member, treasury }: Props) {
+  const { decimals } = useChain().genesis.params;
+  const [error, setError] = useState<string | null>(null);
+  const review = async (event: Event, terms: CashOutTerms) => {
     event.preventDefault();
     const typed = `${new FormData(event.currentTarget as HTMLFormElement).get("coins")}`;
-    location.hash = routes.cashOut(withPoint(typed.trim()), newOccasion());
+    const [coins, from] = [withPoint(typed.trim()), location.hash];
+    try {
+      check(coins, terms, (await confirmed.account(member.account)).balance, decimals);
+      // The member may have left meanwhile, or pressed twice.
+      if (location.hash === from) location.hash = routes.cashOut(coins, newOccasion());
+    } catch (error) {
+      setError(messageOf(error));
+    }
   };
   return (
     <Loaded from={useLoad(() => treasury.cashOutTerms(), [], SLOW)}>
       {(terms) =>
         terms ? (
-          <form class="stack" onSubmit={review}>
+          <form class="stack" onSubmit={(event) => review(event, terms)}>
             <p>
               The cooperative pays you in <Text>{terms.currency}</Text>, at the bank account that it
-              has on file. The least amount is <Coins amount={terms.minimum} />.
+              has on file. The least amount is <Coins amount={least(terms)} />.
             </p>
             <label class="field">
               Amount
@@ -55,6 +89,7 @@ function AmountForm({ treasury }: Props) {
                 title="An amount such as 12.50"
               />
             </label>
+            {error && <Notice tone="bad">{sentence(error)}</Notice>}
             <button type="submit" class="primary">
               Continue
             </button>
@@ -124,8 +159,25 @@ function Request({ member, treasury, coins, occasion }: LinkProps) {
   );
 }
 
+/** Each of a member's cash-outs, once. It waits, is then confirmed, and is then final. */
+async function cashOutsOf({ member, treasury }: Props) {
+  const who = { Address: member.account };
+  for (;;) {
+    const waiting = await treasury.waitingCashOuts(member.account);
+    const [recorded, final] = await Promise.all([
+      treasury.cashOutsOf(who, "confirmed"),
+      treasury.cashOutsOf(who, "final"),
+    ]);
+    // One that stopped waiting between these reads could be counted twice.
+    const still = waiting.length > 0 ? await treasury.waitingCashOuts(member.account) : [];
+    if (still.length !== waiting.length) continue;
+    const recent = recorded.filter((it) => !final.some(({ number }) => number === it.number));
+    return { coming: [...waiting, ...recent.map(({ amount }) => amount)], final };
+  }
+}
+
 function Earlier({ member, treasury }: Props) {
-  const load = () => treasury.cashOutsOf({ Address: member.account });
+  const load = () => cashOutsOf({ member, treasury });
   const cancel = async (number: string) =>
     sendAs(member, (await treasury.prepareCancelCashOut(member.account, number)).action);
   const line = ({ number, amount, stage, time_ms }: CashOut) => (
@@ -144,14 +196,19 @@ function Earlier({ member, treasury }: Props) {
   );
   return (
     <Loaded from={useLoad(load, [member.account], LIVE)}>
-      {(all) => (
-        <Paged
-          items={all.toSorted((one, other) => Number(other.number) - Number(one.number))}
-          size={10}
-          empty="You have asked for none."
-        >
-          {(page) => page.map(line)}
-        </Paged>
+      {({ coming, final }) => (
+        <>
+          <ComingCashOuts amounts={coming} />
+          {(final.length > 0 || coming.length === 0) && (
+            <Paged
+              items={final.toSorted((one, other) => Number(other.number) - Number(one.number))}
+              size={10}
+              empty="You have asked for none."
+            >
+              {(page) => page.map(line)}
+            </Paged>
+          )}
+        </>
       )}
     </Loaded>
   );

@@ -7,6 +7,7 @@ import { confirmed, type Loading, node, SETTLED, SLOW, useLoad } from "../node.t
 import { Card, Coins, Heading, Loaded, Text } from "../parts/basics.tsx";
 import { useTiming } from "../parts/stage.tsx";
 import { routes } from "../routes.ts";
+import { ComingCashOuts } from "./coming.tsx";
 import { Warnings } from "./devices.tsx";
 import type { Membership } from "./passkey.ts";
 
@@ -99,6 +100,11 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
   ).value;
   const ballots = useLoad(async () => (await treasury?.ballots()) ?? [], [treasury?.address], SLOW);
   const bank = useLoad(async () => treasury?.cashOutTerms(), [treasury?.address], SETTLED);
+  const waiting = useLoad(
+    async () => treasury?.waitingCashOuts(account),
+    [treasury?.address, account],
+    SLOW,
+  );
   return (
     <>
       <Heading title="Your money" />
@@ -130,6 +136,7 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
           ?.filter((it) => !it.closed)
           .map((it) => <OpenBallot key={it.id} treasury={treasury} ballot={it} member={member} />)}
       <Card title="In and out">
+        <ComingCashOuts amounts={waiting.value ?? []} />
         <Entries member={member} before="now" />
       </Card>
       <nav class="actions">

@@ -45,9 +45,17 @@ async function prompt(request: Promise<Credential | null>): Promise<PublicKeyCre
   try {
     return (await request) as PublicKeyCredential;
   } catch (error) {
-    if (!(error instanceof DOMException) || error.name !== "NotAllowedError") throw error;
-    throw new Error("the passkey was not confirmed, so nothing was done");
+    throw error instanceof DOMException ? new Error(inWords(error)) : error;
   }
+}
+
+/** A browser's own words do not say that they are about a passkey, and seem to be about the payment. */
+function inWords({ name, message }: DOMException): string {
+  if (/already pending/i.test(message)) {
+    return "the browser is still asking for a passkey from before, so nothing was done. Close that prompt or reload the page, and try again";
+  }
+  if (name === "NotAllowedError") return "the passkey was not confirmed, so nothing was done";
+  return `the browser could not use a passkey, so nothing was done (${message})`;
 }
 
 /** Asks for one passkey, or for any of this site's. */

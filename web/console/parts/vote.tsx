@@ -298,7 +298,7 @@ export function Vote(props: Props) {
   ) : (
     <Notice tone="warn">
       The key <AccountLink address={voter} /> has no vote here. Only those who were members when the
-      ballot was opened vote, and a key that has been replaced does not.{" "}
+      ballot was proposed vote, and a key that has been replaced does not.{" "}
       {loaded.value?.isRetired && (
         <strong>This one has been replaced by a new one, so use that.</strong>
       )}
