@@ -4,7 +4,6 @@
 //! disk that is wiped. Followers get seats in their order. Those who leave go on as followers.
 
 use marrowgate_ledger::State;
-use marrowgate_replica::Hindrance;
 use marrowgate_types::{
     Action, Body, Change, ChangeStep, Committee, Nonce, Params, Producer, ProducerId,
 };
@@ -191,7 +190,7 @@ impl Run {
         Some(id)
     }
 
-    /// A newcomer that has never voted has an empty disk too. If those are a majority with the `wiped` one,
+    /// A newcomer's disk counts as empty until it has recovered. If those are a majority with the `wiped` one,
     /// the chain stops and must say so. Their operators then start every node, and restart theirs with
     /// `--trust-disk`. No block may be lost by that.
     fn trust_if_stranded(&mut self, wiped: ProducerId) -> Checked {
@@ -200,16 +199,21 @@ impl Run {
             let replica = cluster.nodes[wiped.index()].replica.as_ref();
             replica.is_some_and(|it| !it.has_old_disk() && it.view().ready)
         })?;
-        let Cluster { setup, audit, nodes, .. } = &self.cluster;
-        let mut replicas = nodes.iter().filter_map(|it| it.replica.as_ref());
-        let stranded = replicas
-            .find(|it| matches!(it.view().hindrance, Some(Hindrance::TooManyRestored { .. })));
-        let Some(committee) = stranded.map(|it| it.epochs().committees().latest().clone()) else {
+        let Cluster { setup, nodes, .. } = &self.cluster;
+        let hindered = |id: ProducerId| {
+            let replica = nodes[id.index()].replica.as_ref();
+            replica.filter(|it| it.has_old_disk() && it.view().hindrance.is_some())
+        };
+        let Some(committees) = hindered(wiped).map(|it| it.epochs().committees()) else {
             return Ok(());
         };
-        let is_new = |it: ProducerId| it.index() >= setup.producers && !audit.has_ever_voted(it);
-        let empty = Vec::from_iter(committee.ids().filter(|&it| it == wiped || is_new(it)));
-        if empty.len() >= committee.majority() {
+        let is_empty = |&id: &ProducerId| {
+            (id == wiped || id.index() >= setup.producers) && hindered(id).is_some()
+        };
+        let empty_majority = |it: &Committee| {
+            Some(Vec::from_iter(it.ids().filter(is_empty))).filter(|ids| ids.len() >= it.majority())
+        };
+        if let Some(empty) = committees.active().iter().find_map(|it| empty_majority(it)) {
             self.cluster.audit.counts[Seen::TrustedAfterWipe] += 1;
             for at in empty.into_iter().map(ProducerId::index) {
                 self.cluster.kill(at);

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 use marrowgate_replica::Message;
 use marrowgate_types::{
-    BlockHash, BlockRef, Continuation, Genesis, Height, ProducerId, Transaction, TxId, Units,
+    BlockHash, BlockRef, Continuation, Genesis, Height, Transaction, TxId, Units,
 };
 
 use self::chain::Chain;
@@ -166,10 +166,6 @@ impl Audit {
 
     pub(crate) fn add_node(&mut self) {
         self.nodes.push(Served::default());
-    }
-
-    pub(crate) fn has_ever_voted(&self, id: ProducerId) -> bool {
-        self.votes.cast.contains_key(&id)
     }
 
     /// The last block that is final anywhere.
