@@ -2,9 +2,10 @@
 
 use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::Message;
+use marrowgate_replica::{ArchiveMessage, Message, Supply};
 use marrowgate_types::{Address, Change};
 
+use crate::archive::recall_all;
 use crate::net::Net;
 
 #[test]
@@ -23,4 +24,32 @@ fn a_handover_that_is_in_no_block_outlasts_a_blackout_and_a_lost_disk() {
     net.tamper = None;
     (0..4).for_each(|at| net.start(at));
     net.until("the new epoch is final", 60_000, |net| net.final_state().epoch().number == 1);
+}
+
+#[test]
+fn a_leaver_gives_its_pieces_when_those_who_stay_have_too_few() {
+    let mut net = Net::set_up(4, 0, |setup| {
+        (setup.seats_change, setup.seeds, setup.segment_blocks) = (true, 4, 4);
+        (setup.settings.keep_blocks, setup.settings.checkpoint_blocks) = (Some(1), 2);
+    });
+    net.run_slots(24);
+    let removal = net.unseat(3);
+    net.approve(&removal, 0);
+    // Nobody rebuilds a piece until two of the three have lost their disks.
+    net.tamper = Some(Box::new(|_, _, message| match &message {
+        Message::Archive(ArchiveMessage::Answer(_, Supply::Pieces(_) | Supply::Whole(_))) => None,
+        _ => Some(message),
+    }));
+    net.until("the removal", 30_000, |net| net.final_state().epoch().number == 1);
+    for at in [1, 2] {
+        net.replace_disk(at, MemDisk::new());
+        net.start(at);
+        net.until("it votes", 60_000, |net| net.view(at).voting);
+        net.run_slots(8);
+    }
+    net.tamper = None;
+    let has_share = |net: &Net, at| net.view(at).history.sealed.contains(1);
+    net.until("both have rebuilt", 300_000, |net| has_share(net, 1) && has_share(net, 2));
+    net.kill(3);
+    recall_all(&mut net, 0, 4);
 }
