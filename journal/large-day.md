@@ -138,6 +138,10 @@ Four producers, one follower and a newcomer shared the busy machine, with their 
 and all 500,000 waiting calls. It had no violation, a p99 of 2,903 ms, and 3,390 in its worst 10 s. The dividend took 9 s and the list 22 s, and the newcomer voted after 26 s.
 The one follower answered only 69% of 20,000 reads a second, on 1.8 cores.
 
+Over half of what such a read costs is the change of threads. A read may wait for the disk, so each is handed to another thread and back. As an experiment, a follower answered them on the thread that read the request.
+In three alternating runs of each on the busy machine, with 200,000 accounts, it took 0.56 to 0.60 cores instead of 0.98 to 1.03. It answered 66 to 81% of 20,000 reads a second instead of 49 to 60%.
+That was not kept, because one cold account would then hold up every client. It needs a way to read the state that gives up at the first chunk that is not in memory. Until then, spread such a load over several followers.
+
 ## Sixty producers on separate machines
 
 The question is whether 60 producers of 2 cores hold 160,000 transfers a second on fast links, and 20,000 on ordinary ones, with a p99 within 3 s, and what gives way first.

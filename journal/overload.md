@@ -153,3 +153,31 @@ One run each, on a machine with a load of about 100 on 32 cores. Each row is a t
 | `stall`, again | the same | Every balance was right, and finality was back after 170 s. Memory was level at 90 to 109 MB for 10,000 blocks. Then the whole machine paused, the senders opened 2,000 to 6,000 connections to each node, and it rose to **317 MB**. A control with finality jumped from 124 to 261 MB at the same moment, so the stall is probably not the cause |
 | `idle`: 70 producers on 4 cores | a block in every slot | 20 of 20, on 2.46 cores |
 | `idle`: 100 producers on 8 cores | the same | 30 of 30, on 5.49 cores |
+
+## Why status is slow in a surge
+
+The thread that answers for status, health and metrics waits for a core. It has a low priority, and it also accepts every connection. Senders of lone requests open and close hundreds of connections at a time, and a question then waits until the thread has earned the time for all of those.
+
+To see this, each node was asked five times a second through a surge of 20 s, and the kernel's account of that thread was read around each question. These are single runs of a release build, on one core of the busy machine.
+
+| Producers on the core | Transactions in a request | Status on a new connection: p99; longest, ms | Metrics | During the longest status, the thread ran; waited, ms |
+| --- | --- | --- | --- | --- |
+| 7 | 50 | 48; 174 | 124; **270** | 1; 199 |
+| 7 | 1 | 841; **1,331** | 1,397; **2,868** | 35; 1,401 |
+| 7, with that thread at the priority of the one for requests | 1 | 174; **660** | 490; **861** | 20; 667 |
+| 1, offered 62,000 a second | 1 | 20; 44 | 29; **270** | 6; 20 |
+
+**Wrong guess.** A question on a new connection was expected to wait behind the others in the queue for accepting. But one on a connection that was kept open was as slow, at up to 1,521 ms.
+
+The higher priority was not adopted. It still misses the aim on a seventh of a core, and a node with a whole core nearly meets the aim without it. It would also give any stranger a second thread that competes with the chain's on a machine of two cores.
+
+## Memory after a pause
+
+The rise to 317 MB in the long stall needs no stall of finality. Four producers with 50 ms blocks took 500 transfers a second, and all were stopped for 20 s, three times. The two runs differ only in how many connections the same backlog needs.
+
+| Transactions in a request | Most open files | Before, MB | The peak after each pause | 40 s after each |
+| --- | --- | --- | --- | --- |
+| 1 | 5,632 | 97 | 251; 262; 299 | 171; 185; 186 |
+| 100 | 281 | 117 | 179; 184; 197 | 175; 182; 192 |
+
+So the connections add 70 to 100 MB, which a working node gives back, and `api.max_connections` bounds them. On an idle node, each open connection took 15 kB. Another 60 to 70 MB come with the first pause in both runs, and stay. What holds those was not examined.
