@@ -2,16 +2,37 @@
 
 use std::ops::Deref;
 
+use const_hex::{FromHex, FromHexError};
 use marrowgate_types::{Address, Amount, Hash, Height, TxId, Units};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::{Failure, schema};
 
 /// Bytes, which JSON carries in hexadecimal.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bytes(#[serde(with = "hex")] pub Vec<u8>);
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Bytes(#[serde(with = "const_hex::serde::no_prefix")] pub Vec<u8>);
+
+impl FromHex for Bytes {
+    type Error = FromHexError;
+
+    fn from_hex<T: AsRef<[u8]>>(text: T) -> Result<Self, FromHexError> {
+        match text.as_ref() {
+            // The library would skip this prefix, which no other field of the API takes.
+            &[b'0', x @ (b'x' | b'X'), ..] => {
+                Err(FromHexError::InvalidHexCharacter { c: x.into(), index: 1 })
+            }
+            digits => const_hex::decode(digits).map(Self),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Bytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        const_hex::deserialize(deserializer)
+    }
+}
 
 impl Deref for Bytes {
     type Target = [u8];
@@ -359,4 +380,23 @@ pub struct Simulation {
     /// The sum of those credits.
     #[schema(value_type = schema::Amount)]
     pub paid: Amount,
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn bytes_are_hexadecimal_digits_and_nothing_else() {
+        for pairs in [0, 1, 5_000] {
+            let bytes = Bytes([0x0a, 0xf1].repeat(pairs));
+            assert_eq!(json!(bytes), json!("0af1".repeat(pairs)));
+            assert_eq!(from_value::<Bytes>(json!("0aF1".repeat(pairs))).unwrap(), bytes);
+        }
+        for wrong in [json!("0x0a"), json!("0X"), json!("0a1"), json!("0g"), json!([10])] {
+            assert!(from_value::<Bytes>(wrong.clone()).is_err(), "{wrong}");
+        }
+    }
 }
