@@ -3,6 +3,10 @@
 //! TCP notices that a message's last packet was lost only by a time-out. On Linux that is a round trip
 //! and at least 200 ms, which is longer than all of a block's votes take. Since Linux 6.15 a socket
 //! may lower that bound. The time-out still follows the round trips, and doubles with each loss.
+//!
+//! Neither `nix`, `rustix` nor `socket2` has a call for this option, so it is declared with the macro that
+//! `nix` uses for its own. That expands to `unsafe` calls of `setsockopt` and `getsockopt` on one `u32`.
+//! The lint `unsafe_code` does not see them, since it skips other crates' macros.
 
 use tokio::net::TcpStream;
 

@@ -47,7 +47,7 @@ enum Command {
     Verify {
         /// The folder that `backup` made, or the folder or s3:// URL of a continuous backup
         place: PathBuf,
-        /// The chain that it must belong to. A backup of release 0.3.0 or earlier needs this
+        /// The chain that it must belong to. Old backups need this: see docs/upgrading.md
         #[arg(long, value_name = "FILE")]
         genesis: Option<PathBuf>,
     },

@@ -202,7 +202,7 @@ fn the_spec_suite_passes_uncut_and_frozen_after_every_instruction() {
         thaws += instances.flat_map(|it| &it.calls).map(|call| call.thaws).sum::<u64>();
     }
     println!("{counts:#?}\n{thaws} thaws");
-    // These are the counts in docs/internals/vm.md. They keep a test from being left out unnoticed.
+    // These counts keep a test from being left out unnoticed.
     let expected = [
         ("call returns", 21_425),
         ("call traps", 2341),

@@ -45,7 +45,7 @@ pub(super) struct Link {
     send: SendArgs,
     /// The member's present id
     member: String,
-    /// The address that they had when 0.1.0 paid the dividend or opened the ballot
+    /// The address that they had when the dividend was paid or the ballot opened
     old_address: Address,
     /// The id that they had then [default: their present one]
     #[arg(long, value_name = "ID")]

@@ -93,7 +93,7 @@ enum Command {
     Appoint(staff::Appoint),
     /// Take a clerk or a registrar off the staff
     Dismiss(staff::Dismiss),
-    /// Say that dividends and ballots of 0.1.0, under an earlier id or address, are a member's
+    /// Give a member the rows of dividends and ballots that an upgrade left unknown. See docs/upgrading.md
     Link(amend::Link),
     /// Print a link for each member who has no key, with which they claim their account
     Invite(invite::Invite),
