@@ -132,6 +132,26 @@ With lone requests at three times the peak, four producers refused about eight r
 
 **Wrong guess.** It was expected to cut the refusals to a quarter, and cut them by a sixth. The backlog still drains at about 14,000 a second. A door that is shut for lack of room holds no request, and may account for the rest, but that was not counted. On one core the drain was at 3,000 to 9,000 of 10,000 either way.
 
+## A door that refused while the processor was idle (F880)
+
+One producer of 2 cores was offered 150,000 transfers a second with no retries (`scenarios/compare`, part `peak`). On a quiet machine it made 62,000 to 83,000 a second final, on 26 to 36 of its 40 processor seconds.
+Release 0.3.0 made 89,000 to 94,000 on 38.6, and a transfer cost both the same. So this was no reserve, but a wrong estimate.
+
+**Cause.** The door divided the last probe's time by the signatures ahead of it, and predicted waits from that. But a probe also waits for checks that are under way, and for a core. One took 80 ms behind 800 signatures, and
+another 116 ms behind 12,000. The first makes checks seem ten times as slow. The door then keeps the queue short, so the next probe is as wrong.
+
+| Option | Final a second, in thousands, on the quiet machine | Outcome |
+| --- | --- | --- |
+| as it was, measured again | 76; 86; 93 | |
+| no prediction | 95; 102; 102 | It would bring back the loss with large requests on slow machines, above |
+| count at least 4,096 signatures ahead of every probe | 100; 103; 101 | A machine that checks 3,000 a second would seem several times as fast as it is. Only reasoned |
+| **believe the quickest pace that a probe has shown, for 4 s** | not measured there when it was chosen | Kept. Other delays only ever add to a probe's time, on any machine |
+
+On a machine with a load of 120, three runs of each in turn refused 251,000, 404,000 and 421,000 of 3 million before, and 62,000, 214,000 and 274,000 after. The rates did not differ there (60,000 to 71,000, and 62,000 to 73,000), and waits were over 10 s
+in both, so the machine was probably the limit. The simulator's tests of overload and seeds 0 to 1,999 passed unchanged.
+
+The cost, only reasoned: the queue of checks may now really be 200 ms long before anything is refused. A node that suddenly becomes slower predicts too short a wait for up to 4 s, and refuses meanwhile only once a probe is late, as 0.3.0 did.
+
 ## Upkeep
 
 Every node used to merge its index at the same heights. The first merge now comes at a height that the index's salt decides. The gain was not measured. Checkpoints and segments stay aligned, since nodes must share them to serve one state or seal one segment.

@@ -26,6 +26,9 @@ const CROWD: u32 = 32;
 /// A probe behind this many signatures shows how long each takes. The door then knows how late the
 /// node is from their number alone, without waiting for the next probe to be late.
 const MANY_UNCHECKED: usize = 256;
+/// A probe also waits for checks that are under way, and for a core. That only ever adds to its time,
+/// so the quickest pace that a probe has shown is believed for this long.
+const PACE_MS: u64 = 4_000;
 /// Refusing a lone transaction costs most of what taking it would, so the refused must not all come
 /// straight back. Each is told to wait a millisecond for every refusal of the last second, within these.
 const LEAST_RETRY_MS: u64 = 100;
@@ -72,8 +75,7 @@ struct State {
     probe: Option<(Moment, u32)>,
     /// The signatures that were ahead of it.
     ahead: usize,
-    /// What the last probe took that had many ahead of it, and their number.
-    checking: Option<(u64, usize)>,
+    pace: Option<Pace>,
     /// When the last one ended, and the lateness that it found.
     found: Option<(Moment, u64)>,
     /// Grows with each request by the share to refuse. A whole one is a refusal.
@@ -81,6 +83,24 @@ struct State {
     /// When this second of counting began, its refusals, and those of the second before.
     refusals: Option<(Moment, u64, u64)>,
     taken: Taken,
+}
+
+/// How quickly signatures are checked: a probe behind so many took `ms`.
+#[derive(Debug, Clone, Copy)]
+struct Pace {
+    signatures: usize,
+    ms: u64,
+    measured: Moment,
+}
+
+impl Pace {
+    fn ms_for(self, signatures: usize) -> u64 {
+        self.ms * signatures as u64 / self.signatures as u64
+    }
+
+    fn outweighs(self, newer: Self) -> bool {
+        newer.measured.ms_since(self.measured) < PACE_MS && self.ms_for(newer.signatures) < newer.ms
+    }
 }
 
 /// The work of the small, middling and large requests that were let in lately. It halves every second.
@@ -142,7 +162,8 @@ impl Door {
     pub fn end_probe(&self, now: Moment) {
         let mut state = self.0.lock();
         if let Some((began, _)) = state.probe.filter(|_| state.ahead >= MANY_UNCHECKED) {
-            state.checking = Some((now.ms_since(began), state.ahead));
+            let newer = Pace { signatures: state.ahead, ms: now.ms_since(began), measured: now };
+            state.pace = state.pace.filter(|it| it.outweighs(newer)).or(Some(newer));
         }
         (state.found, state.probe) = (Some((now, state.probed_ms(now))), None);
     }
@@ -180,8 +201,8 @@ impl State {
         // What a probe found holds for as long as the queue that it found would take.
         let found = self.found.filter(|&(at, ms)| now < at.after_ms(ms));
         let late_ms = found.map_or(0, |(_, ms)| ms).max(self.probed_ms(now));
-        let checking = self.checking.filter(|_| unchecked >= MANY_UNCHECKED);
-        let late_ms = late_ms.max(checking.map_or(0, |(ms, of)| ms * unchecked as u64 / of as u64));
+        let pace = self.pace.filter(|_| unchecked >= MANY_UNCHECKED);
+        let late_ms = late_ms.max(pace.map_or(0, |it| it.ms_for(unchecked)));
         self.owed += late_ms.saturating_sub(LATE_MS).min(WHOLE);
         let is_refused = self.owed >= WHOLE;
         self.owed %= WHOLE;
@@ -241,6 +262,19 @@ mod tests {
         door.end_probe(Moment(250));
         let is_refused = |unchecked| door.pass(Moment(300), unchecked, LONE).refusal.is_some();
         assert_eq!([0, 800, 3_200, 800].map(is_refused), [false, false, true, false]);
+    }
+
+    #[test]
+    fn a_probe_that_waited_for_something_else_does_not_make_checks_seem_slow() {
+        let door = Door::default();
+        let is_refused_after = |began, ahead, took_ms| {
+            assert!(door.pass(Moment(began), ahead, LONE).starts_probe);
+            door.end_probe(Moment(began + took_ms));
+            door.pass(Moment(began + took_ms), 10_000, LONE).refusal.is_some()
+        };
+        assert!(!is_refused_after(0, 12_000, 116));
+        assert!(!is_refused_after(200, 800, 80));
+        assert!(is_refused_after(5_000, 800, 80), "by now the node may really be slower");
     }
 
     #[test]
