@@ -65,7 +65,8 @@ impl Reader {
         }
     }
 
-    pub(crate) fn client(&self) -> &Client {
+    /// The client through which it reads.
+    pub fn client(&self) -> &Client {
         &self.client
     }
 

@@ -18,6 +18,7 @@ pub(super) struct Poll {
     pub(super) choices: Vec<String>,
     /// Halts may have moved it from the question's.
     closes_ms: Option<u64>,
+    is_over: bool,
 }
 
 impl Poll {
@@ -27,7 +28,11 @@ impl Poll {
         let ballot = ballot?.with_context(|| format!("the treasury has no ballot {id:?}"))?;
         let (details, closes_ms) = (details?, closes_ms?);
         let choices = reader.choices(&ballot.question, &details.rules).await?;
-        Ok(Self { ballot, details, choices, closes_ms })
+        let is_over = match closes_ms.filter(|_| !ballot.closed) {
+            Some(ms) => reader.client().status().await?.confirmed.is_some_and(|it| it.time.0 > ms),
+            None => ballot.closed,
+        };
+        Ok(Self { ballot, details, choices, closes_ms, is_over })
     }
 
     /// How far it has come, in a few words.
@@ -35,7 +40,7 @@ impl Poll {
         match &self.details {
             BallotDetails { withdrawn: true, .. } => "withdrawn".into(),
             BallotDetails { result: Some(_), .. } => "tallied".into(),
-            _ if self.ballot.closed => "closed, and not tallied yet".into(),
+            _ if self.is_over => "closed, and not tallied yet".into(),
             _ => format!("takes votes until {}", deadline(self.closes_ms)),
         }
     }
@@ -45,7 +50,8 @@ impl Poll {
     }
 
     pub(super) async fn describe(&self, reader: &Reader) -> anyhow::Result<Notes> {
-        let (Self { ballot, details, choices, closes_ms }, mut notes) = (self, Notes::default());
+        let (Self { ballot, details, choices, closes_ms, .. }, mut notes) =
+            (self, Notes::default());
         notes.add("ballot", &*ballot.id).add("question", &*ballot.question.text);
         notes.add("rules", rules_in_words(&details.rules)).add("stage", self.stage());
         let moved_ms = closes_ms.zip(ballot.question.closes_ms).map_or(0, |(now, set)| now - set);

@@ -57,3 +57,19 @@ fn a_board_withdraws_a_mistake_and_members_elect_two_of_two_thousand() {
     let (shown, _) = office.text(&ballot("show", "board"));
     assert!(shown.contains("Name-2000: 2 votes") && shown.contains("all 2 seats are filled"));
 }
+
+#[test]
+fn a_ballot_past_its_deadline_is_shown_as_closed() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let treasury = office.create(&members(3));
+    let ballot = |verb: &str| format!("treasury ballot {verb} {treasury} --id agm");
+    let mut ahead = std::time::Duration::from_secs(1);
+    support::until("it opens before its deadline", || {
+        ahead *= 2;
+        let closes = humantime::format_rfc3339_seconds(std::time::SystemTime::now() + ahead);
+        let open = office.words("ann", &format!("{} Agreed? --closes {closes}", ballot("open")));
+        Ran::of(&mut command(office.dir(), &open)).succeeded.then_some(())
+    });
+    let stage = || office.run("ann", &ballot("show"))["stage"].take();
+    support::until("it is closed", || (stage() == "closed, and not tallied yet").then_some(()));
+}
