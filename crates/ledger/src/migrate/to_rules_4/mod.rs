@@ -44,9 +44,9 @@ mod tests {
         assert_eq!(
             MODULES.map(|code| Hash::of(code).to_string()),
             [
-                "7145bf9debe4fbc6f56fcde2a7e1a0d63bf7068745fd0f013f136539d0f8b851",
-                "78ed469deb8fb8c1bae9973c457ff643e2ead630f191ca44c9613e05e4273e10",
-                "e25f5383b885ee69ced5d347f758310cac9f4732b56d30b5a1b83b73f81c3830"
+                "a2ad6c820f7f46e3b238b08f29f858aa6becdf3a45c9c06d09c36500d38fdd6f",
+                "971dbef6d8db8c52391ede7f6ab77b70bd157ec9a4e6f97b34e59be0eb928a58",
+                "fd3a88fb6c9239af5adf42a39024ca160afcdbbabb15f854654cb966de9e5cc4"
             ]
         );
     }
