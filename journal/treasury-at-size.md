@@ -36,6 +36,21 @@ The commands were those of [the treasurer's tasks](../docs/tasks/treasurer.md), 
 | `totals`, of 2 million rows | 20.5 s | 43 MB |
 | `audit --books --totals` | 35.7 s | 295 MB |
 
+## 25 million members, on a node of 2 cores
+
+One producer ran the large profile as an archive, pinned in the same way and under the same load. Its home was in memory, and reached 19 GB. No member had an address of their own.
+
+| Command | Took | Most memory |
+| --- | --- | --- |
+| `create` | 831 s | 1.15 GB |
+| 3,000 changes, three times | 5.5, 6.0 and 5.8 s | 34 MB |
+| a list of 12 million, from the command to final | 232 s | 567 MB |
+| `books`: before that list; straight after it; once more | 0.1 s; **31 s**; 1.1 s | 24 MB |
+| a dry run of `import` with the whole sheet and its totals | 324 s | 1.1 GB |
+
+The list paid its stated total, but this chain was not audited. The dry run compared every member, and then rightly refused the sheet, which still had the 1,500 who had left.
+`books` waits for the archive's index, which has 12 million payments to enter first. The node's memory peaked at 5.9 GB. It had been 13 GB before [the index was mended](bugs/index-kills-an-archive.md).
+
 ## The price of a payout
 
 Building the fund for size had made a dividend 2.3% dearer. Each row adds to the one above, at 40,000 members.
