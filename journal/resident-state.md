@@ -110,6 +110,26 @@ The count of calls had already covered that case. A payout at 25 million was not
 **Checkpoints still fall on all producers together,** at a low priority. Waiting for a turn would keep an old version in memory and lengthen the restart. At 25 million one takes 8 s of every 20, so turns would overlap anyway. That was only reasoned.
 Sealing already goes block by block, and the index's merges differ from node to node.
 
+## A restart that only seemed slower
+
+At 400,000 members on a quiet machine, a restart after a dividend at 300 ms blocks took 0.65 s in 0.3.0, and about 3 s now. After loading at 2 s blocks it took 1.6 s, and 2.4 to 4.9 s now.
+
+**Wrong guess.** Release 0.3.0 also checkpointed after 180,000 calls, or 96 MiB of changes whatever the cache could lend. Each rule was put back by itself, and neither added a checkpoint in either case.
+
+**After a dividend, the measurement was at fault.** Both releases checkpoint only at blocks 64 and 128, and the run ends near block 128. So the length of the run decides whether a restart replays nearly a whole period, or nearly nothing.
+`scenarios/compare` now waits for a new period before the dividend. These are restarts of one producer on a busy machine, in seconds.
+
+| Killed | 0.3.0 | Now |
+| --- | --- | --- |
+| as soon as the export had ended | 4.11 | 1.60 |
+| at block 136, when each had written 197 MB | 0.63 | 0.61 |
+| with just the dividend to replay | 1.17; 1.35; 1.51 | 1.29; 1.26; 1.27 |
+
+**After loading, 0.3.0 was probably lucky.** Its changes for 400,000 members lie right at its limit. With a limit of 88 MiB it checkpointed at block 11 of about 13, and restarted in 2.6 s. With the usual 96 it made no checkpoint on the busy machine, and took 7.7 and 8.0 s.
+Its 1.6 s suggests a checkpoint at the very end, though that was not observed. A node now checkpoints at block 8, and took 4.0 s when killed at block 15, and 0.2 s just after its checkpoint at 16.
+
+So the node was not changed. A lower `REPLAY_MS` would not help here, since a period is already at its least of 8 blocks. A checkpoint at the end of each burst of work would, but at heights that no two nodes need share. Both were only reasoned.
+
 ## A slow disk (F730)
 
 Pruning gets the writer only between checkpoints, so where one follows another it might never end. This was found by reading. In a test that holds a pruning up, the packs grew fifteenfold. Checkpoints now wait for it, and blocks wait for them.

@@ -50,6 +50,21 @@ One producer ran the large profile as an archive, pinned in the same way and und
 
 The list paid its stated total, but this chain was not audited. The dry run compared every member, and then rightly refused the sheet, which still had the 1,500 who had left.
 `books` waits for the archive's index, which has 12 million payments to enter first. The node's memory peaked at 5.9 GB. It had been 13 GB before [the index was mended](bugs/index-kills-an-archive.md).
+## A slower export (F881)
+
+At 400,000 members on a quiet machine, `export` had gone from 2.3 s in 0.3.0 to 3.1 s, and `dividend --dry-run` from 2.5 to 3.3 s. Both read the same pages of rows. In the node, most of the loss is in the interpreter, probably because a row
+now has more fields. In the command, sorting the compact rows takes longer.
+
+Both were left, since the profile showed a larger cost that 0.3.0 had too. The `hex` crate took a third of the command's time, and 6% of the node's. The API now uses `const-hex`, which was already in the binary, and sends and takes the same text.
+The figures are processor seconds for an export, from three runs in turn on a machine with a load of 125. All nine printed the same bytes.
+
+| | The command | The node |
+| --- | --- | --- |
+| 0.3.0 | 0.79; 0.84; 0.77 | 2.17; 1.12; 1.07 |
+| before | 1.00; 0.92; 0.94 | 1.55; 1.51; 1.39 |
+| with `const-hex` | 0.63; 0.57; 0.55 | 1.49; 1.32; 1.28 |
+
+The sum is about that of 0.3.0 again, but the node still does a fifth more. Reading several ranges of addresses at once was not built, since a node of 2 cores runs one view at a time.
 
 ## The price of a payout
 
