@@ -50,6 +50,7 @@ One producer ran the large profile as an archive, pinned in the same way and und
 
 The list paid its stated total, but this chain was not audited. The dry run compared every member, and then rightly refused the sheet, which still had the 1,500 who had left.
 `books` waits for the archive's index, which has 12 million payments to enter first. The node's memory peaked at 5.9 GB. It had been 13 GB before [the index was mended](bugs/index-kills-an-archive.md).
+
 ## A slower export (F881)
 
 At 400,000 members on a quiet machine, `export` had gone from 2.3 s in 0.3.0 to 3.1 s, and `dividend --dry-run` from 2.5 to 3.3 s. Both read the same pages of rows. In the node, most of the loss is in the interpreter, probably because a row
