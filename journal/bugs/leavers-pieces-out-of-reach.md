@@ -11,3 +11,11 @@ lack. But only a producer would answer with a piece. This was worked out from th
 **Limit.** The leaver must be running, and be fed by a producer. The manual already has it run until the others are healthy.
 
 **Test.** `a_leaver_gives_its_pieces_when_those_who_stay_have_too_few` in `crates/sim/tests/cluster/handovers.rs`.
+
+## The same for blocks without a seal (F858)
+
+Seed 3,024,128 then lost block 9. Of three producers, one had skipped blocks 4 to 12 by a state sync. It counted as holding its share, since two others had those blocks, and so it agreed to the removal of one of them.
+The other then lost its disk. The blocks were still on the leaver's disk, but a follower gives back no segment without a seal, so only a restore would have brought them over.
+
+A producer now agrees to a removal only if the blocks that it has skipped have three copies, so that two stay. Among three, it therefore waits until their segment is complete. With four healthy producers nothing waits.
+The test is `a_removal_waits_while_it_would_leave_one_copy_of_the_blocks_that_a_producer_has_skipped`. A producer's word counts for a minute, so one that skips blocks within that time is not covered.

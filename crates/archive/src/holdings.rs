@@ -182,6 +182,11 @@ impl Archive {
 
     /// Whether this is a producer that lacks some of its share, and may yet get it.
     pub fn is_rebuilding(&self) -> bool {
+        self.is_rebuilding_without(0)
+    }
+
+    /// The same, but the newest blocks must also have more than one copy once so many `leavers` are gone.
+    pub fn is_rebuilding_without(&self, leavers: usize) -> bool {
         let segment_store = &self.store.segment_store;
         if !segment_store.is_producer() {
             return false;
@@ -194,7 +199,7 @@ impl Archive {
         let is_safe = |segment: u64| {
             let first = *segment_store.heights_of(segment).start();
             segment + 1 >= self.frontier
-                && self.holders.blocks(segment_store.seal_quorum().max(2)).contains(first)
+                && self.holders.blocks(segment_store.seal_quorum().max(2 + leavers)).contains(first)
         };
         !awaited.iter().all(is_safe)
     }

@@ -127,7 +127,8 @@ impl Replica {
         self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree);
         let is_current = self.activity() == Activity::Current
             && self.role.producer().is_none_or(|it| it.consensus.is_sure());
-        let condition = || Condition { is_current, is_rebuilding: self.archive.is_rebuilding() };
+        let condition =
+            || Condition { is_current, is_rebuilding: self.archive.is_rebuilding_without(1) };
         let state = &self.chain.confirmed().state;
         let own = self.succession.declarations(&self.port.io(), &self.config, state, condition)?;
         if !own.is_empty() {

@@ -53,3 +53,23 @@ fn a_leaver_gives_its_pieces_when_those_who_stay_have_too_few() {
     net.kill(3);
     recall_all(&mut net, 0, 4);
 }
+
+#[test]
+fn a_removal_waits_while_it_would_leave_one_copy_of_the_blocks_that_a_producer_has_skipped() {
+    for (producers, waits) in [(3, true), (4, false)] {
+        let mut net = Net::set_up(producers, 0, |setup| {
+            (setup.seats_change, setup.seeds, setup.segment_blocks) = (true, producers, 48);
+            (setup.settings.sync_gap_blocks, setup.settings.checkpoint_blocks) = (4, 2);
+        });
+        net.run_slots(2);
+        net.kill(1);
+        net.run_slots(16);
+        net.start(1);
+        net.run_slots(6);
+        assert!(!net.view(1).history.blocks.contains(6));
+        let removal = net.unseat(2);
+        net.approve(&removal, 0);
+        net.until("the removal", 60_000, |net| net.final_state().epoch().number == 1);
+        assert_eq!(net.final_height(0) > 48, waits);
+    }
+}
