@@ -69,7 +69,7 @@ The profile of a seed is flat, so no way was found to make it cheaper. None of t
 | Seeds | Failure |
 | --- | --- |
 | 3,011,039 and 3,015,307 | A wiped node was shown handovers that it could not check yet, and took that for a malformed message. It now passes over them. |
-| 3,015,493 | The run wiped one of three producers while a newcomer was still recovering, and the chain waited for an operator, as it must. A newcomer that has never voted now counts as an empty disk. |
+| 3,015,493 | The run wiped one of three producers while a newcomer was still recovering, and the chain waited for an operator, as it must. The simulated operators now answer that with `--trust-disk`. |
 | 22 others | They missed the bound on recovering from the closing overload. [overload.md](overload.md#moves-among-two-producers) has the cause of the 14 that still do. |
 
 `scenarios/changes` ran once in each mode on real nodes: 7 producers on a busy machine, 2 s blocks, and 500 transactions a second through one follower.
@@ -83,3 +83,28 @@ Each of the 16 changes took effect one block after the block with its last appro
 
 A second run of each, all beside a payout to 240,000, again lost no slot and had no violation. The p99 of the worst 10 s was 2,201 ms for the replacement and 2,121 ms for the upgrade.
 With a thief's node voting under the same load it was 2,188 ms, and the key was out one block after the last approval.
+
+## A later check of the whole
+
+The seeds first became stricter in two ways. A disk is wiped even beside a newcomer that is still recovering, and no block may be lost once the operators have trusted both disks.
+And a message that its receiver passes over must be sound by the committees that its sender knows.
+
+Seeds 3,000,000 to 3,017,499 then ran on one build, and 17,498 passed. Of those, 1,124 reached rival changes, 5,255 a bare majority, 2,593 a liar, 3,001 a wiped disk, and 3,294 a node that slept through two changes.
+None missed the bound on recovering from overload. On the same build, 2,000 seeds with an emergency restart and 3,000 without changes all passed. These failed, on that build or the ones next to it:
+
+| Seeds | Failure |
+| --- | --- |
+| 3,003,786 and 3,015,045 | The chain rightly stopped after a wipe, and the simulated operators did not see that it was their turn. The newcomer was of the next committee, or had voted but not recovered. |
+| 3,012,827 and 3,024,128 | After a removal and a wipe, [old blocks could be had only with the leaver's disk](bugs/leavers-pieces-out-of-reach.md). Both were faults of the system. |
+
+All 19 plants for the handover and the restart were caught again. `scenarios/changes` ran once more in each mode, on a busy machine, beside a payout to 240,000. No run had a violation.
+
+| Mode | Longest gap between blocks of 2 s | p99 of the worst 10 s | Also |
+| --- | ---: | ---: | --- |
+| all 7 replaced | 2,047 ms | 2,153 ms | |
+| rolling upgrade, and then a profile | 2,025 ms | 2,116 ms | |
+| stolen key | 2,126 ms | 2,286 ms | out one block after the last approval |
+| emergency restart, after 20 s without finality | 4,417 ms | 24,416 ms | final 1,436 ms after the last acceptance |
+
+The script counted -1 lost slots for the first and none for the last, because it rounded a span of time down. It could so have hidden one lost slot in the earlier runs, and now rounds to the nearest.
+In one run of `lose-every-disk`, the backup had all 53 final blocks, and its greatest lag was 1.0 s.
