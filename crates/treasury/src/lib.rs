@@ -36,6 +36,7 @@ mod slate;
 mod stranding;
 mod table;
 pub mod totals;
+mod twins;
 pub mod units;
 mod voting;
 

@@ -22,8 +22,8 @@ use crate::{
 };
 
 /// How many ids one view looks up. The longest still fit its input.
-const IDS_PER_VIEW: usize = 900;
-const VIEWS_AT_ONCE: usize = 8;
+pub(crate) const IDS_PER_VIEW: usize = 900;
+pub(crate) const VIEWS_AT_ONCE: usize = 8;
 /// How often the ids are looked up again, if the register changes meanwhile.
 const ATTEMPTS: usize = 5;
 /// Stands for a row's address until that is known, and takes two bytes.
@@ -158,6 +158,7 @@ impl<'a> ListPlan<'a> {
         if paid.is_some() {
             return Err(Error::PaidOtherwise(id.into()));
         }
+        refuse_twins(reader, listed, &mut progress).await?;
         for _ in 1..ATTEMPTS {
             match Self::look_up(reader, id, listed, shared, None, &mut progress).await {
                 Err(Error::KeepsChanging) => {}
@@ -235,6 +236,25 @@ impl<'a> ListPlan<'a> {
         let calls = missing.iter().map(|&index| self.call(treasury, index));
         sender.send_stages(&[missing.len()], calls, progress).await
     }
+}
+
+/// Refuses each row whose id has a twin, unless that has a row of its own.
+async fn refuse_twins(
+    reader: &Reader,
+    listed: &Listed,
+    progress: impl FnMut(u64, u64),
+) -> Result<(), Error> {
+    let (twins, mut bad_rows) = (reader.twins(listed.ids(), progress).await?, BadRows::default());
+    let have_rows = BTreeSet::from_iter(listed.ids().filter(|&id| twins.contains_key(id)));
+    for &start in &listed.starts {
+        let id = listed.id(start);
+        if let Some(twin) =
+            twins.get(id).into_iter().flatten().find(|it| !have_rows.contains(it.as_str()))
+        {
+            bad_rows.add(listed.line(start), Mistake::Twin { id: id.into(), twin: twin.clone() });
+        }
+    }
+    Ok(bad_rows.check()?)
 }
 
 /// Where a list pays each of these names, which are ids or else addresses, and the revision that this is of.
@@ -327,6 +347,9 @@ impl<'a> Placing<'a> {
             let (line, id) = (listed.line(start), || listed.id(start).into());
             match payee {
                 Payee::At(address) => self.rows.push(address, row as usize),
+                Payee::Unknown if listed.id(start).parse::<Address>().is_ok() => {
+                    self.bad_rows.add(line, Mistake::UnpayableAddress)
+                }
                 Payee::Unknown => self.bad_rows.add(line, Mistake::UnknownMember(id())),
                 Payee::Latest(address) => self.bad_rows.add(line, Mistake::SharedId(id(), address)),
                 Payee::Untraced => self.bad_rows.add(line, Mistake::Untraced(id())),

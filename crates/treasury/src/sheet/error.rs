@@ -181,6 +181,13 @@ pub enum Mistake {
          of the one whom you mean. If you always mean the later, add --latest-holders", quoted(.0), .1
     )]
     SharedId(String, Address),
+    #[error(
+        "{id:?} may mean {twin:?}, who is someone else, since spreadsheets drop and add zeros. In place \
+         of the id, write the address that `treasury statement` shows for the one whom you mean"
+    )]
+    Twin { id: String, twin: String },
+    #[error("this address is not in the register, or is retired: give the member's present one")]
+    UnpayableAddress,
     #[error("{} may be member {id:?}, who has no row: write the id as the register has it", quoted(.cell))]
     RewrittenId { cell: String, id: String },
     #[error("{} may be a row of totals: remove it, or write the candidate's whole name", quoted(.0))]

@@ -137,8 +137,8 @@ impl Export {
         let (file, names) = (self.details.display(), Vec::from_iter(names).join(", "));
         let advice = match missing.iter().any(|(_, id)| id.is_none()) {
             true => {
-                ". An id that has changed, or that two members have had, may mean someone else in your \
-                file. `treasury statement` shows whose an address is. Give them a row with the \
+                ". An id that has changed, or that two members have had with or without leading zeros, \
+                may mean someone else in your file. `treasury statement` shows whose an address is. Give them a row with the \
                 reference in place of the id"
             }
             false => "",
@@ -216,6 +216,11 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let next_currency = keep_one_currency(&mut waiting);
     let earlier = args.closed(&desk.books.reader).await?;
     let is_new = earlier.is_none();
+    let ids = waiting.iter().filter_map(|(_, id)| id.as_deref());
+    let twins = desk.books.reader.twins(ids, |_, _| ()).await?;
+    for (_, id) in &mut waiting {
+        id.take_if(|id| twins.contains_key(id));
+    }
     let (mut run, matched) = earlier.map_or_else(|| args.next(&desk, waiting), Ok)?;
     let file = args.file(&desk, (&run, &payer), &matched.payments);
     file.write(io::sink()).context("nothing was sent")?;

@@ -195,3 +195,37 @@ fn a_number_that_a_spreadsheet_has_rewritten_cancels_no_cash_out() {
     office.write("details.csv", &(DETAILS.replace("m00001", "2.0") + "2,Bob,\n"));
     assert_eq!(office.run("ann", &export)["without_details"], 1);
 }
+
+#[test]
+fn an_id_pays_nobody_if_another_member_has_it_with_more_or_fewer_zeros() {
+    let (office, treasury, _, export) = with_a_request();
+    let [leaver, newcomer] = ["bob", "member"].map(|it| office.address(it));
+    let change = |rows: String| {
+        office.write("day.csv", &format!("member,shares,address\n{rows}\n"));
+        office.run("ann", &format!("treasury import {treasury} day.csv --changes --yes"));
+    };
+    let pay = |ids: &[&str]| {
+        office.write("list.csv", &format!("member,amount\n{},1\n", ids.join(",1\n")));
+        format!(
+            "treasury pay {treasury} list.csv --id a --dry-run --rows {0} --total {0}",
+            ids.len()
+        )
+    };
+    change(format!("1007,1,{leaver}"));
+    office.run("bob", &format!("treasury cash-out {treasury} 5"));
+    change("1007,remove,".into());
+    change(format!("01007,1,{newcomer}"));
+    office.write("details.csv", &DETAILS.replace("m00001", "1007"));
+    // A small register is read whole, and in a larger one each spelling is looked up.
+    for group in ["a", "b"] {
+        office.refuses("ann", &pay(&["1007"]), "line 2: \"1007\" may mean \"01007\"");
+        office.refuses("ann", &pay(&["01007"]), "may mean \"1007\"");
+        office.refuses("ann", &format!("{export} may --dry-run"), "may mean someone else");
+        office.run("ann", &pay(&["1007", "01007"]));
+        change(String::from_iter((0..9).map(|at| format!("{group}{at},1,\n"))));
+    }
+    for (old, new) in [("01007", "008"), ("008", "8")] {
+        change(format!("{old},remove,\n{new},1,{newcomer}"));
+    }
+    office.run("ann", &pay(&["8"]));
+}
