@@ -11,11 +11,12 @@ from pathlib import Path
 
 from .checks import violations
 from .devnet import FOLLOWERS, Devnet, found
-from .faults import EXTRA_KINDS, ISOLATED_KINDS, KINDS, Faults
+from .faults import DISASTERS, EXTRA_KINDS, ISOLATED_KINDS, KINDS, Faults
 from .machines import isolate
 from .model import Model
 from .record import Down, Fault, Mishap, Record, Writer
 from .recorder import Nodes, Plan, Upgrade, leave_to_others, record, say
+from .restoration import FOLDER, Restoration
 from .workload import KEYS, Load
 
 RECORD = "record.jsonl.gz"
@@ -87,6 +88,7 @@ def arguments() -> argparse.Namespace:
     run.add_argument("--probes", type=int, default=50, help="contracts that run long calls at once")
     run.add_argument("--waiting", type=int, default=3000, help="calls sent to wait behind one lock")
     run.add_argument("--voters", type=int, default=150, help="members of each small treasury")
+    run.add_argument("--mistakes", action="store_true", help="staff and boards also try what they may not do")
 
     parser = argparse.ArgumentParser(prog="python3 -m promisecheck")
     commands = parser.add_subparsers(dest="command", required=True)
@@ -96,9 +98,10 @@ def arguments() -> argparse.Namespace:
     devnet.add_argument("--profile", default="default")
     devnet.add_argument("--setting", action="append", default=[], help="passed to `marrowgate devnet`")
     devnet.add_argument("--doomed", type=int, default=1, help="producers that lose disks: up to half")
-    devnet.add_argument("--faults", nargs="+", choices=ALL_KINDS, metavar="KIND")
+    devnet.add_argument("--faults", nargs="+", choices=ALL_KINDS + DISASTERS, metavar="KIND")
     devnet.add_argument("--isolated", action="store_true", help="as root: cut power and links too")
     devnet.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="begin on release 0.3.0")
+    devnet.add_argument("--restore", action="store_true", help="at last, go back to a continuous backup")
     attach = commands.add_parser("attach", parents=[run], help="record and check nodes that others run")
     attach.add_argument("--api", nargs="+", required=True, metavar="URL")
     attach.add_argument("--key", type=Path, required=True, help="a key file with 10^16 base units or more")
@@ -117,8 +120,16 @@ def arguments() -> argparse.Namespace:
         parser.error("--lost must be one of --doomed")
     if args.command == "devnet" and not 1 <= args.doomed <= int(args.producers) // 2:
         parser.error("--doomed must be between 1 and half of --producers")
-    if args.command == "devnet" and not args.isolated and set(args.faults or ()) & set(ISOLATED_KINDS):
-        parser.error("power cuts and partitions need --isolated")
+    if (
+        args.command == "devnet"
+        and not args.isolated
+        and set(args.faults or ()) & {*ISOLATED_KINDS, *DISASTERS}
+    ):
+        parser.error("power cuts, partitions and an emergency restart need --isolated")
+    if args.command == "devnet" and args.restore and not args.isolated:
+        parser.error("--restore needs --isolated")
+    if args.command == "devnet" and set(args.faults or ()) & set(DISASTERS) and int(args.producers) < 5:
+        parser.error("an emergency restart needs --producers 5 or more")
     if args.command != "check" and min(args.members, args.voters) < KEYS:
         parser.error(f"--members and --voters must be at least {KEYS}")
     if args.command != "check" and args.out.exists():
@@ -130,7 +141,7 @@ def run(args: argparse.Namespace) -> None:
     if args.command == "devnet" and args.isolated:
         isolate()
     args.out.mkdir(parents=True)
-    load = Load(args.rate, args.members, args.probes, args.waiting, args.voters)
+    load = Load(args.rate, args.members, args.probes, args.waiting, args.voters, args.mistakes)
     program = args.marrowgate.resolve()
 
     def plan(nodes: Nodes) -> Plan:
@@ -158,12 +169,16 @@ def run(args: argparse.Namespace) -> None:
                 devnet, args.faults or (ISOLATED_DECK if args.isolated else KINDS), args.doomed, args.seed
             )
             nodes = Nodes(devnet.urls, devnet.key, faults.doomed, [devnet.spared], alone=True)
-            asyncio.run(record(plan(nodes), writer, faults.disturb, upgrade))
+            if args.restore:
+                devnet.send_backup()
+                faults.restoration = Restoration(devnet, args.out / RECORD)
+            sequel = faults.restoration.carry_on if faults.restoration else None
+            asyncio.run(record(plan(nodes), writer, faults.disturb, upgrade, sequel))
         finally:
             devnet.stop()
 
 
-def report(folder: Path) -> bool:
+def report(folder: Path, must_reach: tuple[str, ...], should_reach: tuple[str, ...]) -> bool:
     recorded = Record.read(folder / RECORD)
     model = Model(recorded)
     found = violations(model)
@@ -171,11 +186,11 @@ def report(folder: Path) -> bool:
         say(f"BROKEN {name}: {len(evidence)} times" if evidence else f"held   {name}")
         for line in evidence[:SHOWN]:
             say(f"         {line}")
-    gaps = [f"the run had no {what}" for what in MUST_REACH if not model.reached[what]]
+    gaps = [f"the run had no {what}" for what in must_reach if not model.reached[what]]
     gaps += [f"the recorder met {mishap.what.splitlines()[-1]}" for mishap in recorded.all(Mishap)[:SHOWN]]
     for gap in gaps:
         say(f"INCOMPLETE: {gap}")
-    unreached = [what for what in SHOULD_REACH if not model.reached[what]]
+    unreached = [what for what in should_reach if not model.reached[what]]
     for what in unreached:
         say(f"note: the run had no {what}")
     summary = {
@@ -199,7 +214,11 @@ def main() -> int:
     args = arguments()
     if args.command != "check":
         run(args)
-    return 0 if report(args.out) else 1
+    held = report(args.out, MUST_REACH, SHOULD_REACH)
+    if (args.out / FOLDER).exists():
+        say("the chain that was restored from the continuous backup:")
+        held &= report(args.out / FOLDER, ("calls that outlasted a restore", "dividends", "proofs"), ())
+    return 0 if held else 1
 
 
 if __name__ == "__main__":

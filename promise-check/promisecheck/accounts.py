@@ -94,7 +94,7 @@ class Accounts:
         """Every approval of such an order fails, the first too."""
         if order["type"] == "take_back":
             named = (self.of[member_account(guardian, number)] for number in order["members"])
-            return any(account.keys or not 0 < account.invited_until < self.time for account in named)
+            return any(not 0 < account.invited_until < self.time for account in named)
         if order["type"] == "invite":
             return bool(order["expires"] < self.time)
         return (
@@ -122,5 +122,6 @@ class Accounts:
                 else:
                     account.keys, account.delay_ms = frozenset({order["key"]}), DEFAULT_DELAY_MS
             case "take_back":
-                return [member_account(guardian, number) for number in order["members"]]
+                named = (member_account(guardian, number) for number in order["members"])
+                return [address for address in named if not self.of[address].keys]
         return []

@@ -256,8 +256,9 @@ class Certificate(Struct):
 
 
 class Handover(Struct):
-    certificate: Certificate
-    proof: str
+    certificate: Certificate | None = None
+    proof: str = ""
+    leavers: tuple[int, ...] = ()
 
 
 class BalanceProof(Struct):

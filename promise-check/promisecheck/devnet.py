@@ -24,6 +24,7 @@ FOLLOWERS = 3
 START_S = 120
 FAILING_S = 3
 STOP_S = 60
+STATE_BLOCKS = 100
 
 
 def with_clock(error_s: int) -> dict[str, str]:
@@ -72,7 +73,19 @@ class Devnet:
                 machines.move_to_a_disk(home)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.wrong_clock: dict[int, int] = {}
+        self.backup: Path | None = None
         self.start([*self.nodes, self.spared])
+
+    def send_backup(self) -> None:
+        """Has the first follower keep a continuous backup, on a disk of its own."""
+        self.kill([self.seed])
+        self.backup = self.homes[self.seed].with_name("backup").resolve()
+        self.backup.mkdir()
+        machines.move_to_a_disk(self.backup)
+        settings = self.homes[self.seed] / "settings.toml"
+        others = re.sub(r"(?ms)^\[backup\].*?(?=^\[|\Z)", "", settings.read_text())
+        settings.write_text(f'{others}\n[backup]\nto = "{self.backup}"\nstate_blocks = {STATE_BLOCKS}\n')
+        self.start([self.seed])
 
     def data(self, node: int) -> Path:
         return self.homes[node] / "data"
@@ -98,10 +111,10 @@ class Devnet:
         self.program, self.is_old = program, False
         self.start(nodes)
 
-    def start(self, nodes: list[int]) -> None:
+    def start(self, nodes: list[int], *options: str) -> None:
         for node in nodes:
             with self.homes[node].with_suffix(".log").open("ab") as log:
-                command: list[str | Path] = [self.program, "node", "--home", self.homes[node]]
+                command: list[str | Path] = [self.program, "node", "--home", self.homes[node], *options]
                 command += [] if self.is_old else ["--marks", marks(self.homes[node])]
                 group = machines.FIRST_GROUP + node if self.isolated else None
                 env = with_clock(self.wrong_clock[node]) if node in self.wrong_clock else None
@@ -149,6 +162,14 @@ class Devnet:
         command: list[str | Path] = [self.program, "backup", "--home", self.homes[node], folder]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         return f"`backup` failed: {done.stderr}" if done.returncode else None
+
+    def operate(self, node: int, *words: str | Path) -> str:
+        """Runs a command on a stopped node's home. It must succeed."""
+        command = [self.program, *words, "--home", self.homes[node], "--json"]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if done.returncode:
+            raise RuntimeError(f"node {node}: {words} failed: {done.stderr}")
+        return done.stdout
 
     def stop(self) -> None:
         self.kill(list(self.processes))

@@ -29,10 +29,20 @@ def replace(data: Path, old: Path) -> None:
     shutil.copytree(old, data)
 
 
+def forget_votes(home: Path) -> None:
+    (home / "last-vote").unlink(missing_ok=True)
+    shutil.rmtree(marks(home), ignore_errors=True)
+
+
+def lose(home: Path) -> None:
+    """Leaves what operators are told to keep apart: the key, the genesis, the settings and `restarts`."""
+    forget_votes(home)
+    shutil.rmtree(home / "data")
+
+
 def write_back(data: Path, old: Path) -> None:
     """Puts the old bytes into the same files and drops the marks, as a rollback of the whole machine does."""
-    (data.parent / "last-vote").unlink(missing_ok=True)
-    shutil.rmtree(marks(data.parent), ignore_errors=True)
+    forget_votes(data.parent)
     for path in files(data):
         if not (old / path.relative_to(data)).exists():
             path.unlink()

@@ -18,6 +18,7 @@ from .devnet import Devnet
 from .operators import Operators
 from .orphans import Orphans
 from .record import Fault, Rewound, Trouble
+from .restoration import Restoration
 
 KINDS = (
     *("kill", "kill half", "restart all", "pause", "pause half", "long pause"),
@@ -27,6 +28,8 @@ KINDS = (
 EXTRA_KINDS = ("wrong clock", "failed writes", "overload", "new producer", "new price")
 """These are dealt only if they are named or the run is isolated, and the first needs libfaketime."""
 ISOLATED_KINDS = ("power cut", "power cut half", "power cut all", "cut off", "partition half")
+DISASTERS = ("emergency restart",)
+"""This is dealt only if it is named, and once. It needs an isolated run with five producers or more."""
 STARVED_S, FED_S = 0.29, 0.01
 LONG_PAUSE_S = 7
 """Over twice the window of a node with blocks of up to a second."""
@@ -35,11 +38,12 @@ HEALTH_S = 30
 
 class Faults:
     orphans: Orphans
+    restoration: Restoration | None = None
 
     def __init__(self, net: Devnet, kinds: Sequence[str], doomed: int, seed: int) -> None:
         self.net, self.kinds, self.add, self.rng = net, kinds, net.writer.add, random.Random(seed)
         self.doomed = [*self.rng.sample(net.producers, doomed), net.seed]
-        self.has_new_producer = False
+        self.has_new_producer = self.has_restarted = False
         self.unflipped = self.rng.sample(net.nodes, len(net.nodes))
 
     async def disturb(self, duration: float, orphans: Orphans) -> None:
@@ -60,6 +64,9 @@ class Faults:
             deck = deck or self.rng.sample(self.kinds, len(self.kinds))
             await asyncio.sleep(self.rng.uniform(1, 4))
             await self.cause(deck.pop())
+        if self.restoration:
+            await self.calm()
+            await self.restoration.set_aside(orphans.sender)
         self.add(Fault(now(), "lost for good", self.doomed[:1]))
         await self.lose(self.doomed[0], cleanly=False, for_good=True)
 
@@ -81,6 +88,9 @@ class Faults:
             return [self.unflipped.pop()] if self.unflipped else []
         if kind == "partition half":
             return [*rng.sample(self.net.producers, len(self.net.producers) // 2), self.net.seed]
+        if kind == "emergency restart":
+            lasting = [node for node in self.net.producers if node not in self.doomed]
+            return [] if self.has_restarted else rng.sample(lasting, (len(self.net.producers) - 1) // 2)
         if kind == "long pause":
             return [rng.choice(self.net.producers), rng.choice(nodes[-2:])]
         return (
@@ -91,7 +101,7 @@ class Faults:
 
     async def cause(self, kind: str) -> None:
         net, nodes, outage = self.net, self.victims(kind), self.rng.uniform(0.1, 3)
-        if kind in ("long pause", "backup", "overload", "new producer", "new price"):
+        if kind in ("long pause", "backup", "overload", "new producer", "new price", *DISASTERS):
             await self.calm()
         self.add(Fault(now(), kind, nodes))
         if "pause" in kind:
@@ -108,6 +118,10 @@ class Faults:
             await self.overload(nodes)
         elif kind.startswith("new "):
             await self.change(kind)
+        elif kind == "emergency restart":
+            if nodes:
+                self.has_restarted = True
+                await Operators(net, self.orphans.workload.commands).restart_without(nodes)
         elif kind == "wrong clock":
             restarted = list({*net.wrong_clock, *nodes})
             net.kill(restarted)
@@ -178,6 +192,8 @@ class Faults:
             data, saved = self.net.data(node), self.folder(node, "old" if kind == "old disk" else "saved")
             if kind.startswith("power cut"):
                 await asyncio.to_thread(machines.cut_power, self.net.homes[node])
+                if node == self.net.seed and self.net.backup:
+                    await asyncio.to_thread(machines.cut_power, self.net.backup)
             elif kind == "wipe":
                 await asyncio.to_thread(shutil.rmtree, data)
             elif kind in ("old disk", "backup", "live copy"):

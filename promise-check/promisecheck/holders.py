@@ -22,7 +22,8 @@ FIRST_NUMBER = 1_000_000
 
 
 class Holders:
-    def __init__(self, society: Society) -> None:
+    def __init__(self, society: Society, oversteps: bool) -> None:
+        self.oversteps = oversteps
         self.society, self.sender, self.rng, self.funder = (
             society,
             society.sender,
@@ -99,13 +100,13 @@ class Holders:
         voiding = self.order("void_invitations", members=[voided])
         await race(self.claim(inviter, phone), self.claim(inviter, rival), *voiding)
 
-        def take_back() -> list[Signed]:
+        def take_back(*members: int) -> list[Signed]:
             to = self.society.stranger.address
-            return self.order("take_back", inviter=inviter.address, members=[absent], to=to)
+            return self.order("take_back", inviter=inviter.address, members=list(members), to=to)
 
         both = (phone, rival)
         added = [change(key, "add", tablet) for key in both]
-        await race(*map(pay, both), *added, self.claim(inviter, self.key(accounts[1])), *take_back())
+        await race(*map(pay, both), *added, self.claim(inviter, self.key(accounts[1])), *take_back(absent))
         if self.rng.random() < 0.5:
             await race(*(change(key, "drop", key) for key in both), *map(pay, both * 3))
         else:
@@ -119,4 +120,9 @@ class Holders:
         await self.pay_through_a_delay(tablet, heir)
         while self.sender.time_ms < expires:
             await self.sender.pass_blocks(1)
-        await race(self.claim(inviter, self.key(accounts[2])), *take_back())
+        if self.oversteps:
+            self.accounts.append(member_account(self.guardian, uninvited := next(self.numbers)))
+            await race(*self.society.fund(self.accounts[-1:]))
+            barred = ((active,), (uninvited,), (active, absent), (absent, uninvited))
+            await race(*(approval for members in barred for approval in take_back(*members)))
+        await race(self.claim(inviter, self.key(accounts[2])), *take_back(absent))

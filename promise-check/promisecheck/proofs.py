@@ -1,7 +1,7 @@
 """Verifies a balance proof: its handovers, its final certificate, and the chunks against its root."""
 
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, replace
 
 from blake3 import blake3
@@ -44,6 +44,14 @@ class Committee:
         count = sum(key is not None for key in self.keys)
         return self.chosen_quorum or (count // 2 + 1 if count < 4 else 2 * count // 3 + 1)
 
+    def without(self, leavers: Collection[int]) -> "Committee":
+        return Committee(tuple(None if id in leavers else key for id, key in enumerate(self.keys)), None)
+
+    def hash(self, chain: bytes, epoch: int) -> str:
+        seats = [struct.pack("<H", id) + key for id, key in enumerate(self.keys) if key]
+        fields = [chain, u64(epoch), struct.pack("<I", len(seats)), *seats, struct.pack("<H", len(self.keys))]
+        return blake3(b"cmte" + b"".join(fields) + optional_u16(self.chosen_quorum)).hexdigest()
+
     def after(self, change: bytes) -> "Committee":
         tag, fields = change[0], change[1:]
         if tag == ADD:
@@ -57,6 +65,10 @@ class Committee:
         if tag in (STEWARD, RULES):
             return self
         raise Rejected(f"it has a change of the unknown kind {tag}")
+
+
+def optional_u16(number: int | None) -> bytes:
+    return b"\0" if number is None else struct.pack("<BH", 1, number)
 
 
 def final_quorum(genesis: api.Genesis) -> int:
@@ -73,7 +85,7 @@ def chain_id(genesis: api.Genesis) -> bytes:
         u128(params.unit_price),
         bytes([params.decimals]),
     ]
-    fields += [b"\0" if quorum is None else struct.pack("<BH", 1, quorum), raw_address(genesis.fee_account)]
+    fields += [optional_u16(quorum), raw_address(genesis.fee_account)]
     for items in (
         [sized(producer.name.encode()) + raw_address(producer.key) for producer in genesis.producers],
         [raw_address(each.address) + u128(each.balance) for each in genesis.allocations],
@@ -103,10 +115,18 @@ def verify_votes(certificate: api.Certificate, committees: list[Committee], chai
 
 
 def verify_certificate(
-    certificate: api.Certificate, genesis: api.Genesis, handovers: Iterable[api.Handover] = ()
+    certificate: api.Certificate,
+    genesis: api.Genesis,
+    handovers: Iterable[api.Handover] = (),
+    restarts: Collection[str] = (),
 ) -> None:
     committees, chain = [Committee.first(genesis)], chain_id(genesis)
     for epoch, handover in enumerate(handovers, start=1):
+        if not handover.certificate:
+            committees.append(committees[-1].without(handover.leavers))
+            if committees[-1].hash(chain, epoch) not in restarts:
+                raise Rejected(f"nobody has accepted its restart without {handover.leavers}")
+            continue
         verify_votes(handover.certificate, committees, chain)
         block, chunks = handover.certificate.block, Chunks(bytes.fromhex(handover.proof))
         ledger = chunks.get(bytes.fromhex(block.state_root), b"ledger.1")
@@ -162,9 +182,9 @@ class Chunks:
         return next(self.under(root, key), None)
 
 
-def verify(proof: api.BalanceProof, genesis: api.Genesis) -> int:
+def verify(proof: api.BalanceProof, genesis: api.Genesis, restarts: Collection[str] = ()) -> int:
     """Returns how much of the balance lies in credits that are not folded yet."""
-    verify_certificate(proof.certificate, genesis, proof.handovers)
+    verify_certificate(proof.certificate, genesis, proof.handovers, restarts)
     block, chunks = proof.certificate.block, Chunks(bytes.fromhex(proof.proof))
     if block.height != proof.height:
         raise Rejected(f"its certificate is for block {block.height}")

@@ -199,6 +199,19 @@ class Changed(Struct, tag=True):
     epoch: int
     change: Any
     undecided_height: int
+    restart: str | None = None
+    """The hash that the operators compared, if this is an emergency restart."""
+
+
+class Restored(Struct, tag=True):
+    """The last block that `restore` gave a node from the continuous backup."""
+
+    node: int
+    height: int
+    promised: int
+    """What `marrowgate_backup_height` showed just before every disk was lost."""
+    shown: int
+    """What the backup's node had called final some seconds earlier."""
 
 
 class Relieved(Struct, tag=True):
@@ -391,7 +404,7 @@ Reply = (
 )
 Yearly = Deposited | Declared | Listed | CashedOut | GivenBack | Printed | Owned
 Clerical = Imported | Shared | Planned | Earned | Yearly | Elected
-Staged = Fault | Rewound | Orphaned | Cancelled | Changed | Relieved
+Staged = Fault | Rewound | Orphaned | Cancelled | Changed | Restored | Relieved
 Report = Trouble | Unserved | Mishap | Finished
 Entry = Setup | Signed | Offered | Archived | Dissent | Exported | Staged | Report | Clerical | Reply
 E = TypeVar("E", bound=Entry)
@@ -427,6 +440,12 @@ class Writer:
 
     def add(self, entry: Entry) -> None:
         self.file.write(msgspec.json.encode(entry) + b"\n")
+
+    def move_to(self, path: Path) -> None:
+        """Ends this record, and begins another in a new folder."""
+        self.close()
+        path.parent.mkdir()
+        self.file = gzip.GzipFile(path, "wb", compresslevel=1)
 
     def close(self) -> None:
         self.file.close()

@@ -30,6 +30,7 @@ from .workload import Activity, Load, Workload
 T = TypeVar("T")
 DRAIN_BLOCKS = 600
 Disturb = Callable[[float, Orphans], Coroutine[None, None, None]]
+Sequel = Callable[[Reader], Awaitable[None]]
 
 
 @dataclass(frozen=True)
@@ -71,8 +72,10 @@ async def leave_to_others(folder: Path, lost: int | None, duration: float, orpha
         await orphans.feed_until_lost(lost, (folder / "feeding").touch)
 
 
-async def record(plan: Plan, writer: Writer, disturb: Disturb, upgrade: Upgrade | None = None) -> None:
-    """`disturb` is given the duration. It returns when the faults are over."""
+async def record(
+    plan: Plan, writer: Writer, disturb: Disturb, upgrade: Upgrade | None = None, sequel: Sequel | None = None
+) -> None:
+    """`disturb` is given the duration, and returns when the faults are over. `sequel` follows the record."""
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, limit_per_host=64)) as session:
         nodes, client = plan.nodes, Client(plan.nodes.urls, session, writer)
         sender = Sender(client, nodes.doomed, random.Random(plan.seed))
@@ -95,14 +98,20 @@ async def record(plan: Plan, writer: Writer, disturb: Disturb, upgrade: Upgrade 
             writer.add(Setup(*chain, workload.funder.address, workload.poor.address, treasuries))
             reader = Reader(workload, first_height, [info.genesis.fee_account] if nodes.alone else [])
             await load(plan, reader, writer, disturb)
+            await finish(reader, writer, archive)
+        if sequel:
+            await sequel(reader)
 
-            left = [node for node in client.nodes if node not in client.gone]
-            looks = (attempt(writer, partial(reader.last_look, node)) for node in left)
-            caught_up = dict(zip(left, await asyncio.gather(*looks), strict=True))
-            await attempt(writer, reader.look_up_calls)
-            await until(lambda: sender.height >= client.highest)
-            archive.cancel()
-        writer.add(Finished([node for node in left if caught_up[node] is False]))
+
+async def finish(reader: Reader, writer: Writer, archive: asyncio.Task[None]) -> None:
+    sender, client = reader.sender, reader.client
+    left = [node for node in client.nodes if node not in client.gone]
+    looks = (attempt(writer, partial(reader.last_look, node)) for node in left)
+    caught_up = dict(zip(left, await asyncio.gather(*looks), strict=True))
+    await attempt(writer, reader.look_up_calls)
+    await until(lambda: sender.height >= client.highest)
+    archive.cancel()
+    writer.add(Finished([node for node in left if caught_up[node] is False]))
 
 
 async def load(plan: Plan, reader: Reader, writer: Writer, disturb: Disturb) -> None:

@@ -37,6 +37,14 @@ class Sender:
         """The height and the time of the last archived block."""
         self.open_of_others: set[str] = set()
 
+    def begin_again(self, height: int) -> None:
+        """Forgets the blocks after `height`, since a restored chain may have others."""
+        for ids in (self.owed, self.held, self.ended, self.open_of_others):
+            ids.clear()
+        self.client.digests.clear()
+        self.client.gone.clear()
+        self.height = self.client.highest = height
+
     def node(self) -> int:
         return self.rng.choice(sorted(self.client.answering) or self.client.nodes)
 

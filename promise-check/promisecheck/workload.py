@@ -22,6 +22,7 @@ from .holders import Holders
 from .probe import Work, probe_code
 from .record import UNLIMITED, Member, Signed, Treasury
 from .society import Society
+from .staff import Staffed
 from .wire import Signer, address
 
 Activity = Callable[[], Awaitable[None]]
@@ -43,6 +44,8 @@ class Load:
     probes: int
     waiting: int
     voters: int
+    mistakes: bool
+    """Whether staff and boards also try what they may not do."""
 
 
 class Workload:
@@ -66,7 +69,8 @@ class Workload:
         self.societies = [Society(commands, self.funder, params, load.voters, tip) for _ in range(2)]
         self.clerks = Clerks(commands, params, tip)
         self.cooperatives = [Cooperative(commands, params, tip, f"cooperative{n}") for n in range(3)]
-        self.holders = Holders(self.societies[1])
+        self.staffed = [Staffed(commands, params, tip, "staffed")] if load.mistakes else []
+        self.holders = Holders(self.societies[1], load.mistakes)
         # A call that touches many pages is ranked at a part of its tip, which must still be the highest.
         self.authors = Authors(self.sender, self.funder, self.keys, 10 * tip)
         self.probes: list[str] = []
@@ -84,7 +88,7 @@ class Workload:
 
     async def set_up_boards(self) -> None:
         others = [society.set_up() for society in self.societies]
-        by_command = [each.set_up(self.funder) for each in (self.clerks, *self.cooperatives)]
+        by_command = [each.set_up(self.funder) for each in (self.clerks, *self.cooperatives, *self.staffed)]
         await asyncio.gather(self.authors.set_up(), *by_command, *others)
         await self.holders.set_up()
 
@@ -192,6 +196,7 @@ class Workload:
                 self.authors.release,
             ),
             *(self.clerks.quarter, first.payouts, second.cash_outs, third.election),
+            *(each.mistakes for each in self.staffed),
         ]
 
     async def transfers(self, tasks: asyncio.TaskGroup) -> None:

@@ -184,6 +184,11 @@ def a_leaver_makes_a_block(model: Model) -> None:
     model.blocks[model.height].block.producer = [it.key for it in model.setup.genesis.producers].index(leaver)
 
 
+@caught_by("a_backup_restores_what_it_promised")
+def a_backup_lacks_a_block_that_its_metric_showed(model: Model) -> None:
+    model.whole_record.entries.append(rec.Restored(0, height=50, promised=51, shown=10))
+
+
 @caught_by("an_overload_ends_with_its_cause")
 def a_node_stays_busy(model: Model) -> None:
     model.record.all(rec.Relieved)[0].after_s = 60

@@ -35,6 +35,23 @@ def test_only_the_true_balance_is_proved(name: str, vector: object, valid: bool)
     assert accepts(lambda: proofs.verify(proof, GENESIS)) == valid
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "a restart that nobody vouches for",
+        "a restart after the trusted committee",
+        "a restart that is trusted",
+        "the vote of one that a restart left out",
+        "a rival restart",
+        "a change after a trusted restart",
+    ],
+)
+def test_only_an_accepted_restart_is_followed(name: str) -> None:
+    _, vector, accepted, valid = next(it for it in VECTORS["trusting"] if it[0] == name)
+    proof = msgspec.convert(vector, api.BalanceProof)
+    assert accepts(lambda: proofs.verify(proof, GENESIS, [accepted])) == valid
+
+
 @pytest.mark.parametrize(("vector", "hash", "quorum"), VECTORS["geneses"])
 def test_a_genesis_gives_the_published_chain_and_quorum(vector: object, hash: str, quorum: int) -> None:
     genesis = msgspec.convert(vector, api.Genesis)

@@ -13,6 +13,7 @@ def seats(model: Model, changes: list[api.Change]) -> dict[int, str]:
         if "add_producer" in change:
             keys[given], given = change["add_producer"]["key"], given + 1
         keys = {id: key for id, key in keys.items() if key != change.get("remove_producer")}
+        keys = {id: key for id, key in keys.items() if id not in change.get("restart", ())}
     return keys
 
 
@@ -28,6 +29,8 @@ def the_chain_changes_as_a_quorum_ordered(model: Model) -> Evidence:
             yield f"epoch {epoch} began with {change}, but the operators ordered {order}"
         elif (change.first_height or 0) <= order.undecided_height + 1:
             yield f"{change} took effect before its last approval, which followed {order.undecided_height}"
+        elif order.restart:
+            model.reached["emergency restarts"] += 1
         else:
             model.reached["changes of the " + ("price" if "params" in change.change else "producers")] += 1
     for read in model.record.all(rec.ChainRead):

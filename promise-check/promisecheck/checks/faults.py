@@ -140,6 +140,16 @@ def every_node_serves_every_final_block(model: Model) -> Evidence:
 
 
 @check
+def a_backup_restores_what_it_promised(model: Model) -> Evidence:
+    """That the blocks are the same, and that the chain goes on rightly from them, the other checks show."""
+    for it in model.record.all(rec.Restored):
+        if it.height < max(it.promised, it.shown):
+            yield f"the backup ends at {it.height}. Its metric showed {it.promised}, its node {it.shown}"
+        spanning = (life for life in model.lives.values() if life.held <= it.height < (life.ended or 0))
+        model.reached["calls that outlasted a restore"] = sum(1 for _ in spanning)
+
+
+@check
 def an_overload_ends_with_its_cause(model: Model) -> Evidence:
     verdicts = (each for read in model.record.all(rec.Verdicts) for each in read.reply.transactions)
     model.reached["refusals as busy"] = sum(each.code == "busy" for each in verdicts)

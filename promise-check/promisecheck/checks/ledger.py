@@ -177,9 +177,10 @@ def spare_units_go_to_the_highest_tip(model: Model) -> Evidence:
 @check
 def proofs_verify(model: Model) -> Evidence:
     """The balance, height and block that a proof names are also held against the chain, like any read."""
+    restarts = [change.restart for change in model.record.all(rec.Changed) if change.restart]
     for read in model.record.all(rec.ProofRead):
         try:
-            unfolded = proofs.verify(read.reply, model.setup.genesis)
+            unfolded = proofs.verify(read.reply, model.setup.genesis, restarts)
         except proofs.Rejected as why:
             yield f"node {read.node}: the proof for {read.address} at height {read.reply.height} fails: {why}"
             continue
