@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::check::demand;
 use crate::faults::{Fault, Repair};
 use crate::setup::{address, pick};
 use crate::{Checked, Cluster, Report, Run, Seen, Setup};
@@ -147,8 +148,13 @@ impl Run {
             }
         }
         run.stop_lying();
+        let mended_ms = run.cluster.now_ms();
         wiped.into_iter().try_for_each(|id| run.trust_if_stranded(id))?;
-        run.heal()
+        // The operators' wait is part of the time for healing.
+        let left_ms = run.time_for_healing_ms().saturating_sub(run.cluster.now_ms() - mended_ms);
+        let report = run.heal()?;
+        demand!(report.healing_ms <= left_ms, Progress, "healing took too long after a wipe");
+        Ok(report)
     }
 
     /// Sends the approvals of the present goal again, or of a new one.

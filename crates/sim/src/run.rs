@@ -226,6 +226,10 @@ impl Run {
         self.await_or(what, done, |run| 10 * (steps(run) - before).min(prepaid) / (9 * per_block))
     }
 
+    pub(crate) fn time_for_healing_ms(&self) -> u64 {
+        HEALING_MS + HEALING_SLOTS * self.cluster.slot_ms()
+    }
+
     /// Waits for the time for healing, or for as many slots as are `earned` if that is longer.
     fn await_or(
         &mut self,
@@ -235,7 +239,7 @@ impl Run {
     ) -> Checked {
         let (start_ms, slot_ms) = (self.cluster.now_ms(), self.cluster.slot_ms());
         while !done(self) {
-            let limit_ms = (HEALING_MS + HEALING_SLOTS * slot_ms).max(earned(self) * slot_ms);
+            let limit_ms = self.time_for_healing_ms().max(earned(self) * slot_ms);
             demand!(
                 self.cluster.now_ms() < start_ms + limit_ms,
                 Progress,
