@@ -66,7 +66,7 @@ class Faults:
             await self.cause(deck.pop())
         if self.restoration:
             await self.calm()
-            await self.restoration.set_aside(orphans.sender)
+            await self.restoration.set_aside(orphans.workload)
         self.add(Fault(now(), "lost for good", self.doomed[:1]))
         await self.lose(self.doomed[0], cleanly=False, for_good=True)
 

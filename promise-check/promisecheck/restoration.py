@@ -19,10 +19,13 @@ from .devnet import Devnet
 from .reader import Reader
 from .recorder import attempt, drain, finish, persist, until
 from .sender import Sender
+from .workload import HOG, HOG_TIP, SHORT, Workload
 
 FOLDER = "restored"
 LOST_S = 10
 """The docs promise to lose only "the last few seconds"."""
+LEAD_S = 3
+"""So long before the cut a long call is sent, to be frozen in the backup with a line behind it."""
 LOAD_S = 15
 RESENT = 2000
 
@@ -39,11 +42,13 @@ class Restoration:
         found = re.search(rb"(?m)^marrowgate_backup_height (\d+)", answer[1] if answer else b"")
         return int(found[1]) if found and int(found[1]) >= least else None
 
-    async def set_aside(self, sender: Sender) -> None:
-        net, client = self.net, sender.client
+    async def set_aside(self, workload: Workload) -> None:
+        net, sender, client = self.net, workload.sender, workload.sender.client
         await sender.from_any(partial(self.saved_height, client, client.highest))
         self.shown = (await sender.from_any(lambda _: client.status(net.seed))).final_height
-        await asyncio.sleep(LOST_S)
+        await asyncio.sleep(LOST_S - LEAD_S)
+        calls = [workload.call(workload.orphanage, rounds, HOG_TIP) for rounds in (HOG, *[SHORT] * 100)]
+        await asyncio.gather(sender.send(calls), asyncio.sleep(LEAD_S))
         self.promised = await sender.from_any(partial(self.saved_height, client, 1))
         net.kill([net.seed])
         await asyncio.to_thread(machines.cut_power, self.place)
