@@ -260,3 +260,31 @@ In the fast profile a call that had touched 992 pages waited eight blocks behind
 
 One more alarm said that a retired key had voted. Block 42 had held the vote and then made the move, and the vote ran in block 43, as promised. The checker had judged it by the register at the *end* of block 42.
 It now goes by the start of that block for a vote that waits past it. A contract sees only a block's time, so the order within the block cannot matter, and the manual now says so.
+
+## An emergency restart, and the loss of every disk
+
+Neither had been checked under load. The restart needed no allowance, since it may undo no confirmed block, and the lost producers come back as followers with what they had acknowledged.
+A restore does lose the last final blocks, which almost every check forbids.
+
+| Option | Verdict |
+| --- | --- |
+| stop the load until the backup has caught up | nothing would be lost, so the usual case would stay unchecked |
+| leave out every answer about a lost block | the stories told by commands would no longer know the state of their treasuries, and a filter that wide could hide a fault |
+| set the backup aside at a power cut, finish the run, and then restore it under a second record | chosen. No check is weakened, and the model replays the restored chain from the run's first block |
+
+Only the third was built. In its first run the backup ended at block 445, just as its metric had said, and 1,089 calls that were frozen or waiting there ended rightly on the restored chain.
+Staff who overstep their powers, bad lists and wrongful orders to take money back were added too. None of this is in CI's short run. Both alarms were the check's own mistakes:
+
+- The readers asked the restored chain about ballots that only the lost blocks had opened.
+- The model wanted an order to take back a claimed account to fail. It succeeds, and leaves that account's money alone, which is all that the manual promises. The model now demands that.
+
+**The runs at `557fd86`** shared a machine of 32 cores whose load was 60 to 130. All 67 checks of that time held in each.
+
+| Run | Blocks | Transactions | Faults | Dividends |
+| --- | ---: | ---: | ---: | ---: |
+| `default` | 1,620 | 98,400 | 30 | 56 |
+| `fast` | 1,262 | 146,335 | 30 | 83 |
+| `large` | 242 | 121,622 | 30 | 53 |
+| `upgrade` | 1,567 | 100,563 | 31 | 64 |
+
+CI's short run passed eight times of eight, in 3.5 to 5.4 minutes. `failed writes` was in none of these runs.
