@@ -26,6 +26,7 @@ use crate::{
     chunk::Chunk,
     link::Link,
     packs::{
+        families::Families,
         index::{Entry, FRESH, MARKED},
         writer::Writer,
     },
@@ -74,7 +75,7 @@ impl Store {
     /// It takes a while, and may run on any thread beside anything else. Beside a
     /// [`StateSync`](crate::StateSync) it does nothing, since the sync may need any chunk.
     pub fn prune(&self) -> Result<Pruned> {
-        let _alone = self.0.pruning.lock();
+        let mut families = self.0.pruning.lock();
         self.0.pruning_began_at_bytes.store(self.0.packs.bytes.load(SeqCst), SeqCst);
         let Some(syncs) = self.syncs_if_idle() else { return Ok(Pruned::default()) };
         let (roots, pins) = self.write(|_| {
@@ -82,7 +83,7 @@ impl Store {
             let kept = self.0.kept.lock();
             Ok((kept.clone(), self.0.pins.live()))
         })?;
-        self.mark([roots, stored_below(pins)].concat())?;
+        self.mark([roots, stored_below(pins)].concat(), &mut families)?;
         let swept = self.write(|writer| {
             Ok((self.syncs_if_idle() == Some(syncs)).then(|| self.sweep(writer)))
         })?;
@@ -125,8 +126,13 @@ impl Store {
     }
 
     /// Chunks that share a tag are all marked and all followed, so a shared tag only keeps too much.
-    fn mark(&self, mut ahead: Vec<Hash>) -> Result<()> {
-        let packs = &self.0.packs;
+    ///
+    /// A child of a known family has only its tag. If that leads to damage, it counts as lost even if it has
+    /// a second copy, which the next start then finds.
+    fn mark(&self, mut ahead: Vec<Hash>, families: &mut Families) -> Result<()> {
+        let (packs, mut known) = (&self.0.packs, std::mem::take(families));
+        // The system's file cache holds small packs, so there the memory would gain nothing.
+        let is_large = packs.bytes.load(SeqCst) > self.0.options.cache_bytes;
         let mut parents = Vec::new();
         while !ahead.is_empty() {
             let unread = parents.len();
@@ -136,14 +142,20 @@ impl Store {
             while ahead.len() < MARKED_AT_ONCE
                 && let Some((hash, parent)) = parents.pop()
             {
-                match crate::packs::unless_damaged(packs.read(parent))? {
-                    Some(found) => {
-                        let chunk = Chunk::split(&found.bytes);
-                        ahead.extend(chunk.ok_or(StateError::Malformed(found.hash))?.children());
-                    }
+                let first_child = ahead.len();
+                if let Some(children) = known.take(parent) {
+                    ahead.extend(children);
+                } else if let Some(found) = crate::packs::unless_damaged(packs.read(parent))? {
+                    let chunk = Chunk::split(&found.bytes);
+                    ahead.extend(chunk.ok_or(StateError::Malformed(found.hash))?.children());
+                } else if packs.get(hash)?.is_some() {
+                    continue;
+                } else {
                     // Sweeping now would throw away good chunks below the damaged one.
-                    None if packs.get(hash)?.is_none() => return Err(packs.damaged(hash)),
-                    None => {}
+                    return Err(packs.damaged(hash));
+                }
+                if is_large {
+                    families.note(parent, &ahead[first_child..]);
                 }
             }
         }

@@ -25,6 +25,7 @@ use crate::{
     node::Node,
     packs::{
         Packs,
+        families::Families,
         recover::{Recovered, recover},
         writer::Writer,
     },
@@ -74,7 +75,7 @@ pub(crate) struct Shared {
     pub(crate) dirty: Dirty,
     pub(crate) pins: Pins,
     pub(crate) running: Running,
-    pub(crate) pruning: Mutex<()>,
+    pub(crate) pruning: Mutex<Families>,
     /// The size of the packs when the last pruning began.
     pub(crate) pruning_began_at_bytes: AtomicU64,
     /// `None` once a write has failed.

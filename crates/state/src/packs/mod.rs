@@ -14,6 +14,7 @@
 //! - A chunk that cannot be read may be intact, so it stays in the index and in its pack.
 //! - Every entry of the index can be read: it is added after its bytes, and removed before its pack.
 
+pub(crate) mod families;
 pub(crate) mod index;
 pub(crate) mod recover;
 pub(crate) mod writer;

@@ -12,7 +12,7 @@ use marrowgate_types::Hash;
 
 use crate::{
     sync,
-    world::{SMALL, World, contents, open},
+    world::{SMALL, World, contents, files, open},
 };
 
 #[test]
@@ -53,6 +53,23 @@ fn a_disk_of_under_twice_the_live_chunks_does_not_fill() {
         }
     }
     world.check_in(&open(&disk.crash(0)));
+}
+
+#[test]
+fn a_pruning_does_not_read_the_parents_that_the_last_one_did() {
+    let disk = MemDisk::new();
+    let store = open(&disk);
+    let mut world = World::new(&store, 1);
+    world.advance(10_000);
+    store.prune().unwrap();
+    let chunks = store.stats().chunks;
+    files(&disk, ".pack").iter().for_each(|pack| disk.fail_reads(pack, 0..u64::MAX));
+    for _ in 0..2 {
+        store.prune().unwrap();
+    }
+    disk.mend_reads();
+    assert_eq!(store.stats().chunks, chunks);
+    world.check_in(&store);
 }
 
 #[test]
