@@ -216,7 +216,7 @@ The rest of the miss had causes that could be fixed:
 
 | Found | Fix | Its gain by itself |
 | --- | --- | --- |
-| [The 19 producers fell further behind after their return](bugs/returning-producers-fetch-copies.md), and their requests slowed the other 41. | A block stays in stripes when one is late. | In the simulator they are back in 21 s, and were not back in 60. |
+| [The 19 producers fell further behind after their return](bugs/returning-producers-fetch-copies.md), and their requests slowed the other 41. | A block stays in stripes when one is late. | In the simulator they are back in 27 s, and were not back in 60. |
 | [The newcomer's many spares sent it nothing](bugs/late-spares-lack-the-state.md). | Its few sources answer over 24 connections each. | In the simulator a state that needs 20 s on single connections comes within 12. |
 | By arithmetic, [dead state would fill the disks](bugs/dead-state-fills-a-small-disk.md) of the full day. | Pruning takes the free room into account. | A disk of 1.75 times the state is enough in a test. |
 | By arithmetic, the bench's closing check would take most of an hour at 25 million, with two requests open over lossy links. | It opens two for each node, of a tenth the size. | Not measured by itself. |

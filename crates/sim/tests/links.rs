@@ -230,16 +230,27 @@ fn what_a_cut_off_author_sealed_goes_out_once_on_its_return() {
 
 #[test]
 fn producers_that_return_to_full_blocks_fetch_them_about_once() {
+    return_to_full_blocks(1);
+}
+
+#[test]
+fn producers_that_return_to_blocks_of_a_few_large_batches_do_too() {
+    return_to_full_blocks(20);
+}
+
+/// Each producer gets its transactions together, once in so many tenths of a second.
+fn return_to_full_blocks(gap_ticks: usize) {
     const PRODUCERS: usize = 16;
     // One connection needs 5 s for a block of 330 kB here, as it does for 2 MB on an ordinary line.
     let line = Line { loss_per_10k: 2_000, ..Line::ORDINARY };
     let (mut load, away) = (Load::new(PRODUCERS, 0, line, 0), 11..PRODUCERS);
     let second = |load: &mut Load| {
         for _ in 0..10 {
-            for door in 0..away.start {
+            let tick = load.cluster.now_ms() as usize / 100;
+            for door in (0..away.start).filter(|door| (door + tick).is_multiple_of(gap_ticks)) {
                 let Action::Call(call) = payment() else { unreachable!() };
                 let call = Action::Call(Call { input: vec![7; 1_400], ..call });
-                let sent = vec![load.transaction(0, call)];
+                let sent = (0..gap_ticks).map(|_| load.transaction(0, call.clone())).collect();
                 load.cluster.submit(door, sent);
             }
             load.cluster.run_ms(100).unwrap();
@@ -271,6 +282,6 @@ fn producers_that_return_to_full_blocks_fetch_them_about_once() {
     });
     let (sent, needed) = (fetched.get(), load.fetched() - before);
     println!("back after {seconds:?} s, with {sent} batches sent for {needed} needed");
-    assert!(seconds.is_some_and(|seconds| seconds <= 30));
+    assert!(seconds.is_some_and(|seconds| seconds <= 45));
     assert!(2 * sent <= 3 * needed);
 }

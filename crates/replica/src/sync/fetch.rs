@@ -24,9 +24,9 @@ const MAX_BY_HASH: usize = 4;
 /// A request's first time-out. It doubles with each that passes, up to the longest.
 const TIMEOUT_MS: u64 = 500;
 const LONGEST_TIMEOUT_MS: u64 = 8_000;
-/// The most batches that one peer is asked for beside a block's stripes. A far and lossy connection
+/// About the most that one peer is asked for beside a block's stripes. A far and lossy connection
 /// needs 10 s for a full reply, in which the same would be asked of four more peers.
-const BATCHES_BESIDE_STRIPES: usize = 8;
+const BYTES_BESIDE_STRIPES: u64 = 32 << 10;
 /// The pause after each empty reply grows by this, up to the longest.
 const PAUSE_MS: u64 = 10;
 const LONGEST_PAUSE_MS: u64 = 500;
@@ -170,7 +170,7 @@ impl Syncer {
                 let mut positions = gathering.missing_positions();
                 if striping != Striping::No {
                     positions.shuffle(around.random);
-                    positions.truncate(BATCHES_BESIDE_STRIPES);
+                    positions.truncate(self.fetcher.stripes.items_in(BYTES_BESIDE_STRIPES));
                     positions.sort_unstable();
                 }
                 (Request::Batches { hash, height, positions, certified }, height, Some(leader))

@@ -111,6 +111,11 @@ impl<T> Pipes<T> {
         bytes.div_ceil(self.item_bytes) as usize
     }
 
+    /// How many items of the usual size fit in `bytes`, or one.
+    pub(crate) fn items_in(&self, bytes: u64) -> usize {
+        (bytes / self.item_bytes).max(1) as usize
+    }
+
     /// Where a reply to a request for `count` items should stop, in case they are larger than usual.
     pub(crate) fn most_bytes(&self, count: usize) -> u64 {
         2 * count as u64 * self.item_bytes

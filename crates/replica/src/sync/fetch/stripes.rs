@@ -17,8 +17,8 @@ use crate::{Peer, Request};
 /// The batches of the last blocks may still be on their way, and the peers' statuses are too old to
 /// say who has them.
 const LEAST_DEPTH: u64 = 2;
-/// A producer that lacks more batches of such a block than this has probably been away while they were spread.
-const FEW_BATCHES: usize = 32;
+/// A producer that lacks more of such a block than this has probably been away while they were spread.
+const FEW_BYTES: u64 = 128 << 10;
 
 /// Whether a block's batches are being fetched in stripes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +53,7 @@ impl Syncer {
         let certified = candidate.certified;
         let is_deep = certified && height.0 + LEAST_DEPTH <= tip;
         let lacks_many = around.io.is_producer()
-            && gathering.missing_count() > FEW_BATCHES
+            && gathering.missing_count() > self.fetcher.stripes.items_in(FEW_BYTES)
             && (certified || gathering.progress_ms + grace_ms(around) <= around.io.uptime_ms);
         let (striping, slack) = match (is_deep, lacks_many) {
             (true, _) => (Striping::FromHolders, 0),
