@@ -47,15 +47,16 @@ impl Store {
         let roots: Vec<_> = trees.iter().map(|tree| tree.root()).collect();
         let links: Vec<_> = trees.iter().flat_map(|tree| tree.0.links_in(self)).collect();
         self.0.running.change(1);
-        self.wait_for_late_pruning();
+        let has_room = self.wait_for_late_pruning();
         self.0.cache.forget_the_dead();
-        let saved = self.write(|writer| {
+        let save = |writer: &mut Writer| {
             let (waiting, chunk) = Default::default();
             let mut saver = Saver { store: self, writer, waiting, waiting_bytes: 0, chunk };
             links.iter().try_for_each(|link| link.walk_dirty(&mut saver))?;
             saver.release()?;
             self.keep(writer, &roots)
-        });
+        };
+        let saved = has_room.and_then(|()| self.write(save));
         self.0.running.change(-1);
         saved
     }

@@ -42,7 +42,8 @@ const NEARLY_EMPTY: u64 = 16;
 /// The slack is at least one part in this many of the live chunks, which bounds how often each is copied.
 const LEAST_SLACK: u64 = 8;
 
-/// A pruning is late once the packs have grown by one part in this many since it began.
+/// A pruning is late once the packs have grown by one part in this many since it began, or
+/// have taken half of the room that was free then.
 const LATE_GROWTH: u64 = 8;
 
 /// What one pruning did.
@@ -90,7 +91,8 @@ impl Store {
         let Some((slack_bytes, sparse)) = swept else { return Ok(Pruned::default()) };
 
         let mut pruned = Pruned::default();
-        let spare_packs = (slack_bytes / 2 / u64::from(self.0.options.pack_bytes)) as usize;
+        let spare_bytes = slack_bytes.min(self.0.packs.free_bytes()) / 2;
+        let spare_packs = (spare_bytes / u64::from(self.0.options.pack_bytes)) as usize;
         for Sparse { pack, size, live_bytes, mut live } in sparse {
             live.sort_unstable_by_key(|entry| entry.offset);
             if self.write(|writer| writer.compact(pack, &live, self.roots()))? {
@@ -107,12 +109,22 @@ impl Store {
 
     /// Waits for a pruning that has fallen behind. It gets the writer only between checkpoints, so on a
     /// slow disk, where one follows another, it would never end and the packs would fill the disk.
-    pub(crate) fn wait_for_late_pruning(&self) {
+    ///
+    /// If the next checkpoint may not fit, it also does a pruning that is due. So a node that has filled its
+    /// disk can start again.
+    pub(crate) fn wait_for_late_pruning(&self) -> Result<()> {
+        let free_bytes = self.0.packs.free_bytes();
+        let is_tight = free_bytes < self.0.dirty.bytes() + self.least_growth_bytes();
         let before = self.0.pruning_began_at_bytes.load(SeqCst);
         let growth_bytes = self.0.packs.bytes.load(SeqCst).saturating_sub(before);
-        if growth_bytes >= (before / LATE_GROWTH).max(self.least_growth_bytes()) {
+        let late_bytes = (before / LATE_GROWTH).min(free_bytes).max(self.least_growth_bytes());
+        if is_tight || growth_bytes >= late_bytes {
             drop(self.0.pruning.lock());
         }
+        if is_tight && self.prune_is_due() {
+            self.prune()?;
+        }
+        Ok(())
     }
 
     fn least_growth_bytes(&self) -> u64 {
@@ -165,7 +177,8 @@ impl Store {
     /// How many dead bytes may stay. Half as many again come before the next pruning, which leaves a
     /// quarter of the disk's room for what is written while that runs.
     fn slack_bytes(&self, live_bytes: u64) -> u64 {
-        let room_bytes = self.0.packs.room_bytes().unwrap_or(u64::MAX).saturating_sub(live_bytes);
+        let dead_bytes = self.0.packs.bytes.load(SeqCst).saturating_sub(live_bytes);
+        let room_bytes = self.0.packs.free_bytes().saturating_add(dead_bytes);
         (room_bytes / 2).clamp(live_bytes / LEAST_SLACK, live_bytes)
     }
 

@@ -21,10 +21,7 @@ pub(crate) mod writer;
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicU64},
 };
 
 use index::{Entry, Index, Tag};
@@ -128,9 +125,9 @@ impl Packs {
         Ok(found)
     }
 
-    /// How large the packs could be before the disk is full, if that is known.
-    pub(crate) fn room_bytes(&self) -> Option<u64> {
-        Some(self.disk.free_bytes()?.saturating_add(self.bytes.load(Relaxed)))
+    /// The disk's free room, which has no end if it is not known.
+    pub(crate) fn free_bytes(&self) -> u64 {
+        self.disk.free_bytes().unwrap_or(u64::MAX)
     }
 
     /// The fault for a chunk that ought to be here and is not.

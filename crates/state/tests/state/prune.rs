@@ -56,6 +56,19 @@ fn a_disk_of_under_twice_the_live_chunks_does_not_fill() {
 }
 
 #[test]
+fn a_store_that_starts_on_a_disk_full_of_dead_chunks_makes_room() {
+    let disk = MemDisk::new();
+    let mut world = World::new(&open(&disk), 1);
+    (0..5).for_each(|_| world.advance(3_000));
+    let disk = disk.snapshot();
+    disk.set_capacity(Some(disk.used_bytes() + u64::from(SMALL.pack_bytes)));
+    let store = open(&disk);
+    world.tree = store.open(world.tree.root()).unwrap();
+    (0..20).for_each(|_| world.advance(3_000));
+    world.check_in(&open(&disk.crash(0)));
+}
+
+#[test]
 fn a_pruning_does_not_read_the_parents_that_the_last_one_did() {
     let disk = MemDisk::new();
     let store = open(&disk);
