@@ -127,7 +127,7 @@ A vote, a payment and a loaded member therefore still count three to seven times
 | the audit of 606 blocks: the loading, a grant to all, and 6 million transactions | 747 s, in 1.5 GB and at least 17 GB of scratch space |
 
 That audit stopped at block 607, before the cancelled dividend's end. It ran the build that had loaded the chain, and the later build that made that block records a debt for one so heavy.
-So no dividend of this size has been audited.
+[A later audit](#an-audit-of-a-dividend-to-25-million) covered a dividend.
 
 While loading, the node runs extensions for nine tenths of each slot, and its leader names those of the first half. So nearly half of that work is thrown away, for the sake of slower voters.
 The importer also let the line run empty after every 20,000 chunks. It now keeps two windows of 10,000 in flight. That was not timed at 25 million; 2 million members took 54 s.
@@ -175,7 +175,7 @@ It had 60 producers, 6 followers and a newcomer on ordinary links, a million mem
 | In the surge, producers' machines were 70 to 87% busy, node 0 spent 1.2 s executing for each final block, and finality paused twice. Parking the 500,000 calls took 233 s. | Not found. The tunnels took a quarter of each machine, and the host up to 14%. | Nothing. |
 | The list's ids were looked up at 400 a second, where one machine does 130,000. | Not found. The node that was asked was one of those producers. | Nothing. |
 
-It has not been run again.
+The next section has the second trial.
 
 ## The second trial on sixty producers
 
@@ -220,6 +220,62 @@ The rest of the miss had causes that could be fixed:
 | [The newcomer's many spares sent it nothing](bugs/late-spares-lack-the-state.md). | Its few sources answer over 24 connections each. | In the simulator a state that needs 20 s on single connections comes within 12. |
 | By arithmetic, [dead state would fill the disks](bugs/dead-state-fills-a-small-disk.md) of the full day. | Pruning takes the free room into account. | A disk of 1.75 times the state is enough in a test. |
 | By arithmetic, the bench's closing check would take most of an hour at 25 million, with two requests open over lossy links. | It opens two for each node, of a tenth the size. | Not measured by itself. |
+
+### The full day
+
+It ran `scenarios/dividend-day-large.toml` unchanged, once, on `4f7d5e0a` with the first versions of those four fixes. Each node had 2 cores, 8 GB, 24 GB of free disk and a window of 1 GiB of blocks.
+The members were loaded on the same machines in 758 s, before the links and disks were slowed. One follower was restarted after the surge, to try a change to pruning.
+
+**It missed, by far.** No answer was wrong: all 25 million balances, the tokens, the tally and 3.5 million reads matched the book, and no node ever announced another root.
+But 16 producers had stopped with full disks, so only the other 51 nodes were checked at the last block. The bench also counted the failed list, and 586 ordinary calls that were parked before they ran.
+
+| | Measured | Target | Required |
+| --- | --- | --- | --- |
+| the p99; the worst 10 s | **385 s; 462 s** | 2.5; 3.5 | 3; 5 |
+| the p99 of each 10 s before the surge, the dividend included | 2.5 to 2.7 s, and up to 3.4 while the waiting calls arrived | | |
+| the dividend lands; it is folded | 117 s; 85 more | 90; 60 | 600 |
+| the list of 12 million | **It failed** about halfway through its upload, when its node stayed full. The bench does not resume one, as a treasurer would. | 300 s | 1,800 |
+| the new producer votes | **1,294 s** | 600 | 1,200 |
+| 500,000 calls are parked; they have all run | 52 s; 28 s | | |
+| final a second, while senders had a backlog | about 7,000 | 10,000 | |
+| reads that were answered | **29%** | all | |
+| a producer's memory | 3.7 to 5.6 GB | 5 | 7 |
+
+The newcomer fetched its state in 757 s, at about 8 MB a second beside the feed of new blocks, which together nearly fill its link. That is six times the short day's rate. It then needed 522 s to run the blocks that it had missed.
+
+#### What gave way
+
+It was the disk, and not the processor. These are one producer's machine at four moments, or the median producer's where that is named.
+
+| Moment | Cores busy | Reads a second | MB read a second | Executing a block takes |
+| --- | --- | --- | --- | --- |
+| the median, at 2,000 a second before the dividend | 28% | 15 | 1 | 0.07 s |
+| the median, at about 10,000 a second between two prunings | 78% | 490 | 24 | 0.6 s |
+| one of the 19, catching up after the partition | 50% | 2,500 | **129** | 2.5 s |
+| one of the 41, at 2,000 a second during the list's upload | 44% | 2,150 | **126** | 2.7 s |
+
+The disk allows 3,000 operations and 131 MB a second. In a profile of a producer that was catching up, the cores were 61% idle, and execution had 18%.
+A block of the surge has 20,000 transactions, so that disk allows one cold read for every three of them at best, and one for every five when each read takes 64 KiB.
+The state is about 6 GB and a node's cache holds 3, so the rest depends on the system's file cache, which had 3 to 4 GB. Three things emptied that:
+
+1. **Pruning.** Marking reads every live branch, and branches lie scattered through all the packs. It took 50 to 190 s, about every four minutes, with the disk at its limit.
+2. **Reading around each miss.** In 8 s, a producer that was behind read 71 MB of chunks for its blocks, and the disk delivered 926 MB for them. One that kept up read 41 MB, for 87.
+   At the first rate the file cache turns over in under 30 s, and a heap's pages are next needed after 40. So a node that has begun to miss probably keeps missing. That was only reasoned.
+3. **The list's upload,** during which nodes grew from 4 to 5 GB. The cause of that growth was not found.
+
+The slow nodes then set the pace for all. The 19 ran blocks hardly faster than those came, so they stayed up to 30 behind for ten minutes.
+Leaders propose what 41 producers have the capacity for, which was thus that of the slowest of the rest. It stayed near its floor while the median machine was about 60% busy.
+
+| Changed since | Its gain by itself |
+| --- | --- |
+| A pruning remembers each parent's children for the next. | On the one follower that had it, a second pruning took 72 s. Three others took 155 to 160 s for their next, a few minutes later, and about 70 s for the one before. So **this run does not show the gain**. A test shows that those parents are not read. |
+| [What is asked beside stripes is bounded in bytes](bugs/returning-producers-fetch-copies.md). | Shown only in the simulator. |
+| [Checkpoints wait before the disk is full](bugs/dead-state-fills-a-small-disk.md). | Not measured at this size. |
+
+The day has not been run with those. The next things to try are [reading around a miss only within a run](../experiments/lone-reads), and the same day with 16 GB, which would show how much of the miss is memory alone.
+Even then the short day's first minute suggests a p99 above 3 s on these machines, where the tunnels take a quarter of the cores.
+
+**A wrong guess.** The short day was taken to show that the full one could end and fit its disks. Its state fitted in memory, so it said nothing about the disk.
 
 ## An audit of a dividend to 25 million
 

@@ -6,4 +6,10 @@
 
 **Fix.** Pruning leaves dead bytes in at most half of the spare room, and falls due again after a further quarter. It then copies fuller packs, so it writes more.
 
-**Test.** `prune::a_disk_of_under_twice_the_live_chunks_does_not_fill`.
+**That was not enough.** On [the full day](../large-day.md#the-full-day), 16 of 60 producers still filled their disks. A pruning took three minutes there, and checkpoints waited for it only once the packs had grown by an eighth.
+That was 2.7 GB, and less was free. One of the 16 was started again, and stopped after 10 s: a pruning began only after a checkpoint, and no checkpoint fitted.
+
+**Second fix.** Checkpoints wait once they have taken half of the room that was free. One that may not fit waits too, or prunes first. Emptied packs are kept only while there is room for them.
+
+**Tests.** `prune::a_disk_of_under_twice_the_live_chunks_does_not_fill` and `prune::a_store_that_starts_on_a_disk_full_of_dead_chunks_makes_room`.
+The earlier wait has no test of its own, and the second fix has not run on a large state.

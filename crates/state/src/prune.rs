@@ -121,7 +121,9 @@ impl Store {
         if is_tight || growth_bytes >= late_bytes {
             drop(self.0.pruning.lock());
         }
-        if is_tight && self.prune_is_due() {
+        // The point at which one is due was set before the start, perhaps with more room.
+        let is_first = before == 0;
+        if is_tight && (is_first || self.prune_is_due()) {
             self.prune()?;
         }
         Ok(())
