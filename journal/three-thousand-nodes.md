@@ -25,7 +25,7 @@ The example `tree` ran on ordinary links, with one seed for each row. The larger
 It had 7 producers on 2 cores each, 295 followers on 93 machines of one core and 4 GiB, and 3 load machines. They stood at three sites, with the delays, the loss and the packets of ordinary links, and CUBIC.
 
 **The sizing was wrong.** On one large machine, a follower went through the whole scenario in 600 MB of memory and 2.2 GB of disk, so four seemed to fit. On the small machines the cores were full while the heaps were being filled, and the followers fell up to 29 s behind.
-They then took a median of 940 MiB and up to 1,320, where the producers took 600. At least one machine ran out of memory, and the run was stopped after a minute. A fifth of one machine's profile was the kernel giving out fresh pages.
+They then took a median of 940 MiB and up to 1,320, where the producers took 600. One machine had only 2 MiB of memory left, and the run was stopped after a minute. A fifth of one machine's profile was the kernel giving out fresh pages.
 So the scenario's heaps are now 200 kB, a tenth of dividend day's. Each step still changes as many pages.
 
 The second run went to its end. Every balance and root was right, but the aims were missed by far.
