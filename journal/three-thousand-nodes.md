@@ -48,6 +48,62 @@ There were four causes. They were changed together, so only the shares below are
 
 Two more things showed. Loading the members, which took the producers 27 s, put followers up to a minute behind, and most of the tree fell apart. It came together again unaided. And nothing on a real node told how deep it was, so there is now a metric, `tree_depth`.
 
+## The run
+
+The tree carried the day with no wrong answer. The senders' p99 missed its aim by about 0.1 s, and the lag's by 0.07 to 0.26 s, depending on how it is measured.
+
+Only **500 machines** could be had, so the followers got larger ones than planned. The run was made once, at `c9c96ac9`.
+
+| Machines | Cores each | Each ran |
+| --- | --- | --- |
+| 60 | 2 | a producer, with the line and the disk of ordinary links |
+| 434 | 3 | six or seven followers, with no limit on the line or the disk |
+| 6 | 4 | a sixth of the load, through 70 followers of its own site. It listened to 490 followers and all the producers |
+
+The three sites had the delays, the jitter and the loss of ordinary links, and CUBIC, but packets of 9,000 bytes. Followers on one machine reach each other without any of that, which flatters the tree. Sharing the cores does the opposite.
+Each part of the load had its own 400,000 accounts. The first part's were the members, who therefore sent only a sixth of the ordinary traffic, besides the rush and the waiting calls.
+
+| In 210 s, with 443,866 ordinary transactions | Aim | Seen, as a range over the six parts |
+| --- | --- | --- |
+| violations, in every balance and in every node's root at every block | 0 | 0 |
+| refusals as full | | 0 |
+| a sender's wait: p50; p99, ms | p99 2,600 | 1,494 to 1,532; **2,661 to 2,711** |
+| its p99 in the worst 10 s; the longest wait | | 3,140 to 3,460; 3,753 |
+| lag, as the bench heard it: p50; p99, ms | p99 400 | 44 to 62; **527 to 657** |
+| lag, from the nodes' own logs | | 14; **466** |
+| after 588 followers were lost, the rest were current: p99; the last, ms. One slot is the least | 6,000 | 2,124 to 2,198; **9,955** |
+| the longest gap between blocks, ms | | 2,163 |
+| the payout to 400,000 | | 70 blocks, 140 s |
+| 50,000 waiting calls were parked in; all ran within | | 12 s; 3 s |
+| the median producer: cores; MB; kB sent a second | | 0.20; 607; 698 |
+| the median follower: cores; MB | | 0.10; 542 |
+| the deepest level: before the loss; just after; half a minute later | | 10; 11; 9 |
+
+The logs say when a node has a block final, by clocks that agree within tens of milliseconds. The bench hears of it only once the node has also indexed and announced it, which is what a user sees.
+
+**The misses come from 13 heavy blocks of about 105.** By the logs, no other block had a lag over 400 ms at p99, and most had 100 to 200. Calm windows had a sender's p99 of 2.4 to 2.6 s.
+
+| Blocks | Lag at p99, ms |
+| --- | --- |
+| two in which the 499 computations start | 554; 1,207 |
+| five that park the waiting calls | 481 to 953 |
+| four after the landing, with the rush and the folding | 413 to 555 |
+| the one that releases the waiting calls, and the next | 2,473; 703 |
+
+All the followers of a machine run such a block at the same moment, seven on three cores, while each producer has two cores to itself. The median follower's machine was only 35% busy over the run.
+So the sharing is the likely cause, but no follower had a machine of its own to show that.
+
+**The loss was hardly visible to senders.** The followers of 86 machines were stopped at one instant, with their links left open, just as a block went down the tree. No window around it had a p99 over 2,679 ms.
+But in three of the six parts the last survivor took over 6 s to be current. A first packet to a new peer can take seconds on those machines, as in the earlier run, but the cause was not looked for.
+
+**The killed leader cost nothing that could be seen.** It was killed 5 ms before its slot, which closed its links, and the others pass such a leader over at once. That slot's block was final after 313 ms. The producer was ready 7 s after its restart. A leader that falls silent was not tried here.
+
+**No follower left its upstream for being kept waiting**, where the rehearsal's 295 did so 1,583 times. The machines had more room too, so that is not the fix's gain alone.
+
+All followers were in the tree within about 20 s of starting together, and its shape was close to the simulator's. Loading the members, before the load, still put the slowest 38 s behind, and followers stopped being ready 133 times. All were current again 36 s after the loading ended.
+
+Not tried at this size: heaps of 2 MB, packets of 1,500 bytes, and the default `block_units`, with which the day takes half an hour.
+
 ## What fails first beyond this size
 
 ### At 10,000 nodes: the tree's depth
