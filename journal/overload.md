@@ -99,6 +99,12 @@ The figures are slots to recover, where 28 are allowed.
 The cost, only reasoned: a follower with no spare stays 24 slots with an upstream that withholds both blocks and word, where it stayed 3. It says meanwhile that it is not current. One with a spare
 sees that the spare is ahead, and leaves as soon as before.
 
+## Repeats in step
+
+After those two fixes, one of 37,000 seeds with changes missed the bound. Seed 3,032,022 took 5,050 ms where 4,800 are allowed, with slots of 100 ms. No follower moved, and every slot had a block.
+Two followers of one producer each repeated every 10 blocks, the second just after the first. The producer took at most seven of each round of repeats, and the second follower's three were batched only once the first had none left.
+The trace suggests that the first had filled the producer's pool each time, but the refusals were not counted. The fault is open. A random gap between repeats, or a receipt that says what was dropped, has not been tried.
+
 ## A pool that drains too slowly (F662)
 
 The same sweep found that **seed 1881 failed** `Progress`, before its overload begins. After the faults, a producer's pool of 395 transactions drained at two a block. A follower's pool of 234 drained at under one a block, and held 51 when the 490 s were up. Blocks were final throughout, and that follower left its upstream about every 48 s.
