@@ -282,6 +282,6 @@ fn return_to_full_blocks(gap_ticks: usize) {
     });
     let (sent, needed) = (fetched.get(), load.fetched() - before);
     println!("back after {seconds:?} s, with {sent} batches sent for {needed} needed");
-    assert!(seconds.is_some_and(|seconds| seconds <= 45));
+    assert!(seconds.is_some_and(|seconds| seconds <= 30));
     assert!(2 * sent <= 3 * needed);
 }
