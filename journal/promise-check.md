@@ -288,3 +288,5 @@ Staff who overstep their powers, bad lists and wrongful orders to take money bac
 | `upgrade` | 1,567 | 100,563 | 31 | 64 |
 
 CI's short run passed eight times of eight, in 3.5 to 5.4 minutes. `failed writes` was in none of these runs.
+
+At `118850d`, under a load of up to 240, all 68 checks held in those four runs with the mistakes added, in `disasters`, and in CI's run.
