@@ -149,6 +149,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | --- | --- |
 | [bench](bench.md) | How is a sender's wait measured without adding to the load? |
 | [baseline](baseline.md) | What are later versions measured against? |
+| [against-the-releases](against-the-releases.md) | What did 0.4.0 make slower or larger at 400,000 members? |
 | [signatures](signatures.md) | What is the cheapest way to check every signature? |
 | [throughput](throughput.md) | How many transactions a second can two cores carry? |
 | [executing-transfers](executing-transfers.md) | Where does the time of a large block go? |

@@ -151,7 +151,7 @@ another 116 ms behind 12,000. The first makes checks seem ten times as slow. The
 | as it was, measured again | 76; 86; 93 | |
 | no prediction | 95; 102; 102 | It would bring back the loss with large requests on slow machines, above |
 | count at least 4,096 signatures ahead of every probe | 100; 103; 101 | A machine that checks 3,000 a second would seem several times as fast as it is. Only reasoned |
-| **believe the quickest pace that a probe has shown, for 4 s** | not measured there when it was chosen | Kept. Other delays only ever add to a probe's time, on any machine |
+| **believe the quickest pace that a probe has shown, for 4 s** | 86; 98; 82, [later and on another machine](against-the-releases.md#against-030), where 0.3.0 made 77; 81; 78 | Kept. Other delays only ever add to a probe's time, on any machine |
 
 On a machine with a load of 120, three runs of each in turn refused 251,000, 404,000 and 421,000 of 3 million before, and 62,000, 214,000 and 274,000 after. The rates did not differ there (60,000 to 71,000, and 62,000 to 73,000), and waits were over 10 s
 in both, so the machine was probably the limit. The simulator's tests of overload and seeds 0 to 1,999 passed unchanged.

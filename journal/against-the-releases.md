@@ -1,0 +1,188 @@
+# Release 0.4.0 against 0.3.0 and 0.1.0
+
+The work for 25 million members was to make nothing slower or larger at 400,000. This entry checks that, and has every run.
+
+## What got worse
+
+| What | 0.3.0 | Now | Why |
+| --- | --- | --- | --- |
+| the binary; stripped | 47.7 MB; 37.8 | 65.8 MB; 52.3 | New features. Its code grew by 9 MB, of which about half bears the project's own names and 0.7 MB is `object_store`. Its constants grew by 3 MB. Nothing was tried. |
+| transfers that are refused at first, of a million at 50,000 a second | 250; 0; 0 | 3,450; 1,150; 0 | Probably the door, which now also refuses by a prediction. The reasons were not counted. The retries are inside the waits, which did not grow. |
+| a restart just after loading | 1.6 to 2.0 s in four runs, and 9 to 11 s in two | 2.4 to 4.9 s in five runs, and 0.5 s in one | It depends on [where the last checkpoint fell](resident-state.md#a-restart-that-only-seemed-slower). The usual case is worse, and the worst is better. |
+| the disk just after loading | 118 MB, or 63 in those two runs | 109 to 115 MB, or 154 in that one | The same. A checkpoint takes room, and shortens the restart. |
+| memory at 50,000 transfers a second | 487 to 495 MB | 493 to 520 MB | It may be noise, since the early comparison had equal medians. |
+| running the 50,000 waiting calls | 2.10 to 2.11 s | 2.13 to 2.15 s | Not examined. |
+
+Against 0.1.0, the binary has more than doubled. Loading at 300 ms blocks takes 25 s, where it took 21 in two runs of three. That came with 0.3.0, which [bounded a block's bytes](runs-of-later-releases.md#what-the-fixes-of-030-cost).
+The dry run took about 2 s in 0.1.0, and takes 2.2 to 3.4 s in the latest series, though those ran on different machines.
+
+[The early comparison](#the-early-comparison) also found a lower peak rate and a slower export. Both were mended before the last series.
+The clearest gain is that dividend day takes about 40% less processor time than in 0.3.0.
+
+## The method
+
+Each series ran a release and a later commit in turn, three times each, with no warm-up. Each series had a fresh 32-core AMD EPYC virtual machine (family 25, no AVX-512 IFMA) that ran nothing else, so only figures of one series compare well.
+Both commits were built with `cargo build --release --locked -p marrowgate`, and the later one's `scenarios/compare` drove both. One run is:
+
+```sh
+part() { taskset -c $1 scenarios/compare $BINARY members.csv $2; }
+part 0-11 day & part 12-21 loading & part 22-31 quick & wait
+part 0-7 transfers & part 16-31 peak & wait
+```
+
+| Part | Is, always with 400,000 members and 2 cores for each producer |
+| --- | --- |
+| `day` | 90 s of dividend day on 4 producers in the default profile: 2,000 transactions a second, the payout's start, 499 heaps of 2 MB, 50,000 waiting calls and a killed leader. The payout does not land in that time. |
+| `loading` | `treasury create` and a dry run, on 4 producers in the default profile. One is then killed and started again. |
+| `quick` | The same with 300 ms blocks of a million units, and also a dividend and its export. |
+| `transfers` | One producer at 50,000 transfers a second for 20 s. |
+| `peak` | One producer with large blocks, offered 150,000 a second for 20 s, with no retries. |
+
+Processor time, peak memory and writes are the kernel's figures for the median node. No run had a violation, and the script worked out every row of each dividend by itself.
+
+### Where the loads are not equal
+
+- Each commit runs its own bench. The days had 181,885 to 182,151 transactions. The bench of 0.1.0 ends a wait without asking for a status, which favours it a little.
+- The rules decide how far the long calls come, so the tables give their steps and units. They ran as many units as in 0.3.0 or up to 6% more, and three times those of 0.1.0.
+- The waiting calls come after their lock's first step, so they were all parked anywhere from 26 to 62 s into the day.
+- In `peak`, a client that has been refused gives up what falls due during its pause. So the rate measures the node and its client together.
+- The host had other tenants. The row "waited for the host" sums that over the 32 cores. **Three runs lost about 300 s or more to it**, and say little about the code.
+
+## Against 0.3.0
+
+`9a1b8d2` ran against `f29c5c24`. Each cell has runs 1; 2; 3. The first run of 0.3.0 was disturbed. Later commits changed pruning and checkpoints on a full disk, and were not timed.
+
+| Part | Figure | 0.3.0 | `f29c5c24` |
+| --- | --- | --- | --- |
+| `day` | p50, ms | 1,169; 1,117; 1,120 | 1,122; 1,123; 1,117 |
+| | p99, ms | 2,237; 2,102; 2,107 | 2,114; 2,112; 2,106 |
+| | worst 10 s, ms | 2,564; 2,163; 2,179 | 2,217; 2,186; 2,163 |
+| | running the waiting calls, s | 2.11; 2.11; 2.10 | 2.13; 2.15; 2.15 |
+| | the long calls' steps | 783; 769; 772 | 876; 874; 874 |
+| | their units, in thousands | 1,243; 1,240; 1,189 | 1,266; 1,265; 1,265 |
+| | processor time, s | 51.8; 43.2; 43.8 | 25.2; 25.7; 21.7 |
+| | peak memory, MB | 741; 700; 721 | 677; 555; 718 |
+| | written, MB | 1,495; 1,529; 1,563 | 1,392; 1,344; 1,380 |
+| | disk, MB | 1,521; 1,499; 1,531 | 1,533; 1,472; 1,495 |
+| `loading` | `treasury create`, s | 29.5; 25.3; 26.6 | 26.7; 23.5; 23.5 |
+| | dry run, s | 4.49; 3.00; 3.98 | 3.00; 2.83; 2.62 |
+| | restart, s | 10.77; 2.01; 9.28 | 0.54; 2.89; 3.15 |
+| | processor time, s | 12.6; 8.8; 10.9 | 12.7; 8.7; 8.7 |
+| | peak memory, MB | 227; 278; 227 | 246; 229; 230 |
+| | disk, MB | 63; 118; 63 | 154; 115; 110 |
+| `quick` | `treasury create`, s | 34.9; 27.9; 29.3 | 27.4; 26.3; 25.4 |
+| | dry run, s | 4.12; 2.82; 3.75 | 3.40; 2.89; 2.15 |
+| | dividend, from the command to final, s | 2.36; 1.49; 1.18 | 1.43; 1.46; 1.45 |
+| | export, s | 3.63; 2.95; 2.83 | 2.57; 2.36; 2.14 |
+| | restart, s | 1.26; 1.32; 1.29 | 0.81; 0.82; 0.78 |
+| | processor time, s | 18.9; 12.2; 14.8 | 14.1; 10.8; 10.1 |
+| | peak memory, MB | 267; 282; 275 | 243; 242; 242 |
+| | disk, MB | 154; 152; 152 | 153; 152; 152 |
+| `transfers` | p99, ms | 2,319; 2,316; 2,279 | 2,252; 2,204; 2,271 |
+| | refused at first | 250; 0; 0 | 3,450; 1,150; 0 |
+| | processor time, s | 26.2; 26.5; 26.7 | 25.6; 22.6; 26.2 |
+| | peak memory, MB | 495; 493; 487 | 520; 493; 502 |
+| | disk, MB | 382; 372; 373 | 375; 378; 381 |
+| `peak` | final a second | 76,589; 81,446; 77,939 | 85,701; 98,170; 82,498 |
+| | p99, ms | 2,853; 2,929; 2,937 | 2,764; 2,611; 2,868 |
+| | processor time, s | 37.8; 38.6; 38.4 | 38.7; 39.0; 38.0 |
+| | peak memory, MB | 871; 951; 852 | 965; 965; 799 |
+| all | the binary, MB | 47.7 | 65.8 |
+| | waited for the host, s | 288; 8; 21 | 33; 4; 29 |
+
+## Against 0.1.0
+
+`7e425a6` ran against `557fd86a`, which is **before the door and the export were mended**. The second run of each was disturbed.
+
+| Part | Figure | 0.1.0 | `557fd86a` |
+| --- | --- | --- | --- |
+| `day` | p50, ms | 1,124; 1,197; 1,119 | 1,124; 1,286; 1,123 |
+| | p99, ms | 2,131; 2,257; 2,123 | 2,112; 3,999; 2,108 |
+| | worst 10 s, ms | 2,554; 2,544; 2,510 | 2,182; 4,452; 2,179 |
+| | running the waiting calls, s | 9.97; 10.06; 10.01 | 2.15; 2.29; 2.15 |
+| | the long calls' steps | 1,011; 1,011; 1,009 | 874; 884; 874 |
+| | their units, in thousands | 423; 423; 423 | 1,265; 1,268; 1,265 |
+| | processor time, s | 37.9; 52.7; 32.2 | 25.8; 41.5; 24.3 |
+| | peak memory, MB | 658; 639; 618 | 637; 731; 628 |
+| | written, MB | 1,632; 1,581; 1,622 | 1,396; 1,385; 1,340 |
+| | disk, MB | 1,590; 1,593; 1,588 | 1,510; 1,525; 1,457 |
+| `loading` | `treasury create`, s | 123.2; 121.9; 125.1 | 21.5; 38.8; 21.7 |
+| | dry run, s | 1.86; 3.21; 2.20 | 3.25; 6.69; 3.25 |
+| | restart, s | 8.11; 0.53; 0.53 | 2.26; 3.75; 2.87 |
+| | processor time, s | 15.2; 15.2; 21.1 | 8.0; 21.8; 7.7 |
+| | peak memory, MB | 276; 303; 297 | 232; 234; 235 |
+| | disk, MB | 165; 218; 219 | 114; 140; 113 |
+| `quick` | `treasury create`, s | 21.2; 21.2; 26.0 | 25.8; 44.3; 25.4 |
+| | dry run, s | 2.01; 1.87; 3.04 | 3.19; 8.09; 2.74 |
+| | dividend, from the command to final, s | 1.29; 1.14; 1.17 | 1.32; 1.83; 1.17 |
+| | export, s | 2.21; 1.75; 2.86 | 2.91; 7.69; 2.93 |
+| | restart, s | 0.67; 0.63; 1.02 | 2.86; 1.11; 2.81 |
+| | processor time, s | 15.1; 13.3; 20.2 | 10.2; 27.7; 9.5 |
+| | peak memory, MB | 345; 347; 348 | 244; 273; 245 |
+| | disk, MB | 217; 217; 212 | 116; 223; 117 |
+| `transfers` | p99, ms | 2,386; 3,126; 2,350 | 2,205; 2,390; 2,430 |
+| | refused at first | 0; 0; 0 | 0; 67,050; 19,100 |
+| | processor time, s | 23.6; 33.6; 22.6 | 22.4; 29.8; 24.2 |
+| | peak memory, MB | 548; 597; 553 | 501; 493; 493 |
+| | disk, MB | 531; 535; 532 | 386; 376; 376 |
+| `peak` | final a second | 95,852; 55,428; 97,187 | 82,336; 64,591; 89,000 |
+| | p99, ms | 3,173; 8,338; 3,135 | 2,465; 2,664; 2,520 |
+| | processor time, s | 39.6; 37.2; 39.8 | 33.1; 36.5; 35.6 |
+| | peak memory, MB | 942; 704; 949 | 817; 652; 766 |
+| all | the binary, MB | 30.1 | 65.8 |
+| | waited for the host, s | 0; 362; 4 | 0; 427; 9 |
+
+## The payout in the default profile
+
+A payout alone takes about 300 blocks, so its time hardly depends on the machine. It ran once for each release, with `scenarios/compare BINARY members.csv payout --producers 1` on a busy machine.
+From the command to final it took 603.8 s in 0.1.0, 601.5 s in 0.3.0, and 600.0 s in a development build from just before `750b1f76`.
+
+## The early comparison
+
+`9a1b8d2` ran against `750b1f76`. **Two of these days had no waiting calls:** the second of 0.3.0 and the third of the later commit. I had taken their time to count from the load's start, and it counts from their lock's first step. The script now sends them sooner.
+
+| Part | Figure | 0.3.0 | `750b1f76` |
+| --- | --- | --- | --- |
+| `day` | p99, ms | 2,123; 2,087; 2,094 | 2,107; 2,105; 2,100 |
+| | worst 10 s, ms | 2,229; 2,114; 2,165 | 2,224; 2,186; 2,128 |
+| | processor time, s | 43.6; 35.4; 39.7 | 24.0; 23.8; 23.6 |
+| | peak memory, MB | 678; 557; 628 | 566; 592; 557 |
+| | disk, MB | 1,474; 1,379; 1,499 | 1,438; 1,411; 1,388 |
+| `loading` | `treasury create`, s | 25.8; 25.7; 25.6 | 23.6; 21.8; 23.7 |
+| | dry run, s | 2.43; 2.70; 2.47 | 3.33; 3.34; 3.60 |
+| | restart, s | 1.66; 1.55; 1.59 | 2.38; 3.21; 4.90 |
+| | peak memory, MB | 269; 268; 277 | 230; 231; 230 |
+| | disk, MB | 119; 118; 118 | 113; 113; 109 |
+| `quick` | `treasury create`, s | 27.2; 27.3; 27.6 | 25.7; 25.4; 25.5 |
+| | dividend, from the command to final, s | 1.13; 1.37; 1.08 | 1.23; 1.27; 1.56 |
+| | export, s | 2.54; 2.25; 2.33 | 3.05; 3.08; 4.78 |
+| | restart, s | 0.78; 0.71; 0.73 | 3.11; 2.78; 4.03 |
+| | peak memory, MB | 310; 307; 315 | 247; 245; 250 |
+| `transfers` | p99, ms | 2,288; 2,212; 2,253 | 2,194; 2,218; 2,271 |
+| | refused at first | 0; 0; 0 | 0; 0; 0 |
+| | processor time, s | 26.5; 22.1; 25.6 | 22.4; 24.7; 25.7 |
+| | peak memory, MB | 484; 519; 502 | 444; 500; 526 |
+| `peak` | final a second | 82,530; 96,485; 85,351 | 79,706; 83,893; 74,516 |
+| | processor time, s | 38.4; 38.7; 38.4 | 31.5; 35.8; 34.3 |
+| all | waited for the host, s | 2; 0; 1 | 1; 0; 22 |
+
+The ranges of the peak rate touched, so `peak` and `quick` ran again on the same commits, each alone on the machine.
+
+| Part | Figure | 0.3.0 | `750b1f76` |
+| --- | --- | --- | --- |
+| `peak` | final a second | 93,805; 92,730; 89,365 | 82,921; 62,432; 78,991 |
+| | p99, ms | 2,711; 2,771; 2,773 | 3,330; 2,415; 2,523 |
+| | processor time, s | 38.6; 38.9; 38.4 | 36.2; 26.2; 32.9 |
+| `quick` | `treasury create`, s | 28.6; 27.4; 27.2 | 25.3; 25.9; 25.4 |
+| | dry run, s | 2.16; 2.15; 2.32 | 2.73; 2.99; 3.04 |
+| | dividend, from the command to final, s | 1.44; 1.47; 1.28 | 1.18; 1.52; 1.77 |
+| | export, s | 2.31; 2.13; 2.36 | 2.94; 2.83; 3.22 |
+| | restart, s | 0.69; 0.65; 0.65 | 2.78; 2.97; 3.21 |
+
+| Found | Cause | Outcome |
+| --- | --- | --- |
+| The peak rate was 15% lower, with the processor partly idle. | The door predicted lateness from probes that had few signatures ahead of them. | [Mended](overload.md#a-door-that-refused-while-the-processor-was-idle-f880). |
+| An export and a dry run took about a third longer. | The node took 1.47 s of processor time where it had taken 0.96, and the command 0.80 where it had taken 0.59. | [Made up for](treasury-at-size.md#a-slower-export-f881), though the node still does more. |
+| A restart after a dividend took four times as long. | I blamed the new rule for checkpoints, which was wrong. The script killed the two at different places in their period. | [The script was mended](resident-state.md#a-restart-that-only-seemed-slower), after the series against 0.1.0. |
+
+My other suspect for the peak was a door that stays shut for lack of room. A build that counted the reasons showed no such refusal, and one that never shut made 80,000, 88,000 and 99,000 a second final, beside 76,000, 86,000 and 93,000.
