@@ -65,7 +65,7 @@ Each part of the load had its own 400,000 accounts. The first part's were the me
 
 | In 210 s, with 443,866 ordinary transactions | Aim | Seen, as a range over the six parts |
 | --- | --- | --- |
-| violations, in every balance and in every node's root at every block | 0 | 0 |
+| violations, in every balance and in every running node's root at every block | 0 | 0 |
 | refusals as full | | 0 |
 | a sender's wait: p50; p99, ms | p99 2,600 | 1,494 to 1,532; **2,661 to 2,711** |
 | its p99 in the worst 10 s; the longest wait | | 3,140 to 3,460; 3,753 |
@@ -94,7 +94,8 @@ All the followers of a machine run such a block at the same moment, seven on thr
 So the sharing is the likely cause, but no follower had a machine of its own to show that.
 
 **The loss was hardly visible to senders.** The followers of 86 machines were stopped at one instant, with their links left open, just as a block went down the tree. No window around it had a p99 over 2,679 ms.
-But in three of the six parts the last survivor took over 6 s to be current. A first packet to a new peer can take seconds on those machines, as in the earlier run, but the cause was not looked for.
+But in three of the six parts the last survivor took over 6 s to be current. Four of the 2,352 had the next block over 1.5 s late. Three of those had moved at once to one and the same spare, and left it 1.6 s later because it had no way to a producer either.
+Their logs do not say why the next move took about 7 s. A first packet to a new peer can take seconds on those machines.
 
 **The killed leader cost nothing that could be seen.** It was killed 5 ms before its slot, which closed its links, and the others pass such a leader over at once. That slot's block was final after 313 ms. The producer was ready 7 s after its restart. A leader that falls silent was not tried here.
 
