@@ -31,3 +31,19 @@ The first full run of the table showed why they belong in CI: seven cases had be
 
 The limit is now processor time: about 140 minutes of compiling and 95 of tests, or 7.5 minutes on 32 cores. Building the three released binaries is 55 of those, and a cache would remove it.
 The Rust tests keep their 13 cores only 60% busy. Why was not looked into.
+
+## Tests that failed now and then
+
+A commit passed the whole run in a fresh clone, and failed two tests on another machine. Running the tests again and again at four times the machine's load then showed more.
+
+| Test | Cause | At fault |
+| --- | --- | --- |
+| a transfer through a rate limit | [a poll starved the request](bugs/poll-starves-a-request.md) | the product |
+| the audit after an emergency restart | a follower deleted blocks that nobody served yet (F850) | the product |
+| the last long slot before shorter blocks | [two views of one block](bugs/stop-reported-between-two-views.md) | the product |
+| merging the index's hints | hints are 40 bits of a salted hash. Among 153,600 keys, about one salt in 200 puts another key's hint first. Readers check each hint, but the test did not | the test |
+
+So three of four were real, and a retry would have hidden them. The property tests now have a fixed seed in CI, so that a commit's verdict does not depend on the draw. A plain `cargo test` still draws new cases.
+
+The case of a restart during a state sync (F68) began to fail every time when fetches moved to several connections. Its relay slowed each connection and not the line, so the sync was over before the restart.
+The connections now share the 300 kB a second, and the case demands that the sync is still under way.

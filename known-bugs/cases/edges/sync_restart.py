@@ -17,13 +17,16 @@ from harness.case import CONTROL, capture, say, verdict
 from harness.loopback import serve
 from harness.net import Net
 
+line = threading.Lock()  # All connections share the one thin line.
+
 
 def relay(follower: socket.socket) -> None:
     def pipe(source: socket.socket, sink: socket.socket) -> None:
         with suppress(OSError):
             while data := source.recv(8192):
                 sink.sendall(data)
-                time.sleep(len(data) / 300_000)
+                with line:
+                    time.sleep(len(data) / 300_000)
         with suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
 
@@ -42,6 +45,7 @@ first = capture(r"fetching a final state height=(\d+)", net.whole_log(i))
 say(net.get("/v1/status", i).get("reason"))
 if not CONTROL:
     net.kill(i)
+    assert "fetched a final state" not in net.whole_log(i), "the sync ended before the restart"
     net.start(i)
 say("the follower is", net.ready(i, 120), net.log(i, 7))
 last = re.findall(r"fetched a final state height=(\d+)", net.whole_log(i))

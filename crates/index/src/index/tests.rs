@@ -35,8 +35,11 @@ fn finish_writing(index: &mut Index) {
 
 fn assert_finds(hints: &Hints, heights: impl Iterator<Item = u64>) {
     for height in heights {
-        let found = hints.find(key(height, 1)).next().map(Result::unwrap);
-        assert_eq!(found, Some(Location { height: Height(height), ordinal: 1 }));
+        let own = Location { height: Height(height), ordinal: 1 };
+        // With some salts two keys share a hash, and then each gets the other's hint too.
+        let hash = |it: &Location| key(it.height.0, it.ordinal).hash(&hints.salt);
+        let mut found = hints.find(key(height, 1)).map(Result::unwrap);
+        assert_eq!(found.find(|it| *it == own || hash(it) != hash(&own)), Some(own));
     }
 }
 
