@@ -26,7 +26,7 @@ The model demands the mark exactly where another person has had the id. One stor
 ## The same number with other zeros (F828)
 
 A trial then got past that guard. `1007` left, `01007` joined, and a spreadsheet dropped the zero. Refusing such a joiner would not have helped the registers that have both already.
-So `pay` and `bank export` look for each number's other spellings, of up to ten digits. The register is keyed by hashes, so they look each spelling up, or read the whole register if that is less work.
+So `pay` and `bank export` look for each number's other spellings, of up to 19 digits. The first limit was ten, which left out the numbers on cards. The register is keyed by hashes, so they look each spelling up, or read the whole register if that is less work.
 
 Ids that differ only in case are not checked. A list of 400,000 took 6.4, 7.8 and 8.4 s before, and 8.6, 10.5 and 10.2 s now, run alternately on four pinned producers of a busy machine.
 A list of 12 million was not run again. Reading 25 million members should add about 4 minutes to its 232 s. A count of padded ids in the register would spare most treasuries that, but its modules had been pinned.

@@ -16,7 +16,7 @@ use crate::table::{Column, Flaw, Row, Table, TableError, number, shape};
 const REMOVE: &str = "remove";
 
 /// Up to how many digits an id is looked for with leading zeros.
-pub(crate) const MAX_PADDED_DIGITS: usize = 10;
+const MAX_PADDED_DIGITS: usize = 10;
 
 /// One row.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -228,4 +228,7 @@ fn an_id_pays_nobody_if_another_member_has_it_with_more_or_fewer_zeros() {
         change(format!("{old},remove,\n{new},1,{newcomer}"));
     }
     office.run("ann", &pay(&["8"]));
+    change("123456789012345,1,".into());
+    change(format!("8,remove,\n0123456789012345,1,{newcomer}"));
+    office.refuses("ann", &pay(&["123456789012345"]), "may mean \"0123456789012345\"");
 }
