@@ -123,13 +123,12 @@ impl Archive {
         Holdings { blocks, sealed, shared }
     }
 
-    /// Whether this node has whole segments that the producers may need: it is an archive, or was
-    /// started on a backup.
+    /// Whether this node has history that the producers may need: it is an archive, was started on a
+    /// backup, or had a seat. Enough producers may hold a piece, and yet all the same one.
     pub fn acts_as_archive(&self) -> bool {
         let segment_store = &self.store.segment_store;
         segment_store.is_archive
-            || !segment_store.is_producer()
-                && !segment_store.sealed().without(&segment_store.shared()).is_empty()
+            || !segment_store.is_producer() && !segment_store.sealed().is_empty()
     }
 
     /// Works out again which segments enough producers hold. A follower takes its upstream's word.
