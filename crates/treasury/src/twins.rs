@@ -7,16 +7,14 @@ use std::collections::HashMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::list::{IDS_PER_VIEW, VIEWS_AT_ONCE};
+use crate::sheet::changes::MAX_PADDED_DIGITS;
 use crate::{Error, Payee, Reader};
-
-/// The longest id that counts as a number. Numbers on cards have up to this many digits.
-const MAX_DIGITS: usize = 19;
 
 /// A number, and how many digits it is written with.
 type Spelling = (u64, usize);
 
 fn spelling(id: &str) -> Option<Spelling> {
-    let is_number = id.len() <= MAX_DIGITS && id.bytes().all(|it| it.is_ascii_digit());
+    let is_number = id.len() <= MAX_PADDED_DIGITS && id.bytes().all(|it| it.is_ascii_digit());
     Some((id.parse().ok().filter(|_| is_number)?, id.len()))
 }
 
@@ -26,7 +24,7 @@ fn written((number, width): Spelling) -> String {
 
 fn others((number, own): Spelling) -> impl Iterator<Item = Spelling> {
     let least = number.checked_ilog10().unwrap_or(0) as usize + 1;
-    (least..=MAX_DIGITS).filter(move |&width| width != own).map(move |width| (number, width))
+    (least..=MAX_PADDED_DIGITS).filter(move |&width| width != own).map(move |width| (number, width))
 }
 
 impl Reader {
@@ -42,7 +40,7 @@ impl Reader {
         if count(&listed) > self.summary().await?.members {
             listed = self.written_otherwise(listed, &mut progress).await?;
         }
-        let groups = listed.chunks(IDS_PER_VIEW / MAX_DIGITS);
+        let groups = listed.chunks(IDS_PER_VIEW / MAX_PADDED_DIGITS);
         let (total, mut done, mut twins) = (groups.len() as u64, 0, HashMap::new());
         let mut answers = stream::iter(groups).map(|it| self.twins_of(it)).buffered(VIEWS_AT_ONCE);
         while let Some(found) = answers.try_next().await? {

@@ -15,8 +15,8 @@ use crate::table::{Column, Flaw, Row, Table, TableError, number, shape};
 /// What the column of shares has for a member who leaves.
 const REMOVE: &str = "remove";
 
-/// Up to how many digits an id is looked for with leading zeros.
-const MAX_PADDED_DIGITS: usize = 10;
+/// Up to how many digits an id is looked for with leading zeros. Numbers on cards have as many.
+pub(crate) const MAX_PADDED_DIGITS: usize = 19;
 
 /// One row.
 #[derive(Debug, Clone, PartialEq, Eq)]

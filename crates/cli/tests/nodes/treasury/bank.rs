@@ -229,6 +229,11 @@ fn an_id_pays_nobody_if_another_member_has_it_with_more_or_fewer_zeros() {
     }
     office.run("ann", &pay(&["8"]));
     change("123456789012345,1,".into());
+    change("123456789012345,remove,".into());
     change(format!("8,remove,\n0123456789012345,1,{newcomer}"));
+    change("0543210987654321,1,".into());
+    office.write("day.csv", "member,shares,address\n543210987654321,5,\n");
+    let import = format!("treasury import {treasury} day.csv --changes --yes");
+    office.refuses("ann", &import, "0543210987654321");
     office.refuses("ann", &pay(&["123456789012345"]), "may mean \"0123456789012345\"");
 }
