@@ -105,6 +105,12 @@ After those two fixes, one of 37,000 seeds with changes missed the bound. Seed 3
 Two followers of one producer each repeated every 10 blocks, the second just after the first. The producer took at most seven of each round of repeats, and the second follower's three were batched only once the first had none left.
 The trace suggests that the first had filled the producer's pool each time, but the refusals were not counted. The fault is open. A random gap between repeats, or a receipt that says what was dropped, has not been tried.
 
+## A batch from before the overload
+
+Seed 3,038,097 took 101 s where 58 are allowed. A stranger's batch of 400 calls, left over from the faults, was proposed just as the simulator slowed every processor for its closing overload.
+One node's request for that batch was served at 108 s and delivered at 188 s, which is 400 signatures at the slowed price. The bound allows only for the 120 payments of the overload itself.
+So the test seems to be at fault. That is read from the trace's times, and no fix has been tried. The seed still fails.
+
 ## A pool that drains too slowly (F662)
 
 The same sweep found that **seed 1881 failed** `Progress`, before its overload begins. After the faults, a producer's pool of 395 transactions drained at two a block. A follower's pool of 234 drained at under one a block, and held 51 when the 490 s were up. Blocks were final throughout, and that follower left its upstream about every 48 s.
