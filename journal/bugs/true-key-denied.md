@@ -7,3 +7,12 @@
 **Cause.** Admission judged a waiting change of keys by the node's clock. The API held back a doubtful `cannot_pay`, but not a doubtful `denied`.
 
 **Fix.** Admission judges keys and invitations at the time of its latest block, and a node that is not current answers `not_ready`. So a key or a link whose time ends before the next block is admitted, and that block denies it.
+
+## The rest of it: an objection was denied (F676)
+
+A later run of the promise check found that the fix had missed one place. Just after a halt of 9 s, a node refused a member's objection to the board, although the halt had lengthened the delay. The member then lost the account.
+
+An objection is free while a replacement waits, and the bill asked that by the node's clock. Reading a keyring carries out the changes that are due, so the key was already gone from admission's copy
+when it was judged by the chain's time. The bill now takes no time for this, and so every read of a keyring is at the chain's time. Blocks were never affected, since there the two times are the same.
+
+The test is `a_clock_that_is_ahead_of_the_chain_denies_no_objection`. The same run raised seven false alarms, because the checker did not know that a second replacement takes the place of the first.

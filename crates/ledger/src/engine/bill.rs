@@ -59,7 +59,7 @@ impl Bill {
                 Some(Amount::ZERO)
             }
             // The board decides what the sponsor pays, so it could otherwise silence a member with no coins.
-            Action::Keys(KeyChange::Object) if world.faces_replacement(body.sender, now)? => {
+            Action::Keys(KeyChange::Object) if world.faces_replacement(body.sender)? => {
                 units = Units::ZERO;
                 Some(Amount::ZERO)
             }

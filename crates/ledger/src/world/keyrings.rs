@@ -119,9 +119,9 @@ impl World {
         Ok(self.keyrings.slot(account.0)?.get_or_insert_default())
     }
 
-    /// Whether the board's replacement of the account's keys is waiting at `now`.
-    pub(crate) fn faces_replacement(&mut self, account: Address, now: Timestamp) -> Result<bool> {
-        let ring = self.keyring(account, now)?;
+    /// Whether the board's replacement of the account's keys is waiting, by the chain's time.
+    pub(crate) fn faces_replacement(&mut self, account: Address) -> Result<bool> {
+        let ring = self.keyring(account, self.time)?;
         Ok(ring.is_some_and(|ring| ring.waiting.iter().any(|it| it.dropped_by.is_none())))
     }
 

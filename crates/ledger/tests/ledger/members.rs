@@ -275,6 +275,17 @@ fn the_board_replaces_a_lost_key_after_the_delay_unless_the_member_objects() {
 }
 
 #[test]
+fn a_clock_that_is_ahead_of_the_chain_denies_no_objection() {
+    let mut coop = Coop::new();
+    coop.claim(1, key(1));
+    succeeded(&coop.order(Order::ReplaceKeys { member: 1, key: key(5) }));
+    let objection = coop.chain.transaction(coop.account(1), Action::Keys(KeyChange::Object));
+    let body = Body { key: Some(key(1)), ..objection.body().clone() };
+    let objection = Transaction::new(body, Signature::ZERO).unwrap();
+    assert_eq!(coop.chain.state().admit(&objection, coop.later(2)).unwrap().err(), None);
+}
+
+#[test]
 fn a_nodes_clock_does_not_decide_whose_key_it_admits() {
     let mut coop = Coop::new();
     coop.claim(1, key(1));
