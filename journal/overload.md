@@ -109,7 +109,7 @@ The trace suggests that the first had filled the producer's pool each time, but 
 
 Seed 3,038,097 took 101 s where 58 are allowed. A stranger's batch of 400 calls, left over from the faults, was proposed just as the simulator slowed every processor for its closing overload.
 One node's request for that batch was served at 108 s and delivered at 188 s, which is 400 signatures at the slowed price. The bound allows only for the 120 payments of the overload itself.
-So the test seems to be at fault. That is read from the trace's times, and no fix has been tried. The seed still fails.
+So the test seems to be at fault. That is read from the trace's times, and no fix has been tried. The seed still fails. Seed 3,061,024 misses the bound by far too, and has not been traced.
 
 ## A pool that drains too slowly (F662)
 

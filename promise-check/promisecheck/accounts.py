@@ -118,7 +118,9 @@ class Accounts:
             case "replace_keys":
                 account = self.of[member_account(guardian, order["member"])]
                 if account.keys:
-                    account.waiting.append(Delayed(order["key"], self.time + account.delay_ms, None))
+                    if all(each.dropped_by or each.key != order["key"] for each in account.waiting):
+                        account.waiting = [each for each in account.waiting if each.dropped_by]
+                        account.waiting.append(Delayed(order["key"], self.time + account.delay_ms, None))
                 else:
                     account.keys, account.delay_ms = frozenset({order["key"]}), DEFAULT_DELAY_MS
             case "take_back":
