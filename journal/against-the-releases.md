@@ -4,7 +4,9 @@ The work for 25 million members was to make nothing slower or larger at 400,000.
 
 ## What got worse
 
-| What | 0.3.0 | Now | Why |
+This table is from the series up to `f29c5c24`.
+
+| What | 0.3.0 | 0.4.0 | Why |
 | --- | --- | --- | --- |
 | the binary; stripped | 47.7 MB; 37.8 | 65.8 MB; 52.3 | New features. Its code grew by 9 MB, of which about half bears the project's own names and 0.7 MB is `object_store`. Its constants grew by 3 MB. Nothing was tried. |
 | transfers that are refused at first, of a million at 50,000 a second | 250; 0; 0 | 3,450; 1,150; 0 | Probably the door, which now also refuses by a prediction. The reasons were not counted. The retries are inside the waits, which did not grow. |
@@ -14,10 +16,17 @@ The work for 25 million members was to make nothing slower or larger at 400,000.
 | running the 50,000 waiting calls | 2.10 to 2.11 s | 2.13 to 2.15 s | Not examined. |
 
 Against 0.1.0, the binary has more than doubled. Loading at 300 ms blocks takes 25 s, where it took 21 in two runs of three. That came with 0.3.0, which [bounded a block's bytes](runs-of-later-releases.md#what-the-fixes-of-030-cost).
-The dry run took about 2 s in 0.1.0, and takes 2.2 to 3.4 s in the latest series, though those ran on different machines.
+The dry run took about 2 s in 0.1.0, and took 2.2 to 3.4 s at `f29c5c24`, though those ran on different machines.
 
-[The early comparison](#the-early-comparison) also found a lower peak rate and a slower export. Both were mended before the last series.
-The clearest gain is that dividend day takes about 40% less processor time than in 0.3.0.
+[The final series](#the-final-series) adds these findings:
+
+- A restart after loading took up to 6.85 s, where the worst had been 4.9.
+- In one undisturbed run, 15,200 transfers were refused at first. The other five runs had none.
+- Against 0.1.0, the dividend and the export at 300 ms blocks were slower in two runs of three, though the ranges overlap. The dry run after loading was slower in all three.
+- The higher memory at 50,000 transfers a second did not recur.
+
+[The early comparison](#the-early-comparison) also found a lower peak rate and a slower export. Both were mended before `f29c5c24`.
+The clearest gain is that dividend day takes about 40% less processor time than in 0.3.0, as it also did in the final series.
 
 ## The method
 
@@ -44,9 +53,89 @@ Processor time, peak memory and writes are the kernel's figures for the median n
 
 - Each commit runs its own bench. The days had 181,885 to 182,151 transactions. The bench of 0.1.0 ends a wait without asking for a status, which favours it a little.
 - The rules decide how far the long calls come, so the tables give their steps and units. They ran as many units as in 0.3.0 or up to 6% more, and three times those of 0.1.0.
-- The waiting calls come after their lock's first step, so they were all parked anywhere from 26 to 62 s into the day.
+- The waiting calls come after their lock's first step, so they were all parked anywhere from 26 to 78 s into the day.
 - In `peak`, a client that has been refused gives up what falls due during its pause. So the rate measures the node and its client together.
 - The host had other tenants. The row "waited for the host" sums that over the 32 cores. **Three runs lost about 300 s or more to it**, and say little about the code.
+
+## The final series
+
+Both releases ran against `f0736030`, which is later than the commits of the other series. Each cell has runs 1; 2; 3.
+
+### The final series against 0.1.0
+
+This followed the method above. No run was disturbed, and every day had 498 live calls and a line of 50,000.
+
+| Part | Figure | 0.1.0 | `f0736030` |
+| --- | --- | --- | --- |
+| `day` | p50, ms | 1,124; 1,120; 1,121 | 1,123; 1,128; 1,131 |
+| | p99, ms | 2,134; 2,122; 2,130 | 2,105; 2,115; 2,116 |
+| | worst 10 s, ms | 2,544; 2,530; 2,515 | 2,187; 2,184; 2,189 |
+| | running the waiting calls, s | 9.99; 10.03; 9.97 | 2.20; 2.15; 2.16 |
+| | transactions | 182,096; 182,094; 182,066 | 181,885 each |
+| | steps | 1,011; 1,011; 1,008 | 874; 874; 872 |
+| | units, thousands | 423 each | 1,265 each |
+| | processor, s | 36.6; 35.2; 35.1 | 24.0; 27.0; 27.8 |
+| | memory, MB | 666; 630; 630 | 673; 617; 589 |
+| | written, MB | 1,592; 1,622; 1,623 | 1,374; 1,350; 1,337 |
+| | disk, MB | 1,629; 1,582; 1,588 | 1,485; 1,455; 1,438 |
+| `loading` | `treasury create`, s | 124.7; 121.9; 123.7 | 23.6; 21.5; 23.4 |
+| | dry run, s | 2.52; 2.04; 2.03 | 2.74; 2.98; 2.80 |
+| | restart, s | 0.52; 8.50; 0.52 | 6.85; 2.17; 3.28 |
+| | processor, s | 19.1; 16.5; 17.3 | 7.2; 8.6; 9.1 |
+| | memory, MB | 294; 280; 293 | 214; 234; 230 |
+| | disk, MB | 219; 174; 219 | 63; 115; 112 |
+| `quick` | `treasury create`, s | 22.7; 21.1; 22.4 | 25.4; 25.3; 26.1 |
+| | deposit, s | 0.35; 0.25; 0.34 | 0.28; 0.58; 0.58 |
+| | dry run, s | 2.58; 1.77; 2.52 | 2.44; 2.69; 2.34 |
+| | dividend, s | 1.21; 1.21; 1.13 | 1.18; 1.72; 1.77 |
+| | export, s | 2.76; 2.00; 2.24 | 2.30; 3.30; 3.03 |
+| | restart, s | 1.33; 1.06; 1.34 | 0.86; 1.24; 0.88 |
+| | processor, s | 18.0; 14.0; 17.0 | 10.0; 10.9; 12.2 |
+| | memory, MB | 333; 334; 330 | 243; 237; 243 |
+| | disk, MB | 189; 188; 189 | 152; 151; 152 |
+| `transfers` | p99, ms | 2,333; 2,408; 2,439 | 2,207; 2,248; 2,232 |
+| | refused at first | 0; 0; 0 | 0; 0; 15,200 |
+| | processor, s | 23.2; 24.1; 24.7 | 23.0; 25.5; 25.5 |
+| | memory, MB | 547; 556; 554 | 462; 498; 471 |
+| | disk, MB | 531; 530; 530 | 380; 376; 377 |
+| `peak` | final a second | 93,306; 91,211; 88,563 | 97,531; 88,844; 90,295 |
+| | p99, ms | 3,165; 3,268; 3,138 | 2,591; 2,638; 2,611 |
+| | processor, s | 39.8; 39.7; 39.7 | 38.7; 38.5; 38.5 |
+| | memory, MB | 898; 954; 898 | 857; 878; 929 |
+| all | binary; stripped, MB | 30.1; 23.2 | 65.9; 52.4 |
+| | waited for the host, s | 4; 1; 1 | 0; 1; 0 |
+
+### The final series against 0.3.0
+
+To save time, **`loading` and `quick` were left out, and the other three parts ran at once**, on cores 0-11, 12-19 and 20-31.
+**The first day of 0.3.0 had no waiting calls**, so its load was lighter. The third run of each was somewhat disturbed, and that of 0.3.0 more.
+
+| Part | Figure | 0.3.0 | `f0736030` |
+| --- | --- | --- | --- |
+| `day` | p50, ms | 1,104; 1,111; 1,127 | 1,121; 1,121; 1,125 |
+| | p99, ms | 2,089; 2,096; 2,116 | 2,111; 2,110; 2,116 |
+| | worst 10 s, ms | 2,109; 2,175; 2,206 | 2,183; 2,179; 2,219 |
+| | running the waiting calls, s | none; 2.00; 2.11 | 2.10; 2.15; 2.16 |
+| | all parked at, s | never; 78; 74 | 58; 52; 38 |
+| | transactions | 182,090; 182,096; 182,084 | 181,885 each |
+| | steps | 760; 760; 759 | 874 each |
+| | units, thousands | 1,238 each | 1,265 each |
+| | processor, s | 41.4; 38.9; 45.4 | 24.6; 22.5; 27.1 |
+| | memory, MB | 571; 600; 655 | 569; 610; 666 |
+| | written, MB | 1,405; 1,507; 1,519 | 1,345; 1,339; 1,351 |
+| | disk, MB | 1,387; 1,468; 1,512 | 1,455; 1,446; 1,461 |
+| `transfers` | p99, ms | 2,311; 2,244; 2,335 | 2,223; 2,187; 2,282 |
+| | refused at first | 0; 0; 0 | 0; 0; 0 |
+| | processor, s | 25.6; 24.3; 27.5 | 22.9; 22.0; 26.6 |
+| | memory, MB | 495; 502; 539 | 518; 475; 502 |
+| | written, MB | 417; 417; 417 | 420; 430; 419 |
+| | disk, MB | 383; 374; 373 | 377; 377; 376 |
+| `peak` | final a second | 89,459; 89,760; 79,746 | 100,741; 101,599; 82,056 |
+| | p99, ms | 2,743; 2,775; 2,769 | 2,713; 2,571; 2,665 |
+| | processor, s | 38.8; 38.5; 38.4 | 38.8; 38.8; 38.3 |
+| | memory, MB | 997; 946; 931 | 967; 896; 853 |
+| all | binary; stripped, MB | 47.7; 37.8 | 65.9; 52.4 |
+| | waited for the host, s | 1; 0; 85 | 0; 0; 35 |
 
 ## Against 0.3.0
 
@@ -139,7 +228,7 @@ From the command to final it took 603.8 s in 0.1.0, 601.5 s in 0.3.0, and 600.0 
 
 ## The early comparison
 
-`9a1b8d2` ran against `750b1f76`. **Two of these days had no waiting calls:** the second of 0.3.0 and the third of the later commit. I had taken their time to count from the load's start, and it counts from their lock's first step. The script now sends them sooner.
+`9a1b8d2` ran against `750b1f76`. **Two of these days had no waiting calls:** the second of 0.3.0 and the third of the later commit. I had taken their time to count from the load's start, and it counts from their lock's first step. The script now sends them sooner, but one day of the final series still had none.
 
 | Part | Figure | 0.3.0 | `750b1f76` |
 | --- | --- | --- | --- |
