@@ -47,9 +47,9 @@ If one of the two moves the key's money away, the sender pays almost nothing. A 
 
 | Case | Blocks carried | It paid |
 | --- | --- | --- |
-| `core/one_balance_at_every_node`: 30 calls of 64 KiB at each of four producers, and no money moved | 1,972,200 units | 493,200, which is a quarter |
+| `core/one_balance_at_every_node`: 30 calls of 64 KiB at each of four producers at once, and no money moved | 1,972,200 units | 493,200, which is a quarter |
 | the same with `--small`, for plain transfers | 5,160 units | 1,290, which is a quarter |
-| `core/emptied_key_fills_blocks` | 3 MB | 57 |
+| `core/emptied_key_fills_blocks`, until [nodes put off what they could tell](#what-a-node-can-tell) | 3 MB | 57 |
 
 So a fix must give up one of the three. None of these was built, and their costs are only reasoned.
 
@@ -86,3 +86,28 @@ The account's history added up to its balance, and the audit found no violation.
 It agrees that a cut-off cancel cannot be made to win (F280). It did not count the emptied key among what no design can fix, since a deposit would stop that. It had not seen the argument above.
 
 Another model then checked that argument, and agrees with it: neither node can tell this sender from an honest one. It holds only while all three promises do, so this is a choice and not a law. Counting other nodes' batches at admission would refuse a slow attempt, which a producer could tell, but not a prompt one. Free room loses no data and gives no wrong answer, while dropping what was acknowledged would lose data. So it is stated among the limits.
+
+## What a node can tell
+
+The argument covers a sender who reaches all the nodes at once. One who is slower than a batch is seen: the second node already holds the first one's batch. It acknowledged all the same, and so gave
+room away that it knew might not be paid for. It now puts such a transaction off as `busy`.
+
+| Choice | Why |
+| --- | --- |
+| `busy`, and not `cannot_pay` | The other batch may never reach a block, or its transfer may fail. A wrong guess then costs one block, and gives no wrong answer. |
+| Only the money moved and the fee for the size count | Those need no module to be validated, and most of a call's prepayment comes back. |
+| A copy counts once, and is never put off | Every client that fails over sends copies. |
+| A transaction is only noted under its sender, and priced if that sender comes here too | Pricing reads the state. Each producer would otherwise admit the whole network's traffic. |
+| The notes are thrown away with each block | The batches that remain are shown again, so nothing has to follow a batch's many ways of leaving. |
+| What followers forward is not judged so | It has been acknowledged. |
+
+| Case | Before | After |
+| --- | --- | --- |
+| `core/emptied_key_fills_blocks` | 3 MB for 57 base units | no call is accepted |
+| `core/one_balance_at_every_node --slow` | a quarter is paid for | all 493,050 units are |
+| the same with all four at once | a quarter | a quarter |
+
+So this narrows the opening from a slot to the time that a batch travels, and does not stop a determined sender. That case used to ask the four nodes one after another. It now asks them together, so that it still shows the limit.
+
+Among four producers at 30,000 transfers a second, whose senders each used every node, the new code had 0.5% of a profile's samples, and all hash tables together 1.4%. That was one run on a busy machine.
+A node without clients does none of this.

@@ -22,4 +22,4 @@ Taking just one was tried first, and failed two tests in which a sender rightly 
 A model-run review named a fourth: the state could keep, for recent nonces, a short id of the winner and of each loser that has paid.
 That would work, but it breaks the released promise that a transaction whose nonce is used pays nothing, on which every client's retry and cancel rests. So would any other charge for a loser.
 
-**Since rules 4** a loser of over 512 bytes pays for its size, so `--pairs` is fixed. A sender who empties the key still pays nothing. See [A large loser pays for its room](../losers-pay.md).
+**Since rules 4** a loser of over 512 bytes pays for its size, so `--pairs` is fixed. A node puts off a sender whose money it has seen spent through another. One who reaches several nodes at once still pays too little. See [A large loser pays for its room](../losers-pay.md).

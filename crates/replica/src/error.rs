@@ -86,6 +86,11 @@ pub enum Refusal {
     )]
     LongChain { retry_after_ms: u64 },
     #[error(
+        "the sender's transactions at other nodes may take the money that this one needs: try \
+         again in {retry_after_ms} ms, when a block will have decided"
+    )]
+    SpentElsewhere { retry_after_ms: u64 },
+    #[error(
         "this node holds the call, but no second node does yet, so it may or may not run: send the \
          same bytes again in {retry_after_ms} ms, or to another node"
     )]

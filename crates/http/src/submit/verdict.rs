@@ -70,6 +70,7 @@ impl TxSummary {
             }
             Refusal::Full { retry_after_ms }
             | Refusal::LongChain { retry_after_ms }
+            | Refusal::SpentElsewhere { retry_after_ms }
             | Refusal::Contested { retry_after_ms, .. } => {
                 self.put_off(problem(ErrorCode::Busy).retry_after_ms(retry_after_ms))
             }

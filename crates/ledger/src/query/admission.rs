@@ -146,6 +146,15 @@ impl Admission {
         self.judge(transaction, now, reserved, is_second)
     }
 
+    /// The money that a transaction moves and the fee for its size, or zero if its nonce is used.
+    /// A cancel may pay out of what it frees, and so counts as zero too.
+    pub fn least_debit(&mut self, transaction: &Transaction) -> Result<Amount> {
+        let (genesis, action) = (self.state.ledger().genesis(), &transaction.body().action);
+        let bill = Bill::of(genesis, &mut self.world, transaction, self.state.time())?;
+        let bill = bill.filter(|_| !matches!(action, Action::Cancel { .. }));
+        Ok(bill.and_then(|it| it.fee.checked_add(action.value())).unwrap_or_default())
+    }
+
     fn judge(
         &mut self,
         transaction: &Transaction,

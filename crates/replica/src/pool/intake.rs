@@ -46,6 +46,8 @@ pub(super) struct Intake {
     /// Where the oldest transaction is that this node has acknowledged and no confirmed block holds.
     pub(super) oldest: Option<Location>,
     repeats_taken: u64,
+    /// The last arrival of a batch that the inbox has been shown since the chain last moved.
+    shown: u64,
     visit: Visit,
 }
 
@@ -76,6 +78,7 @@ impl Intake {
             load,
             oldest,
             repeats_taken: 0,
+            shown: 0,
             visit: Visit::default(),
         }
     }
@@ -129,7 +132,11 @@ impl Mempool {
         let room = self.budgets(around);
         let (began_ms, is_shared) = (around.io.uptime_ms, submissions.len() > 1);
         let syncs = submissions.iter().any(|it| !matches!(it.source, Source::Follower));
-        let admit = move || inbox.lock().admit(submissions, &state, now, room);
+        let others = match submissions.iter().any(|it| matches!(it.source, Source::Client(_))) {
+            true => around.batches.others_since(&mut self.intake.shown),
+            false => Vec::new(),
+        };
+        let admit = move || inbox.lock().admit(submissions, others, &state, now, room);
         around.run(JobKind::Admit, admit, move |mempool, around, report| {
             let rest_ms = REST_FACTOR * (around.io.uptime_ms - began_ms) * u64::from(is_shared);
             mempool.intake.admitting = false;
@@ -193,6 +200,7 @@ impl Mempool {
         blocks: Vec<Arc<LoggedBlock>>,
     ) {
         self.outbox.review(around, &blocks);
+        self.intake.shown = 0;
         // A lock may bring the same blocks back, and they may be undone again.
         if matches!(self.intake.undoing, Undoing::Stored(..)) {
             self.intake.undoing = Undoing::No;

@@ -145,6 +145,14 @@ impl Batches {
         self.entries.iter().filter(move |(_, entry)| is_new(entry)).map(|(&hash, _)| hash)
     }
 
+    /// The other authors' batches that came after the arrival `seen`, which it moves to the latest.
+    pub(crate) fn others_since(&self, seen: &mut u64) -> Vec<HeldBatch> {
+        let first = std::mem::replace(seen, self.arrivals) + 1;
+        let others = self.backlogs.iter().filter(|&(&(_, author), _)| Some(author) != self.me);
+        let hashes = others.flat_map(|(_, backlog)| backlog.hashes.range(first..));
+        hashes.map(|(_, hash)| self.entries[hash].batch.clone()).collect()
+    }
+
     /// The batches that this store has lately held or seen confirmed.
     pub(crate) fn checked(&self) -> Checked {
         self.checked.clone()

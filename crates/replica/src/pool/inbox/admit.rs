@@ -7,12 +7,12 @@ use marrowgate_store::segments::Location;
 use marrowgate_types::{Action, Amount, BatchKind, Height, Timestamp, Transaction, Units};
 
 use super::journal::Held;
-use super::pool::{Contents, Share, Standing};
+use super::pool::{Contents, Share, Standing, is_objection};
 use super::table::WARMED_KEYS;
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
 use crate::limits::{MAX_RIVALS, relayed_cancel_blocks_left, urgent_pool_weight};
 use crate::pool::overload::Budgets;
-use crate::{Door, Halt, Peer, Refusal};
+use crate::{Door, Halt, HeldBatch, Peer, Refusal};
 
 /// A keeper gives the asker at most this many blocks more than it gives anyone.
 const MAX_ASKED_BLOCKS: u16 = 64;
@@ -78,14 +78,17 @@ impl Sitting {
 
 impl Inbox {
     /// Judges submissions against `state`, and makes the good ones durable with one sync, unless a
-    /// follower has them on its disk.
+    /// follower has them on its disk. `others` are the other producers' batches that await a block,
+    /// without those that it has been given since the last [`Self::tidy`].
     pub(crate) fn admit(
         &mut self,
         submissions: Vec<Submission>,
+        others: Vec<HeldBatch>,
         state: &State,
         now: Timestamp,
         room: Budgets,
     ) -> Result<Report, Halt> {
+        self.elsewhere.add(others);
         let kept = self.admission.take().filter(|kept| kept.state().root() == state.root());
         let mut admission = kept.unwrap_or_else(|| Admission::new(state));
         admission.expect(submissions.iter().flat_map(|it| &it.transactions))?;
@@ -248,6 +251,23 @@ impl Inbox {
         rivals >= if transaction.size_bytes() > BULKY_BYTES { 1 } else { MAX_RIVALS }
     }
 
+    /// Whether the sender could not pay beside what they have sent through other nodes. Those may yet
+    /// fail or be lost, so it is no reason to refuse for good.
+    fn is_spent_elsewhere(
+        &mut self,
+        transaction: &Transaction,
+        admission: &mut Admission,
+        now: Timestamp,
+    ) -> Result<bool, Halt> {
+        let spent = self.elsewhere.spent_beside(transaction, &self.pool, admission)?;
+        if spent == Amount::ZERO {
+            return Ok(false);
+        }
+        let here = self.pool.lock().reserved(transaction.body().sender);
+        let price = admission.admit(transaction, now, Amount(here.0.saturating_add(spent.0)))?;
+        Ok(matches!(price, Err(ledger::Refusal::CannotPay { .. })))
+    }
+
     fn judge(
         &mut self,
         transaction: &Arc<Transaction>,
@@ -272,12 +292,16 @@ impl Inbox {
         if is_client && self.pool.lock().makes_long_chain(transaction) {
             return Ok(Err(Refusal::LongChain { retry_after_ms }));
         }
-        let price = match self.price(transaction, &mut sitting.admission, sitting.now)? {
+        let (admission, now) = (&mut sitting.admission, sitting.now);
+        let price = match self.price(transaction, admission, now)? {
             // Its rival may have reserved the money that it lacks.
             Ok(_) | Err(Refusal::Ledger(ledger::Refusal::CannotPay { .. }))
                 if self.is_contested(transaction) =>
             {
                 Err(Refusal::Contested { nonce, retry_after_ms })
+            }
+            Ok(_) if is_client && self.is_spent_elsewhere(transaction, admission, now)? => {
+                Err(Refusal::SpentElsewhere { retry_after_ms })
             }
             price => price,
         };
@@ -359,7 +383,10 @@ impl Inbox {
             Action::Cancel { nonce } => Some(pool.claims(sender, nonce)),
             _ => None,
         };
-        let (reserved, by_cancels) = (pool.reserved(sender), pool.reserved_by_cancels(sender));
+        // An objection races a deadline, so only another objection holds it back.
+        let is_first_objection = is_objection(transaction) && !pool.has_objection(sender);
+        let reserved = if is_first_objection { Amount::ZERO } else { pool.reserved(sender) };
+        let by_cancels = pool.reserved_by_cancels(sender);
         drop(pool);
         let price = match named.filter(|it| it.targets == 0 || it.naming > 0) {
             Some(it) => admission.admit_spare_cancel(transaction, now, by_cancels, it.naming > 0),

@@ -15,6 +15,7 @@
 //! walks a block's transactions.
 
 mod admit;
+mod elsewhere;
 mod journal;
 mod nonces;
 mod pool;
@@ -31,6 +32,7 @@ use marrowgate_types::{
 };
 
 pub(crate) use self::admit::{Answer, Source, Submission, Verdict};
+use self::elsewhere::Elsewhere;
 pub use self::journal::has_unreadable_inbox;
 use self::journal::{Held, Journal};
 pub use self::pool::Pool;
@@ -68,6 +70,7 @@ pub(crate) struct Inbox {
     journal: Journal,
     /// Kept from one job to the next while the confirmed state stays the same.
     admission: Option<Admission>,
+    elsewhere: Elsewhere,
     /// A follower's transactions, by the height at which to forward them again or, if it only relays
     /// them, to forget them. A producer keeps none, since it holds its own batches until they are confirmed.
     overdue: Option<BTreeMap<Height, Vec<TxId>>>,
@@ -112,6 +115,7 @@ impl Inbox {
             pool: Pool::default(),
             journal: Journal::open(disk, committee.chain(), confirmed)?,
             admission: None,
+            elsewhere: Elsewhere::default(),
             overdue: me.producer().is_none().then(BTreeMap::new),
             standby: BTreeMap::new(),
             written_off: VecDeque::new(),
@@ -224,6 +228,7 @@ impl Inbox {
         self.unpaid_left = unpaid_weight(&self.epoch.params);
         // It holds a state that is no longer the confirmed one.
         self.admission = None;
+        self.elsewhere.clear();
         self.journal.trim(finalized)?;
         let mut report = Report { send: self.overdue(state.height(), resend), ..Report::default() };
         while self.pool.lock().load.bytes < self.pool_bytes

@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use hashbrown::hash_map;
 use marrowgate_store::segments::Location;
 use marrowgate_types::{
-    Action, Address, Amount, BatchKind, COUNTED_NONCES, Nonce, Transaction, TxId, Units,
+    Action, Address, Amount, BatchKind, COUNTED_NONCES, KeyChange, Nonce, Transaction, TxId, Units,
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
@@ -183,6 +183,7 @@ impl Load {
 struct Sender {
     transactions: u32,
     bulky: u32,
+    objections: u32,
     reserved: Amount,
     /// The part of that which cancels have.
     reserved_by_cancels: Amount,
@@ -254,6 +255,10 @@ impl Contents {
 
     pub(super) fn reserved_by_cancels(&self, sender: Address) -> Amount {
         self.senders.get(&sender.0).map_or(Amount::ZERO, |sender| sender.reserved_by_cancels)
+    }
+
+    pub(super) fn has_objection(&self, sender: Address) -> bool {
+        self.senders.get(&sender.0).is_some_and(|sender| sender.objections > 0)
     }
 
     pub(super) fn claims(&self, sender: Address, nonce: Nonce) -> Claims {
@@ -379,6 +384,8 @@ impl Contents {
         let is_bulky = pending.transaction.size_bytes() > BULKY_BYTES;
         sender.transactions = sender.transactions.strict_add_signed(sign);
         sender.bulky = sender.bulky.strict_add_signed(sign * i32::from(is_bulky));
+        let objections = i32::from(is_objection(&pending.transaction));
+        sender.objections = sender.objections.strict_add_signed(sign * objections);
         let cancelled = if let Action::Cancel { nonce } = body.action { nonce } else { body.nonce };
         for nonce in [body.nonce, cancelled].into_iter().filter(|it| it.0 < COUNTED_NONCES) {
             sender.next_nonce = sender.next_nonce.max(nonce.next());
@@ -454,6 +461,10 @@ impl Contents {
             sender.reserved_by_cancels = add(sender.reserved_by_cancels);
         }
     }
+}
+
+pub(super) fn is_objection(transaction: &Transaction) -> bool {
+    matches!(transaction.body().action, Action::Keys(KeyChange::Object))
 }
 
 /// Changes a count in a map that keeps none of zero.

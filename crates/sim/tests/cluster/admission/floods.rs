@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::Refusal::{CannotPay, NonceUsed};
 use marrowgate_replica::{Refusal, Update};
-use marrowgate_types::{Action, Address, Amount, Body, Call, Nonce, Transaction, Units};
+use marrowgate_types::{Action, Address, Amount, Body, Call, KeyChange, Nonce, Transaction, Units};
 
 use crate::ALICE;
 use crate::net::{Net, SLOT_MS, key};
@@ -38,6 +38,57 @@ fn wait_ms(net: &mut Net, transaction: Transaction) -> u64 {
 fn fund(net: &mut Net, to: Address, amount: u128) {
     let transfer = net.sign(Action::Transfer { to, amount: Amount(amount) });
     wait_ms(net, transfer);
+}
+
+/// Has node 1 take a transaction, and waits until node 0 holds its batch.
+fn send_elsewhere(net: &mut Net, transaction: Transaction) {
+    let height = net.view(0).confirmed.block.height;
+    assert_eq!(net.submit(1, vec![transaction]), [Ok(())]);
+    net.until("its batch has come", SLOT_MS, |net| net.view(0).counters.held_batch_bytes > 0);
+    assert_eq!(net.view(0).confirmed.block.height, height);
+}
+
+#[test]
+fn money_that_is_seen_to_be_spent_through_another_node_buys_no_room() {
+    let mut net = Net::new(4, 0);
+    fund(&mut net, other(), 1_000_000);
+    net.mid_slot();
+    let [most, again, little] = [(0, 600_000), (1, 600_000), (2, 1)]
+        .map(|(nonce, it)| signed(&net, "fees", nonce, pay(it)));
+    send_elsewhere(&mut net, most.clone());
+    let put_off = Err(Refusal::SpentElsewhere { retry_after_ms: SLOT_MS });
+    // A client that fails over sends a copy, which must count only once.
+    assert_eq!(net.submit(0, vec![again.clone(), most, little]), [put_off, Ok(()), Ok(())]);
+    net.until_paid(ALICE, 600_001);
+    assert!(matches!(net.submit(0, vec![again])[..], [Err(Refusal::Ledger(CannotPay { .. }))]));
+}
+
+#[test]
+fn what_was_spent_through_another_node_counts_only_until_a_block_holds_it() {
+    let mut net = Net::new(4, 0);
+    fund(&mut net, other(), 1_000_000);
+    net.mid_slot();
+    let [most, little, rest] = [(0, 600_000), (1, 1), (2, 300_000)]
+        .map(|(nonce, it)| signed(&net, "fees", nonce, pay(it)));
+    send_elsewhere(&mut net, most);
+    assert_eq!(net.submit(0, vec![little]), [Ok(())]);
+    net.until_paid(ALICE, 600_001);
+    assert_eq!(net.submit(0, vec![rest]), [Ok(())]);
+}
+
+#[test]
+fn a_pending_payment_holds_back_no_first_objection() {
+    let mut net = Net::new(4, 0);
+    fund(&mut net, other(), 1_000_000);
+    net.mid_slot();
+    let probe = signed(&net, "fees", 0, pay(0));
+    let state = net.view(0).confirmed.state.clone();
+    let most = state.balance(other()).unwrap() - state.admit(&probe, net.now()).unwrap().unwrap();
+    let object = Action::Keys(KeyChange::Object);
+    let all = (0..).zip([pay(most.0), object.clone(), object]);
+    let all = all.map(|(nonce, action)| signed(&net, "fees", nonce, action)).collect();
+    let verdicts = net.submit(0, all);
+    assert!(matches!(verdicts[..], [Ok(()), Ok(()), Err(Refusal::Ledger(_))]), "{verdicts:?}");
 }
 
 #[test]
