@@ -53,3 +53,42 @@ Undoing that added about 1,700 words. Leaving timers that only tune a rule to th
 Nobody new to the project has read the result yet.
 
 Checking the pages against the code's constants found a few stale statements: the time that a handshake may take, the number of requests for chunks, and what the tree of facts holds.
+
+## Cutting what the program and the code already say
+
+The README and `docs/` then had 85,200 words, as `wc -w` counts them. The aim was under 60,000, by removing text and not by compressing it. They came to 64,500, so the aim was missed.
+That count includes the bars of tables and other marks. Without those, the manual went from 76,200 words to 59,000.
+
+| Part | Before | After |
+| --- | ---: | ---: |
+| the README, concepts, known issues, figures, upgrading and the index | 10,300 | 9,800 |
+| tasks | 10,900 | 10,400 |
+| the reference that is written by hand | 23,100 | 21,500 |
+| the generated page of commands | 10,000 | 1,550 |
+| internals | 30,900 | 21,250 |
+
+The earlier finding that the internals had little repetition was true only within the manual. Beside the module comments, about a third of them was a second telling.
+
+| What was cut | Where it still stands |
+| --- | --- |
+| each command's arguments and options | `--help` |
+| the lists of routes, metrics and fields | `/openapi.json` and `/metrics` |
+| how flow control, spreading, pulses, the choice of an upstream, pacing, recovery, handovers and pruning work, and their timers | the modules that the pages name |
+| the rates and shares of effort | `rules/` and `engine/scheduler` in the ledger |
+| the bench's keys and fields, the simulator's faults and checkers, and CI's steps | the types and scripts that define them |
+| a verifier of proofs in JavaScript | `web/client/proof.ts` |
+| seven figures that were last measured on 0.2.0 | [runs-of-later-releases.md](runs-of-later-releases.md) |
+
+The price is that someone who changes those parts must open the code, and that options can no longer be browsed without the binary.
+What is left is mostly steps, promises, limits, formats and open bugs. Moving pages into the crates would have met the aim without making anything shorter, so that was not done.
+
+These reasons were cut too, and may stand nowhere else:
+
+- A chunk that is not in the system's file cache was read with the 64 KiB around it, since chunks that were written together are mostly read together.
+- Small messages for one peer share a packet, and busy threads look for work every few milliseconds, since a packet or a wake-up costs far more than its bytes.
+- On a thin link the Rust client sends less at a time, so that each body arrives within the node's 10 s. If a small request has had no answer for 10 s, it makes that on a second connection too.
+- After a state sync, a node cannot tell which transactions in its pool the skipped blocks held, so it sends them all again. Those whose nonce is used go at 1/64 of a block's weight for each block,
+  and take no room from clients. Each that a block takes restarts the wait after which a follower would leave its upstream.
+- Snapshots that hold snapshots can make a state millions of chunks deep, and a round trip for each level would take far too long. So past a depth of 64, a peer also sends the chunks below those that were asked for.
+- The simulator's checker `Served` demands that a producer which lost its disk is ready only once it has confirmed all that was final when it started.
+  It cannot demand that of a follower, which knows only what its upstream tells it.
