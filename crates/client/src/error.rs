@@ -63,7 +63,8 @@ impl Error {
         }
     }
 
-    pub(crate) fn is_temporary(&self) -> bool {
+    /// Whether the same request may succeed later.
+    pub fn is_temporary(&self) -> bool {
         matches!(self, Self::Unreachable { .. } | Self::Gateway { status: 408 | 429 | 500.., .. })
             || self.code().is_some_and(ErrorCode::is_temporary)
     }

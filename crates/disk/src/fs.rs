@@ -6,7 +6,7 @@ use std::{
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::Arc,
-    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -24,6 +24,9 @@ const NEARBY_BYTES: u64 = 64 << 10;
 /// So after a miss, this many reads ask for their surroundings first.
 #[cfg(target_os = "linux")]
 const COLD_READS: u32 = 256;
+/// The system takes an empty range to reach the file's end.
+#[cfg(target_os = "linux")]
+const WHOLE_FILE: std::ops::Range<u64> = 0..0;
 
 /// A real folder.
 #[derive(Debug, Clone)]
@@ -47,7 +50,11 @@ impl FsDisk {
     }
 
     fn file(&self, file: fs::File) -> Arc<dyn File> {
-        Arc::new(FsFile { file, cold_reads: 0.into(), failed_reads: self.failed_reads.clone() })
+        Arc::new(FsFile {
+            file,
+            nearby: Nearby::default(),
+            failed_reads: self.failed_reads.clone(),
+        })
     }
 }
 
@@ -116,10 +123,40 @@ impl Disk for FsDisk {
 #[derive(Debug)]
 struct FsFile {
     file: fs::File,
-    /// How many more nearby reads take it that the file is not in the system's cache.
-    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
-    cold_reads: AtomicU32,
+    nearby: Nearby,
     failed_reads: Arc<AtomicU64>,
+}
+
+/// What decides whether a read brings its surroundings.
+#[derive(Debug, Default)]
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+struct Nearby {
+    /// How many more reads take it that the file is not in the system's cache.
+    cold_reads: AtomicU32,
+    is_sparse: AtomicBool,
+    /// Those of the last two reads, since two threads may each have a run.
+    last_offsets: [AtomicU64; 2],
+}
+
+#[cfg(target_os = "linux")]
+impl Nearby {
+    fn is_worth_reading(&self, offset: u64) -> bool {
+        if !self.is_sparse.load(Relaxed) {
+            return true;
+        }
+        let last = self.last_offsets[0].swap(offset, Relaxed);
+        let earlier = [last, self.last_offsets[1].swap(last, Relaxed)];
+        earlier.iter().any(|it| it.abs_diff(offset) <= NEARBY_BYTES)
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl FsFile {
+    /// Advice that is refused costs only time.
+    fn advise(&self, bytes: std::ops::Range<u64>, advice: rustix::fs::Advice) {
+        let len = bytes.end.saturating_sub(bytes.start).try_into().ok();
+        let _ = rustix::fs::fadvise(&self.file, bytes.start, len, advice);
+    }
 }
 
 impl File for FsFile {
@@ -152,29 +189,42 @@ impl File for FsFile {
 
     #[cfg(target_os = "linux")]
     fn read_nearby(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        use rustix::fs::{Advice, fadvise};
+        use rustix::fs::Advice;
         use rustix::io::{Errno, ReadWriteFlags, preadv2};
-        let len = buffer.len();
-        if self.cold_reads.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err() {
+        if !self.nearby.is_worth_reading(offset) {
+            return self.read_at(offset, buffer);
+        }
+        let (len, cold_reads) = (buffer.len(), &self.nearby.cold_reads);
+        if cold_reads.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err() {
             let slices = &mut [io::IoSliceMut::new(buffer)];
             match preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) {
                 Ok(cached) if cached == len => return Ok(()),
-                Ok(_) | Err(Errno::AGAIN) => self.cold_reads.store(COLD_READS, Relaxed),
+                Ok(_) | Err(Errno::AGAIN) => cold_reads.store(COLD_READS, Relaxed),
                 Err(_) => return self.read_at(offset, buffer),
             }
-            // The system's own guess can be megabytes. Advice that is refused costs only time.
-            let _ = fadvise(&self.file, 0, None, Advice::Random);
+            // The system's own guess can be megabytes.
+            self.advise(WHOLE_FILE, Advice::Random);
         }
         let start = offset / NEARBY_BYTES * NEARBY_BYTES;
         let end = (offset + len as u64).next_multiple_of(NEARBY_BYTES);
-        let _ = fadvise(&self.file, start, (end - start).try_into().ok(), Advice::WillNeed);
+        self.advise(start..end, Advice::WillNeed);
         self.read_at(offset, buffer)
+    }
+
+    fn note_sparse(&self) {
+        self.nearby.is_sparse.store(true, Relaxed);
+        #[cfg(target_os = "linux")]
+        self.advise(WHOLE_FILE, rustix::fs::Advice::Random);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_ahead(&self, bytes: std::ops::Range<u64>) {
+        self.advise(bytes, rustix::fs::Advice::WillNeed);
     }
 
     #[cfg(target_os = "linux")]
     fn forget(&self, bytes: std::ops::Range<u64>) {
-        let len = bytes.end.saturating_sub(bytes.start).try_into().ok();
-        let _ = rustix::fs::fadvise(&self.file, bytes.start, len, rustix::fs::Advice::DontNeed);
+        self.advise(bytes, rustix::fs::Advice::DontNeed);
     }
 
     fn sync(&self) -> io::Result<()> {

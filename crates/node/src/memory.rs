@@ -13,6 +13,11 @@ pub(crate) fn most_cache_bytes() -> u64 {
     cache_within(limits.into_iter().flatten().min().unwrap_or(u64::MAX))
 }
 
+/// The most that a full cache of `cache_bytes` leaves to the system's file cache.
+pub(crate) fn file_cache_bytes(cache_bytes: u64) -> u64 {
+    limit_bytes(Path::new("/")).map_or(u64::MAX, |limit| limit.saturating_sub(cache_bytes))
+}
+
 fn cache_within(memory_bytes: u64) -> u64 {
     (memory_bytes.saturating_sub(OTHER_BYTES) / 2).max(LEAST_CACHE_BYTES)
 }

@@ -56,6 +56,8 @@ pub struct Config {
     pub sign_votes: bool,
     /// The size at which a file of state is full. Only a simulator lowers it, to fill many.
     pub pack_bytes: u32,
+    /// See [`Options::file_cache_bytes`].
+    pub file_cache_bytes: u64,
     /// The blocks in a segment of the archive. Only a simulator lowers it, on all its nodes alike.
     pub segment_blocks: u64,
     /// How many old files of history go into one bundle.
@@ -122,7 +124,7 @@ impl Config {
             key: Some(self.key.address()),
             genesis: self.genesis.clone(),
             archive: self.archive_options(),
-            state: Options { cache_bytes, pack_bytes: self.pack_bytes },
+            state: Options { cache_bytes, pack_bytes: self.pack_bytes, ..Options::default() },
             checks_signatures: self.sign_votes,
         }
     }
@@ -147,6 +149,7 @@ impl Config {
             segment_blocks: SEGMENT_BLOCKS,
             bundle_files: 512,
             rules: Rules::CURRENT,
+            file_cache_bytes: u64::MAX,
             latest_rules: Rules::CURRENT,
         }
     }

@@ -120,15 +120,22 @@ impl Cache {
     }
 
     /// Takes dirty chunks that have just become readable from the packs, and keeps those that it may.
-    pub(crate) fn saved(&self, chunks: impl Iterator<Item = (Arc<Cell>, Node)>, dirty: &Dirty) {
-        let mut kept = Vec::new();
+    /// Says whether those are most of their bytes.
+    pub(crate) fn saved(
+        &self,
+        chunks: impl Iterator<Item = (Arc<Cell>, Node)>,
+        dirty: &Dirty,
+    ) -> bool {
+        let (mut kept, mut kept_bytes, mut other_bytes) = (Vec::new(), 0, 0);
         for (cell, node) in chunks {
             let is_kept = self.admits(&node, Want::Written, dirty);
+            *if is_kept { &mut kept_bytes } else { &mut other_bytes } += node.memory_bytes();
             cell.save(is_kept.then(|| Held::new(node, &self.meter)));
             kept.extend(is_kept.then(|| Arc::downgrade(&cell)));
         }
         self.newcomers.lock().append(&mut kept);
         self.trim(dirty);
+        kept_bytes > other_bytes
     }
 
     /// Frees the cells of chunks that have been replaced.

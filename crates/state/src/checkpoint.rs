@@ -50,8 +50,9 @@ impl Store {
         let has_room = self.wait_for_late_pruning();
         self.0.cache.forget_the_dead();
         let save = |writer: &mut Writer| {
-            let (waiting, chunk) = Default::default();
-            let mut saver = Saver { store: self, writer, waiting, waiting_bytes: 0, chunk };
+            let ((waiting, chunk), released_to) = (Default::default(), writer.end());
+            let mut saver =
+                Saver { store: self, writer, waiting, waiting_bytes: 0, released_to, chunk };
             links.iter().try_for_each(|link| link.walk_dirty(&mut saver))?;
             saver.release()?;
             self.keep(writer, &roots)
@@ -68,13 +69,20 @@ struct Saver<'a> {
     /// Given to the writer but not yet released.
     waiting: Vec<(Arc<Cell>, Node)>,
     waiting_bytes: usize,
+    /// Where in the packs those begin.
+    released_to: (u32, u64),
     chunk: Vec<u8>,
 }
 
 impl Saver<'_> {
     fn release(&mut self) -> Result<()> {
         self.writer.flush()?;
-        self.store.0.cache.saved(self.waiting.drain(..), &self.store.0.dirty);
+        let start = std::mem::replace(&mut self.released_to, self.writer.end());
+        let are_cached = self.store.0.cache.saved(self.waiting.drain(..), &self.store.0.dirty);
+        if are_cached && self.store.0.packs.outgrow_memory() {
+            // A second copy would push out what only the system's file cache holds.
+            self.writer.forget_since(start);
+        }
         self.waiting_bytes = 0;
         self.store.0.running.change(0);
         Ok(())

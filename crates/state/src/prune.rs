@@ -39,6 +39,9 @@ const MARKED_AT_ONCE: usize = 1 << 17;
 /// A pack is compacted whenever one part in this many of it is live at most.
 const NEARLY_EMPTY: u64 = 16;
 
+/// A pack is read around each chunk until one part in this many of it is dead.
+const SPARSE: u64 = 4;
+
 /// The slack is at least one part in this many of the live chunks, which bounds how often each is copied.
 const LEAST_SLACK: u64 = 8;
 
@@ -77,9 +80,11 @@ impl Store {
     /// [`StateSync`](crate::StateSync) it does nothing, since the sync may need any chunk.
     pub fn prune(&self) -> Result<Pruned> {
         let mut families = self.0.pruning.lock();
-        self.0.pruning_began_at_bytes.store(self.0.packs.bytes.load(SeqCst), SeqCst);
+        let before = self.0.packs.bytes.load(SeqCst);
+        self.0.pruning_began_at_bytes.store(before, SeqCst);
         let Some(syncs) = self.syncs_if_idle() else { return Ok(Pruned::default()) };
-        let (roots, pins) = self.write(|_| {
+        let (roots, pins) = self.write(|writer| {
+            families.extend(std::mem::take(&mut writer.families));
             self.0.packs.index.clear(MARKED | FRESH);
             let kept = self.0.kept.lock();
             Ok((kept.clone(), self.0.pins.live()))
@@ -95,7 +100,10 @@ impl Store {
         let spare_packs = (spare_bytes / u64::from(self.0.options.pack_bytes)) as usize;
         for Sparse { pack, size, live_bytes, mut live } in sparse {
             live.sort_unstable_by_key(|entry| entry.offset);
-            if self.write(|writer| writer.compact(pack, &live, self.roots()))? {
+            // It hurries well before checkpoints have to wait for it.
+            let is_urgent = self.is_tight() || self.is_late(2 * self.growth_bytes());
+            if let Some(survivors) = self.0.packs.survivors(pack, &live, is_urgent)? {
+                self.write(|writer| writer.compact(pack, &live, survivors, self.roots()))?;
                 self.write(|writer| writer.remove_spares(spare_packs))?;
                 pruned.freed_bytes += size - live_bytes;
                 pruned.copied_bytes += live_bytes;
@@ -103,7 +111,10 @@ impl Store {
         }
         self.write(|writer| writer.remove_spares(spare_packs))?;
         let growth_bytes = self.least_growth_bytes().max(slack_bytes / 2);
-        self.0.packs.prune_at_bytes.store(self.0.packs.bytes.load(SeqCst) + growth_bytes, SeqCst);
+        // What was written meanwhile counts towards the next, or a slow pruning would put that off.
+        let left_bytes = before.saturating_sub(pruned.freed_bytes);
+        let left_bytes = left_bytes.min(self.0.packs.bytes.load(SeqCst));
+        self.0.packs.prune_at_bytes.store(left_bytes + growth_bytes, SeqCst);
         Ok(pruned)
     }
 
@@ -113,20 +124,31 @@ impl Store {
     /// If the next checkpoint may not fit, it also does a pruning that is due. So a node that has filled its
     /// disk can start again.
     pub(crate) fn wait_for_late_pruning(&self) -> Result<()> {
-        let free_bytes = self.0.packs.free_bytes();
-        let is_tight = free_bytes < self.0.dirty.bytes() + self.least_growth_bytes();
-        let before = self.0.pruning_began_at_bytes.load(SeqCst);
-        let growth_bytes = self.0.packs.bytes.load(SeqCst).saturating_sub(before);
-        let late_bytes = (before / LATE_GROWTH).min(free_bytes).max(self.least_growth_bytes());
-        if is_tight || growth_bytes >= late_bytes {
+        let is_tight = self.is_tight();
+        if is_tight || self.is_late(self.growth_bytes()) {
             drop(self.0.pruning.lock());
         }
         // The point at which one is due was set before the start, perhaps with more room.
-        let is_first = before == 0;
+        let is_first = self.0.pruning_began_at_bytes.load(SeqCst) == 0;
         if is_tight && (is_first || self.prune_is_due()) {
             self.prune()?;
         }
         Ok(())
+    }
+
+    /// Whether the next checkpoint may not fit.
+    fn is_tight(&self) -> bool {
+        self.0.packs.free_bytes() < self.0.dirty.bytes() + self.least_growth_bytes()
+    }
+
+    /// How much the packs have grown since the last pruning began.
+    fn growth_bytes(&self) -> u64 {
+        self.0.packs.bytes.load(SeqCst).saturating_sub(self.0.pruning_began_at_bytes.load(SeqCst))
+    }
+
+    fn is_late(&self, growth_bytes: u64) -> bool {
+        let late_bytes = self.0.pruning_began_at_bytes.load(SeqCst) / LATE_GROWTH;
+        growth_bytes >= late_bytes.min(self.0.packs.free_bytes()).max(self.least_growth_bytes())
     }
 
     fn least_growth_bytes(&self) -> u64 {
@@ -145,8 +167,7 @@ impl Store {
     /// a second copy, which the next start then finds.
     fn mark(&self, mut ahead: Vec<Hash>, families: &mut Families) -> Result<()> {
         let (packs, mut known) = (&self.0.packs, std::mem::take(families));
-        // The system's file cache holds small packs, so there the memory would gain nothing.
-        let is_large = packs.bytes.load(SeqCst) > self.0.options.cache_bytes;
+        let is_large = packs.are_large();
         let mut parents = Vec::new();
         while !ahead.is_empty() {
             let unread = parents.len();
@@ -200,6 +221,10 @@ impl Store {
             let live_bytes = live_bytes.get(&pack).copied().unwrap_or(0);
             Sparse { pack, size, live_bytes, live: Vec::new() }
         }));
+        if self.0.packs.outgrow_memory() {
+            let is_sparse = |it: &&Sparse| it.live_bytes <= it.size - it.size / SPARSE;
+            sparse.iter().filter(is_sparse).for_each(|it| self.0.packs.note_sparse(it.pack));
+        }
         sparse.sort_by_key(|sparse| sparse.live_bytes);
         let all_live: u64 = live_bytes.values().sum();
         let slack_bytes = self.slack_bytes(all_live);

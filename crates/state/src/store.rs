@@ -32,18 +32,21 @@ use crate::{
     pin::Pins,
 };
 
-/// A store's sizes. Neither affects any root.
+/// A store's sizes. None affects any root.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Options {
     /// The memory for trees' chunks that are also on disk. Dirty ones may borrow all but 256 MiB.
     pub cache_bytes: u64,
+    /// The most memory that the system can have for caching files. Once the packs are larger, the store
+    /// keeps out of that cache what it is unlikely to read again, and prunes at a pace that spares the disk.
+    pub file_cache_bytes: u64,
     /// The size at which a pack is full. Pruning frees whole packs.
     pub pack_bytes: u32,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { cache_bytes: 256 << 20, pack_bytes: 64 << 20 }
+        Self { cache_bytes: 256 << 20, file_cache_bytes: u64::MAX, pack_bytes: 64 << 20 }
     }
 }
 
@@ -98,8 +101,7 @@ impl Store {
     /// failed, that verdict is not saved, so the next start judges afresh.
     pub fn new(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
         let failed_reads = disk.failed_reads();
-        let Recovered { packs, writer, roots, is_suspect } =
-            recover(disk.clone(), options.pack_bytes)?;
+        let Recovered { packs, writer, roots, is_suspect } = recover(disk.clone(), options)?;
         let shared = Arc::new(Shared {
             options,
             packs,

@@ -91,7 +91,11 @@ pub(crate) fn recover(
     let blocks = BlockStore::open(disk, log.clone(), &archive)?;
     // This comes before any write that must succeed, since the disk may be full.
     saved.iter().try_for_each(|manifest| blocks.make_room(manifest, None))?;
-    let options = Options { cache_bytes: settings.cache_bytes, pack_bytes: *pack_bytes };
+    let options = Options {
+        cache_bytes: settings.cache_bytes,
+        file_cache_bytes: config.file_cache_bytes,
+        pack_bytes: *pack_bytes,
+    };
     let ledger = &Ledger::under(genesis, Store::new(disk.clone(), options)?, config.rules);
     reads.check()?;
     let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;

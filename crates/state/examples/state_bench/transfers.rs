@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use marrowgate_disk::FsDisk;
+use marrowgate_disk::{Disk, FsDisk};
 use marrowgate_state::{Options, Store, Tree, Value};
 use marrowgate_types::Hash;
 use rand::{RngExt, SeedableRng};
@@ -46,6 +46,12 @@ pub(crate) struct Args {
     blocks: u32,
     #[arg(long, default_value_t = 192)]
     cache_mib: u64,
+    /// Tell the store that the system's file cache is this small.
+    #[arg(long)]
+    file_cache_mib: Option<u64>,
+    /// Empty the system's cache of the packs before each block and each pruning, and count what the disk delivers.
+    #[arg(long)]
+    cold: bool,
     /// A checkpoint is due at this much dirty state, beyond what the cache lends room to.
     #[arg(long, default_value_t = 192)]
     dirty_mib: u64,
@@ -61,7 +67,9 @@ impl Args {
     }
 
     fn open(&self, folder: &Path) -> Result<Store> {
-        let options = Options { cache_bytes: self.cache_mib << 20, ..Options::default() };
+        let file_cache_bytes = self.file_cache_mib.map_or(u64::MAX, |mib| mib << 20);
+        let options =
+            Options { cache_bytes: self.cache_mib << 20, file_cache_bytes, ..Options::default() };
         Ok(Store::new(Arc::new(FsDisk::new(folder)?), options)?)
     }
 }
@@ -99,21 +107,23 @@ fn own_figure(table: &str, name: &str) -> u64 {
     value.and_then(|value| value.parse().ok()).unwrap_or(0)
 }
 
-/// Processor time, by what it was spent on.
+/// Processor time and bytes from the disk, by what they were spent on.
 #[derive(Default)]
-struct Spent(BTreeMap<&'static str, Duration>);
+struct Spent(BTreeMap<&'static str, Duration>, BTreeMap<&'static str, u64>);
 
 impl Spent {
     fn on<T>(&mut self, name: &'static str, work: impl FnOnce() -> T) -> T {
-        let start = processor_time();
+        let (start, read) = (processor_time(), own_figure("io", "read_bytes:"));
         let result = work();
         *self.0.entry(name).or_default() += processor_time() - start;
+        *self.1.entry(name).or_default() += own_figure("io", "read_bytes:") - read;
         result
     }
 }
 
 struct Chain<'a> {
     args: &'a Args,
+    disk: FsDisk,
     state: Tree,
     versions: VecDeque<Tree>,
     height: u32,
@@ -165,8 +175,17 @@ impl Chain<'_> {
             store.retain(&roots[roots.len().saturating_sub(2)..]);
             self.most_disk_bytes = self.most_disk_bytes.max(store.stats().disk_bytes);
             if store.prune_is_due() {
+                self.cool()?;
                 self.spent.on("prune", || store.prune())?;
             }
+        }
+        self.cool()
+    }
+
+    fn cool(&self) -> Result<()> {
+        for name in self.disk.list()?.iter().filter(|_| self.args.cold) {
+            let file = self.disk.open(name)?;
+            file.forget(0..file.size()?);
         }
         Ok(())
     }
@@ -185,7 +204,8 @@ impl Chain<'_> {
 
     fn report(&mut self, name: &str, count: u64) {
         let each = |time: Duration| time.as_secs_f64() * 1e6 / count as f64;
-        let (spent, written) = (std::mem::take(&mut self.spent).0, own_figure("io", "wchar:"));
+        let (Spent(spent, mut read), written) =
+            (std::mem::take(&mut self.spent), own_figure("io", "wchar:"));
         let parts = spent.iter().map(|(name, &time)| format!("{name} {:.2}", each(time)));
         println!(
             "{name:<8} {:.2} µs ({}), {} bytes written",
@@ -193,6 +213,10 @@ impl Chain<'_> {
             Vec::from_iter(parts).join(", "),
             (written - self.written_bytes) / count
         );
+        read.retain(|_, bytes| *bytes > 0);
+        for (name, bytes) in read {
+            println!("         the disk delivered {} MB to {name}", bytes / 1_000_000);
+        }
         (self.written_bytes, self.height) = (written, 0);
     }
 }
@@ -203,8 +227,16 @@ pub(crate) fn run(folder: &Path, args: &Args) -> Result<()> {
         by_address.sort_by_cached_key(|&it| args.address(it).first_chunk::<8>().copied());
     }
     let (state, (versions, spent)) = (args.open(folder)?.tree(), Default::default());
-    let mut chain =
-        Chain { args, state, versions, height: 0, spent, written_bytes: 0, most_disk_bytes: 0 };
+    let mut chain = Chain {
+        args,
+        disk: FsDisk::new(folder)?,
+        state,
+        versions,
+        height: 0,
+        spent,
+        written_bytes: 0,
+        most_disk_bytes: 0,
+    };
     chain.credit_all("load", &by_address, 0)?;
 
     let mut gained = vec![0i16; by_address.len()];

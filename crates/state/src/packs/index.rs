@@ -29,16 +29,10 @@ pub(crate) struct Tag {
 }
 
 impl Tag {
+    pub(crate) const BYTES: usize = 5;
+
     pub(crate) fn of(Hash([shard, a, b, c, d, ..]): Hash) -> Self {
         Self { shard, rest: u32::from_le_bytes([a, b, c, d]) }
-    }
-
-    /// The hash that has this tag, and then zeros.
-    pub(crate) fn padded(self) -> Hash {
-        let mut hash = [0; 32];
-        hash[0] = self.shard;
-        hash[1..5].copy_from_slice(&self.rest.to_le_bytes());
-        Hash(hash)
     }
 }
 

@@ -17,11 +17,15 @@
 pub(crate) mod families;
 pub(crate) mod index;
 pub(crate) mod recover;
+mod survivors;
 pub(crate) mod writer;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use index::{Entry, Index, Tag};
@@ -29,7 +33,7 @@ use marrowgate_disk::{Disk, DiskError, Format, RecordReader};
 use marrowgate_types::Hash;
 use parking_lot::RwLock;
 
-use crate::{Result, StateError};
+use crate::{Options, Result, StateError};
 
 const VERSION: u32 = 1;
 const PACK: Format = Format { magic: *b"MGSP", version: VERSION };
@@ -49,6 +53,7 @@ fn listing_name(pack: u32) -> String {
 /// The side of the packs that any thread may use at any time.
 pub(crate) struct Packs {
     disk: Arc<dyn Disk>,
+    options: Options,
     pub(crate) index: Index,
     readers: RwLock<BTreeMap<u32, RecordReader>>,
     /// The size of all packs.
@@ -65,6 +70,21 @@ pub(crate) struct Found {
 }
 
 impl Packs {
+    /// Whether it is worth memory to keep [families]. The system's file cache holds small packs.
+    pub(crate) fn are_large(&self) -> bool {
+        self.bytes.load(Relaxed) > self.options.cache_bytes || self.outgrow_memory()
+    }
+
+    /// Whether each page that enters the system's file cache pushes out another.
+    pub(crate) fn outgrow_memory(&self) -> bool {
+        self.bytes.load(Relaxed) > self.options.file_cache_bytes
+    }
+
+    /// Notes that too little of `pack` is live to be worth reading around a chunk.
+    pub(crate) fn note_sparse(&self, pack: u32) {
+        self.readers.read()[&pack].note_sparse();
+    }
+
     /// The chunk `hash`. It is [`StateError::Damaged`] if it was here but no good copy is left.
     pub(crate) fn get(&self, hash: Hash) -> Result<Option<Found>> {
         self.get_outside(hash, None)
@@ -88,7 +108,7 @@ impl Packs {
     fn get_outside(&self, hash: Hash, skipped_pack: Option<u32>) -> Result<Option<Found>> {
         let (mut met_damage, mut unreadable) = (false, None);
         for (entry, reader) in self.candidates(hash, skipped_pack) {
-            match self.read_from(&reader, entry) {
+            match self.checked(entry, reader.read_nearby(entry.position())) {
                 Ok(Some(found)) if found.hash == hash => return Ok(Some(found)),
                 Ok(Some(_)) => {}
                 Ok(None) => met_damage = true,
@@ -108,12 +128,12 @@ impl Packs {
     /// else can be sure that the entry's pack is still there.
     pub(crate) fn read(&self, entry: Entry) -> Result<Option<Found>> {
         let reader = self.readers.read()[&entry.pack].clone();
-        self.read_from(&reader, entry)
+        self.checked(entry, reader.read_nearby(entry.position()))
     }
 
     /// A damaged chunk leaves the index, so that whoever has its content next writes it again.
-    fn read_from(&self, reader: &RecordReader, entry: Entry) -> Result<Option<Found>> {
-        let found = match reader.read_nearby(entry.position()) {
+    fn checked(&self, entry: Entry, read: Result<Vec<u8>, DiskError>) -> Result<Option<Found>> {
+        let found = match read {
             Ok(bytes) => Some(Found { entry, hash: Hash::of(&bytes), bytes }),
             Err(DiskError::Damaged { .. }) => None,
             Err(error) => return Err(error.into()),

@@ -18,7 +18,7 @@ use super::{
     listing_name, pack_name,
     writer::{Manifest, OpenPack, Writer, entry},
 };
-use crate::Result;
+use crate::{Options, Result};
 
 pub(crate) struct Recovered {
     pub(crate) packs: Arc<Packs>,
@@ -28,7 +28,7 @@ pub(crate) struct Recovered {
     pub(crate) is_suspect: bool,
 }
 
-pub(crate) fn recover(disk: Arc<dyn Disk>, pack_bytes: u32) -> Result<Recovered> {
+pub(crate) fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Recovered> {
     // Without a manifest no root is kept, as on a new disk, but a sync can reuse the chunks.
     let manifest: Manifest = load(&*disk, MANIFEST_NAME, MANIFEST)?.unwrap_or_default();
     let names = disk.list().map_err(DiskError::io("the state's folder"))?;
@@ -40,6 +40,7 @@ pub(crate) fn recover(disk: Arc<dyn Disk>, pack_bytes: u32) -> Result<Recovered>
     let present = numbered(".pack");
     let packs = Arc::new(Packs {
         disk,
+        options,
         index: Index::new(),
         readers: Default::default(),
         bytes: 0.into(),
@@ -49,7 +50,7 @@ pub(crate) fn recover(disk: Arc<dyn Disk>, pack_bytes: u32) -> Result<Recovered>
         packs.remove_file(&listing_name(orphan))?;
     }
     let last = present.iter().chain(manifest.sizes.keys()).max();
-    let mut writer = Writer::new(packs.clone(), pack_bytes, last.map_or(0, |last| last + 1));
+    let mut writer = Writer::new(packs.clone(), last.map_or(0, |last| last + 1));
     let mut has_holes = false;
     for &pack in &present {
         // Only the last pack may stay open.

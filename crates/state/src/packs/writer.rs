@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -15,9 +16,10 @@ use marrowgate_disk::{PACED_SYNC_BYTES, Position, RecordWriter, save_record};
 use marrowgate_types::{Hash, encode};
 
 use super::{
-    LISTING, MANIFEST, MANIFEST_NAME, PACK, Packs,
+    Found, LISTING, MANIFEST, MANIFEST_NAME, PACK, Packs,
+    families::Families,
     index::{Entry, FRESH, PARENT, Tag},
-    is_unreadable, listing_name, pack_name, unless_damaged,
+    listing_name, pack_name, unless_damaged,
 };
 use crate::{Result, chunk::Chunk};
 
@@ -51,7 +53,6 @@ pub(super) fn entry(pack: u32, at: Position, hash: Hash, chunk: &[u8]) -> Entry 
 
 pub(crate) struct Writer {
     packs: Arc<Packs>,
-    pack_bytes: u32,
     pub(super) open: Option<OpenPack>,
     /// The size of each full pack.
     pub(crate) sealed: BTreeMap<u32, u64>,
@@ -62,12 +63,16 @@ pub(crate) struct Writer {
     spares: Vec<u32>,
     /// Chunks at the end of the open pack's listing that are not yet readable, nor in the index.
     buffered: HashMap<Hash, Entry>,
+    /// The parents that were written since the last pruning began, where the packs outgrow memory.
+    pub(crate) families: Families,
+    /// Parts of packs that are to leave the system's file cache, which they can once they are synced.
+    unwanted: Vec<(u32, Range<u64>)>,
 }
 
 impl Writer {
-    pub(super) fn new(packs: Arc<Packs>, pack_bytes: u32, next_pack: u32) -> Self {
-        let (sealed, spares, buffered) = Default::default();
-        Self { packs, pack_bytes, open: None, sealed, next_pack, spares, buffered }
+    pub(super) fn new(packs: Arc<Packs>, next_pack: u32) -> Self {
+        let (sealed, spares, buffered, families, unwanted) = Default::default();
+        Self { packs, open: None, sealed, next_pack, spares, buffered, families, unwanted }
     }
 
     /// Adds a chunk unless a good copy is here already. It is readable after [`Self::flush`].
@@ -88,12 +93,16 @@ impl Writer {
             self.packs.index.set(found.entry, FRESH);
             return Ok(found.entry);
         }
-        let pack_bytes = u64::from(self.pack_bytes);
+        let pack_bytes = u64::from(self.packs.options.pack_bytes);
         let open = self.open_pack()?;
         let entry = entry(open.pack, open.file.append(chunk), hash, chunk);
         open.listing.push(entry);
         let size = open.file.size();
         self.buffered.insert(hash, entry);
+        if entry.flags & PARENT != 0 && self.packs.outgrow_memory() {
+            let children = Vec::from_iter(Chunk::split(chunk).iter().flat_map(Chunk::children));
+            self.families.note(entry, &children);
+        }
         if size >= pack_bytes {
             self.seal()?;
         } else if size / PACED_SYNC_BYTES > u64::from(entry.offset) / PACED_SYNC_BYTES {
@@ -131,7 +140,29 @@ impl Writer {
 
     fn sync(&mut self) -> Result<()> {
         self.flush()?;
-        Ok(self.open.as_mut().map_or(Ok(()), |open| open.file.sync())?)
+        self.open.as_mut().map_or(Ok(()), |open| open.file.sync())?;
+        for (pack, bytes) in self.unwanted.drain(..) {
+            let reader = self.packs.readers.read().get(&pack).cloned();
+            reader.inspect(|reader| reader.forget(bytes));
+        }
+        Ok(())
+    }
+
+    /// The pack and the offset at which the next chunk goes.
+    pub(crate) fn end(&self) -> (u32, u64) {
+        self.open.as_ref().map_or((self.next_pack, 0), |open| (open.pack, open.file.size()))
+    }
+
+    /// Keeps out of the system's file cache all that was written since [`Self::end`] was as given.
+    pub(crate) fn forget_since(&mut self, (first, offset): (u32, u64)) {
+        for (pack, size) in Vec::from_iter(self.sizes().filter(|&(pack, _)| pack >= first)) {
+            let start = if pack == first { offset } else { 0 };
+            // The system keeps any group of pages that a range covers only in part.
+            match self.unwanted.last_mut() {
+                Some((last, bytes)) if (*last, bytes.end) == (pack, start) => bytes.end = size,
+                _ => self.unwanted.push((pack, start..size)),
+            }
+        }
     }
 
     pub(super) fn seal(&mut self) -> Result<()> {
@@ -156,23 +187,24 @@ impl Writer {
         Ok(save_record(&*self.packs.disk, MANIFEST_NAME, MANIFEST, &encode(&manifest))?)
     }
 
-    /// Copies `live`, which is all that the index has of the full `pack`, and makes the pack a spare.
-    /// Says whether it did: a pack stays if some of that cannot be read.
-    pub(crate) fn compact(&mut self, pack: u32, live: &[Entry], roots: Vec<Hash>) -> Result<bool> {
-        for &entry in live {
-            match self.packs.read(entry) {
-                Ok(Some(found)) => _ = self.put_outside(found.hash, &found.bytes, Some(pack))?,
-                Ok(None) => self.packs.suspect()?,
-                Err(error) if is_unreadable(&error) => return self.flush().map(|()| false),
-                Err(error) => return Err(error),
-            }
+    /// Makes the full `pack` a spare. `live` is all that the index had of it, and the `survivors` are
+    /// the intact ones among those.
+    pub(crate) fn compact(
+        &mut self,
+        pack: u32,
+        live: &[Entry],
+        survivors: Vec<Found>,
+        roots: Vec<Hash>,
+    ) -> Result<()> {
+        for found in survivors {
+            self.put_outside(found.hash, &found.bytes, Some(pack))?;
         }
         self.sealed.remove(&pack);
         self.commit(roots)?;
         live.iter().for_each(|&entry| self.packs.index.remove(entry));
         self.packs.readers.write().remove(&pack);
         self.spares.push(pack);
-        Ok(true)
+        Ok(())
     }
 
     /// Removes all but `kept` of the spare packs.

@@ -127,7 +127,11 @@ impl Version {
 }
 
 fn open(disk: &MemDisk, cache_bytes: u64) -> Store {
-    Store::new(Arc::new(disk.clone()), Options { cache_bytes, pack_bytes: 256 << 10 }).unwrap()
+    Store::new(
+        Arc::new(disk.clone()),
+        Options { cache_bytes, file_cache_bytes: cache_bytes, pack_bytes: 256 << 10 },
+    )
+    .unwrap()
 }
 
 /// Gives the digest of all that was seen.

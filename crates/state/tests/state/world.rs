@@ -8,7 +8,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 /// So small that nearly every read goes to the disk, and that a test fills many packs.
-pub(crate) const SMALL: Options = Options { cache_bytes: 16 << 10, pack_bytes: 16 << 10 };
+pub(crate) const SMALL: Options =
+    Options { cache_bytes: 16 << 10, file_cache_bytes: u64::MAX, pack_bytes: 16 << 10 };
 
 const MEMORY: u8 = 0xff;
 

@@ -2,6 +2,7 @@
 //! uploaded, and one call pays them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Wait};
@@ -12,6 +13,7 @@ use marrowgate_types::{Action, Amount, Call};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use super::book::Pays;
 use super::delivery::Operation;
@@ -20,6 +22,8 @@ use super::record::Ms;
 use super::run::Run;
 use super::scenario::List;
 use super::{News, payout};
+
+const RESUME_PAUSE: Duration = Duration::from_secs(5);
 
 /// What the list took, in seconds for each stage.
 #[derive(Debug, Clone, Serialize)]
@@ -102,6 +106,12 @@ pub(super) async fn pay(
     Ok(Some(ListFigures { rows, reading_s, upload_s, paying_s }))
 }
 
+/// Whether a treasurer would run the command again, which sends only what is missing.
+fn is_passing(error: &marrowgate_treasury::Error) -> bool {
+    let marrowgate_treasury::Error::Client(error) = error else { return false };
+    error.is_temporary() || matches!(error, marrowgate_client::Error::OutcomeUnknown { .. })
+}
+
 /// Gives the list's order, and when its upload began.
 async fn upload(
     run: &Run,
@@ -120,6 +130,12 @@ async fn upload(
     .await?;
     let sender = Sender { client, signer: &run.operator, wait: Wait::FINAL };
     let began = run.now();
-    plan.upload(sender, reader, progress("uploading the list")).await?;
+    while let Err(error) = plan.upload(sender, reader, progress("uploading the list")).await {
+        if !is_passing(&error) {
+            return Err(error.into());
+        }
+        run.say(format!("The list's upload stopped, and is resumed: {error}"));
+        sleep(RESUME_PAUSE).await;
+    }
     Ok((plan.order().clone(), began))
 }

@@ -18,24 +18,29 @@ use super::run::{REQUEST_TIMEOUT, Run};
 use super::scenario::Keys;
 use crate::devnet::Role;
 
-/// A read that finds this many others open counts as unanswered.
+/// The nodes that are asked have equal shares of this many open reads, so that a slow one holds up no
+/// other's. A read that finds its node's share taken counts as unanswered.
 const MAX_OPEN: usize = 2_048;
 
 /// Reads at `rate` a second, by turns at confirmed and at final. It runs until it is dropped.
 pub(super) async fn read(run: Arc<Run>, rate: u32) {
     let Some(pause) = Duration::from_secs(1).checked_div(rate) else { return };
-    let (mut ticks, open) = (interval(pause), Arc::new(Semaphore::new(MAX_OPEN)));
+    let mut ticks = interval(pause);
     let (load, watched) = (&run.scenario.load, book::watched(run.population.len()));
     let mut random = ChaCha8Rng::seed_from_u64(run.scenario.seed ^ u64::from(run.now()));
-    let followers: Vec<_> = run.roster.of(Role::Follower).collect();
-    let mut followers = followers.iter().filter(|_| load.read_at_followers).cycle();
+    let followers =
+        Vec::from_iter(run.roster.of(Role::Follower).filter(|_| load.read_at_followers));
+    let share =
+        MAX_OPEN.div_ceil(if followers.is_empty() { run.nodes.len() } else { followers.len() });
+    let open = Vec::from_iter(run.nodes.iter().map(|_| Arc::new(Semaphore::new(share))));
+    let mut followers = followers.iter().cycle();
     for level in [Level::Confirmed, Level::Final].into_iter().cycle() {
         for &watched in &watched {
             let due = ticks.tick().await;
             let is_cold = load.keys == Keys::Uniform && random.random_bool(0.9);
             let account = if is_cold { random.random_range(0..load.accounts) } else { watched };
             let node = followers.next().copied().unwrap_or_else(|| run.next_node());
-            match open.clone().try_acquire_owned() {
+            match open[node].clone().try_acquire_owned() {
                 Ok(open) => drop(tokio::spawn(check(run.clone(), node, level, account, due, open))),
                 Err(_) => run.record.lock().reads_unanswered += 1,
             }
