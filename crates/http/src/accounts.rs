@@ -21,7 +21,7 @@ pub(super) async fn account(
     Path(address): Path<Address>,
     Query(At { at }): Query<At>,
 ) -> Reply {
-    api.read(move |_, snapshot| {
+    api.read_briefly(move |_, snapshot| {
         let account = snapshot.tip(at).state.account(address)?;
         let (height, balance, computation) =
             (snapshot.height(at), account.balance, account.locked_by);

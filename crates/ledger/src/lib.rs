@@ -43,6 +43,7 @@ pub use failure::{
 };
 pub use fault::{Fault, Result};
 pub use marrowgate_proof::{BadHandover, BadProof, BalanceProof, follow, handover_claims};
+pub use marrowgate_state::from_memory;
 pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use query::admission::{Admission, Refusal, check_chain};
 pub use query::members::{Guardian, MemberAccount};

@@ -40,6 +40,7 @@ mod prefetch;
 mod proof;
 mod prune;
 mod reader;
+mod resident;
 mod serve;
 mod skim;
 mod store;
@@ -53,6 +54,7 @@ use marrowgate_types::Hash;
 pub use proof::{Proof, ProofError, Proven, Verifier};
 pub use prune::Pruned;
 pub use reader::Reader;
+pub use resident::from_memory;
 pub use skim::{Skimmed, Skimmer};
 pub use store::{Options, Stats, Store};
 pub use sync::{Accepted, MAX_IN_FLIGHT, StateSync};
@@ -109,6 +111,9 @@ pub enum StateError {
         "a value in the state is in an unknown encoding; run the same release as the producers"
     )]
     Unreadable,
+    /// It ends a read within [`from_memory`], and never leaves that.
+    #[error("a chunk of the state is not in memory")]
+    NotInMemory,
     /// The caller finished a sync that was not done.
     #[error("the sync of state {0} still lacks chunks")]
     Unfinished(Hash),

@@ -33,7 +33,7 @@ use marrowgate_disk::{Disk, DiskError, Format, RecordReader};
 use marrowgate_types::Hash;
 use parking_lot::RwLock;
 
-use crate::{Options, Result, StateError};
+use crate::{Options, Result, StateError, resident::allow_disk};
 
 const VERSION: u32 = 1;
 const PACK: Format = Format { magic: *b"MGSP", version: VERSION };
@@ -87,12 +87,14 @@ impl Packs {
 
     /// The chunk `hash`. It is [`StateError::Damaged`] if it was here but no good copy is left.
     pub(crate) fn get(&self, hash: Hash) -> Result<Option<Found>> {
+        allow_disk()?;
         self.get_outside(hash, None)
     }
 
     /// The chunk that has the tag of `hash`, without hashing it, if there is just one and it is intact.
     /// `hash` must name a chunk that is here, since anyone can make another with any tag.
     pub(crate) fn only_candidate(&self, hash: Hash) -> Option<Vec<u8>> {
+        allow_disk().ok()?;
         let [(entry, reader)] = &self.candidates(hash, None)[..] else { return None };
         reader.read_nearby(entry.position()).ok()
     }
