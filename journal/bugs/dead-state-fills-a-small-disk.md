@@ -11,5 +11,8 @@ That was 2.7 GB, and less was free. One of the 16 was started again, and stopped
 
 **Second fix.** Checkpoints wait once they have taken half of the room that was free. One that may not fit waits too, or prunes first. Emptied packs are kept only while there is room for them.
 
+**Third fix.** The next pruning fell due at a size that was counted from the end of the last, so whatever was written during a slow pruning put off the next one. It now counts towards it.
+That was found by reading, and has no test of its own.
+
 **Tests.** `prune::a_disk_of_under_twice_the_live_chunks_does_not_fill` and `prune::a_store_that_starts_on_a_disk_full_of_dead_chunks_makes_room`.
-The earlier wait has no test of its own, and the second fix has not run on a large state.
+`interleaved::checkpoints_wait_for_a_pruning_sooner_where_little_room_is_free` holds a pruning up. Without the earlier wait, checkpoints take four fifths of the free room there.

@@ -29,6 +29,9 @@ impl Disk for Interrupted<MemDisk> {
         0
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.0.free_bytes()
+    }
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(Interrupted(self.0.open(name)?, self.1.clone())))
     }
@@ -140,14 +143,9 @@ fn a_whole_sync_may_reuse_chunks_that_were_dead_when_marking_began() {
     });
 }
 
-#[test]
-fn checkpoints_do_not_fill_the_disk_while_a_pruning_is_held_up() {
-    let disk = Interrupted(MemDisk::new(), Arc::default());
-    let store = Store::new(Arc::new(disk.clone()), SMALL).unwrap();
-    let mut live = World::new(&store, 2);
-    live.advance(3000);
-    let before = store.stats().disk_bytes;
-
+/// Holds up a pruning while `live` is saved again and again, and gives the size that the packs reach.
+fn size_beside_a_held_pruning(disk: &Interrupted<MemDisk>, mut live: World) -> u64 {
+    let store = live.tree.store().clone();
     let ((done, result), watched) = (std::sync::mpsc::channel(), store.clone());
     let hold_up = move || {
         let saver = thread::spawn(move || {
@@ -161,6 +159,30 @@ fn checkpoints_do_not_fill_the_disk_while_a_pruning_is_held_up() {
     store.prune().unwrap();
     let (meanwhile, saver) = result.try_recv().unwrap();
     saver.join().unwrap().check_in(&open(&disk.0.crash(0)));
+    meanwhile
+}
+
+#[test]
+fn checkpoints_wait_for_a_pruning_sooner_where_little_room_is_free() {
+    let disk = Interrupted(MemDisk::new(), Arc::default());
+    let store = Store::new(Arc::new(disk.clone()), SMALL).unwrap();
+    let mut live = World::new(&store, 2);
+    (0..40).for_each(|_| live.advance(3000));
+    let before = store.stats().disk_bytes;
+    let free = before / 10;
+    disk.0.set_capacity(Some(disk.0.used_bytes() + free));
+    let growth = size_beside_a_held_pruning(&disk, live) - before;
+    assert!(growth < free * 2 / 3, "{growth} of {free} free bytes were taken");
+}
+
+#[test]
+fn checkpoints_do_not_fill_the_disk_while_a_pruning_is_held_up() {
+    let disk = Interrupted(MemDisk::new(), Arc::default());
+    let store = Store::new(Arc::new(disk.clone()), SMALL).unwrap();
+    let mut live = World::new(&store, 2);
+    live.advance(3000);
+    let before = store.stats().disk_bytes;
+    let meanwhile = size_beside_a_held_pruning(&disk, live);
     assert!(meanwhile < 2 * before, "{before} bytes grew to {meanwhile}");
     assert!(store.stats().disk_bytes > 3 * before);
 }

@@ -138,3 +138,17 @@ fn dirty_trees_borrow_the_room_of_a_large_cache_and_blobs_do_not() {
     add_mib(300..330);
     assert!(matches!(mib(), [255..=256, 51, 19]), "{:?}", mib());
 }
+
+#[test]
+fn a_read_from_memory_gives_up_at_a_chunk_that_is_only_on_disk() {
+    let store = Store::in_memory();
+    let mut tree = store.tree();
+    tree.insert(b"ada", vec![3]).unwrap();
+    store.checkpoint(&[&tree]).unwrap();
+    let tree = store.open(tree.root()).unwrap();
+    let is_there = || tree.get(b"ada").is_ok_and(|value| value.is_some());
+    assert_eq!(marrowgate_state::from_memory(is_there), None);
+    assert!(marrowgate_state::from_memory(|| tree.get_many(&[b"ada"])).is_none());
+    assert!(is_there());
+    assert_eq!(marrowgate_state::from_memory(is_there), Some(true));
+}

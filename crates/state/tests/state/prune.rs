@@ -69,6 +69,24 @@ fn a_store_that_starts_on_a_disk_full_of_dead_chunks_makes_room() {
 }
 
 #[test]
+fn where_packs_outgrow_memory_a_pruning_does_not_read_new_parents() {
+    let disk = MemDisk::new();
+    let store =
+        Store::new(Arc::new(disk.clone()), Options { file_cache_bytes: 0, ..SMALL }).unwrap();
+    let mut world = World::new(&store, 1);
+    world.advance(10_000);
+    store.prune().unwrap();
+    world.advance(1_000);
+    files(&disk, ".pack").iter().for_each(|pack| disk.fail_reads(pack, 0..u64::MAX));
+    store.prune().unwrap();
+    disk.mend_reads();
+    world.check_in(&store);
+    (0..4).for_each(|_| world.advance(3_000));
+    assert!(store.prune().unwrap().freed_bytes > 0);
+    world.check_in(&open(&disk.crash(0)));
+}
+
+#[test]
 fn a_pruning_does_not_read_the_parents_that_the_last_one_did() {
     let disk = MemDisk::new();
     let store = open(&disk);
