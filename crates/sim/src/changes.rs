@@ -210,7 +210,7 @@ impl Run {
             let replica = nodes[id.index()].replica.as_ref();
             replica.filter(|it| it.has_old_disk() && it.view().hindrance.is_some())
         };
-        let Some(committees) = hindered(wiped).map(|it| it.epochs().committees()) else {
+        let Some(committees) = hindered(wiped).map(|it| it.committees()) else {
             return Ok(());
         };
         let is_empty = |&id: &ProducerId| {

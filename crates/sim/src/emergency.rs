@@ -51,7 +51,7 @@ impl Cluster {
 
     /// Whether node `at` may count the votes of the restart's epoch by the committee of another change.
     pub(crate) fn is_overruled(&self, at: usize) -> bool {
-        let known = self.nodes[at].replica.as_ref().map(|it| it.epochs().committees());
+        let known = self.nodes[at].replica.as_ref().map(|it| it.committees());
         self.audit.unaware.contains(&at)
             && self
                 .audit

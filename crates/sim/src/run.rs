@@ -45,6 +45,8 @@ pub struct Report {
     pub healing_ms: u64,
     /// How many state syncs there were before the closing overload.
     pub syncs_before_overload: u64,
+    /// How much of its bound the recovery from that overload took, if it was held to one.
+    pub recovery_percent: Option<u64>,
 }
 
 /// A cluster with clients, and with someone to restart the nodes that stop.
@@ -291,14 +293,14 @@ impl Run {
         self.check_history(&honest, height)?;
         self.demand_throughput(&honest)?;
         let syncs_before_overload = self.cluster.audit.counts[Seen::StateSync];
-        self.demand_recovery(&honest)?;
+        let recovery_percent = self.demand_recovery(&honest)?;
         let cluster = &mut self.cluster;
         cluster.audit.count_forks();
         cluster.audit.counts[Seen::ReadError] =
             cluster.nodes.iter().map(|node| node.disk.failed_reads()).sum();
         let (counts, trace) = (cluster.audit.counts.clone(), cluster.trace());
         let producers = cluster.setup.producers;
-        Ok(Report { producers, counts, trace, healing_ms, syncs_before_overload })
+        Ok(Report { producers, counts, trace, healing_ms, syncs_before_overload, recovery_percent })
     }
 
     /// Waits until nothing is owed or open, and then until every node has the block that was last final.

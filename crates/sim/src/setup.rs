@@ -1,5 +1,8 @@
 //! The shape of a chain: its nodes, its parameters, and who has money on it.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use marrowgate_replica::Settings;
 use marrowgate_state::Options;
 use marrowgate_treasury::{Member, Treasury};
@@ -24,9 +27,11 @@ pub fn key(name: &str, index: usize) -> SecretKey {
     SecretKey::from_seed(Hash::of(&encode(&(name, index as u64))).0)
 }
 
-/// The address of [`key`].
-pub(crate) fn address(name: &str, index: usize) -> Address {
-    key(name, index).address()
+/// The address of [`key`]. Runs ask for the same few again and again, and deriving one is slow.
+pub(crate) fn address(name: &'static str, index: usize) -> Address {
+    thread_local!(static KNOWN: RefCell<BTreeMap<(&'static str, usize), Address>> = RefCell::default());
+    let derive = || key(name, index).address();
+    KNOWN.with_borrow_mut(|known| *known.entry((name, index)).or_insert_with(derive))
 }
 
 pub(crate) fn pick<T: Copy>(random: &mut impl Rng, among: &[T]) -> T {

@@ -1,6 +1,6 @@
 //! Many seeds, on several threads, and the sum of what they reached.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Mutex;
 
@@ -28,6 +28,10 @@ pub struct Sweep {
     pub seeds: Counts,
     /// The longest time to heal in milliseconds, and its seed.
     pub slowest_healing: (u64, u64),
+    /// The percentage of its bound that each recovery from overload took, and its seed.
+    pub recoveries: BTreeSet<(u64, u64)>,
+    /// The sum of their traces. Two builds that give the same have sent the same messages.
+    pub trace: u32,
 }
 
 impl Sweep {
@@ -59,7 +63,9 @@ impl Sweep {
 
     fn add(&mut self, seed: u64, result: Checked<Report>) {
         match result {
-            Ok(Report { producers, counts, healing_ms, .. }) => {
+            Ok(Report { producers, counts, healing_ms, recovery_percent, trace, .. }) => {
+                self.trace = self.trace.wrapping_add(trace);
+                self.recoveries.extend(recovery_percent.map(|percent| (percent, seed)));
                 *self.passed.entry(producers).or_default() += 1;
                 self.slowest_healing = self.slowest_healing.max((healing_ms, seed));
                 for &seen in Seen::ALL {
@@ -84,6 +90,12 @@ impl fmt::Display for Sweep {
         let (healing_ms, seed) = self.slowest_healing;
         writeln!(f, "\nseeds by their number of producers: {:?}", self.passed)?;
         writeln!(f, "slowest healing: {healing_ms} ms, seed {seed}")?;
+        let quantiles = [500, 990, 999].map(|it| self.recoveries.len() * it / 1_000);
+        let quantiles = quantiles.map(|at| self.recoveries.iter().nth(at).map_or(0, |it| it.0));
+        writeln!(f, "recovery from overload in % of its bound, p50, p99, p99.9: {quantiles:?}")?;
+        let slowest = Vec::from_iter(self.recoveries.iter().rev().take(5));
+        writeln!(f, "the slowest, with their seeds: {slowest:?}")?;
+        writeln!(f, "checksum of all messages: {:08x}", self.trace)?;
         for (seed, violation) in &self.failed {
             writeln!(f, "FAILED seed {seed}: {violation}")?;
         }

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use marrowgate_archive::Archive;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
-use marrowgate_types::SharedEpochs;
+use marrowgate_types::{Committees, SharedEpochs};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -237,6 +237,11 @@ impl Replica {
     /// The chain's epochs, for other threads to ask.
     pub fn epochs(&self) -> SharedEpochs {
         self.verifier.epochs.clone()
+    }
+
+    /// The committees that this node knows to have been decided.
+    pub fn committees(&self) -> &Committees {
+        &self.port.committees
     }
 
     /// The checks that a message or a transaction must pass before it is handed in.

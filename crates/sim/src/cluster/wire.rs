@@ -94,7 +94,7 @@ impl Cluster {
     fn peer_at(&self, at: usize, other: usize) -> Peer {
         let (replica, other) = (self.nodes[at].replica.as_ref(), &self.nodes[other]);
         match replica.filter(|_| self.setup.seats_change) {
-            Some(replica) => replica.epochs().committees().peer(other.config.key.address()),
+            Some(replica) => replica.committees().peer(other.config.key.address()),
             None => other.peer,
         }
     }

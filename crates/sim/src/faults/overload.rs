@@ -75,8 +75,9 @@ impl Run {
 
     /// Offers one node three times what any can check, from senders who retry and fail over. When they
     /// stop the processors stay slow, and every node must soon be as good as before. If a node lies
-    /// or damage stops one, it has the usual time for healing.
-    pub(crate) fn demand_recovery(&mut self, honest: &[usize]) -> Checked {
+    /// or damage stops one, it has the usual time for healing. Otherwise this gives the percentage of
+    /// the bound that it took.
+    pub(crate) fn demand_recovery(&mut self, honest: &[usize]) -> Checked<Option<u64>> {
         let (slow, slot_ms) = (self.slow_processor(), self.cluster.slot_ms());
         self.cluster.nodes.iter_mut().for_each(|node| node.processor = slow);
         let stops = |run: &Self| run.cluster.audit.counts[Seen::MetDamage];
@@ -97,9 +98,10 @@ impl Run {
         let took_ms = self.cluster.now_ms() - ended_ms;
         let is_bound = honest.len() == self.size() && stops(self) == stops_before;
         tracing::info!(took_ms, slot_ms, is_bound, "recovered");
+        let bound_ms = RECOVERY_MS + RECOVERY_SLOTS * slot_ms;
         if is_bound {
             demand!(
-                took_ms <= RECOVERY_MS + RECOVERY_SLOTS * slot_ms,
+                took_ms <= bound_ms,
                 Recovery,
                 "new transactions were final only {took_ms} ms after the overload{}",
                 self.cluster.describe()
@@ -107,6 +109,7 @@ impl Run {
             self.count(Seen::Recovery);
         }
         self.mend_processors();
-        self.settle(honest).map(drop)
+        self.settle(honest)?;
+        Ok(is_bound.then_some(100 * took_ms / bound_ms))
     }
 }
