@@ -242,7 +242,10 @@ impl Mempool {
     }
 
     fn act_on(&mut self, around: &mut Around<'_>, report: Report) {
-        let Report { answers, mut send, load, oldest, repeats_taken, full_for_ms } = report;
+        let Report { answers, mut send, load, oldest, repeats_taken, full_for_ms, admission_is_due } = report;
+        if admission_is_due {
+            self.submit(around, Source::Follower, Vec::new());
+        }
         full_for_ms.inspect(|&ms| self.door.shut(around.steady, ms));
         self.intake.repeats_taken = repeats_taken;
         (self.intake.load, self.intake.oldest) = (load, oldest);

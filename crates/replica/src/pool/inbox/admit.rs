@@ -95,6 +95,7 @@ impl Inbox {
         let record = self.journal.next_record()?;
         let (acknowledged, kept, report) = Default::default();
         let mut sitting = Sitting { admission, now, room, record, acknowledged, kept, report };
+        self.admit_from_lobby(&mut sitting)?;
         for Submission { source, transactions } in submissions {
             let transactions = Vec::from_iter(transactions.into_iter().map(Arc::new));
             let mut answer = Answer { source, verdicts: Vec::new(), waiting: Vec::new() };
@@ -121,6 +122,16 @@ impl Inbox {
         }
         self.admission = Some(admission);
         Ok(self.finish(report))
+    }
+
+    fn admit_from_lobby(&mut self, sitting: &mut Sitting) -> Result<(), Halt> {
+        loop {
+            let taken = self.pool.lock().load.weight(BatchKind::Ordinary);
+            let Some(next) = self.lobby.next(taken, sitting.room.ordinary_weight) else {
+                return Ok(());
+            };
+            _ = self.consider(&next, Source::Follower, sitting)?;
+        }
     }
 
     /// Takes a transaction, and says whether it is a call that will wait; or refuses it.
@@ -282,6 +293,9 @@ impl Inbox {
         if self.is_full(&pending, kind, sitting.room)
             || self.would_be_late(&pending, is_client, sitting.room)
         {
+            if matches!((source, kind), (Source::Follower, BatchKind::Ordinary)) {
+                self.lobby.add(transaction);
+            }
             return Ok(Err(Refusal::Full { retry_after_ms: self.epoch.params.block_time_ms }));
         }
         let room_bytes = sitting.room.bytes_for(pending.class).filter(|_| is_client);

@@ -17,6 +17,7 @@
 mod admit;
 mod elsewhere;
 mod journal;
+mod lobby;
 mod nonces;
 mod pool;
 mod table;
@@ -35,6 +36,7 @@ pub(crate) use self::admit::{Answer, Source, Submission, Verdict};
 use self::elsewhere::Elsewhere;
 pub use self::journal::has_unreadable_inbox;
 use self::journal::{Held, Journal};
+use self::lobby::Lobby;
 pub use self::pool::Pool;
 use self::pool::Standing;
 pub(crate) use self::pool::{BULKY_BYTES, Class, Load, Pending};
@@ -60,6 +62,8 @@ pub(crate) struct Report {
     pub(crate) repeats_taken: u64,
     /// The time to retry, if a client's ordinary transaction has found no room.
     pub(crate) full_for_ms: Option<u64>,
+    /// Whether blocks may have made room for forwarded transactions that wait for it.
+    pub(crate) admission_is_due: bool,
 }
 
 pub(crate) struct Inbox {
@@ -67,6 +71,7 @@ pub(crate) struct Inbox {
     epoch: Arc<Epoch>,
     pool_bytes: u64,
     pool: Pool,
+    lobby: Lobby,
     journal: Journal,
     /// Kept from one job to the next while the confirmed state stays the same.
     admission: Option<Admission>,
@@ -113,6 +118,7 @@ impl Inbox {
         Ok(Self {
             pool_bytes,
             pool: Pool::default(),
+            lobby: Lobby::default(),
             journal: Journal::open(disk, committee.chain(), confirmed)?,
             admission: None,
             elsewhere: Elsewhere::default(),
@@ -135,6 +141,8 @@ impl Inbox {
     pub(crate) fn change_role(&mut self, me: Peer, height: Height) -> Vec<Pending> {
         self.overdue = me.producer().is_none().then(BTreeMap::new);
         self.turn = turn(&self.epoch.committee, me);
+        let written_off = self.pool.all().into_iter().filter(|it| it.standing == Standing::WrittenOff);
+        self.written_off = written_off.map(|it| it.transaction.id()).collect();
         let pending = self.pool.being_sent();
         pending.iter().for_each(|it| self.remind(it, height));
         pending
@@ -210,6 +218,7 @@ impl Inbox {
                 pool.remove(batch.transactions());
             }
         }
+        self.lobby.remove(block.transactions());
         let first_pending = self.pool.lock().first_record();
         Ok(self.journal.mark(block.reference, first_pending)?)
     }
@@ -245,6 +254,7 @@ impl Inbox {
             self.take_back_live(state, &mut report)?;
         }
         self.send_due(state.height(), &mut report);
+        report.admission_is_due = !self.lobby.is_empty();
         if is_ready {
             self.send_written_off(state.height(), &mut report);
         }

@@ -153,9 +153,9 @@ impl Pool {
         all
     }
 
-    /// The same, without what stands by.
+    /// The same, without what stands by, and without what is written off, which goes at its own pace.
     pub(crate) fn being_sent(&self) -> Vec<Pending> {
-        self.all().into_iter().filter(|pending| pending.standing != Standing::Standby).collect()
+        self.all().into_iter().filter(|pending| pending.standing == Standing::Active).collect()
     }
 
     pub(super) fn lock(&self) -> RwLockWriteGuard<'_, Contents> {
