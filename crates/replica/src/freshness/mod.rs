@@ -134,6 +134,13 @@ impl Witnesses {
         self.0.retain(|peer, _| linked(peer));
     }
 
+    /// Forgets what the peers have said, but for those whose word `counts`.
+    pub(crate) fn keep_words(&mut self, counts: impl Fn(Peer) -> bool) {
+        for (_, witness) in self.0.iter_mut().filter(|(peer, _)| !counts(**peer)) {
+            *witness = Witness { stamp: witness.stamp, ..Witness::default() };
+        }
+    }
+
     /// The dates that `needed` peers vouch for, when this node has come as far as `ours`.
     pub(crate) fn dates(&mut self, ours: Reach, needed: usize) -> Dates {
         for witness in self.0.values_mut() {

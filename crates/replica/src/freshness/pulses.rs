@@ -20,8 +20,6 @@ pub(crate) struct Around<'a> {
     /// This node's own clocks.
     pub(crate) now: Now,
     pub(crate) peers: &'a Peers,
-    /// How many producers make a majority.
-    pub(crate) majority: usize,
     /// The blocks that this node has run.
     pub(crate) ours: Reach,
     /// The blocks that it knows of, run or not.
@@ -35,8 +33,8 @@ pub(crate) struct Around<'a> {
 }
 
 impl Around<'_> {
-    /// Whether this node takes the peer's word.
-    fn is_witness(&self, peer: Peer) -> bool {
+    /// Whether this node exchanges pulses with the peer at every heartbeat.
+    fn is_partner(&self, peer: Peer) -> bool {
         match self.io.me {
             Peer::Producer(_) => peer.producer().is_some(),
             Peer::Follower(_) => {
@@ -45,8 +43,20 @@ impl Around<'_> {
         }
     }
 
+    /// A majority of the latest committee meets every majority of the one before it. But one with a
+    /// leaver in it may miss those who go on.
+    fn stays(&self, peer: Peer) -> bool {
+        peer.producer().is_some_and(|id| self.io.committee.has(id))
+    }
+
+    /// Whether this node takes the peer's word.
+    fn is_witness(&self, peer: Peer) -> bool {
+        if self.io.is_producer() { self.stays(peer) } else { self.is_partner(peer) }
+    }
+
     fn witnesses_needed(&self) -> usize {
-        self.io.me.producer().map_or(1, |_| self.majority - usize::from(!self.has_old_disk))
+        let own = usize::from(self.stays(self.io.me) && !self.has_old_disk);
+        self.io.me.producer().map_or(1, |_| self.io.committee.majority() - own)
     }
 }
 
@@ -101,6 +111,13 @@ impl Pulses {
         self.next_ms = 0;
     }
 
+    /// Forgets the words that no longer count now that seats have changed hands. A leaver would
+    /// otherwise take one producer's word, which speaks for that one alone, for an upstream's.
+    pub(crate) fn reseat(&mut self, around: &mut Around<'_>) {
+        self.witnesses.keep_words(|peer| around.is_witness(peer));
+        self.counted = None;
+    }
+
     pub(crate) fn hear(&mut self, around: &mut Around<'_>, from: Peer, pulse: Pulse) {
         // A chain that has yet to reach this node's final block may be another, begun from old disks.
         let is_level = pulse.word.is_some_and(|it| it.reach.confirmed >= around.ours.finalized);
@@ -118,7 +135,7 @@ impl Pulses {
             self.next_ms = uptime_ms + heartbeat_ms(around.io.params);
             around.io.reached(self.next_ms);
             self.witnesses.retain(|peer| peers.links.contains_key(peer));
-            self.tell(around, peers.matching(|peer, _| around.is_witness(peer)));
+            self.tell(around, peers.matching(|peer, _| around.is_partner(peer)));
         }
         if self.has_news && around.io.reached(self.next_feed_ms) {
             let gap_ms = around.io.me.producer().map_or(0, |_| FEED_GAP_MS);

@@ -12,7 +12,7 @@ use crate::wire::Reach;
 use crate::{Activity, JobKind, Peer, Pulse, Update};
 
 impl Replica {
-    fn with_pulses(&mut self, work: impl FnOnce(&mut Pulses, &mut Around<'_>)) {
+    pub(super) fn with_pulses(&mut self, work: impl FnOnce(&mut Pulses, &mut Around<'_>)) {
         let (confirmed, finalized) = (self.chain.confirmed(), self.chain.finalized());
         let ours = Reach { confirmed: confirmed.block.round, finalized: finalized.block.round };
         let best_final = self.chain.tree.best_final.as_ref().map(|best| best.block.round);
@@ -33,7 +33,6 @@ impl Replica {
             doubts_time: self.timekeeper.is_in_doubt(),
             now: self.port.clocks,
             peers: &self.peers,
-            majority: self.port.committees.latest().majority(),
             ours,
             known,
             voted,

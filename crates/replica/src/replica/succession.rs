@@ -5,6 +5,7 @@ use std::sync::Arc;
 use marrowgate_types::{Certificate, Committees, Handover};
 
 use super::{Replica, Role};
+use crate::freshness::Pulses;
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::Producer;
@@ -68,6 +69,7 @@ impl Replica {
         });
         self.health.make_room(committees.latest());
         self.forget_closed();
+        self.with_pulses(Pulses::reseat);
         self.timekeeper.seat(committees.latest(), me);
         self.archive.seat(&committees, me.producer());
         if is_new_role {

@@ -2,21 +2,26 @@
 
 use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{ArchiveMessage, Message, Supply};
+use marrowgate_replica::{Activity, ArchiveMessage, Message, Supply};
 use marrowgate_types::{Address, Change};
 
 use crate::archive::recall_all;
 use crate::net::Net;
+
+/// Lets no block of a later epoch than the first be proposed.
+pub(crate) fn hold_back_the_next_epoch(net: &mut Net) {
+    net.tamper = Some(Box::new(|_, _, message| match &message {
+        Message::Consensus(consensus::Message::Proposal(it)) if it.block.round.epoch() > 0 => None,
+        _ => Some(message),
+    }));
+}
 
 #[test]
 fn a_handover_that_is_in_no_block_outlasts_a_blackout_and_a_lost_disk() {
     let mut net = Net::set_up(4, 0, |setup| (setup.seats_change, setup.seeds) = (true, 4));
     net.run_slots(4);
     // Producer 0 leads the new epoch's first round, so no other disk gets a block with the handover.
-    net.tamper = Some(Box::new(|_, _, message| match &message {
-        Message::Consensus(consensus::Message::Proposal(it)) if it.block.round.epoch() > 0 => None,
-        _ => Some(message),
-    }));
+    hold_back_the_next_epoch(&mut net);
     net.approve(&Change::Steward(Address([7; 32])), 1);
     net.until("all have entered", 30_000, |net| net.views().all(|it| it.round.epoch() == 1));
     (0..4).for_each(|at| net.cut_power(at));
@@ -101,4 +106,59 @@ fn a_removal_waits_while_it_would_leave_one_copy_of_the_blocks_that_a_producer_h
         net.until("the removal", 60_000, |net| net.final_state().epoch().number == 1);
         assert_eq!(net.final_height(0) > 48, waits);
     }
+}
+
+/// Lets `ms` pass, in which node `at` must never be current without block `height`.
+fn is_never_current_below(net: &mut Net, at: usize, height: u64, ms: u64) {
+    let is_wrong = net.run_until(ms, |cluster| {
+        let view = cluster.view(at);
+        view.activity == Activity::Current && view.confirmed.block.height.0 < height
+    });
+    assert!(!is_wrong.unwrap(), "node {at} lacks block {height}:{}", net.describe());
+}
+
+#[test]
+fn a_leaver_does_not_take_the_word_of_one_former_colleague_for_that_of_an_upstream() {
+    for delay_ms in (0..100).step_by(10) {
+        let mut net = Net::set_up(7, 0, |setup| (setup.seats_change, setup.seeds) = (true, 7));
+        net.run_slots(4);
+        net.mid_slot();
+        net.partition([5, 6]);
+        let removal = net.unseat(6);
+        net.approve(&removal, 0);
+        net.until("the removal", 30_000, |net| net.final_state().epoch().number == 1);
+        let height = net.confirmed_height(0);
+        net.run_ms(3_100);
+        net.weather.delay_ms = delay_ms;
+        // It learns of its removal well before it has the blocks.
+        net.tamper = Some(Box::new(|_, to, message| {
+            (to != 6 || !matches!(message, Message::Reply { .. })).then_some(message)
+        }));
+        net.partition([]);
+        is_never_current_below(&mut net, 6, height, 2_000);
+        assert_eq!(net.view(6).producer, None);
+        net.tamper = None;
+        net.until("it follows", 30_000, |net| net.view(6).activity == Activity::Current);
+    }
+}
+
+#[test]
+fn a_leaver_counts_towards_no_majority_that_vouches_for_being_current() {
+    let mut net = Net::set_up(4, 0, |setup| (setup.seats_change, setup.seeds) = (true, 4));
+    net.run_slots(4);
+    hold_back_the_next_epoch(&mut net);
+    let removal = net.unseat(3);
+    net.approve(&removal, 0);
+    let knows = |net: &Net, at| net.replica(at).committees().latest().epoch() == 1;
+    net.until("all know of it", 30_000, |net| {
+        (0..4).all(|at| knows(net, at)) && (0..3).all(|at| net.view(at).round.epoch() == 1)
+    });
+    net.tamper = None;
+    // Each side has two producers, and only the first has two of the three who stay.
+    net.partition([2, 3]);
+    let height = net.confirmed_height(2) + 2;
+    net.until("they go on", 60_000, |net| net.confirmed_height(0) >= height);
+    net.run_ms(3_100);
+    [2, 3].into_iter().for_each(|at| is_never_current_below(&mut net, at, height, 2_000));
+    assert_eq!(net.view(0).activity, Activity::Current);
 }
