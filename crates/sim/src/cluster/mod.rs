@@ -20,6 +20,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::line::Line;
 pub use self::node::Node;
+use self::processor::EarlierBatches;
 pub use self::processor::Processor;
 pub use self::wire::{Tamper, Weather};
 use crate::{Audit, Checked, Seen, Setup, key};
@@ -72,6 +73,7 @@ pub struct Cluster {
     pub random: ChaCha8Rng,
     /// The segments of history that were lost with disks.
     pub(crate) forfeits: BTreeSet<u64>,
+    pub(crate) earlier_batches: EarlierBatches,
     committee: Committee,
     identities: BTreeMap<Address, usize>,
     now_ms: u64,
@@ -105,6 +107,7 @@ impl Cluster {
             tamper: None,
             random: ChaCha8Rng::seed_from_u64(seed),
             forfeits: BTreeSet::new(),
+            earlier_batches: EarlierBatches::default(),
             now_ms: 0,
             agenda: BTreeMap::new(),
             redial_ms: 0,

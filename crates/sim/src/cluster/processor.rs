@@ -3,7 +3,10 @@
 //! Signature checks wait in one queue, which all the cores serve. A job takes one core from them for as
 //! long as it runs, as a node's priorities see to. The lane of votes has a thread of its own.
 
-use marrowgate_types::Units;
+use std::collections::BTreeSet;
+
+use marrowgate_replica::{Message, Response};
+use marrowgate_types::{BatchHash, Units};
 
 /// A machine's cores. By default all work is free.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -57,6 +60,43 @@ impl Checks {
         let backlog_ns = self.0.saturating_sub(now_ms * NS_PER_MS);
         self.0 += backlog_ns.min(takes_ns / processor.cores.max(1));
         takes_ns / NS_PER_MS
+    }
+}
+
+/// The batches that were sent before a run's closing overload. That slows a check about ten thousand
+/// times, so one that was sealed for sound processors could take longer than the whole recovery may.
+/// These keep their old price. Any other copy of their transactions has the new one.
+#[derive(Default)]
+pub(crate) struct EarlierBatches {
+    hashes: BTreeSet<BatchHash>,
+    is_closed: bool,
+}
+
+impl EarlierBatches {
+    pub(super) fn note(&mut self, sent: &Message) {
+        if let Message::Batches(batches)
+        | Message::Reply { response: Response::Batches { batches, .. }, .. } = sent
+            && !self.is_closed
+        {
+            self.hashes.extend(batches.iter().map(|it| it.hash()));
+        }
+    }
+
+    /// Notes that the overload begins.
+    pub(crate) fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    /// The message without them, if the overload has begun and it is one that carries batches.
+    pub(super) fn strip(&self, message: &Message) -> Option<Message> {
+        let may_have = matches!(message, Message::Batches(_) | Message::Reply { .. });
+        let mut message = (self.is_closed && may_have).then(|| message.clone())?;
+        if let Message::Batches(batches)
+        | Message::Reply { response: Response::Batches { batches, .. }, .. } = &mut message
+        {
+            batches.retain(|it| !self.hashes.contains(&it.hash()));
+        }
+        Some(message)
     }
 }
 

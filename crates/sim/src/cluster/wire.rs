@@ -247,6 +247,7 @@ impl Cluster {
         let message = Message::decode(&packet.bytes);
         let message = Rc::new(message.map_err(|error| violation!(Wire, "node {from}: {error}"))?);
         self.audit.sent(from, &message)?;
+        self.earlier_batches.note(&message);
         let mut is_checked = false;
         for &peer in to {
             let identity = self.identity(peer);
@@ -352,13 +353,16 @@ impl Cluster {
         );
         let verifier = node.replica.as_ref().expect("it is running").verifier();
         let claims = verifier.claims(from, &delivery.message).unwrap_or_default();
+        let newer = self.earlier_batches.strip(&delivery.message).filter(|_| !claims.is_empty());
+        let newer = newer.and_then(|it| verifier.claims(from, &it).ok());
+        let charged = newer.as_ref().unwrap_or(&claims).len();
         verifier.note_verified(&delivery.message, &claims);
-        let mut checked_ms = match claims.len() as u64 {
+        let mut checked_ms = match charged as u64 {
             0 => self.now_ms,
             votes if is_by_producers && node.processor.vote_ns > 0 => {
                 self.now_ms + votes * node.processor.vote_ns / 1_000_000
             }
-            _ => node.checks.queue(node.processor, claims.len(), self.now_ms),
+            _ => node.checks.queue(node.processor, charged, self.now_ms),
         };
         // A copy of a batch waits for the check of the first.
         node.checking.retain(|_, done_ms| *done_ms > self.now_ms);

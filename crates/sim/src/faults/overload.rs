@@ -80,6 +80,7 @@ impl Run {
     pub(crate) fn demand_recovery(&mut self, honest: &[usize]) -> Checked<Option<u64>> {
         let (slow, slot_ms) = (self.slow_processor(), self.cluster.slot_ms());
         self.cluster.nodes.iter_mut().for_each(|node| node.processor = slow);
+        self.cluster.earlier_batches.close();
         let stops = |run: &Self| run.cluster.audit.counts[Seen::MetDamage];
         let (stops_before, first) = (stops(self), pick(&mut self.cluster.random, honest));
         let mut due: Vec<(u64, usize, Transaction)> = Vec::new();
