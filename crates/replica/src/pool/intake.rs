@@ -242,7 +242,15 @@ impl Mempool {
     }
 
     fn act_on(&mut self, around: &mut Around<'_>, report: Report) {
-        let Report { answers, mut send, load, oldest, repeats_taken, full_for_ms, admission_is_due } = report;
+        let Report {
+            answers,
+            mut send,
+            load,
+            oldest,
+            repeats_taken,
+            full_for_ms,
+            admission_is_due,
+        } = report;
         if admission_is_due {
             self.submit(around, Source::Follower, Vec::new());
         }

@@ -29,6 +29,7 @@ mod window;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use hashbrown::HashSet;
 use marrowgate_disk::Disk;
 use marrowgate_store::segments::Location;
 use marrowgate_types::{
@@ -49,7 +50,7 @@ use self::window::Name;
 use crate::chain::batches::Batches;
 use crate::chain::tree::Trunk;
 use crate::io::Io;
-use crate::limits::{blocks_in, relayed_cancel_blocks_left};
+use crate::limits::{blocks_in, relayed_cancel_blocks_left, window_ms};
 use crate::peers::{Link, Peers};
 use crate::pool::inbox::{BULKY_BYTES, Inbox, Load, Pending, Source};
 use crate::{Action, BlockLog, Config, Exchange, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool};
@@ -192,13 +193,24 @@ impl Mempool {
         self.admit(around);
     }
 
-    /// What went to the last upstream may have gone no further, so a follower sends it all again.
+    /// What went to the last upstream may have gone no further, so a follower sends it all again. But
+    /// while the chain stands still it leaves out what it has seen in a batch, or producers who are
+    /// behind with their checks would get all their work again. The repeats cover that once blocks come.
     fn notice_new_upstream(&mut self, around: &mut Around<'_>) {
         let Some(peer) = around.upstream.filter(|_| around.relays) else { return };
         let link = (peer, around.peers.links[&peer].since_ms);
         if self.upstream.replace(link).is_some_and(|last| last != link) {
-            let pool = self.pool();
-            Self::send_again(around, move || pool.being_sent());
+            let (pool, last_block) = (self.pool(), around.chain.confirmed().state.time());
+            let stands_still = around.io.now.ms_since(last_block) > window_ms(around.io.params);
+            let held = around.batches.of_kind(BatchKind::Ordinary).filter(|_| stands_still);
+            let held = Vec::from_iter(held.cloned());
+            Self::send_again(around, move || {
+                let batched: HashSet<_> =
+                    held.iter().flat_map(|it| it.transactions()).map(Transaction::id).collect();
+                let mut pending = pool.being_sent();
+                pending.retain(|it| !batched.contains(&it.transaction.id()));
+                pending
+            });
         }
     }
 

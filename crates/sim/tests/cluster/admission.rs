@@ -2,6 +2,7 @@
 
 mod custody;
 mod floods;
+mod forwarding;
 
 use marrowgate_ledger::Refusal::{CannotPay, NonceUsed};
 use marrowgate_replica::{Message, Refusal, Update};

@@ -120,6 +120,10 @@ impl Batches {
         self.entries.get(&hash).map(|entry| entry.batch.clone())
     }
 
+    pub(crate) fn of_kind(&self, kind: BatchKind) -> impl Iterator<Item = &HeldBatch> {
+        self.entries.values().map(|entry| &entry.batch).filter(move |batch| batch.kind() == kind)
+    }
+
     /// Whether it holds the batch, or has lately seen it confirmed.
     pub(crate) fn knows(&self, hash: BatchHash) -> bool {
         self.entries.contains_key(&hash) || self.confirmed.iter().any(|it| it.contains(&hash))

@@ -141,7 +141,8 @@ impl Inbox {
     pub(crate) fn change_role(&mut self, me: Peer, height: Height) -> Vec<Pending> {
         self.overdue = me.producer().is_none().then(BTreeMap::new);
         self.turn = turn(&self.epoch.committee, me);
-        let written_off = self.pool.all().into_iter().filter(|it| it.standing == Standing::WrittenOff);
+        let written_off =
+            self.pool.all().into_iter().filter(|it| it.standing == Standing::WrittenOff);
         self.written_off = written_off.map(|it| it.transaction.id()).collect();
         let pending = self.pool.being_sent();
         pending.iter().for_each(|it| self.remind(it, height));
