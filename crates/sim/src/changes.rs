@@ -274,3 +274,34 @@ impl Run {
         self.repair(Repair::Network).map(|()| true)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// About one seed in 20,000 comes to this.
+    #[test]
+    fn a_wipe_beside_a_newcomer_that_has_not_recovered_stops_the_chain_until_both_are_trusted()
+    -> Checked {
+        let mut run = Run::new(Setup { seats_change: true, seeds: 3, ..Setup::new(2, 1) }, 0)?;
+        let seat = run.cluster.next_seat().unwrap();
+        run.await_that("the seat is given", |run| {
+            run.cluster.approve(&seat, 0);
+            run.pass_until(2_000, |it| it.audit.is_handing_over()).unwrap();
+            run.cluster.audit.is_handing_over()
+        })?;
+        // Only the run that said that it is ready knows that it has never voted.
+        run.cluster.kill(2);
+        run.cluster.replace_disk(1, marrowgate_disk::MemDisk::new());
+        run.repair_all()?;
+        run.pass_slots(4)?;
+        let stopped_at = run.cluster.audit.confirmed_height();
+        run.pass_slots(100)?;
+        assert_eq!(run.cluster.audit.confirmed_height(), stopped_at);
+
+        run.trust_if_stranded(ProducerId(1))?;
+        let counts = run.heal()?.counts;
+        assert_eq!([counts[Seen::TrustedAfterWipe], counts[Seen::SeatAdded]], [1, 1]);
+        Ok(())
+    }
+}

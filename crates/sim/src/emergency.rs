@@ -20,8 +20,12 @@ use crate::{Checked, Cluster, Report, Run, Seen, Setup};
 
 impl Cluster {
     /// Stops node `at`, and has it pledge for a restart without the nodes that are `gone`, if it may.
-    /// Also returns the committee which that ends.
-    fn pledge(&mut self, at: usize, gone: &[usize]) -> Option<(Committee, SignedPledge)> {
+    /// Also returns the committee which that ends, or nothing if the disk cannot be read.
+    pub fn pledge(
+        &mut self,
+        at: usize,
+        gone: &[usize],
+    ) -> Option<(Committee, Result<SignedPledge, CannotPledge>)> {
         self.kill(at);
         let (now, node) = (self.now(), &mut self.nodes[at]);
         let disk: Arc<dyn Disk> = Arc::new(node.disk.clone());
@@ -32,7 +36,7 @@ impl Cluster {
         tracing::info!(at, epoch = old.epoch(), ?leavers, refused = ?pledge.as_ref().err(), "pledge");
         // Only a newcomer's disk can be doubtful here, when the site was lost before it had recovered.
         node.config.trust_disk = pledge == Err(CannotPledge::Doubtful);
-        Some((old, pledge.ok()?))
+        Some((old, pledge))
     }
 
     /// Whether a block that some node has confirmed has decided on a change.
@@ -41,7 +45,7 @@ impl Cluster {
     }
 
     /// Stops node `at`, and has its operator accept a restart.
-    fn accept(&mut self, at: usize, hash: Hash, pledges: &[SignedPledge]) {
+    pub fn accept(&mut self, at: usize, hash: Hash, pledges: &[SignedPledge]) {
         self.kill(at);
         self.nodes[at].config.accept_restart(hash, pledges).expect("a majority has pledged");
         self.nodes[at].config.trust_disk = false;
@@ -140,7 +144,7 @@ impl Emergency {
             order.retain(|at| !self.gone.contains(at) && !signed.contains_key(at));
             order.shuffle(&mut self.run.cluster.random);
             for at in order {
-                if let Some((old, pledge)) = self.run.cluster.pledge(at, &self.gone) {
+                if let Some((old, Ok(pledge))) = self.run.cluster.pledge(at, &self.gone) {
                     if latest.as_ref().is_none_or(|it| it.epoch() < old.epoch()) {
                         self.run.cluster.audit.counts[Seen::PledgedAgain] += signed.len() as u64;
                         (signed, latest) = (BTreeMap::new(), Some(old.clone()));

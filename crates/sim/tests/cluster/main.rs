@@ -20,6 +20,7 @@ mod holders;
 mod messages;
 mod net;
 mod rebuilding;
+mod restarts;
 mod restored_archives;
 mod restored_followers;
 mod restores;
