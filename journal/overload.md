@@ -103,13 +103,57 @@ sees that the spare is ahead, and leaves as soon as before.
 
 After those two fixes, one of 37,000 seeds with changes missed the bound. Seed 3,032,022 took 5,050 ms where 4,800 are allowed, with slots of 100 ms. No follower moved, and every slot had a block.
 Two followers of one producer each repeated every 10 blocks, the second just after the first. The producer took at most seven of each round of repeats, and the second follower's three were batched only once the first had none left.
-The trace suggests that the first had filled the producer's pool each time, but the refusals were not counted. The fault is open. A random gap between repeats, or a receipt that says what was dropped, has not been tried.
+Seed 3,051,065 later missed the bound as narrowly.
+
+**Cause (F930).** Being in step was a wrong guess, or at most a detail. Both seeds have a pool of 12 transfers. A full pool dropped what was forwarded, and the follower still got its receipt.
+The producer had room again one block later, but nothing came to fill it until the next repeat, ten blocks later. So a backlog drained at a tenth of the chain's rate, and slower once the repeats backed off.
+
+| Option | Outcome |
+| --- | --- |
+| A random gap between repeats | Not built. It would share the tenth more fairly, and not raise it |
+| A receipt that says what was dropped | Not built. It needs a new message, and each copy would be sent and checked again |
+| Withholding receipts while the pool is full | Not built. It would cover a backlog of any size, but slow flights halve a follower's window, and that cost was not measured |
+| **What finds the pool full waits in a lobby of 4 MiB** | Kept. It may fill only three quarters of the pool, or followers would shut the node's own clients out |
+
+A backlog beyond the lobby, which is about 24,000 transfers, still depends on repeats. The lobby was not measured on real nodes.
+
+## A move sends too much again (F931)
+
+Seed 3,061,024 ended its faults with one producer, and with followers that had written off many transactions. Those go out at one unpaid share a block, since an upstream drops any more (F662, below).
+But a follower that moved still sent them all at once. The producer checked them all and took one share. Its queue of checks grew longer than the 12 blocks after which a follower moves, so they moved again.
+A move now leaves out what is written off.
+
+The sweep was then made to print how much of its bound each recovery took, and the slowest seeds that passed were traced. In most, two producers were behind with their checks and confirmed nothing for 24 slots.
+Every follower then moved to the other producer and sent its pool again, though all of it was already in batches. So while the chain stands still, a move now leaves out the ordinary transactions that the follower has seen in a batch.
+That is not done while blocks come, since the batches of an upstream that was cut off may have reached nobody, and their senders would wait for a repeat.
 
 ## A batch from before the overload
 
-Seed 3,038,097 took 101 s where 58 are allowed. A stranger's batch of 400 calls, left over from the faults, was proposed just as the simulator slowed every processor for its closing overload.
-One node's request for that batch was served at 108 s and delivered at 188 s, which is 400 signatures at the slowed price. The bound allows only for the 120 payments of the overload itself.
-So the test seems to be at fault. That is read from the trace's times, and no fix has been tried. The seed still fails. Seed 3,061,024 misses the bound by far too, and has not been traced.
+In seed 3,038,097, a stranger's batch of 400 calls was left over from the faults, and was proposed just as the simulator slowed every processor. Twelve nodes had checked it by 108.1 s. The last began a moment later, and took until 188.2 s.
+That is 40 slots for one check, which takes a real node about 5 ms, and the whole recovery may take 28. So **the simulator was wrong**.
+
+A batch that was sent before the overload is now not charged at the slowed price. The bound and the load are as they were, and any other copy of an old transaction is charged in full.
+Waiting for all leftovers to drain before the overload would have been simpler, but would have hidden F931.
+
+## What each of those gained
+
+The figures are seconds to recover. Each column adds to the one before it. Every one of the three fixes of the node has a test in `crates/sim/tests/cluster/admission/forwarding.rs`.
+
+| Seed | Allowed | Before | A move leaves out what is written off | The lobby | A move leaves out what is batched, and the simulator's price |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 3,032,022 | 4.8 | 5.05 | 5.05 | 0.55 | 0.55 |
+| 3,051,065 | 4.8 | 5.1 | 1.1 | 0.6 | 0.6 |
+| 3,061,024 | 58 | 70.5 | 43.5 | 43.5 | 43.5 |
+| 3,038,097 | 58 | 101 | 101 | 101 | 20 |
+| 3,061,436, a new failure with large old batches | 58 | not run | not run | 91.5 | 23.5 |
+| 3,003,399 | 58 | 43 | 43 | 43 | 20 |
+| 3,049,122 | 58 | not run | not run | 42 | 20 |
+| the first 4,000, in % of the bound: median; 99.9th percentile; worst | 100 | 27; 66; 74 | 27; 66; 75 | 27; 65; 74 | 27; 64; 68 |
+
+So the fixes remove rare collapses, and hardly move the rest. Two slow kinds remain, both within the bound:
+
+- Seed 3,052,489 takes 89% of it. A removal becomes final in the middle of the overload, and the leaver and its follower both send their pools again.
+- Seed 3,061,024 takes 75%. Five followers compete for one unpaid share, and the losers' repeats are checked at every block.
 
 ## A pool that drains too slowly (F662)
 
