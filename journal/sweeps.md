@@ -187,3 +187,20 @@ Seeds 0 to 149,999 passed, in about 280 minutes of processor time. So did seeds 
 The seeds [with changes of producers](handover.md#what-was-checked) and [with an emergency restart](emergency-restart.md) were run later, and in far smaller numbers.
 
 In the directed run with 3 of 5 producers up for 5,000 blocks, a node's memory grew by about 260 bytes a block.
+
+## Making a seed cheaper
+
+The aim was to make the seeds with changes several times cheaper, without changing what any of them does. **That was missed: they became twice as cheap.**
+
+The profile is flat. The nodes' passes take 30%, their jobs 24%, and the checkers about 7%. No function but the allocator's has over 5%, and that allocator was already mimalloc.
+These seeds check no signature, and the interpreter takes 3%. The figures are processor seconds for seeds 3,000,000 to 3,000,099, in one run each, all at the same time on a machine with a load of 100.
+
+| Build | Seconds | Shown to run the same seeds by |
+| --- | ---: | --- |
+| the tests' profile | 57.5 | |
+| each address is derived once, and the committees are not cloned for each message | 54.1 | equal logs of every message for 12 seeds, and equal logs of the nodes for 100 |
+| the same, after the [fixes for overload](overload.md#repeats-in-step) | 53.6 | |
+| `crates/sim/build-sweep`: thin LTO, this processor's instructions and a guiding profile | 28.1 | the same checksum of all messages as the row above |
+
+The parts of the last row were not measured alone. It keeps overflow checks and this project's debug assertions, and drops those of other projects' crates. It takes about ten minutes to build on a busy machine.
+More would need fewer passes or fewer heartbeats, and that would change the runs.
