@@ -170,6 +170,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [ledger-layers](ledger-layers.md) | Where do the differences between versions of the rules live? |
 | [replica-parts](replica-parts.md) | How was the replica split into parts that own their state? |
 | [dependencies](dependencies.md) | What does the code assume of its libraries? |
+| [binary-size](binary-size.md) | Why had the binary grown by two fifths, and what shrank it? |
 | [overflow-checks](overflow-checks.md) | How does every build keep its overflow checks? |
 | [simulator](simulator.md) | How can a meeting of faults be repeated from a seed? |
 | [sweeps](sweeps.md) | What did 100,000 seeds find that 1,000 did not? |
