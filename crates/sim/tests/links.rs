@@ -132,6 +132,20 @@ fn a_leader_waits_a_moment_for_a_batch_whose_pieces_are_coming() {
 }
 
 #[test]
+fn receipts_that_are_a_little_late_cost_no_sender_a_slot() {
+    let mut load = Load::new(4, 0, Line::default(), 0);
+    for step in 0..1_000 {
+        if step == 200 {
+            // From now on a receipt takes 280 ms longer than the quickest did.
+            load.cluster.nodes.iter_mut().for_each(|node| node.line.delay_ms = 70);
+        }
+        load.door = step % 4;
+        load.offer(2_000, STEP_MS);
+    }
+    assert!(load.p99_ms() <= 3_000 && load.refused == 0);
+}
+
+#[test]
 fn a_third_of_the_relays_can_fall_silent_or_spoil_their_pieces_and_delay_nothing() {
     for spoil in [false, true] {
         let mut load = Load::new(10, 0, THIN, 0);

@@ -37,6 +37,9 @@ const PIECES_GAP_MS: u64 = 100;
 const STEPS_AMONG_MANY: u64 = 3;
 /// However small the window, a batch may be this large.
 const LEAST_BATCH_BYTES: usize = 16 << 10;
+/// Voters who get batches this part of a slot late still vote in time. Waiting for them costs the
+/// senders less than leaving those batches out, which costs a whole slot.
+const HARMLESS_PARTS: u64 = 3;
 /// A follower forwards at most once in this time.
 const FORWARD_GAP_MS: u64 = 5;
 /// Its upstream is behind once a receipt has taken a slot, and at least this long.
@@ -200,7 +203,9 @@ impl Outbox {
         let is_slow = self.window.is_slow(around.io.uptime_ms);
         let own = self.window.in_flight().filter(|_| held_up || is_slow).map(BatchHash);
         // Receipts follow the signature checks, so the others' batches are probably queued there too.
-        let are_queued = is_slow && self.window.in_flight().next().is_some();
+        let harmless_ms = around.io.params.block_time_ms / HARMLESS_PARTS;
+        let risks_round = self.window.flight_ms(around.io.uptime_ms) > harmless_ms;
+        let are_queued = is_slow && risks_round && self.window.in_flight().next().is_some();
         let others = around.batches.newest_of_others().filter(|_| are_queued);
         around.batches.hold_back(own.chain(others).collect());
     }

@@ -132,8 +132,13 @@ impl Window {
 
     /// Whether flights take longer than the links would need if they kept up.
     pub(super) fn is_slow(&self, now_ms: u64) -> bool {
+        self.flight_ms(now_ms) > self.horizon_ms() + QUEUE_MS
+    }
+
+    /// How long flights take at present.
+    pub(super) fn flight_ms(&self, now_ms: u64) -> u64 {
         let oldest_ms = self.flights.front().map_or(0, |flight| now_ms - flight.sent_ms);
-        oldest_ms.max(self.latest_ms) > self.horizon_ms() + QUEUE_MS
+        oldest_ms.max(self.latest_ms)
     }
 
     pub(super) fn in_flight(&self) -> impl Iterator<Item = Name> {
