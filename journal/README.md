@@ -154,6 +154,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [throughput](throughput.md) | How many transactions a second can two cores carry? |
 | [executing-transfers](executing-transfers.md) | Where does the time of a large block go? |
 | [rate-among-sixty](rate-among-sixty.md) | What limits the rate among 60 producers? |
+| [even-load](even-load.md) | What delays an even load through 60 producers? |
 | [wait](wait.md) | What makes up a sender's wait, and what limits a short slot? |
 | [wait-on-machines](wait-on-machines.md) | Where does the wait go on 60 small machines, and do QUIC or a shorter slot help? |
 | [fewer-packets](fewer-packets.md) | Which syncs and packets can a short slot do without? |
