@@ -240,24 +240,31 @@ async fn accept(listener: TcpListener, server: Arc<Server>, pending: usize) {
                 *client.one_shot.lock() = one_shot.ok();
             }
             drop(waiting);
-            let stream = hand_to_requests(stream, &server).await.ok()?;
-            serve_connection(stream, server, Arc::new(client)).await;
-            Some(())
+            route(stream, server, Arc::new(client)).await.ok()
         });
     }
 }
 
-/// Has the threads for requests notice what comes on a connection, unless it begins with monitoring.
-/// Otherwise every request would wait for this one thread, or a monitor's for those busy ones.
-async fn hand_to_requests(stream: TcpStream, server: &Server) -> std::io::Result<TcpStream> {
+/// Leaves a connection to the threads for requests, unless it begins with monitoring. Otherwise every
+/// request would wait for this one thread, or a monitor's for those busy ones. A monitor also waits for
+/// whatever is done here for a crowd, so nothing is parsed or set up before that choice.
+async fn route(stream: TcpStream, server: Arc<Server>, client: Arc<Client>) -> std::io::Result<()> {
     let mut start = [0; 32];
     let length = timeout(FIRST_LOOK, stream.peek(&mut start)).await.unwrap_or(Ok(0))?;
     let path = str::from_utf8(&start[..length]).unwrap_or_default().split([' ', '?']).nth(1);
     if path.is_some_and(|path| Traffic::of(path) == Traffic::Monitoring) {
-        return Ok(stream);
+        serve_connection(stream, server, client).await;
+        return Ok(());
     }
-    let _inside = server.threads[Traffic::Requests as usize].enter();
-    TcpStream::from_std(stream.into_std()?)
+    *client.traffic.lock() = Traffic::Requests;
+    let (stream, its_server) = (stream.into_std()?, server.clone());
+    let serve = async move {
+        if let Ok(stream) = TcpStream::from_std(stream) {
+            serve_connection(stream, its_server, client).await;
+        }
+    };
+    server.tasks.spawn_on(serve, &server.threads[Traffic::Requests as usize]);
+    Ok(())
 }
 
 async fn serve_connection(stream: TcpStream, server: Arc<Server>, client: Arc<Client>) {

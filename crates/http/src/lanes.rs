@@ -5,10 +5,13 @@
 //! long work is done in turns, or looks at a [`CancellationToken`](tokio_util::sync::CancellationToken).
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::FutureExt;
 use marrowgate_index::blocking;
 use marrowgate_process::Priority;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::sleep;
 
 use super::memory::Workspace;
 use super::panics::contain;
@@ -22,6 +25,7 @@ const RUN_BYTES: usize = 256 << 20;
 const ALL_RUNS_BYTES: usize = 320 << 20;
 /// The same for other requests' JSON. It is apart, so that no free run keeps a payment out.
 const JSON_BYTES: usize = 192 << 20;
+const PACED_TURN: Duration = Duration::from_millis(3);
 
 pub(super) struct Lanes {
     pub(super) reads: Lane,
@@ -45,7 +49,7 @@ impl Lanes {
             // Reads wait for the disk as well as for a core.
             reads: Lane::new("reading", 4 * threads, 4_096, Kind::Pooled),
             old_blocks: Lane::new("reading old blocks", threads, 512, Kind::Pooled),
-            metrics: Lane::new("with its metrics", 1, 64, Kind::Pooled),
+            metrics: Lane::new("with its metrics", 1, 64, Kind::Paced),
             signatures: Lane::new("checking signatures", threads, 4_096, Kind::Pooled),
             short_runs: Lane::new("running views", threads.div_ceil(2), 256, Kind::Idle),
             long_runs: Lane::new("running long simulations", threads.div_ceil(4), 8, Kind::Idle),
@@ -64,6 +68,8 @@ impl Lanes {
 enum Kind {
     /// On the API's own threads.
     Pooled,
+    /// The same, but a turn lasts at least `PACED_TURN`, so that a flood cannot keep a core busy.
+    Paced,
     /// On a thread whose priority is lower still.
     Idle,
 }
@@ -89,9 +95,14 @@ impl Lane {
         let busy = || Refused::busy(self.activity);
         let _admitted = self.admitted.try_acquire().map_err(|_| busy())?;
         let turn = self.running.clone().acquire_owned().await.map_err(|_| busy())?;
+        let turn = Arc::new(turn);
+        if matches!(self.kind, Kind::Paced) {
+            let turn = turn.clone();
+            tokio::spawn(sleep(PACED_TURN).map(move |()| drop(turn)));
+        }
         let work = move || (contain(work).unwrap_or_else(|| Err(Refused::bug())), turn).0;
         match self.kind {
-            Kind::Pooled => blocking(work).await,
+            Kind::Pooled | Kind::Paced => blocking(work).await,
             Kind::Idle => {
                 let (done, result) = oneshot::channel();
                 // A thread cannot get its priority back, so a pooled one will not do.
@@ -150,8 +161,6 @@ impl Budget {
 mod tests {
     use std::sync::mpsc;
 
-    use futures_util::FutureExt;
-
     use super::*;
     use crate::is_panic_contained;
 
@@ -164,6 +173,15 @@ mod tests {
             assert_eq!(lane.run(|| Ok(is_panic_contained())).await.ok(), Some(true));
             assert!(!is_panic_contained());
         }
+    }
+
+    #[tokio::test]
+    async fn a_paced_lane_spaces_its_turns() {
+        let (lane, began) = (Lane::new("testing", 1, 0, Kind::Paced), std::time::Instant::now());
+        for _ in 0..=20 {
+            assert!(lane.run(|| Ok(())).await.is_ok());
+        }
+        assert!(began.elapsed() >= 20 * PACED_TURN);
     }
 
     #[tokio::test]

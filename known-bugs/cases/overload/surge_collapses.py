@@ -2,8 +2,8 @@
 
 First the load is raised step by step to find the peak, unless --peak gives it. Then a new network carries a
 quarter of that, and for --seconds three times the peak. Halfway through, the next leader is killed for 20 s.
-The rate must stay at 90% of the peak, waits must be as usual 10 s after the backlog has drained, and status,
-health and metrics must answer within 250 ms. The bench checks every balance.
+The rate must stay at 90% of the peak until the backlog has drained, waits must be as usual 10 s later, and
+status, health and metrics must answer within 250 ms. The bench checks every balance.
 
 The nodes share --cores, and the bench takes the others. Each core's worth of nodes writes up to 6 GB.
 """
@@ -57,6 +57,7 @@ base, more = peak // 4, 1 if CONTROL else 3 * peak - peak // 4
 # At 90% of the peak, the backlog takes this long to drain.
 drained = CALM + round(given.seconds * more / (0.9 * peak - base), -1)
 bench = Bench(net, load(base, int(drained) + 40, [(CALM, given.seconds, more)]))
+say(f"the peak is {peak}; the surge and its drain now take {drained + 40:.0f} s")
 monitor = Monitor(net, range(net.count))
 bench.sleep_until(CALM + given.seconds / 2)
 height = net.get("/v1/status")["confirmed_height"]
@@ -67,6 +68,7 @@ net.kill(leader)
 time.sleep(20)
 start_on(net, cores, leader)
 bench.sleep_until(drained)
+say("the backlog has had its time; the bench now ends its load and checks every balance")
 answers, report = monitor.end(), bench.report()
 
 rates, waits = report["windows_final_per_s"], report["windows_p99_ms"]
@@ -78,10 +80,13 @@ rate = mean(rates[CALM // 10 + 1 : (CALM + given.seconds) // 10 + 1])
 # The backlog is gone within the last 10 s that had clearly more than the base load.
 busy = max(at for at, it in enumerate(rates) if it > 1.25 * base or at == CALM // 10)
 usual, later = max(waits[: CALM // 10 - 1]), waits[busy + 1 :]
+draining = mean(rates[(CALM + given.seconds) // 10 + 1 : busy] or [peak])
 misses = {
     "the rate": not CONTROL and rate < 0.9 * peak,
+    "the rate of the drain": draining < 0.9 * peak,
     "the waits afterwards": not later or max(later) > 1.25 * usual,
     "status, health or metrics": any(longest > 250 for _, longest in answers.values()),
 }
-figures = f"{rate:.0f} of {peak} a second, and then a p99 of {max(later or [0])} ms against {usual}"
+figures = f"{rate:.0f} of {peak} a second, {draining:.0f} in the drain, "
+figures += f"and then a p99 of {max(later or [0])} ms against {usual}"
 verdict(any(misses.values()), f"missed: {[it for it in misses if misses[it]]}; {figures}", figures)

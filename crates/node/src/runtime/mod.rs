@@ -261,7 +261,7 @@ async fn serve(
         true => Some(listen(&handshakes, settings.peers.listen, "peers.listen").await?),
         false => None,
     };
-    let monitoring = pool("api-monitoring", 1, Priority::Background)?;
+    let monitoring = pool("api-monitoring", 1, Priority::Monitoring)?;
     let socket = listen(&monitoring, settings.api.listen, "api.listen").await?;
     let view = replica.view();
     let (driver, handle, inputs) = parts.wire(replica)?;
