@@ -220,8 +220,8 @@ impl Restart {
 
     /// Ends the doubt about an unproven record if every other producer has answered.
     pub(crate) fn prove(&mut self, record: &mut Record) -> bool {
-        let all_greeted = self.with_itself(&self.greeted) == self.committee.size();
-        let proven = record.unproven && !record.behind && all_greeted;
+        let all_greeted = || self.with_itself(&self.greeted) == self.committee.size();
+        let proven = record.unproven && !record.behind && all_greeted();
         if proven {
             record.unproven = false;
             if !self.committee.is_thin() {
@@ -304,8 +304,8 @@ impl Restart {
     /// need this producer's answer before they vote, and it gives none while it is behind.
     pub(crate) fn may_overrule(&self) -> bool {
         let is_recovering = matches!(self.state, State::Bounding(_) | State::Waiting(_));
-        let has_heard = self.with_itself(&self.replied) >= self.committee.majority();
-        self.trust_disk && is_recovering && has_heard
+        let has_heard = || self.with_itself(&self.replied) >= self.committee.majority();
+        self.trust_disk && is_recovering && has_heard()
     }
 
     /// Gives up the recovery. It will vote only above `round`, and above all that it knows of.

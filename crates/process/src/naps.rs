@@ -39,7 +39,7 @@ impl Naps {
     }
 
     /// Sleeps for the rest of the calling thread's round. One that was busy throughout does not sleep.
-    pub(crate) fn take(&self) {
+    pub fn take(&self) {
         if moment().0 < self.crowded_until.load(Ordering::Relaxed) {
             let spent = BEGAN.get().map_or(self.round, |began| began.elapsed());
             std::thread::sleep(self.round.saturating_sub(spent));

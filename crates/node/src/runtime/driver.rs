@@ -32,6 +32,11 @@ const MAX_DEFERRED_BURST: usize = 16;
 
 /// More producers than this are a crowd: many of their votes and pieces arrive within a millisecond.
 const CROWD_OF_PRODUCERS: usize = 16;
+/// Each burst ends with a pass over all producers. Among more than this many, a pass for every few
+/// votes is a large part of an idle node's work, so bursts begin at least a round apart. Among fewer
+/// the delay would cost more than it saves. See `journal/overload.md`.
+const THRONG_OF_PRODUCERS: usize = 64;
+pub(super) const THRONGED_ROUND: Duration = Duration::from_millis(3);
 
 type Reply = oneshot::Sender<Vec<Result<u8, Refusal>>>;
 
@@ -161,6 +166,7 @@ pub(super) struct Driver {
     pub(super) views: watch::Sender<Arc<View>>,
     pub(super) narrator: Narrator,
     pub(super) tickets: Tickets,
+    pub(super) naps: Naps,
 }
 
 /// The submissions that await an answer.
@@ -181,7 +187,7 @@ impl Tickets {
 impl Driver {
     /// Runs until the replica halts.
     pub(super) fn run(mut self) -> Halt {
-        let mut refreshed = Instant::now();
+        let (mut refreshed, mut is_behind) = (Instant::now(), false);
         loop {
             let updates = match self.carry_out_actions() {
                 Ok(updates) => updates,
@@ -191,8 +197,18 @@ impl Driver {
                 self.publish(&updates);
                 refreshed = Instant::now();
             }
-            self.handle_inputs();
+            if !is_behind && self.is_producer && self.is_thronged() {
+                self.naps.note_crowd();
+                self.naps.take();
+            }
+            let burst = self.next_burst();
+            is_behind = burst.len() >= MAX_BURST || !self.deferred.is_empty();
+            self.handle_inputs(burst);
         }
+    }
+
+    fn is_thronged(&self) -> bool {
+        self.epochs.current().committee.size() > THRONG_OF_PRODUCERS
     }
 
     /// Waits for inputs, but not past the replica's deadline.
@@ -215,8 +231,8 @@ impl Driver {
         burst
     }
 
-    fn handle_inputs(&mut self) {
-        for input in self.next_burst() {
+    fn handle_inputs(&mut self, burst: Vec<Input>) {
+        for input in burst {
             match input {
                 Input::Event(event) | Input::Message { event, .. } => {
                     self.replica.handle(clocks(), event)

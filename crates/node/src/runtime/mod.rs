@@ -429,6 +429,7 @@ impl Parts<'_> {
             views: view_sender,
             narrator: Narrator::new(),
             tickets: Tickets::default(),
+            naps: Naps::new(driver::THRONGED_ROUND),
         };
         Ok((driver, handle, input_sender))
     }
