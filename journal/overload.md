@@ -257,3 +257,39 @@ The rise to 317 MB in the long stall needs no stall of finality. Four producers 
 | 100 | 281 | 117 | 179; 184; 197 | 175; 182; 192 |
 
 So the connections add 70 to 100 MB, which a working node gives back, and `api.max_connections` bounds them. On an idle node, each open connection took 15 kB. Another 60 to 70 MB come with the first pause in both runs, and stay. What holds those was not examined.
+
+## The surge at full length, and monitors ahead of the crowd
+
+The full `surge` was once taken for hung. It is only silent for the ten minutes after it has found the peak, and now says so. On four quiet cores, release 0.4.0 ended it in 741 s with every balance right.
+The peak was 6,220 a second, and 6,952 became final in the surge. The p99 after the drain was 2,290 ms, against 2,215 before. Only the monitors missed: metrics took up to 1,052 ms, and status 568.
+The case now judges the rate of the drain too.
+
+Three changes were made together, and none was measured alone.
+
+- The monitoring thread parsed the first request of every new connection before it handed that over. It now only peeks at the path.
+- It ranks with the threads for requests. That reverses the choice above, and its cost stands: a stranger who floods status gets a second thread at nearly the chain's priority. That cost was not measured.
+- A scrape of the metrics ranks so too, and therefore scrapes begin at least 3 ms apart.
+
+These are single runs of `surge --peak 6000 --seconds 20 --request-size 1`, with 7 producers on one quiet core. The rest of the machine, and so its disk, was very busy.
+
+| | Status: p99; longest, ms | Health | Metrics | Final a second: surge; drain |
+| --- | --- | --- | --- | --- |
+| before | 877; 2,746 | 749; 1,424 | 2,892; no answer in 10 s | 1,684; 1,595 |
+| after | 22; **360** | 24; 90 | 40; 132 | 7,602; **5,380** |
+
+**The rates are no fair comparison.** The machine's load rose to over 130 during the run before, and earlier runs of that code made 6,835 and 4,900. Why it fell so far is not known.
+The drain still misses 90% of the peak, by a hair on average, but its last 20 s ran at under 4,100. The one slow status was not traced. Unlike health, status reads the block log's index under a lock
+that threads of low priority also take, which is a suspect.
+
+## What an idle producer costs
+
+In a profile of 70 idle producers, the vote lane took about 40% of the busy time, the replica's thread 32%, and the bulk lanes 13%. No function had more than 4%. Each burst of inputs ends with a pass over
+all producers, so a replica that is woken for every few votes does work that grows with the square of their number. Among more than 64 producers, its bursts now begin at least 3 ms apart. Two counts of
+the restart rule are also no longer made when their result is not needed. The two changes were not measured apart.
+
+| 70 idle producers on four quiet cores, every slot filled | Cores used |
+| --- | --- |
+| before | 2.80; 3.06 |
+| after | 2.65; 2.65 |
+
+The cost, only reasoned, is up to 3 ms each time that a block's work passes through the replica. The gain should grow with the number of producers, but 200 were not measured.
