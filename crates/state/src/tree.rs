@@ -1,5 +1,6 @@
 //! The ordered map that callers hold.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, sync::Arc};
 
 use marrowgate_types::Hash;
@@ -99,6 +100,26 @@ impl Tree {
         read: impl Fn(&[u8]) -> T + Sync,
     ) -> Result<Vec<Option<T>>> {
         self.find_many(keys, |entry| read(entry.bytes))
+    }
+
+    /// Runs `work`, while another thread brings the chunks of many `keys` into memory, as far as it gets.
+    pub fn read_ahead_during<K: AsRef<[u8]> + Ord + Send, T>(
+        &self,
+        mut keys: Vec<K>,
+        work: impl FnOnce() -> T,
+    ) -> T {
+        if keys.len() < fork::LARGE {
+            return work();
+        }
+        let is_done = AtomicBool::new(false);
+        let work = || (work(), is_done.store(true, Relaxed)).0;
+        let read = || {
+            keys.sort_unstable();
+            let mut parts = keys.chunks(fork::LARGE).take_while(|_| !is_done.load(Relaxed));
+            parts.try_for_each(|keys| many::find(self.store(), self.link(), keys, |_, _| ()))
+        };
+        // Whoever needs a chunk that could not be read meets the error again.
+        fork::both(work, read).0
     }
 
     fn find_many<K: AsRef<[u8]> + Sync, T: Send>(

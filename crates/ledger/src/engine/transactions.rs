@@ -21,6 +21,9 @@ use crate::world::rows::WARMED_ROWS;
 use crate::world::upgrades::Past;
 use crate::{CallReceipt, Cause, Denial, Entry, Kind, Receipt, Repeat, Result, Status};
 
+/// So many calls take some milliseconds.
+const MANY_CALLS: usize = 512;
+
 /// The sender, and the recipient if it is a transfer.
 fn accounts_of(transaction: &Transaction) -> [Address; 2] {
     let body = transaction.body();
@@ -33,6 +36,17 @@ impl Block {
         self.world.accounts.rows.reserve(transactions.len());
         self.world.prefetch_senders(transactions.iter().map(|it| it.body()))?;
         self.outcome.receipts.reserve(transactions.len());
+        let calls = transactions.iter().filter(|it| matches!(it.body().action, Action::Call(_)));
+        if calls.count() < MANY_CALLS {
+            return self.apply_in_turn(transactions);
+        }
+        // Calls keep one core busy, so the other meanwhile fetches the rows that transfers will credit.
+        let paid = transactions.iter().filter_map(|it| Some(it.body().action.payment()?.0.0));
+        let accounts = self.world.accounts.rows.committed().clone();
+        accounts.read_ahead_during(paid.collect(), || self.apply_in_turn(transactions))
+    }
+
+    fn apply_in_turn(&mut self, transactions: &[&Transaction]) -> Result<()> {
         let mut named = Vec::new();
         for group in transactions.chunks(WARMED_ROWS / 2) {
             named.clear();
