@@ -47,6 +47,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    memory::allow_huge_pages(false);
     let matches = Cli::command().get_matches();
     let Cli { command, mut global } =
         Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());

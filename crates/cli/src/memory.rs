@@ -1,11 +1,15 @@
-//! The allocator, and when a node gives freed memory back to the system.
+//! The allocator: when a node gives freed memory back to the system, and the size of its pages.
 //!
 //! A busy node frees and takes hundreds of MB in every block. Each page that it gave back meanwhile
 //! costs a fault, and in a virtual machine a fault of the host too. A quiet node stays small.
+//!
+//! In a large state nearly every chunk also misses the processor's table of pages, which huge pages
+//! cure. They waste memory, so no other process has them. See journal/uniform-keys.md.
 
 use std::ffi::c_long;
-use std::thread;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, thread};
 
 use mimalloc::sys::{
     mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_remap_threshold,
@@ -29,23 +33,60 @@ const WHILE_BUSY: [(mi_option_t, c_long); 3] = [
     (mi_option_remap_threshold, 0),
 ];
 
+/// The packs of a large state. Those of dividend day for 400,000 members stay well below it.
+const LARGE_STATE_BYTES: u64 = 4 << 30;
+
+/// The allocator always asks for huge pages. This decides whether the system grants them from now on.
+pub(crate) fn allow_huge_pages(_are_allowed: bool) {
+    // A refusal costs only time or memory.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(!_are_allowed);
+}
+
+fn has_large_state(chain: &Path) -> bool {
+    let files = fs::read_dir(chain).into_iter().flatten().flatten();
+    let packs = files.filter(|it| it.file_name().to_string_lossy().starts_with("state-"));
+    packs.filter_map(|it| Some(it.metadata().ok()?.len())).sum::<u64>() >= LARGE_STATE_BYTES
+}
+
 fn processor_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-/// From now on, the process keeps its freed memory for longer whenever it is busy.
-pub(crate) fn keep_while_busy() -> std::io::Result<()> {
+/// From now on, the process keeps its freed memory for longer whenever it is busy, and takes huge
+/// pages whenever the state in the folder `chain` is large.
+pub(crate) fn suit_to_node(chain: PathBuf) -> std::io::Result<()> {
+    allow_huge_pages(has_large_state(&chain));
     let usual = WHILE_BUSY.map(|(option, _)| (option, mimalloc::option_get(option)));
     let watch = move || {
         loop {
             let before = processor_time();
             thread::sleep(PERIOD);
-            for (option, value) in
-                if processor_time() >= before + BUSY { WHILE_BUSY } else { usual }
-            {
+            let is_busy = processor_time() >= before + BUSY;
+            for (option, value) in if is_busy { WHILE_BUSY } else { usual } {
                 mimalloc::option_set(option, value);
+            }
+            if is_busy {
+                allow_huge_pages(has_large_state(&chain));
             }
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_files_of_the_state_make_it_large() {
+        let chain = tempfile::tempdir().unwrap();
+        let is_large_with = |name| {
+            let file = fs::File::create(chain.path().join(name)).unwrap();
+            file.set_len(LARGE_STATE_BYTES / 2).unwrap();
+            has_large_state(chain.path())
+        };
+        let names = ["state-00000001.pack", "blocks-00000001.log", "state-00000002.pack"];
+        assert_eq!(names.map(is_large_with), [false, false, true]);
+    }
 }

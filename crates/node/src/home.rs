@@ -111,7 +111,8 @@ impl Home {
         look.map_err(at(&folder))
     }
 
-    pub(crate) fn chain_data(&self) -> PathBuf {
+    /// The folder with the state and the log of blocks.
+    pub fn chain_data(&self) -> PathBuf {
         self.data().join("chain")
     }
 

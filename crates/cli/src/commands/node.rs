@@ -76,7 +76,8 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         log::finish();
         std::process::exit(PANICKED);
     }));
-    crate::memory::keep_while_busy()?;
+    let home = Home::new(args.home);
+    crate::memory::suit_to_node(home.chain_data())?;
     let Args { trust_disk, ignore_followers, marks, stop_with_stdin, crash_at, .. } = args;
     let options = Options {
         trust_disk,
@@ -86,7 +87,7 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         crash_at,
         finish_log: Some(log::finish),
     };
-    let Err(error) = marrowgate_node::run(&Home::new(args.home), options) else {
+    let Err(error) = marrowgate_node::run(&home, options) else {
         log::finish();
         return Ok(());
     };
