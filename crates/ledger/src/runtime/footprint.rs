@@ -5,11 +5,13 @@
 //! after each snapshot that is kept and each call that is frozen. All this follows from the keys and
 //! the trees' content, and not from what a node has in memory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use marrowgate_state::Reader;
 use marrowgate_types::Address;
+
+use crate::world::storage::SmallKey;
 
 /// What a chunk counts beside its content, and an entry too, since it may split a bucket.
 const OVERHEAD_BYTES: u64 = 256;
@@ -20,21 +22,21 @@ const RECORD_COPIES: u64 = 3;
 #[derive(Clone, Default)]
 pub(crate) struct Footprint {
     /// The keys whose paths have been counted. The count bounds their number.
-    written: BTreeSet<(Address, Vec<u8>)>,
+    written: BTreeMap<Address, BTreeSet<SmallKey>>,
     bytes: u64,
 }
 
 impl Footprint {
     /// Counts a write to the key at which `path` stands, in the storage of `contract`.
     pub(crate) fn count(&mut self, contract: Address, path: &Reader, value_bytes: usize) {
-        let entry = (contract, path.key().to_vec());
-        let before = self.written.range(..=&entry).next_back();
-        let after = self.written.range((Excluded(&entry), Unbounded)).next();
-        let neighbours = before.into_iter().chain(after).filter(|(other, _)| *other == contract);
-        let copies = path.sizes_apart_from(neighbours.map(|(_, key)| &key[..]));
-        let sizes = copies.chain([(entry.1.len() + value_bytes) as u64]);
+        let (written, key) =
+            (self.written.entry(contract).or_default(), SmallKey::from_slice(path.key()));
+        let before = written.range::<SmallKey, _>(..=&key).next_back();
+        let after = written.range::<SmallKey, _>((Excluded(&key), Unbounded)).next();
+        let copies = path.sizes_apart_from(before.into_iter().chain(after).map(|it| &it[..]));
+        let sizes = copies.chain([(key.len() + value_bytes) as u64]);
         self.bytes += sizes.map(|size| OVERHEAD_BYTES + size).sum::<u64>();
-        self.written.insert(entry);
+        written.insert(key);
     }
 
     /// Counts an event, an output or a message, of which a node holds several copies for a while.

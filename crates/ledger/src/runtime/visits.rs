@@ -9,6 +9,7 @@ use marrowgate_state::Reader;
 use marrowgate_types::{Address, Hash};
 
 use crate::rules::costs::FREE_BRANCHES;
+use crate::world::storage::SmallKey;
 
 /// Tells the trees apart that calls read.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -25,7 +26,7 @@ const CACHED_PER_COLD: u64 = 16;
 #[derive(Clone, Default)]
 pub(crate) struct Visits {
     /// Each chunk that has been counted, by the nibbles that lead to it. The effort bounds their number.
-    places: HashMap<TreeName, HashSet<Box<[u8]>>>,
+    places: HashMap<TreeName, HashSet<SmallKey>>,
     /// In chunks from a cache.
     count: u64,
     /// Scratch space for one place.
@@ -43,7 +44,7 @@ impl Visits {
             place.extend(&key[..key.len().min(nibbles / 2)]);
             place.extend(key.get(nibbles / 2).filter(|_| nibbles % 2 == 1).map(|byte| byte >> 4));
             place.extend((nibbles as u16).to_le_bytes());
-            !places.contains(&place[..]) && places.insert(place[..].into())
+            places.insert(SmallKey::from_slice(place))
         });
         let cold = (new.count() as u64).max(loads.saturating_sub(FREE_BRANCHES as u64));
         self.count += CACHED_PER_COLD * cold + loads.saturating_sub(cold);

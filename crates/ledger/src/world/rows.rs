@@ -80,6 +80,11 @@ impl Rows {
         }
     }
 
+    /// The first tree as of the last commit.
+    pub(crate) fn committed(&self) -> &Tree {
+        &self.tree
+    }
+
     /// The tree of namesakes as of the last commit, if there are any.
     pub(crate) fn namesakes(&self) -> Option<&Tree> {
         self.namesakes.as_ref().filter(|tree| !tree.is_empty())
@@ -213,7 +218,11 @@ impl Rows {
         words.sort_unstable();
         words.dedup();
         for alike in words.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
-            alike.sort_unstable_by_key(|&word| address(word));
+            // Members' accounts all start alike. Copying each address once spares most visits to slots.
+            alike.sort_by_cached_key(|&word| {
+                let halves = address(word).as_chunks().0;
+                (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+            });
         }
         words.into_iter().map(|word| word as u32 as usize).collect()
     }

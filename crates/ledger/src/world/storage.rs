@@ -1,5 +1,8 @@
 //! The key spaces of a contract's storage, and how deep a key may lie before it counts as far.
 
+/// A key in a large set. One of ordinary length lies in the set itself, so comparing it fetches nothing.
+pub(crate) type SmallKey = smallvec::SmallVec<[u8; 64]>;
+
 /// The chunks that one lookup takes among ten million ordinary keys. Any more are *far*.
 const NEAR_LOADS: u64 = 6;
 
