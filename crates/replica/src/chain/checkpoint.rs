@@ -4,6 +4,7 @@
 //! many peers. While blocks are slow to run, a node halves its period until a restart could replay one
 //! in good time, so its checkpoints still include those of faster nodes. It also checkpoints whenever its
 //! memory or the size of its log calls for it, and then takes the confirmed state as well if finality lags.
+//! And it checkpoints when a burst of work has ended, since it then has time to spare.
 
 use std::sync::Arc;
 
@@ -33,6 +34,10 @@ const REPLAY_MS: u64 = 10_000;
 /// A checkpoint of scattered changes writes much the same chunks however short its period. So a node
 /// that is short of time would only lose more by halving it further.
 const MOST_HALVINGS: u32 = 3;
+/// A burst is at least this much work. It has ended once a block takes under one part in so many of it,
+/// which none does in a period of like blocks.
+const BURST_MS: u64 = 1_500;
+const BURST_PARTS: u64 = 256;
 
 /// The time that this node has spent running blocks since its last checkpoint. It is measured, since
 /// the same block takes ten times as long over a large state as over a small one.
@@ -41,9 +46,21 @@ struct Work {
     blocks: u64,
     ms: u64,
     last_ended_ms: u64,
+    /// The part of `ms` that has come since the last block.
+    recent_ms: u64,
+    /// The part in blocks that each took a good share of a burst.
+    burst_ms: u64,
+    burst_has_ended: bool,
 }
 
 impl Work {
+    fn end_block(&mut self) {
+        let took_ms = std::mem::take(&mut self.recent_ms);
+        self.blocks += 1;
+        self.burst_ms += if 4 * took_ms >= BURST_MS { took_ms } else { 0 };
+        self.burst_has_ended = self.burst_ms >= BURST_MS.max(BURST_PARTS * took_ms);
+    }
+
     /// The period for blocks like these, given the `longest`.
     fn period(&self, longest: u64) -> u64 {
         // A few slow blocks say little about the next.
@@ -107,11 +124,12 @@ impl Checkpoints {
     pub(super) fn count_job(&mut self, queued_ms: u64, ended_ms: u64) {
         let began_ms = queued_ms.max(std::mem::replace(&mut self.work.last_ended_ms, ended_ms));
         self.work.ms += ended_ms - began_ms;
+        self.work.recent_ms += ended_ms - began_ms;
     }
 
     pub(super) fn count(&mut self, block: &LoggedBlock) {
         self.logged_bytes += replay_bytes(&block.batches);
-        self.work.blocks += 1;
+        self.work.end_block();
         self.block_bytes = HeldBatch::total_bytes(&block.batches).max(self.block_bytes / 2);
         self.moved = true;
     }
@@ -148,7 +166,8 @@ impl Chain {
         let Some(plan) = self.plan_checkpoint(settings, leased) else { return };
         self.checkpoints.writing = true;
         self.checkpoints.logged_bytes = 0;
-        (self.checkpoints.work.blocks, self.checkpoints.work.ms) = (0, 0);
+        let last_ended_ms = self.checkpoints.work.last_ended_ms;
+        self.checkpoints.work = Work { last_ended_ms, ..Work::default() };
         let (disk, store) = (disk.clone(), self.ledger.store().clone());
         let blocks = blocks.clone();
         let write = move || {
@@ -184,8 +203,8 @@ impl Chain {
         let lagging = height > final_height + USUAL_LEAD_BLOCKS;
         let new_period = final_height / period > manifest.final_height().0 / period;
         let save_confirmed = lagging && (heavy || height >= manifest.height().0 + period);
-        let save_final =
-            final_height > manifest.final_height().0 && (new_period || heavy || save_confirmed);
+        let save_final = final_height > manifest.final_height().0
+            && (new_period || heavy || work.burst_has_ended || save_confirmed);
         // One failed proposal must not make every restart read the log from there on.
         let forgettable = |it: &Candidate| {
             it.is_dormant() && it.certificate.is_none() && it.block.height.0 + longest < height
@@ -208,5 +227,26 @@ impl Chain {
             let prune = move || Ok(store.prune()?);
             around.run(JobKind::Prune, prune, |chain, _, _| chain.checkpoints.pruning = false);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_ends_with_the_first_idle_block_after_slow_ones() {
+        let has_ended = |times_ms: &[u64]| {
+            let mut work = Work::default();
+            for &ms in times_ms {
+                work.recent_ms = ms;
+                work.end_block();
+            }
+            work.burst_has_ended
+        };
+        assert!(has_ended(&[900, 900, 2]));
+        assert!(!has_ended(&[900, 900, 70]), "the node is still busy");
+        assert!(!has_ended(&[900, 2]), "a restart would be quick anyway");
+        assert!(!has_ended(&[[70; 60], [0; 60]].concat()), "that was no burst");
     }
 }
