@@ -108,3 +108,10 @@ All 19 plants for the handover and the restart were caught again. `scenarios/cha
 
 The script counted -1 lost slots for the first and none for the last, because it rounded a span of time down. It could so have hidden one lost slot in the earlier runs, and now rounds to the nearest.
 In one run of `lose-every-disk`, the backup had all 53 final blocks, and its greatest lag was 1.0 s.
+
+## After the fixes for recovery from overload
+
+Seeds 3,000,000 to 3,025,999 all passed with [those fixes](overload.md#what-each-of-those-gained) and the one for [a leaver's word](bugs/a-leaver-vouches-for-freshness.md).
+Recovery from overload took 27% of its bound at the median, about 49% at the 99th percentile, and 73% at worst.
+
+Three things that the seeds seldom or never reach now have directed tests: a wipe that stops the chain until two disks are trusted, a second emergency restart, and a pledge that an ordinary change frees. None of those showed a fault.

@@ -145,7 +145,7 @@ The figures are seconds to recover. Each column adds to the one before it. Every
 | 3,051,065 | 4.8 | 5.1 | 1.1 | 0.6 | 0.6 |
 | 3,061,024 | 58 | 70.5 | 43.5 | 43.5 | 43.5 |
 | 3,038,097 | 58 | 101 | 101 | 101 | 20 |
-| 3,061,436, a new failure with large old batches | 58 | not run | not run | 91.5 | 23.5 |
+| 3,061,436, a new failure that was not fully traced | 58 | not run | not run | 91.5 | 23.5 |
 | 3,003,399 | 58 | 43 | 43 | 43 | 20 |
 | 3,049,122 | 58 | not run | not run | 42 | 20 |
 | the first 4,000, in % of the bound: median; 99.9th percentile; worst | 100 | 27; 66; 74 | 27; 66; 75 | 27; 65; 74 | 27; 64; 68 |
