@@ -113,5 +113,6 @@ In one run of `lose-every-disk`, the backup had all 53 final blocks, and its gre
 
 Seeds 3,000,000 to 3,025,999 all passed with [those fixes](overload.md#what-each-of-those-gained) and the one for [a leaver's word](bugs/a-leaver-vouches-for-freshness.md).
 Recovery from overload took 27% of its bound at the median, about 49% at the 99th percentile, and 73% at worst.
+Of the next 38,000, two missed that bound, and none failed otherwise. So 100,000 seeds have yet to pass.
 
 Three things that the seeds seldom or never reach now have directed tests: a wipe that stops the chain until two disks are trusted, a second emergency restart, and a pledge that an ordinary change frees. None of those showed a fault.

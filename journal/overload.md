@@ -150,8 +150,11 @@ The figures are seconds to recover. Each column adds to the one before it. Every
 | 3,049,122 | 58 | not run | not run | 42 | 20 |
 | the first 4,000, in % of the bound: median; 99.9th percentile; worst | 100 | 27; 66; 74 | 27; 66; 75 | 27; 65; 74 | 27; 64; 68 |
 
-So the fixes remove rare collapses, and hardly move the rest. Two slow kinds remain, both within the bound:
+So the fixes cure those seeds, and hardly move the rest. **They gave no real margin.** Of the 38,000 seeds from 3,026,000, two still miss the bound, and others come near it:
 
+- Seeds 3,028,149 and 3,040,983 **fail**, with 60 s of 58 and 36 s of 30. On a build from before the fixes they took 20 s and 17 s. Both have the pool of 12 transfers, which in the end passes only one to three transactions a block.
+  The lobby may be the cause, if heavy leftovers of the faults now wait there ahead of new payments. Repeats of what waits there are also checked again. Neither guess has been tested.
+- Seed 3,027,558 takes 95% of the bound, and took 24% on that older build. Followers in a long line move to better upstreams one after another, and each sends the same transactions again.
 - Seed 3,052,489 takes 89% of it. A removal becomes final in the middle of the overload, and the leaver and its follower both send their pools again.
 - Seed 3,061,024 takes 75%. Five followers compete for one unpaid share, and the losers' repeats are checked at every block.
 
