@@ -112,7 +112,7 @@ In the second run, a call graph split a block's execution so:
 | the senders' rows, the transfers and the rest | 12% | |
 
 The second core is idle during the calls, so one trial had it fetch the recipients' rows meanwhile. The profile promised 13%. Side by side on the overloaded machine, a transaction took 24.9 µs with it
-and 26.7 without. That is within the noise, so it was not kept then.
+and 26.7 without. That is within the noise, so it was not kept then. [Later runs on quiet cores](uniform-keys.md) took it up again.
 
 The count of effort was not the limit: under 2% of the calls were parked in the last two runs. In the first, 19% were, because a trial rule took folding's share from the lines twice.
 A vote, a payment and a loaded member therefore still count three to seven times what they take, for [the reasons given before](truer-effort.md#what-is-not-true-to-within-twice).

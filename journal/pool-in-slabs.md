@@ -27,7 +27,7 @@ The second skewed run of the old code had taken only seven eighths of its load b
 
 A nonce that lies 128 or more from its sender's other pending ones still goes into a map, as cancels and rivals do.
 
-Huge pages (`MIMALLOC_ALLOW_THP=2`) took the old code's uniform run from 21.6 to 18.1 µs, with no more memory, in one run. They were not tried at 25 million, and stay off.
+Huge pages (`MIMALLOC_ALLOW_THP=2`) took the old code's uniform run from 21.6 to 18.1 µs, with no more memory, in one run. [A node with a large state now has them](uniform-keys.md).
 
 ## Repeats
 

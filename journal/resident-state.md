@@ -128,7 +128,7 @@ At 400,000 members on a quiet machine, a restart after a dividend at 300 ms bloc
 **After loading, 0.3.0 was probably lucky.** Its changes for 400,000 members lie right at its limit. With a limit of 88 MiB it checkpointed at block 11 of about 13, and restarted in 2.6 s. With the usual 96 it made no checkpoint on the busy machine, and took 7.7 and 8.0 s.
 Its 1.6 s suggests a checkpoint at the very end, though that was not observed. A node now checkpoints at block 8, and took 4.0 s when killed at block 15, and 0.2 s just after its checkpoint at 16.
 
-So the node was not changed. A lower `REPLAY_MS` would not help here, since a period is already at its least of 8 blocks. A checkpoint at the end of each burst of work would, but at heights that no two nodes need share. Both were only reasoned.
+So the node was not changed then. A lower `REPLAY_MS` would not help here, since a period is already at its least of 8 blocks. A checkpoint at the end of each burst of work would, but at heights that no two nodes need share. [That was built later](uniform-keys.md#at-400000-members).
 
 ## A slow disk (F730)
 
