@@ -296,3 +296,12 @@ the restart rule are also no longer made when their result is not needed. The tw
 | after | 2.65; 2.65 |
 
 The cost, only reasoned, is up to 3 ms each time that a block's work passes through the replica. The gain should grow with the number of producers, but 200 were not measured.
+
+## The other rows after those changes
+
+| Test, one run each | Seen |
+| --- | --- |
+| `surge --peak 6220`, on quiet cores | Every balance was right. 11,123 a second were final in the surge and 9,698 in the drain, and the p99 afterwards was 2,205 ms against 2,162. Status, health and metrics took at most 38, 47 and 79 ms. **The peak given was too low**: a new search found 11,982, so this was only 1.6 times the capacity. The machine's other load probably lowered the first search |
+| `repeats`, on shared cores | The bystander's p99 was **2,254 ms against 2,041**, which just misses 10%, beside 57,475 repeats a second |
+| `starved`, on shared cores | 20 of 20 slots |
+| `stall`, before the changes, on shared cores | Memory went from 95 MB to 235, was 157 after 20,000 blocks, and **280** once finality was back, which took 291 s. A time limit ended the run before the balances were checked |
