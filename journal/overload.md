@@ -305,3 +305,6 @@ The cost, only reasoned, is up to 3 ms each time that a block's work passes thro
 | `repeats`, on shared cores | The bystander's p99 was **2,254 ms against 2,041**, which just misses 10%, beside 57,475 repeats a second |
 | `starved`, on shared cores | 20 of 20 slots |
 | `stall`, before the changes, on shared cores | Memory went from 95 MB to 235, was 157 after 20,000 blocks, and **280** once finality was back, which took 291 s. A time limit ended the run before the balances were checked |
+| `surge --step 4000`, on quiet cores, with every balance right | `BUG: missed: ['the rate of the drain', 'the waits afterwards', 'status, health or metrics']; 11620 of 11982 a second, 9970 in the drain, and then a p99 of 0 ms against 2202`. The p99 and longest answers in ms were `{'/metrics': (72, 138), '/v1/status': (26, 576), '/v1/health': (37, 98)}` |
+
+The build in these runs, and in the idle ones after the change, also had producers write costly checkpoints in turns. That is not in the code, since its own test did not show the turns. Its share in the figures is not known.
