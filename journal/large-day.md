@@ -272,7 +272,7 @@ Leaders propose what 41 producers have the capacity for, which was thus that of 
 | [What is asked beside stripes is bounded in bytes](bugs/returning-producers-fetch-copies.md). | Shown only in the simulator. |
 | [Checkpoints wait before the disk is full](bugs/dead-state-fills-a-small-disk.md). | Not measured at this size. |
 
-The day has not been run with those. The next things to try are [reading around a miss only within a run](large-day-reads.md), and the same day with 16 GB, which would show how much of the miss is memory alone.
+[A third trial](large-day-reads.md) ran with those and with further changes. The same day with 16 GB has not been tried. It would show how much of the miss is memory alone.
 Even then the short day's first minute suggests a p99 above 3 s on these machines, where the tunnels take a quarter of the cores.
 
 **A wrong guess.** The short day was taken to show that the full one could end and fit its disks. Its state fitted in memory, so it said nothing about the disk.

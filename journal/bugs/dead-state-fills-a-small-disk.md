@@ -16,3 +16,5 @@ That was found by reading, and has no test of its own.
 
 **Tests.** `prune::a_disk_of_under_twice_the_live_chunks_does_not_fill` and `prune::a_store_that_starts_on_a_disk_full_of_dead_chunks_makes_room`.
 `interleaved::checkpoints_wait_for_a_pruning_sooner_where_little_room_is_free` holds a pruning up. Without the earlier wait, checkpoints take four fifths of the free room there.
+
+On [the third trial](../large-day-reads.md#the-third-trial-on-sixty-producers), with all three fixes, no disk filled. A large node has still not been started on a full disk.
