@@ -158,7 +158,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [even-load](even-load.md) | What delays an even load through 60 producers? |
 | [wait](wait.md) | What makes up a sender's wait, and what limits a short slot? |
 | [wait-on-machines](wait-on-machines.md) | Where does the wait go on 60 small machines, and do QUIC or a shorter slot help? |
-| [entry-node](entry-node.md) | Why the entry node fills at the peak, and why 19 silent producers cost seconds. |
+| [entry-node](entry-node.md) | Why does the node that takes the load fill at the peak, and why do 19 silent producers cost seconds? |
 | [fewer-packets](fewer-packets.md) | Which syncs and packets can a short slot do without? |
 | [dividend-day](dividend-day.md) | What happened when the whole day first ran on separate machines? |
 | [large-day](large-day.md) | What does the hardware allow for 25 million members? |
