@@ -45,5 +45,6 @@ Signatures are already checked in groups of up to 4,096, [beyond which they get 
 
 The question is whether both rates hold on producers that are no archives, beside release 0.3.0 on the same machines, and what gives way if they do not.
 One machine has too few cores for 60 producers at these rates, and the simulator's TCP is too kind.
+The smallest cluster that can say has the 60 producers, and one load machine of 8 cores at each of the three sites.
 
 That run has not been made, so **neither rate is known to hold**.
