@@ -53,3 +53,19 @@ that change ended at 68 MB and one without it at 80, though they were 6 MB apart
 
 The 320 bytes that remain are not bounded. Until a block is final, a vote or a certificate may name it by hash, a reader must be told if a fork has replaced it, and its
 transactions must return to the pool if it is undone. All three could be read from the disk instead, but 14 MB a day, in a state that calls for an operator anyway, does not pay for that.
+
+### When the test of it failed
+
+The simulator's `no_finality` allows 500 bytes a block, and rose to 623 with a change to admission. The first guess, that admission kept other producers' batches, was wrong.
+A throwaway allocator that named the owner of each freed byte showed two things. The change had only moved the run's course, so that the weighed node held a running call's 132 pages,
+which count as 135 bytes a block. And the true growth had crept up to 490, so the test had no slack left. The test stays as it was, and the growth was cut:
+
+| Holder | Change | Bytes a block: before | After |
+| --- | --- | --- | --- |
+| the chain by height | grows by a sixteenth, and does not double | 157 | about 90 |
+| the chain by hash | a table of heights, with no second copy of each hash | about 60 | about 15 |
+| the checked batches, until their bound | two generations of a set, and no queue | about 50 | about 30 |
+| the inbox's marks | a block's height, and not its hashes | about 20 | about 6 |
+| the whole node, measured, with those pages | | 623 | 469 |
+
+The figures with "about" come from the sizes of the types.

@@ -1,6 +1,6 @@
 //! The batches whose signatures need no check, because this node or a majority has made it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use marrowgate_types::BatchHash;
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::limits::MAX_BLOCK_BATCHES;
 
-/// The oldest are forgotten beyond this many.
+/// It remembers at least this many, and at most twice as many.
 const REMEMBERED: usize = 2 * MAX_BLOCK_BATCHES;
 
 /// The latest of them. Clones share it, so that any thread can drop a repeat before checking it.
@@ -17,20 +17,22 @@ pub(crate) struct Checked(Arc<Mutex<Latest>>);
 
 #[derive(Debug, Default)]
 struct Latest {
-    hashes: BTreeSet<BatchHash>,
-    order: VecDeque<BatchHash>,
+    newer: BTreeSet<BatchHash>,
+    older: BTreeSet<BatchHash>,
 }
 
 impl Checked {
     pub(crate) fn add(&self, new: &[BatchHash]) {
-        let Latest { hashes, order } = &mut *self.0.lock();
-        order.extend(new.iter().filter(|&&hash| hashes.insert(hash)));
-        for hash in order.drain(..order.len().saturating_sub(REMEMBERED)) {
-            hashes.remove(&hash);
+        let Latest { newer, older } = &mut *self.0.lock();
+        for &hash in new {
+            if newer.insert(hash) && newer.len() == REMEMBERED {
+                *older = std::mem::take(newer);
+            }
         }
     }
 
     pub(crate) fn contains(&self, hash: BatchHash) -> bool {
-        self.0.lock().hashes.contains(&hash)
+        let Latest { newer, older } = &*self.0.lock();
+        newer.contains(&hash) || older.contains(&hash)
     }
 }

@@ -1,11 +1,13 @@
 //! The *trunk*: the confirmed chain, from the last final block up.
 //!
-//! While finality is stalled this grows by about 150 bytes a block. Only the final state and the
+//! While finality is stalled this grows by about 110 bytes a block. Only the final state and the
 //! last few confirmed ones stay in memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use hashbrown::{DefaultHashBuilder, HashTable};
 use marrowgate_ledger::State;
 use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Timestamp};
 
@@ -21,13 +23,52 @@ pub(crate) struct TrunkBlock {
     pub(crate) time: Timestamp,
 }
 
+/// Blocks of consecutive heights, which can be found by hash too.
+#[derive(Debug, Default)]
+struct Blocks {
+    list: VecDeque<TrunkBlock>,
+    /// Each block's height, filed under its hash, which only the list holds.
+    heights: HashTable<Height>,
+    hasher: DefaultHashBuilder,
+}
+
+fn at(list: &VecDeque<TrunkBlock>, height: Height) -> Option<&TrunkBlock> {
+    list.get(height.0.checked_sub(list.front()?.block.height.0)? as usize)
+}
+
+impl Blocks {
+    fn find(&self, hash: BlockHash) -> Option<&TrunkBlock> {
+        let filed = self.heights.iter_hash(self.hasher.hash_one(hash));
+        filed.filter_map(|&height| at(&self.list, height)).find(|ours| ours.block.hash == hash)
+    }
+
+    fn push(&mut self, ours: TrunkBlock) {
+        let Self { list, heights, hasher } = self;
+        assert!(list.back().is_none_or(|last| ours.block.height == last.block.height.next()));
+        // Doubling would leave up to half of a long list empty.
+        if list.len() == list.capacity() {
+            list.reserve_exact(8 + list.len() / 16);
+        }
+        list.push_back(ours);
+        let key = |&it: &Height| hasher.hash_one(at(list, it).expect("it is listed").block.hash);
+        heights.insert_unique(key(&ours.block.height), ours.block.height, key);
+    }
+
+    /// Removes blocks for as long as `pop` takes one off an end of the list.
+    fn remove(&mut self, pop: impl Fn(&mut VecDeque<TrunkBlock>) -> Option<TrunkBlock>) {
+        while let Some(TrunkBlock { block, .. }) = pop(&mut self.list) {
+            let key = self.hasher.hash_one(block.hash);
+            self.heights.find_entry(key, |&it| it == block.height).expect("it is filed").remove();
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Trunk {
     finalized: Tip,
     confirmed: Tip,
     /// One for each height from the final block's to the confirmed block's.
-    blocks: VecDeque<TrunkBlock>,
-    heights: BTreeMap<BlockHash, Height>,
+    blocks: Blocks,
     /// States between the two, in the order in which they were last needed.
     recent: VecDeque<State>,
 }
@@ -35,14 +76,9 @@ pub(crate) struct Trunk {
 impl Trunk {
     /// A chain of just the final block.
     pub(crate) fn new(finalized: Tip) -> Self {
-        let ours = TrunkBlock { block: finalized.block, time: finalized.state.time() };
-        Self {
-            confirmed: finalized.clone(),
-            finalized,
-            blocks: [ours].into(),
-            heights: [(ours.block.hash, ours.block.height)].into(),
-            recent: VecDeque::new(),
-        }
+        let mut blocks = Blocks::default();
+        blocks.push(TrunkBlock { block: finalized.block, time: finalized.state.time() });
+        Self { confirmed: finalized.clone(), finalized, blocks, recent: VecDeque::new() }
     }
 
     pub(crate) fn finalized(&self) -> &Tip {
@@ -54,11 +90,11 @@ impl Trunk {
     }
 
     pub(crate) fn at(&self, height: Height) -> Option<&TrunkBlock> {
-        self.blocks.get(height.0.checked_sub(self.finalized.block.height.0)? as usize)
+        at(&self.blocks.list, height)
     }
 
     pub(crate) fn find(&self, hash: BlockHash) -> Option<&TrunkBlock> {
-        self.at(*self.heights.get(&hash)?)
+        self.blocks.find(hash)
     }
 
     /// The latest state in memory that is no higher than `height`, which is on the chain.
@@ -85,9 +121,7 @@ impl Trunk {
         for ours in
             between.into_iter().chain([TrunkBlock { block: tip.block, time: tip.state.time() }])
         {
-            assert_eq!(ours.block.height, self.blocks[self.blocks.len() - 1].block.height.next());
-            self.heights.insert(ours.block.hash, ours.block.height);
-            self.blocks.push_back(ours);
+            self.blocks.push(ours);
         }
         self.remember(tip.state.clone());
         self.confirmed = tip;
@@ -95,18 +129,14 @@ impl Trunk {
 
     /// Undoes the blocks above `height`. The caller goes on to extend the chain from there.
     pub(crate) fn abandon_above(&mut self, height: Height) {
-        while let Some(ours) = self.blocks.pop_back_if(|ours| ours.block.height > height) {
-            self.heights.remove(&ours.block.hash);
-        }
+        self.blocks.remove(|list| list.pop_back_if(|ours| ours.block.height > height));
         self.recent.retain(|state| state.height() <= height);
     }
 
     /// Makes a block of the chain final. `state` is the state after it.
     pub(crate) fn finalize(&mut self, certificate: Arc<Certificate>, state: State) {
         let block = certificate.block;
-        while let Some(ours) = self.blocks.pop_front_if(|ours| ours.block.height < block.height) {
-            self.heights.remove(&ours.block.hash);
-        }
+        self.blocks.remove(|list| list.pop_front_if(|ours| ours.block.height < block.height));
         self.recent.retain(|state| state.height() > block.height);
         self.finalized = Tip { block, state, certificate: Some(certificate) };
         if self.confirmed.block == block {

@@ -62,8 +62,8 @@ pub(super) struct Journal {
     appender: Appender,
     /// The first segment that exists.
     first_segment: u64,
-    /// The marks that count, the oldest first, from the last that is final.
-    marks: VecDeque<Mark>,
+    /// The marks that count, the oldest first, from the last that is final. Of a block, only its height is kept.
+    marks: VecDeque<(Height, Location)>,
     /// The records that are yet to be read back.
     unread: Option<(Location, Location)>,
     /// A location after the last transaction that is synced.
@@ -119,7 +119,7 @@ impl Journal {
         }
         let acknowledged = appender.end();
         let first_segment = present.first().copied().unwrap_or(acknowledged.segment);
-        let marks = mark.into_iter().collect();
+        let marks = mark.map(|mark| (mark.block.height, mark.before)).into_iter().collect();
         let mut journal =
             Self { chain, segments, appender, first_segment, marks, unread: None, acknowledged };
         journal.rewind(Height(u64::MAX));
@@ -157,9 +157,9 @@ impl Journal {
 
     /// Drops the marks of the blocks above `height`, so that their transactions are read back.
     pub(super) fn rewind(&mut self, height: Height) {
-        self.marks.retain(|mark| mark.block.height <= height);
+        self.marks.retain(|&(marked, _)| marked <= height);
         let first = Location::start_of(self.first_segment);
-        let from = self.marks.back().map_or(first, |mark| mark.before.max(first));
+        let from = self.marks.back().map_or(first, |&(_, before)| before.max(first));
         self.unread = Some((from, self.acknowledged)).filter(|(from, to)| from < to);
     }
 
@@ -250,22 +250,22 @@ impl Journal {
     ) -> Result<(), LogError> {
         let needed = first_pending.into_iter().chain(self.unread.map(|(from, _)| from));
         let before = needed.min().unwrap_or(self.acknowledged);
-        let marked = self.marks.back().map(|mark| mark.before);
+        let marked = self.marks.back().map(|&(_, before)| before);
         if before > marked.unwrap_or(Location::start_of(self.first_segment)) {
-            let mark = Mark { before, block };
-            self.appender.append(&Record::Mark(mark))?;
+            self.appender.append(&Record::Mark(Mark { before, block }))?;
             self.appender.flush()?;
-            self.marks.push_back(mark);
+            self.marks.push_back((block.height, before));
         }
         Ok(())
     }
 
     /// Deletes the segments whose transactions are all in blocks up to `finalized`.
     pub(super) fn trim(&mut self, finalized: Height) -> Result<(), LogError> {
-        let done = self.marks.partition_point(|mark| mark.block.height <= finalized);
+        let done = self.marks.partition_point(|&(marked, _)| marked <= finalized);
         let Some(last) = done.checked_sub(1) else { return Ok(()) };
         self.marks.drain(..last);
-        while self.first_segment < self.marks[0].before.segment {
+        let (_, before) = self.marks[0];
+        while self.first_segment < before.segment {
             self.segments.files.remove(self.first_segment)?;
             self.first_segment += 1;
         }
