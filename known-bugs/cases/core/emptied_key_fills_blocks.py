@@ -21,6 +21,7 @@ if not CONTROL:
     assert submit(net, 1, [drain])
     wait_for(lambda: net.metrics(0)["held_batch_bytes"] > 0)
 accepted = [id for at in range(0, len(calls), 30) for id in submit(net, 0, calls[at : at + 30])]
+assert accepted or not CONTROL, "a key that can pay was refused"
 paid = sum(int(net.ended(id)["fee"]) for id in accepted)
 say(len(accepted), "calls of 64 KiB were accepted")
 verdict(paid < 1000 * len(accepted), f"final blocks carried {len(accepted) // 16} MB for {paid} base units")

@@ -2,7 +2,7 @@
 
 The key can pay for 30 large calls. Four producers each get 30 different ones at the same moment, and no
 money is moved away. With --small they are plain transfers. With --slow a producer gets its own only once it
-holds the others' batches, and so can tell. With --control the key can pay for them all.
+holds the first one's batch, and so can tell. With --control the key can pay for them all.
 """
 
 import os
@@ -38,6 +38,7 @@ if "--slow" in sys.argv:
 else:
     with ThreadPoolExecutor(4) as threads:
         accepted = [id for ids in threads.map(partial(submit, net), range(4), lists) for id in ids]
+assert len(accepted) >= (120 if CONTROL else 30), f"only {len(accepted)} were accepted"
 ended = [net.ended(id) for id in accepted]
 paid, owed = (sum(int(it[field]) for it in ended) for field in ("fee", "units"))
 say(len(accepted), "transactions were accepted")
