@@ -82,13 +82,17 @@ The earlier finding that the internals had little repetition was true only withi
 The price is that someone who changes those parts must open the code, and that options can no longer be browsed without the binary.
 What is left is mostly steps, promises, limits, formats and open bugs. Moving pages into the crates would have met the aim without making anything shorter, so that was not done.
 
-These reasons were cut too, and may stand nowhere else:
+## A second reading of the cuts
 
-- A chunk that is not in the system's file cache was read with the 64 KiB around it, since chunks that were written together are mostly read together.
-- Small messages for one peer share a packet, and busy threads look for work every few milliseconds, since a packet or a wake-up costs far more than its bytes.
-- On a thin link the Rust client sends less at a time, so that each body arrives within the node's 10 s. If a small request has had no answer for 10 s, it makes that on a second connection too.
-- After a state sync, a node cannot tell which transactions in its pool the skipped blocks held, so it sends them all again. Those whose nonce is used go at 1/64 of a block's weight for each block,
-  and take no room from clients. Each that a block takes restarts the wait after which a follower would leave its upstream.
-- Snapshots that hold snapshots can make a state millions of chunks deep, and a round trip for each level would take far too long. So past a depth of 64, a peer also sends the chunks below those that were asked for.
-- The simulator's checker `Served` demands that a producer which lost its disk is ready only once it has confirmed all that was final when it started.
-  It cannot demand that of a follower, which knows only what its upstream tells it.
+Another model read the whole difference against the code. Most of what was cut does stand where the table says. About 1,600 words were put back:
+
+| What | Why it had to return |
+| --- | --- |
+| the numbered rules of recovery, handovers and emergency restarts, and the two for three producers | Comments and entries of this journal name them, and send the reader to the manual for them. |
+| reasons, such as why the time to retry grows, and why a passkey's domain must be kept | They stood nowhere, or not where the reader decides. |
+| what the simulator's checkers excuse | A passing sweep means less than it seems to without that. |
+| the member's commands, and the options of a proposal | A task that says only "see `--help`" is not a task. |
+| six words of the glossary | The reference still used them. |
+
+Shortening had also left sentences without their subject, such as "takes it back" and "the median one". They were written out again.
+Cutting by whole tables and paragraphs was mostly safe. Nearly every riddle came from merging a list into one sentence.
