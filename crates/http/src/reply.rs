@@ -14,6 +14,8 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use marrowgate_api::{BINARY, ErrorCode, Problem};
 use marrowgate_index::IndexError;
+use marrowgate_ledger::Fault;
+use marrowgate_state::StateError;
 use marrowgate_types::{Height, encode};
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
@@ -106,14 +108,19 @@ impl From<IndexError> for Refused {
             IndexError::Fetching(height) => Self::Fetching(height),
             IndexError::OnDisk(height) => Self::OnDisk(height),
             _ if error.invalidates_receipts() => Self::DamagedIndex,
+            IndexError::State(fault) => fault.into(),
             _ => Self::internal(error),
         }
     }
 }
 
-impl From<marrowgate_ledger::Fault> for Refused {
-    fn from(fault: marrowgate_ledger::Fault) -> Self {
-        Self::internal(fault)
+impl From<Fault> for Refused {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            // Nothing has failed: `Api::read_briefly` drops this reply, and reads again with the disk.
+            Fault::Store(StateError::NotInMemory) => Self::busy("reading its state"),
+            _ => Self::internal(fault),
+        }
     }
 }
 
@@ -251,4 +258,18 @@ pub(super) fn with_refusals(mut document: OpenApi) -> OpenApi {
         }
     }
     document
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_that_needs_the_disk_is_no_failure_of_the_node() {
+        let code = |refused: Refused| refused.into_problem().code;
+        let missed = || Fault::Store(StateError::NotInMemory);
+        assert_eq!(code(missed().into()), ErrorCode::Busy);
+        assert_eq!(code(IndexError::State(missed()).into()), ErrorCode::Busy);
+        assert_eq!(code(Fault::Store(StateError::Unreadable).into()), ErrorCode::Internal);
+    }
 }
