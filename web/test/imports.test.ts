@@ -66,6 +66,13 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
   await propose();
   await first.see("Joining: 10,101. Leaving: 2. New addresses: 1.");
   await first.see("2 → 500");
+  await first.press("Only “leaves”");
+  await first.miss("2 → 500");
+  const leavers = await first.page.locator("tbody tr td:first-child").allTextContents();
+  assert.deepEqual(leavers.sort(), ["m2", "m3"]);
+  await first.shoot("proposal-leavers");
+  await first.press("All rows");
+  await first.see("2 → 500");
   await first.press("Sign and approve");
   await first.see("Your approval is final");
   await first.shoot("proposal-large-import");
@@ -91,6 +98,9 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
   await second.see("The board has approved this.");
   await second.miss("carried out");
   await second.shoot("proposal-loading");
+  await second.open("treasury", fund);
+  await second.page.getByRole("link", { name: "finish the import" }).click();
+  await second.see("An import is approved, and not yet loaded");
   await second.page.close();
 
   await first.press("Finish the import");

@@ -168,10 +168,66 @@ function weight(row: RowChange): number {
 const total = (rows: RowChange[], when: "before" | "after") =>
   `${rows.reduce((sum, row) => sum + BigInt(row[when]?.shares ?? 0), 0n)}`;
 
-function What({ row }: { row: RowChange }) {
-  if (isMoved(row)) return <Badge tone="warn">new address</Badge>;
-  if (!row.after) return <Badge tone="bad">leaves</Badge>;
-  return row.before ? <Badge tone="plain">other shares</Badge> : <Badge tone="good">joins</Badge>;
+const KINDS = [
+  { name: "new address", tone: "warn" },
+  { name: "leaves", tone: "bad" },
+  { name: "other shares", tone: "plain" },
+  { name: "joins", tone: "good" },
+] as const;
+
+type Kind = (typeof KINDS)[number];
+
+function kindOf(row: RowChange): Kind {
+  const [moves, leaves, stays, joins] = KINDS;
+  if (isMoved(row)) return moves;
+  if (!row.after) return leaves;
+  return row.before ? stays : joins;
+}
+
+/** It can show one kind alone, since one leaver would be lost among thousands who join. */
+function ChangeTable({ rows }: { rows: RowChange[] }) {
+  const [only, show] = useState<Kind | null>(null);
+  const kinds = KINDS.filter((kind) => rows.some((row) => kindOf(row) === kind));
+  const shares = ({ before, after }: RowChange) =>
+    [before, after].flatMap((row) => (row ? [count(row.shares)] : [])).join(" → ");
+  return (
+    <>
+      {rows.length > ROWS_PER_PAGE && kinds.length > 1 && (
+        <div class="actions">
+          {[null, ...kinds].map((kind) => (
+            <button
+              key={kind?.name ?? "all"}
+              type="button"
+              disabled={kind === only}
+              onClick={() => show(kind)}
+            >
+              {kind ? `Only “${kind.name}”` : "All rows"}
+            </button>
+          ))}
+        </div>
+      )}
+      <PagedTable
+        key={only?.name}
+        items={only ? rows.filter((row) => kindOf(row) === only) : rows}
+        size={ROWS_PER_PAGE}
+        empty="It changes no member's row."
+        columns={[
+          { name: "Member", cell: ({ id }) => <Text>{id}</Text> },
+          {
+            name: "Change",
+            cell: (row) => <Badge tone={kindOf(row).tone}>{kindOf(row).name}</Badge>,
+          },
+          {
+            name: "Address",
+            cell: ({ before, after }) => (
+              <AccountLink address={(after ?? before)?.address ?? ""} whole />
+            ),
+          },
+          { name: "Shares", kind: "number", cell: shares },
+        ]}
+      />
+    </>
+  );
 }
 
 export function ChangedRows({ board, action }: { board: Board; action: RegisterAction }) {
@@ -188,8 +244,6 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
       "Retire" in it && vacated.has(it.Retire.address);
     return { rows, others: changes.filter((it) => memberOf(it) === null && !isPartOfMove(it)) };
   };
-  const shares = ({ before, after }: RowChange) =>
-    [before, after].flatMap((row) => (row ? [count(row.shares)] : [])).join(" → ");
   return (
     <Card title="Rows" aside="new addresses first, and then the most shares">
       <Loaded from={useLoad(load, [], SETTLED)}>
@@ -209,22 +263,7 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
                 {count(rows.filter(isMoved).length)}. The shares of these members go from{" "}
                 {count(total(rows, "before"))} to {count(total(rows, "after"))}.
               </p>
-              <PagedTable
-                items={rows}
-                size={ROWS_PER_PAGE}
-                empty="It changes no member's row."
-                columns={[
-                  { name: "Member", cell: ({ id }) => <Text>{id}</Text> },
-                  { name: "Change", cell: (row) => <What row={row} /> },
-                  {
-                    name: "Address",
-                    cell: ({ before, after }) => (
-                      <AccountLink address={(after ?? before)?.address ?? ""} whole />
-                    ),
-                  },
-                  { name: "Shares", kind: "number", cell: shares },
-                ]}
-              />
+              <ChangeTable rows={rows} />
             </>
           );
         }}

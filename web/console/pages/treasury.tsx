@@ -145,7 +145,8 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
           <>
             {summary.import && summary.import.loaded < summary.import.chunks && (
               <Notice tone="warn">
-                The register is half loaded, so nothing can be paid or weighed by it yet.
+                The register is half loaded, so nothing can be paid or weighed by it yet. If nobody
+                is loading it, an officer can <a href={routes.board(address)}>finish the import</a>.
               </Notice>
             )}
             <div class="figures">
