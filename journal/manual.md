@@ -96,3 +96,33 @@ Another model read the whole difference against the code. Most of what was cut d
 
 Shortening had also left sentences without their subject, such as "takes it back" and "the median one". They were written out again.
 Cutting by whole tables and paragraphs was mostly safe. Nearly every riddle came from merging a list into one sentence.
+
+## A trial from the docs alone
+
+This trial was model-run: a model that had read only the README and `docs/` followed them with a release build, and read the source afterwards. No person has done it.
+It used a built binary, so `cargo install` was not tried. It met no wrong amount and no loss.
+
+| What it did | What it checked |
+| --- | --- |
+| the README's demo | the demo's own check of 400,000 balances |
+| the first day, with a sheet of seven members that had semicolons, a title and a row of totals | each part of both dividends, and the books |
+| in Chromium, approved an import of 12,502 changes, closed the tab at part 401 of 597, and finished it as another officer | the register against the sheet, and all 12,506 balances after a dividend |
+| claimed accounts with simulated passkeys, decoded a payment's QR code from a screenshot, and paid it | both balances |
+| backed up to SeaweedFS, killed all four producers while transfers ran, deleted their homes and restored. Then it lost them once more | the same balances, the 17 transfers that were final, the books and `audit` |
+| ran 20 ms blocks with a window of 256 until history was bundled, and restored 53,360 blocks from the bucket and from two bundled homes | an old block at every node, and an audit of 59,738 blocks |
+| zeroed 64 KiB of a bundle | the node made 20 pieces again |
+
+| What it found | What was done |
+| --- | --- |
+| F980: after a restart, each balance that was not in memory logged an error, although the answer was right. 12,506 lookups logged 782 | The first try, from memory, logged while it built a refusal that was then dropped. That refusal no longer logs. |
+| The import's one leaver was somewhere among 501 pages of joiners | The page can show one kind of change alone. Sorting leavers first would only have hidden a large joiner instead. |
+| The notice of a half loaded register did not say what to do | It links to the page that finishes the import. |
+| The steps said to restore "at least one producer". The one with the backup then refused to start, which only a note below the steps explained | The steps say to restore every producer, and show a bucket. |
+| Receipts were marked as unverified after that restore, which was a known issue of unknown cause | See below. |
+| The first day did not say that parts are rounded down, or how to check the new board | It does. |
+
+**The unverified receipts come from restoring only one producer.** The last blocks of a continuous backup have no seal, and one producer's word does not make one.
+One backup of 353 blocks was restored into one, two and four of four producers. With one, the other three marked blocks 257 to 353. With two or four, none marked any.
+In the first trial, the mark also came back after the second loss, although two producers were restored that time.
+
+The smaller finds are among [the known issues](../docs/known-issues.md). The docs offer no QR code for an invitation, so none was tried.
