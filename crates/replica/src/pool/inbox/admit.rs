@@ -7,6 +7,7 @@ use marrowgate_store::segments::Location;
 use marrowgate_types::{Action, Amount, BatchKind, Height, Timestamp, Transaction, Units};
 
 use super::journal::Held;
+use super::lobby::has_room_for_unpaid;
 use super::pool::{Contents, Share, Standing, is_objection};
 use super::table::WARMED_KEYS;
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
@@ -290,14 +291,15 @@ impl Inbox {
         let is_kept = matches!(source, Source::Keep { .. });
         let kind = if is_kept { BatchKind::Waiting } else { pending.class.kind() };
         let is_client = matches!(source, Source::Client(_));
-        if self.is_full(&pending, kind, sitting.room)
-            || self.would_be_late(&pending, is_client, sitting.room)
-        {
-            if matches!((source, kind), (Source::Follower, BatchKind::Ordinary)) {
-                self.lobby.add(transaction);
-            }
-            return Ok(Err(Refusal::Full { retry_after_ms: self.epoch.params.block_time_ms }));
+        let full = Refusal::Full { retry_after_ms: self.epoch.params.block_time_ms };
+        let is_full = self.is_full(&pending, kind, sitting.room)
+            || self.would_be_late(&pending, is_client, sitting.room);
+        // Its price decides where in the lobby it would wait.
+        let may_wait = matches!((source, kind), (Source::Follower, BatchKind::Ordinary));
+        if is_full && !may_wait || may_wait && self.lobby.has_paying(transaction.id()) {
+            return Ok(Err(full));
         }
+        let most = sitting.room.ordinary_weight;
         let room_bytes = sitting.room.bytes_for(pending.class).filter(|_| is_client);
         if room_bytes.as_deref() == Some(&0) {
             return Ok(Err(Refusal::Full { retry_after_ms: LINKS_RETRY_MS }));
@@ -319,6 +321,13 @@ impl Inbox {
             }
             price => price,
         };
+        if may_wait {
+            let taken = self.pool.lock().load.weight(kind);
+            if is_full || price.is_err() && !has_room_for_unpaid(taken, most) {
+                self.lobby.add(transaction, price.is_ok());
+                return Ok(Err(full));
+            }
+        }
         match price {
             Ok(reserved) => pending.reserved = reserved,
             Err(used @ Refusal::Ledger(ledger::Refusal::NonceUsed { .. })) if is_kept => {

@@ -219,7 +219,7 @@ impl Inbox {
                 pool.remove(batch.transactions());
             }
         }
-        self.lobby.remove(block.transactions());
+        self.lobby.remove(block);
         let first_pending = self.pool.lock().first_record();
         Ok(self.journal.mark(block.reference, first_pending)?)
     }
