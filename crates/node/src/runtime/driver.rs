@@ -102,7 +102,7 @@ impl Links {
         let batches =
             if room.paced { Vec::new() } else { self.verifier.batches_to_check(&message) };
         let _turn = self.checking.turn(batches).await;
-        let mut claims = match self.verifier.claims(from, &message) {
+        let claims = match self.verifier.claims(from, &message) {
             Err(error) if error.is_untimely() => {
                 tracing::debug!(%from, %error, "passing over a message");
                 return Ok(());
@@ -111,12 +111,13 @@ impl Links {
         };
         let holds = match &message {
             _ if claims.is_empty() => true,
-            _ if room.paced => self.follower_checker.all_hold(take(&mut claims)).await,
-            Message::Batches(_) => self.batch_checker.all_hold(take(&mut claims)).await,
+            _ if room.paced => self.follower_checker.all_hold(claims.clone()).await,
+            Message::Batches(_) => self.batch_checker.all_hold(claims.clone()).await,
             _ => Claim::all_hold(&claims),
         };
         holds.then_some(()).ok_or(BadMessage::BadSignature)?;
         self.verifier.note_verified(&message, &claims);
+        self.verifier.note_transactions(&message, &claims);
         let event = Event::Received { from, message };
         let _ = self.inputs.send(Input::Message { event, _room: room });
         Ok(())

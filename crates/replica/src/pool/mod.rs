@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `verify`, `verified` | the checks that need no state, which other threads make first, and only once |
+//! | `verify`, `verified`, `proven` | the checks that need no state, which other threads make first, and only once |
 //! | `overload` | decides how much of each class to take, at the door and in the inbox |
 //! | `inbox` | admits transactions, and keeps them on disk until a confirmed block holds them |
 //! | `intake` | hands what arrives to the inbox, whose jobs judge and store it |
@@ -18,6 +18,7 @@ pub(crate) mod inbox;
 mod intake;
 mod outbox;
 mod overload;
+mod proven;
 mod queue;
 mod receipts;
 mod relay;
@@ -41,6 +42,7 @@ use self::intake::Intake;
 use self::outbox::Outbox;
 use self::overload::{Budgets, Measures};
 pub use self::overload::{Door, Passage, Shortage};
+pub(crate) use self::proven::Proven;
 use self::receipts::Receipts;
 use self::relay::Relay;
 use self::spreader::SMALL_BYTES;

@@ -36,6 +36,7 @@ pub struct Verifier {
     pub(crate) pool: Pool,
     pub(crate) checked: Checked,
     pub(crate) verified: super::Verified,
+    pub(crate) proven: super::Proven,
 }
 
 type Claims = Result<Vec<Claim>, BadMessage>;
@@ -77,6 +78,7 @@ impl Verifier {
         let claims = self.claims(from, message)?;
         Claim::all_hold(&claims).then_some(()).ok_or(BadMessage::BadSignature)?;
         self.note_verified(message, &claims);
+        self.note_transactions(message, &claims);
         Ok(())
     }
 
@@ -88,6 +90,20 @@ impl Verifier {
         // A node that has taken a seat since it made the claims made none for these batches.
         if !claims.is_empty() {
             self.checked.add(&self.batches_to_check(message));
+        }
+    }
+
+    /// Notes the same of its transactions, which may come again in a message of another kind.
+    pub fn note_transactions(&self, message: &Message, claims: &[Claim]) {
+        let has_transactions = matches!(
+            message,
+            Message::Transactions(_)
+                | Message::Mempool(Exchange::Keep { .. })
+                | Message::Batches(_)
+                | Message::Reply { response: Response::Batches { .. }, .. }
+        );
+        if has_transactions && !claims.is_empty() {
+            self.proven.add(claims);
         }
     }
 
@@ -291,7 +307,7 @@ impl Verifier {
     }
 
     /// Checks the chain id of transactions, and returns their signatures for the caller to check.
-    /// Those that the pool holds are left out.
+    /// Those that the pool holds are left out, and so are those that a peer has lately sent.
     pub fn transactions(&self, transactions: &[Transaction]) -> Claims {
         let is_new = self.pool.look_up(transactions, |it, held| held != Some(it));
         self.claims_of(transactions.iter().zip(is_new).filter_map(|(it, new)| new.then_some(it)))
@@ -304,6 +320,7 @@ impl Verifier {
             require(check_chain(chain, transaction).is_ok(), "a transaction is for another chain")?;
             claims.extend(transaction.claims());
         }
+        self.proven.sift(&mut claims);
         Ok(claims)
     }
 

@@ -115,6 +115,7 @@ impl Replica {
                 pool: mempool.pool(),
                 checked: batches.checked(),
                 verified: crate::pool::Verified::default(),
+                proven: crate::pool::Proven::default(),
             },
             mempool,
             archive: archive::open(&config, blocks, tree.trunk.finalized().block.height)?,

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use marrowgate_replica::{
     Action, Endpoint, Event, Job, JobKind, Lane, Message, Moment, Now, Refusal, Replica, View,
 };
-use marrowgate_types::{Address, Committee, Epochs, Genesis, Timestamp, Transaction, TxId};
+use marrowgate_types::{Address, Claim, Committee, Epochs, Genesis, Timestamp, Transaction, TxId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -41,6 +41,8 @@ enum Step {
     /// It has passed the line, and its signatures are to be checked.
     Check(Delivery),
     Deliver(Delivery),
+    /// The check of a message's signatures has ended.
+    Proven(Rc<Message>, Vec<Claim>),
     /// The thread for votes has done with so many messages.
     CheckedVotes(usize),
     /// The probe of the node's door has come through its queue of checks.
@@ -288,6 +290,10 @@ impl Cluster {
             }
             Step::Run { job, .. } => Some(Event::Done(job.run())),
             Step::CheckedVotes(count) => return self.end_votes(at, count),
+            Step::Proven(message, claims) => {
+                self.replica(at).verifier().note_transactions(&message, &claims);
+                None
+            }
             Step::Probed => {
                 self.replica(at).door().end_probe(self.clock(at).steady);
                 None

@@ -375,6 +375,10 @@ impl Cluster {
             checked_ms = checked_ms.max(*last_ms);
             *last_ms = checked_ms;
         }
+        // A copy of a transaction waits for no other, so it is free only once this check has ended.
+        if !claims.is_empty() {
+            self.schedule(to, checked_ms, Step::Proven(delivery.message.clone(), claims));
+        }
         self.schedule(to, checked_ms, Step::Deliver(delivery));
         Ok(None)
     }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use marrowgate_replica::{Message, Relation};
+use marrowgate_sim::Processor;
 use marrowgate_types::Units;
 
 use crate::ALICE;
@@ -96,4 +97,41 @@ fn a_follower_that_moves_still_sends_what_it_has_written_off_one_share_at_a_time
     net.until("it owes nothing", 100 * SLOT_MS, |net| net.view(4).counters.pool_transactions == 0);
     // A share is 26 transfers, and two blocks may come together after the move.
     assert!((1..=52).contains(&largest.get()), "{largest:?}");
+}
+
+#[test]
+fn a_transaction_that_came_in_a_batch_is_not_checked_when_a_follower_sends_it_again() {
+    let mut net = Net::new(2, 1);
+    net.nodes.iter_mut().for_each(|node| node.processor = Processor::SMALL);
+    net.run_slots(10);
+    let transfers = net.transfers(ALICE, 50);
+    let copy = Message::Transactions(transfers.clone());
+    let checks = |net: &Net, at| net.replica(at).verifier().claims(net.nodes[2].peer, &copy);
+    assert_eq!(checks(&net, 0).unwrap().len(), 50);
+    assert!(net.submit(2, transfers).iter().all(Result::is_ok));
+    net.until_paid(ALICE, 50);
+    assert!((0..2).all(|at| checks(&net, at).unwrap().is_empty()));
+}
+
+#[test]
+fn what_a_follower_has_written_off_holds_up_no_payment_at_a_full_producer() {
+    let mut net = Net::with(1, 1, |_, settings| settings.sync_gap_blocks = 20);
+    net.run_slots(20);
+    net.partition([1]);
+    let transfers = net.transfers(ALICE, 400);
+    for at in [1, 0] {
+        assert!(net.submit(at, transfers.clone()).iter().all(Result::is_ok));
+    }
+    net.run_slots(80);
+    net.kill(0);
+    net.nodes[0].config.settings.pool_bytes = 2 << 10;
+    net.start(0);
+    net.partition([]);
+    net.until("it has jumped", 40 * SLOT_MS, |net| net.view(1).counters.state_syncs == 1);
+    net.run_slots(4);
+    net.pay(1, ALICE, 30);
+    net.run_slots(6);
+    assert_eq!(net.final_state().balance(ALICE).unwrap().0, 430);
+    assert!(net.view(1).counters.pool_transactions > 200);
+    net.until("it owes nothing", 100 * SLOT_MS, |net| net.view(1).counters.pool_transactions == 0);
 }
