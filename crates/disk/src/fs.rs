@@ -6,7 +6,7 @@ use std::{
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::Arc,
-    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -52,7 +52,7 @@ impl FsDisk {
     fn file(&self, file: fs::File) -> Arc<dyn File> {
         Arc::new(FsFile {
             file,
-            nearby: Nearby::default(),
+            cold_reads: AtomicU32::new(0),
             failed_reads: self.failed_reads.clone(),
         })
     }
@@ -123,31 +123,10 @@ impl Disk for FsDisk {
 #[derive(Debug)]
 struct FsFile {
     file: fs::File,
-    nearby: Nearby,
-    failed_reads: Arc<AtomicU64>,
-}
-
-/// What decides whether a read brings its surroundings.
-#[derive(Debug, Default)]
-#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
-struct Nearby {
     /// How many more reads take it that the file is not in the system's cache.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
     cold_reads: AtomicU32,
-    is_sparse: AtomicBool,
-    /// Those of the last two reads, since two threads may each have a run.
-    last_offsets: [AtomicU64; 2],
-}
-
-#[cfg(target_os = "linux")]
-impl Nearby {
-    fn is_worth_reading(&self, offset: u64) -> bool {
-        if !self.is_sparse.load(Relaxed) {
-            return true;
-        }
-        let last = self.last_offsets[0].swap(offset, Relaxed);
-        let earlier = [last, self.last_offsets[1].swap(last, Relaxed)];
-        earlier.iter().any(|it| it.abs_diff(offset) <= NEARBY_BYTES)
-    }
+    failed_reads: Arc<AtomicU64>,
 }
 
 #[cfg(target_os = "linux")]
@@ -191,10 +170,7 @@ impl File for FsFile {
     fn read_nearby(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         use rustix::fs::Advice;
         use rustix::io::{Errno, ReadWriteFlags, preadv2};
-        if !self.nearby.is_worth_reading(offset) {
-            return self.read_at(offset, buffer);
-        }
-        let (len, cold_reads) = (buffer.len(), &self.nearby.cold_reads);
+        let (len, cold_reads) = (buffer.len(), &self.cold_reads);
         if cold_reads.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err() {
             let slices = &mut [io::IoSliceMut::new(buffer)];
             match preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) {
@@ -209,12 +185,6 @@ impl File for FsFile {
         let end = (offset + len as u64).next_multiple_of(NEARBY_BYTES);
         self.advise(start..end, Advice::WillNeed);
         self.read_at(offset, buffer)
-    }
-
-    fn note_sparse(&self) {
-        self.nearby.is_sparse.store(true, Relaxed);
-        #[cfg(target_os = "linux")]
-        self.advise(WHOLE_FILE, rustix::fs::Advice::Random);
     }
 
     #[cfg(target_os = "linux")]

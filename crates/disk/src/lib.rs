@@ -123,10 +123,6 @@ pub trait File: Debug + Send + Sync {
         self.read_at(offset, buffer)
     }
 
-    /// Says that much of the file is of no more use. [`Self::read_nearby`] then brings surroundings
-    /// only within a run of reads, since they would push more useful pages out of the cache.
-    fn note_sparse(&self) {}
-
     /// Says that these bytes are about to be read, so that one operation can fetch them all.
     fn read_ahead(&self, _bytes: Range<u64>) {}
 

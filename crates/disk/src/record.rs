@@ -200,11 +200,6 @@ impl RecordReader {
         Ok(record)
     }
 
-    /// See [`File::note_sparse`].
-    pub fn note_sparse(&self) {
-        self.file.note_sparse();
-    }
-
     /// See [`File::read_ahead`].
     pub fn read_ahead(&self, bytes: Range<u64>) {
         self.file.read_ahead(bytes);

@@ -39,9 +39,6 @@ const MARKED_AT_ONCE: usize = 1 << 17;
 /// A pack is compacted whenever one part in this many of it is live at most.
 const NEARLY_EMPTY: u64 = 16;
 
-/// A pack is read around each chunk until one part in this many of it is dead.
-const SPARSE: u64 = 4;
-
 /// The slack is at least one part in this many of the live chunks, which bounds how often each is copied.
 const LEAST_SLACK: u64 = 8;
 
@@ -221,10 +218,6 @@ impl Store {
             let live_bytes = live_bytes.get(&pack).copied().unwrap_or(0);
             Sparse { pack, size, live_bytes, live: Vec::new() }
         }));
-        if self.0.packs.outgrow_memory() {
-            let is_sparse = |it: &&Sparse| it.live_bytes <= it.size - it.size / SPARSE;
-            sparse.iter().filter(is_sparse).for_each(|it| self.0.packs.note_sparse(it.pack));
-        }
         sparse.sort_by_key(|sparse| sparse.live_bytes);
         let all_live: u64 = live_bytes.values().sum();
         let slack_bytes = self.slack_bytes(all_live);

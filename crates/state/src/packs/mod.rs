@@ -80,11 +80,6 @@ impl Packs {
         self.bytes.load(Relaxed) > self.options.file_cache_bytes
     }
 
-    /// Notes that too little of `pack` is live to be worth reading around a chunk.
-    pub(crate) fn note_sparse(&self, pack: u32) {
-        self.readers.read()[&pack].note_sparse();
-    }
-
     /// The chunk `hash`. It is [`StateError::Damaged`] if it was here but no good copy is left.
     pub(crate) fn get(&self, hash: Hash) -> Result<Option<Found>> {
         allow_disk()?;
