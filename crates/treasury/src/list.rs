@@ -24,6 +24,8 @@ use crate::{
 /// How many ids one view looks up. The longest still fit its input.
 pub(crate) const IDS_PER_VIEW: usize = 900;
 pub(crate) const VIEWS_AT_ONCE: usize = 8;
+/// Lookups that fail are lost, so for each so many rows they wait once more as long for a strained node.
+const ROWS_PER_PATIENCE: u64 = 500_000;
 /// How often the ids are looked up again, if the register changes meanwhile.
 const ATTEMPTS: usize = 5;
 /// Stands for a row's address until that is known, and takes two bytes.
@@ -130,6 +132,9 @@ impl<'a> ListPlan<'a> {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Self, Error> {
         let paid = reader.payment(id).await?.map(|payment| payment.order);
+        let times = 1 + (listed.rows() / ROWS_PER_PATIENCE) as u32;
+        let patience = reader.client().patience().saturating_mul(times);
+        let reader = &Reader::new(&reader.client().clone().with_patience(patience), reader.treasury());
         let may_be_it = |order: &Order| {
             let PaymentKind::List(List { rows, withheld, retained, .. }) = order.kind else {
                 return false;
