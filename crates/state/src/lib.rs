@@ -43,6 +43,7 @@ mod reader;
 mod resident;
 mod serve;
 mod skim;
+mod squeeze;
 mod store;
 mod sync;
 mod tree;

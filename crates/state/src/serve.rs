@@ -9,6 +9,7 @@ use crate::{
     Result, StateError, Store,
     chunk::Chunk,
     packs::index::{Entry, Tag},
+    squeeze::squeeze,
 };
 
 /// The most paths from the root that an estimate follows.
@@ -18,6 +19,8 @@ const ESTIMATE_BYTES: usize = 128 << 20;
 const PAGE_BYTES: usize = 4096;
 /// What a chunk adds to a reply beside its own bytes.
 const FRAME_BYTES: usize = 36;
+/// A chunk takes up at least one part in this many of its size in a reply's room, which bounds the reading.
+const MOST_SQUEEZE: usize = 8;
 
 impl Store {
     /// About how many bytes a sync of `root` would fetch, from a sample of its paths. If those are
@@ -44,7 +47,8 @@ impl Store {
         Ok(total)
     }
 
-    /// Those of `hashes` that are on disk, until they reach `room_bytes`.
+    /// Those of `hashes` that are on disk, until they reach `room_bytes`. They are in the form that
+    /// travels, which only [`StateSync::accept`](crate::StateSync::accept) reads.
     pub fn chunks(&self, hashes: &[Hash], room_bytes: usize) -> Result<Vec<(Hash, Vec<u8>)>> {
         self.gather(hashes, room_bytes, false)
     }
@@ -84,8 +88,9 @@ impl Store {
                     below.extend(distance.min().map(|distance| (Reverse(distance), child)));
                 }
             }
-            bytes += found.bytes.len() + if descends { FRAME_BYTES } else { 0 };
-            chunks.push((hash, found.bytes));
+            let (least, sent) = (found.bytes.len() / MOST_SQUEEZE, squeeze(found.bytes));
+            bytes += sent.len().max(least) + if descends { FRAME_BYTES } else { 0 };
+            chunks.push((hash, sent));
         }
         Ok(chunks)
     }

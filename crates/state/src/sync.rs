@@ -25,10 +25,12 @@ use crate::{
         index::{Entry, WHOLE},
         unless_damaged,
     },
+    squeeze::expand,
 };
 
-/// The most chunks that a sync asks for at once.
-pub const MAX_IN_FLIGHT: usize = 8192;
+/// The most chunks that a sync asks for at once. Buckets travel in about 350 bytes, so they are
+/// a second's worth at 100 Mbit/s.
+pub const MAX_IN_FLIGHT: usize = 32_768;
 
 /// How much of the local disk one call checks.
 const CHECK_BYTES: usize = 16 << 20;
@@ -203,16 +205,23 @@ impl StateSync {
     /// Takes chunks from a peer, each with the hash that it was asked for by. A wrong one stays in
     /// flight until it is [retried](Self::retry). Any may be followed by chunks that lie below it.
     pub fn accept(&mut self, chunks: &[(Hash, Vec<u8>)]) -> Result<Accepted> {
-        let good: Vec<_> = chunks.iter().filter(|(hash, chunk)| Hash::of(chunk) == *hash).collect();
-        let (mut written, mut seen, mut below) = (Vec::new(), HashSet::new(), HashSet::new());
-        let takes_below = self.is_deep || self.has_presumed;
+        let (mut needed, mut seen, mut below) = (Vec::new(), HashSet::new(), HashSet::new());
+        let (takes_below, mut wrong) = (self.is_deep || self.has_presumed, 0);
+        for (hash, sent) in chunks {
+            let Some(chunk) = expand(sent).filter(|chunk| Hash::of(chunk) == *hash) else {
+                wrong += 1;
+                continue;
+            };
+            if seen.insert(*hash) && (self.lacks(hash) || below.contains(hash)) {
+                let parts = Chunk::split(&chunk).ok_or(StateError::Malformed(*hash))?;
+                below.extend(takes_below.then(|| parts.children()).into_iter().flatten());
+                needed.push((*hash, chunk));
+            }
+        }
+        let mut written = Vec::new();
         self.store.write(|writer| {
-            for (hash, chunk) in good.iter().filter(|(hash, _)| seen.insert(*hash)) {
-                if self.lacks(hash) || below.contains(hash) {
-                    let parts = Chunk::split(chunk).ok_or(StateError::Malformed(*hash))?;
-                    below.extend(takes_below.then(|| parts.children()).into_iter().flatten());
-                    written.push((*hash, writer.put(*hash, chunk)?, chunk));
-                }
+            for (hash, chunk) in &needed {
+                written.push((*hash, writer.put(*hash, chunk)?, chunk));
             }
             writer.flush()
         })?;
@@ -224,7 +233,7 @@ impl StateSync {
                 self.stored(hash, entry, chunk)?;
             }
         }
-        Ok(Accepted { stored, unwanted: good.len() - stored, wrong: chunks.len() - good.len() })
+        Ok(Accepted { stored, unwanted: chunks.len() - wrong - stored, wrong })
     }
 
     /// Has [`Self::wanted`] hand out again those of `hashes` that are still in flight.

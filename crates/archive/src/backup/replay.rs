@@ -74,7 +74,11 @@ pub(super) fn copy_state(root: Hash, from: &Store, to: &Store) -> Result<(), Sta
     let mut sync = to.sync(root);
     while !sync.is_done() {
         let wanted = sync.wanted(COPIED_CHUNKS)?;
-        if sync.accept(&from.chunks(&wanted, usize::MAX)?)?.stored < wanted.len() {
+        let mut chunks = Vec::new();
+        for &hash in &wanted {
+            chunks.extend(from.chunk(hash)?.map(|chunk| (hash, chunk)));
+        }
+        if sync.accept(&chunks)?.stored < wanted.len() {
             return Err(StateError::Unfinished(root));
         }
     }

@@ -25,7 +25,7 @@ use std::{
 const SLOTS: usize = 17;
 
 /// The most that a bucket of several entries weighs. It bounds what one write copies and rehashes.
-const BUCKET_WEIGHT: u64 = 4096;
+pub(crate) const BUCKET_WEIGHT: u64 = 4096;
 
 /// The least that an entry weighs, so that a bucket holds at most 32.
 const LEAST_WEIGHT: u64 = 128;

@@ -130,7 +130,7 @@ fn it_ends_whole_among_lies_losses_late_replies_and_a_moving_root() {
 fn it_asks_for_many_chunks_at_once_but_no_more_than_its_bound() {
     let peer = Store::in_memory();
     let mut tree = peer.tree();
-    tree.update((0..200_000u32).map(|n| (n.to_be_bytes(), Some(Value::default())))).unwrap();
+    tree.update((0..800_000u32).map(|n| (n.to_be_bytes(), Some(Value::default())))).unwrap();
     peer.checkpoint(&[&tree]).unwrap();
     let mut sync = Store::in_memory().sync(tree.root());
     let mut sizes = Vec::new();
@@ -138,4 +138,21 @@ fn it_asks_for_many_chunks_at_once_but_no_more_than_its_bound() {
         sizes.push(exchange(&mut sync, &peer, usize::MAX).unwrap());
     }
     assert!(sizes.len() < 8 && sizes.iter().max() == Some(&MAX_IN_FLIGHT), "{sizes:?}");
+}
+
+#[test]
+fn keys_that_begin_alike_travel_in_a_third_of_their_bytes() {
+    let peer = Store::in_memory();
+    let mut tree = peer.tree();
+    let key = |n: u32| [&Hash::of(b"register").0[..28], &n.to_be_bytes()].concat();
+    let balance = |n: u32| Value::from((u128::from(n) * 7_919 % 9_000_000).to_le_bytes().to_vec());
+    tree.update((0..20_000).map(|n| (key(n), Some(balance(n))))).unwrap();
+    peer.checkpoint(&[&tree]).unwrap();
+    let (mut sync, mut sent_bytes) = (Store::in_memory().sync(tree.root()), 0);
+    while !sync.is_done() {
+        let chunks = peer.chunks(&sync.wanted(usize::MAX).unwrap(), usize::MAX).unwrap();
+        sent_bytes += chunks.iter().map(|(_, sent)| sent.len() as u64).sum::<u64>();
+        assert_eq!(sync.accept(&chunks).unwrap().stored, chunks.len());
+    }
+    assert!(3 * sent_bytes < sync.fetched_bytes(), "{sent_bytes} for {sync:?}");
 }
