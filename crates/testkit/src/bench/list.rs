@@ -112,6 +112,22 @@ fn is_passing(error: &marrowgate_treasury::Error) -> bool {
     error.is_temporary() || matches!(error, marrowgate_client::Error::OutcomeUnknown { .. })
 }
 
+/// Runs a `stage` of the list again for as long as it fails in passing.
+async fn persist<T, F>(run: &Run, stage: &str, attempt: impl Fn() -> F) -> anyhow::Result<T>
+where
+    F: Future<Output = Result<T, marrowgate_treasury::Error>>,
+{
+    loop {
+        match attempt().await {
+            Err(error) if is_passing(&error) => {
+                run.say(format!("The list's {stage} stopped, and will be run again: {error}"));
+                sleep(RESUME_PAUSE).await;
+            }
+            ended => return Ok(ended?),
+        }
+    }
+}
+
 /// Gives the list's order, and when its upload began.
 async fn upload(
     run: &Run,
@@ -120,22 +136,13 @@ async fn upload(
     listed: &Listed,
 ) -> anyhow::Result<(Order, Ms)> {
     let progress = |what| move |done, total| (run.news)(News::Progress { what, done, total });
-    let plan = ListPlan::read(
-        reader,
-        "purchases",
-        listed,
-        SharedIds::Refuse,
-        progress("looking up the list"),
-    )
-    .await?;
+    let read = || {
+        let progress = progress("looking up the list");
+        ListPlan::read(reader, "purchases", listed, SharedIds::Refuse, progress)
+    };
+    let plan = persist(run, "lookups", read).await?;
     let sender = Sender { client, signer: &run.operator, wait: Wait::FINAL };
     let began = run.now();
-    while let Err(error) = plan.upload(sender, reader, progress("uploading the list")).await {
-        if !is_passing(&error) {
-            return Err(error.into());
-        }
-        run.say(format!("The list's upload stopped, and is resumed: {error}"));
-        sleep(RESUME_PAUSE).await;
-    }
+    persist(run, "upload", || plan.upload(sender, reader, progress("uploading the list"))).await?;
     Ok((plan.order().clone(), began))
 }
