@@ -134,7 +134,8 @@ impl<'a> ListPlan<'a> {
         let paid = reader.payment(id).await?.map(|payment| payment.order);
         let times = 1 + (listed.rows() / ROWS_PER_PATIENCE) as u32;
         let patience = reader.client().patience().saturating_mul(times);
-        let reader = &Reader::new(&reader.client().clone().with_patience(patience), reader.treasury());
+        let reader =
+            &Reader::new(&reader.client().clone().with_patience(patience), reader.treasury());
         let may_be_it = |order: &Order| {
             let PaymentKind::List(List { rows, withheld, retained, .. }) = order.kind else {
                 return false;

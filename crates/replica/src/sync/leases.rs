@@ -2,6 +2,9 @@
 //!
 //! A *lease* holds a state on disk after its checkpoint has been replaced, until nobody has asked
 //! for it for [`IDLE_MS`]. Each may cost as much disk as the state, so there are few.
+//!
+//! Busy nodes checkpoint at heights of their own, so few may have the very state that a peer fetches.
+//! The others lease it one of theirs as a *stand-in*, which shares nearly every chunk with it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -27,8 +30,15 @@ pub(crate) struct Lease {
     pub(crate) bytes: Arc<OnceLock<u64>>,
     _pin: Tree,
     since_ms: u64,
-    /// Who is fetching it, and when each last asked. A peer holds one lease at most.
-    holders: BTreeMap<Peer, u64>,
+    /// Who is fetching it. A peer holds one lease at most.
+    holders: BTreeMap<Peer, Holder>,
+}
+
+#[derive(Debug)]
+struct Holder {
+    /// The state that it asked for, which is another if the lease is a stand-in.
+    root: Hash,
+    asked_ms: u64,
 }
 
 /// The oldest first.
@@ -68,8 +78,25 @@ impl Leases {
             self.0.push(Lease { certificate, bytes, _pin, since_ms: now_ms, holders });
         }
         let lease = self.0.iter_mut().find(|lease| is_wanted(lease))?;
-        lease.holders.insert(peer, now_ms);
+        lease.holders.insert(peer, Holder { root, asked_ms: now_ms });
         Some(lease)
+    }
+
+    /// Keeps a stand-in for the state `root`, if there is room. It is the earliest on disk, since a
+    /// peer asks only nodes that have reached its state.
+    pub(crate) fn keep_stand_in(
+        &mut self,
+        peer: Peer,
+        root: Hash,
+        on_disk @ (_, finals): (&Store, &[Checkpoint]),
+        now_ms: u64,
+    ) -> Option<()> {
+        let present = self.held_by(peer).filter(|lease| lease.holders[&peer].root == root);
+        let earliest = finals.iter().find_map(|it| it.certificate.as_ref());
+        let own = present.map(|lease| &lease.certificate).or(earliest)?.block.state_root;
+        self.keep(peer, own, on_disk, now_ms)?;
+        self.0.iter_mut().find_map(|lease| lease.holders.get_mut(&peer))?.root = root;
+        Some(())
     }
 
     pub(crate) fn held_by(&self, peer: Peer) -> Option<&Lease> {
@@ -89,7 +116,7 @@ impl Leases {
 
     pub(crate) fn expire(&mut self, now_ms: u64) {
         self.0.retain_mut(|lease| {
-            lease.holders.retain(|_, asked_ms| now_ms < *asked_ms + IDLE_MS);
+            lease.holders.retain(|_, holder| now_ms < holder.asked_ms + IDLE_MS);
             !lease.holders.is_empty() && now_ms < lease.since_ms + LONGEST_MS
         });
     }

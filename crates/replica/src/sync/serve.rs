@@ -203,7 +203,9 @@ impl Syncer {
             Request::Checkpoint { base } => self.offer_state(around, peer, id, base),
             Request::Chunks { root, hashes, bytes, below } => {
                 let store = around.chain.ledger.store().clone();
-                let held = self.lease(around, peer, root).is_some() || store.open(root).is_some();
+                let held = self.lease(around, peer, root).is_some()
+                    || store.open(root).is_some()
+                    || self.lease_stand_in(around, peer, root);
                 self.reply_with(around, Matter::State, peer, id, move || match held {
                     true => chunks(&store, &hashes, bytes, below),
                     false => Ok(Response::Nothing),
@@ -215,6 +217,11 @@ impl Syncer {
     fn lease(&mut self, around: &mut Around<'_>, peer: Peer, root: Hash) -> Option<&Lease> {
         let on_disk = (around.chain.ledger.store(), &around.chain.manifest().finals[..]);
         self.service.leases.keep(peer, root, on_disk, around.io.uptime_ms)
+    }
+
+    fn lease_stand_in(&mut self, around: &mut Around<'_>, peer: Peer, root: Hash) -> bool {
+        let on_disk = (around.chain.ledger.store(), &around.chain.manifest().finals[..]);
+        self.service.leases.keep_stand_in(peer, root, on_disk, around.io.uptime_ms).is_some()
     }
 
     /// Names the last final checkpoint, or the last state that is leased if no more can be.

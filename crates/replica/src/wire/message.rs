@@ -194,7 +194,7 @@ pub enum Request {
     /// asker's last final block.
     Checkpoint { base: Height },
     /// The chunks with these `hashes`, of the state with this `root`, until they reach so many `bytes`.
-    /// Asking keeps that state on disk. With `below`, the rest of the room is for chunks below them.
+    /// Asking keeps that state on disk, or one like it. With `below`, the rest of the room is for chunks below them.
     Chunks { root: Hash, hashes: Vec<Hash>, bytes: u64, below: bool },
 }
 

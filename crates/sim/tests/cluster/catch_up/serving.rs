@@ -1,5 +1,8 @@
 //! Serving a state that is deep or damaged, or to a peer that never finishes.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use marrowgate_disk::Disk;
 use marrowgate_replica::{Activity, Halt, Message, Response};
 use marrowgate_sim::Line;
@@ -68,4 +71,39 @@ fn a_node_that_meets_damage_while_it_serves_a_state_stops_and_mends_it() {
     assert!(matches!(net.nodes[0].halt, Some(Halt::State(StateError::Damaged(_)))));
     net.start(0);
     net.until_paid(Address(account), 1);
+}
+
+#[test]
+fn peers_that_lack_the_very_state_serve_what_theirs_shares_with_it() {
+    let mut net = Net::new(4, 0);
+    net.nodes[0].config.settings.checkpoint_blocks = 11;
+    net.crash(0);
+    net.start(0);
+    net.until("it is ready", 10_000, |net| net.view(0).ready);
+    open_accounts(&mut net, 0..20_000);
+    net.until("its checkpoint is its own", 100_000, |net| net.final_height(1) >= 81);
+    let sent = Rc::new(RefCell::new([0; 3]));
+    let counted = sent.clone();
+    net.tamper = Some(Box::new(move |from, _, mut message| {
+        match &mut message {
+            Message::Reply { response: it @ Response::Checkpoint { .. }, .. } if from != 0 => {
+                *it = Response::Nothing;
+            }
+            // Blocks would overtake the one offer.
+            Message::Reply { response: Response::Blocks(_), .. } if counted.borrow()[0] == 0 => {
+                return None;
+            }
+            Message::Reply { response: Response::Chunks(chunks), .. } => {
+                counted.borrow_mut()[from] += chunks.len();
+            }
+            _ => {}
+        }
+        Some(message)
+    }));
+    (0..3).for_each(|node| net.nodes[node].line.kbit_per_s = Some(2_000));
+    wipe(&mut net, 3);
+    net.until("it is ready", 30_000, |net| net.view(3).ready);
+    assert_eq!(net.view(3).counters.state_syncs, 1);
+    let [own, first, second] = sent.take();
+    assert!(first + second > own, "{own} chunks from the holder, {first} and {second} from others");
 }
