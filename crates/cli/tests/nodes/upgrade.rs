@@ -103,7 +103,7 @@ fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, blocks: &[Value], top:
 /// Starts the four homes of a folder as if they were the originals. None of their blocks may be lost.
 fn upgrade(folder: &str) {
     let (scratch, devnet) = start_copy(&format!("{DATA}/{folder}"));
-    carry_on(&devnet, scratch.path(), &old_blocks(scratch.path()));
+    carry_on(&devnet, scratch.path(), &old_blocks(scratch.path()), use_the_new_features);
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn so_do_four_that_have_lost_every_disk_and_restore_one_backup_of_format_3() {
 
     let backup: Value = read_json(&dir.join("backup.json"));
     let saved = backup["final_height"].as_u64().unwrap() as usize;
-    carry_on(&devnet, dir, &old_blocks(dir)[..saved]);
+    carry_on(&devnet, dir, &old_blocks(dir)[..saved], |_, _, _| Vec::new());
 }
 
 #[test]
@@ -164,16 +164,16 @@ fn so_do_four_that_restore_the_copies_which_formats_1_and_2_called_backups() {
         devnet.wait_ready(PATIENCE).unwrap();
         // A restore takes only final blocks from a backup, so the locked one may be made anew.
         let final_blocks: Vec<Value> = read_json(&dir.join("blocks.json"));
-        carry_on(&devnet, dir, &final_blocks);
+        carry_on(&devnet, dir, &final_blocks, |_, _, _| Vec::new());
     }
 }
 
-/// A list, a day's change, an election and a cash-out, none of which the old release had.
-fn use_the_new_features(
-    run: &(impl Fn(&str, &str) -> Value + Sync),
-    dir: &Path,
-    treasury: Address,
-) {
+/// Runs a command with the key that has this name.
+type Run<'a> = &'a (dyn Fn(&str, &str) -> Value + Sync);
+
+/// Takes each action that the old release lacked. The three contracts work side by side, to save time.
+/// Returns the amounts of its payouts.
+fn use_the_new_features(run: Run<'_>, dir: &Path, treasury: Address) -> Vec<u128> {
     let run = |key, verb: &str, rest: &str| run(key, &format!("treasury {verb} {treasury} {rest}"));
     let decide =
         |verb, rest: &str| ["key", "bob"].map(|officer| run(officer, verb, rest))[1].take();
@@ -191,22 +191,56 @@ fn use_the_new_features(
             assert_eq!(run("bob", "ballot tally", "--id board")["chosen"], json!(["Ada"]));
         });
         scope.spawn(|| {
+            decide("ballot open", "--id slip Whom? --quorum 10%");
+            run("m3", "ballot vote", "--id slip --abstain");
+            assert_eq!(decide("ballot withdraw", "--id slip")["stage"], "withdrawn");
+        });
+        scope.spawn(|| {
             let list = "one.csv --id refund --rows 1 --total 2 --ignore-column iban";
             assert_eq!(decide("pay", list)["paid"], "2000000");
-            assert_eq!(decide("import", "day.csv --changes")["decision"], "done");
+            let unpaid = run("key", "pay", &list.replace("refund", "spare"))["proposal"].take();
+            run("key", "revoke", unpaid.as_str().unwrap());
+            run("key", "discard", "--id spare");
         });
-        run("m2", "cash-out", "0.5");
+        scope.spawn(|| {
+            assert_eq!(decide("import", "day.csv --changes")["decision"], "done");
+            let registrar = support::json(dir, "key show m3.json")["address"].take();
+            let registrar = registrar.as_str().unwrap();
+            decide(
+                "appoint",
+                &format!("{registrar} --registrar --changes-a-day 1 --shares-a-day 1"),
+            );
+            let transfer = format!("joiner {} 1 --id form", id.as_str().unwrap());
+            assert_eq!(run("m3", "move-shares", &transfer)["decision"], "done");
+            assert_eq!(decide("dismiss", registrar)["decision"], "done");
+        });
+        for coins in ["0.5", "0.25"] {
+            run("m2", "cash-out", coins);
+        }
+        let asked = run("m2", "statement", "")["cash_outs"].take();
+        let [first, second] = [0, 1].map(|at| asked[at]["reference"].as_str().unwrap());
+        assert_eq!(run("m2", "cash-out", &format!("--cancel {second}"))["credited"], "250000");
         let payer = "--payer Us --iban DE89370400440532013000";
         assert_eq!(
             run("bob", "bank export", &format!("one.csv --id r --out r.xml {payer}"))["total"],
             "500000"
         );
+        scope.spawn(|| assert_eq!(decide("bank stop", "")["decision"], "done"));
+        assert_eq!(decide("bank return", &format!("{first} --id back"))["paid"], "500000");
     });
+    let terms = "4000 --id q4 --round-to 0.01 --minimum 0.02 --withhold 25";
+    assert_eq!(decide("dividend", terms)["decision"], "done");
+    vec![2 * COIN, 4_000 * COIN]
 }
 
 /// Finishes what the old release began, and demands exact balances and the same `old_blocks`. The
 /// audit at the end replays every block from the genesis, and compares each state root.
-fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
+fn carry_on(
+    devnet: &Devnet,
+    dir: &Path,
+    old_blocks: &[Value],
+    then: fn(Run<'_>, &Path, Address) -> Vec<u128>,
+) {
     let api = devnet.node(3).api();
     let story: Story = read_json(&dir.join("story.json"));
     let (treasury, client) = (story.treasury, client(api));
@@ -256,10 +290,10 @@ fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
     assert_eq!(balances.balances, amounts);
 
     assert_the_past_is_served(devnet, dir, old_blocks, balances.height);
-    use_the_new_features(&run, dir, treasury);
+    let later = then(&run, dir, treasury);
     let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
     let dividends = audit["dividends"].as_array().unwrap().iter();
     let dividends = dividends.map(|it| (it["amount"].clone(), it["each_paid_once"].clone()));
-    let with_the_list = DIVIDENDS.into_iter().chain([2 * COIN]);
-    assert!(dividends.eq(with_the_list.map(|it| (json!(it.to_string()), json!(true)))), "{audit}");
+    let amounts = DIVIDENDS.into_iter().chain(later);
+    assert!(dividends.eq(amounts.map(|it| (json!(it.to_string()), json!(true)))), "{audit}");
 }

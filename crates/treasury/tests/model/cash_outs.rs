@@ -10,6 +10,7 @@ pub(crate) struct CashOut {
     pub(crate) person: Person,
     pub(crate) from: Address,
     pub(crate) amount: Amount,
+    pub(crate) currency: &'static str,
     pub(crate) stage: CashOutStage,
 }
 
@@ -34,6 +35,10 @@ impl CashOuts {
             waiting.for_each(|it| it.stage = Exported);
         }
         is_next
+    }
+
+    pub(crate) fn set_aside(&self) -> Amount {
+        self.all.iter().filter(|it| it.stage == Asked).map(|it| it.amount).sum()
     }
 
     /// The coins that came from one address, or from any.

@@ -184,17 +184,35 @@ fn so_does_one_that_has_run_under_each() {
 
 #[test]
 fn elections_and_cash_outs_follow_the_docs_in_a_new_treasury_and_an_upgraded_one() {
-    let (new, old) = (World::new(Contracts::Current), World::new(Contracts::Old(Rules::THIRD)));
+    let new = World::new(Contracts::Current);
+    let old = [Rules::THIRD, Rules::SECOND, Rules::FIRST].map(|it| World::new(Contracts::Old(it)));
     let Told { reached, .. } = tell_all(seeds(0..120), |seed| {
-        let story = if seed % 3 == 0 { upgraded(&old, seed, &[])? } else { begin(&new, seed) };
+        let story = if seed % 3 == 0 {
+            upgraded(&old[seed as usize / 3 % 3], seed, &[])?
+        } else {
+            begin(&new, seed)
+        };
         story.with_elections_and_a_bank()
     });
-    for rule in [Rule::WithdrawnHasNoResult, Rule::AtMostTheSeats, Rule::ReturnIsCredited] {
+    for rule in [
+        Rule::WithdrawnHasNoResult,
+        Rule::AtMostTheSeats,
+        Rule::ReturnIsCredited,
+        Rule::SlateIsWhole,
+        Rule::SlateIsCounted,
+        Rule::LapsesWithOffer,
+        Rule::OnlyAsOffered,
+    ] {
         assert!(reached.contains(&(rule, false)), "no call was decided by {rule:?}");
     }
-    for rule in
-        [Rule::MembersCashOut, Rule::CancelledBeforeItsRun, Rule::InOneRun, Rule::CreditedOnce]
-    {
+    for rule in [
+        Rule::MembersCashOut,
+        Rule::CancelledBeforeItsRun,
+        Rule::InOneRun,
+        Rule::CreditedOnce,
+        Rule::KeepsItsCurrency,
+        Rule::CoinsAreSetAside,
+    ] {
         assert!(reached.contains(&(rule, true)), "no call that waited was decided by {rule:?}");
     }
 }

@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_treasury::{
-    BallotRules, CashOutStage, LastVote, Member, NOBODY, Officers, Order, Part, PaymentKind,
-    Quorum, Quota, Role, ShareTransfer, Terms,
+    BallotRules, CashOutStage, CashOutTerms, LastVote, Member, NOBODY, Officers, Order, Part,
+    PaymentKind, Quorum, Quota, Role, ShareTransfer, Slate, Terms,
 };
 use marrowgate_types::{Address, Amount, Rules};
 
 use crate::cash_outs::{CashOut, CashOuts};
+use crate::chain::WEALTH;
 use crate::register::{Person, Register};
 use crate::terms::{Act, Replaces, Request, Rule, Seen, Verdict};
 use crate::world::BYSTANDERS;
@@ -42,10 +43,23 @@ pub(crate) struct Fund {
     pub(crate) credits: BTreeMap<Address, Amount>,
 }
 
+impl Fund {
+    pub(crate) fn balance(&self) -> Amount {
+        WEALTH + self.cash_outs.handed_in(None) - self.credits.values().copied().sum()
+    }
+
+    fn can_spend(&self, cost: Amount) -> Result<(), Rule> {
+        require(cost <= self.balance(), Rule::HoldsEnough)?;
+        require(cost + self.cash_outs.set_aside() <= self.balance(), Rule::CoinsAreSetAside)
+    }
+}
+
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Ballots {
     approvals: Approvals,
     pub(crate) opened: BTreeMap<String, Ballot>,
+    /// Each chunk of candidates that has been loaded.
+    chunks: Vec<(Slate, u16)>,
 }
 
 #[derive(Debug, Clone)]
@@ -56,7 +70,7 @@ pub(crate) struct Ballot {
     is_closed: bool,
     is_tallied: bool,
     pub(crate) is_withdrawn: bool,
-    rules: BallotRules,
+    pub(crate) rules: BallotRules,
     /// Whether an earlier release may have counted a vote for the wrong member, which nothing undoes.
     pub(crate) is_miscounted: bool,
 }
@@ -72,7 +86,7 @@ pub(crate) struct Vote {
 
 /// How many choices the stories give a ballot with these rules.
 pub(crate) fn choices_under(rules: BallotRules) -> u16 {
-    if rules == BallotRules::PLAIN { 2 } else { 4 }
+    rules.slate.map_or(if rules == BallotRules::PLAIN { 2 } else { 4 }, |it| it.candidates)
 }
 
 impl Ballot {
@@ -100,6 +114,17 @@ impl Ballot {
         self.is_tallied.then_some(([self.votes.len() as u64, abstained as u64], places))
     }
 
+    /// The shares behind each choice, once it is tallied.
+    pub(crate) fn counts(&self) -> Option<Vec<u128>> {
+        let mut shares = vec![0; choices_under(self.rules).into()];
+        for (person, Vote { marks, .. }) in &self.votes {
+            for &mark in marks {
+                shares[usize::from(mark)] += u128::from(self.roll[person].shares);
+            }
+        }
+        self.is_tallied.then_some(shares)
+    }
+
     fn is_open_at(&self, ms: u64) -> bool {
         !self.is_closed && self.closes_ms.is_none_or(|closes_ms| ms <= closes_ms)
     }
@@ -120,6 +145,8 @@ pub(crate) struct Model {
     pub(crate) staff: BTreeMap<Address, (Option<Role>, u32, Quota)>,
     /// The batches that have been made, with their terms of office, and the transfers.
     made: Vec<(Act, u64)>,
+    /// The terms of cash-outs, and how often they have been set.
+    pub(crate) offer: (Option<CashOutTerms>, u32),
     approvals: Approvals,
     pub(crate) fund: Fund,
     pub(crate) ballots: Ballots,
@@ -158,6 +185,7 @@ impl Model {
             changed: BTreeMap::new(),
             staff: BTreeMap::new(),
             made: Vec::new(),
+            offer: (None, 0),
             upgraded_ms: u64::MAX,
             approvals: Approvals::default(),
             fund: Fund::default(),
@@ -303,10 +331,19 @@ impl Model {
                     false => (Verdict::Revoked(false), Rule::RevocationComesFirst),
                 })
             }
-            &Request::CashOut(amount) => {
+            &Request::LoadSlate(slate, index) => {
+                may_propose?;
+                self.ballots.chunks.push((slate, index));
+                Ok((Verdict::Done, Rule::OnlyOfficers))
+            }
+            &Request::CashOut(amount, currency) => {
+                let terms = self.offer.0.as_ref().ok_or(Rule::OnlyAsOffered)?;
+                require(terms.currency == currency, Rule::KeepsItsCurrency)?;
+                let fits = amount >= terms.minimum && amount.0.is_multiple_of(terms.step.0);
+                require(fits, Rule::OnlyAsOffered)?;
                 let person = self.register.owner_of(at.sender).ok_or(Rule::MembersCashOut)?;
                 let (from, stage) = (at.sender, CashOutStage::Asked);
-                self.fund.cash_outs.all.push(CashOut { person, from, amount, stage });
+                self.fund.cash_outs.all.push(CashOut { person, from, amount, currency, stage });
                 Ok((Verdict::Done, Rule::MembersCashOut))
             }
             &Request::CancelCashOut(number) => {
@@ -336,13 +373,11 @@ impl Model {
                 let stands = ballot.is_tallied || *cancels == self.ballots.approvals.cancels;
                 require(stands, Rule::LapsesWithCancel)?;
                 (ballot.is_closed, ballot.is_tallied) = (true, true);
-                let mut shares = vec![0; choices_under(ballot.rules).into()];
-                for (person, Vote { marks, .. }) in &ballot.votes {
-                    for &mark in marks {
-                        shares[usize::from(mark)] += u128::from(ballot.roll[person].shares);
-                    }
-                }
-                Ok((Verdict::Tallied(shares), Rule::TallyIsExact))
+                // A slate's counts are too many for a receipt, so only a view has them.
+                Ok(match ballot.rules.slate {
+                    Some(_) => (Verdict::Tallied(Vec::new()), Rule::SlateIsCounted),
+                    None => (Verdict::Tallied(ballot.counts().unwrap()), Rule::TallyIsExact),
+                })
             }
         }
     }
@@ -355,6 +390,8 @@ impl Model {
 
     fn still_holds(&self, act: &Act, then: Seen, now: Seen) -> Result<(), Rule> {
         require(then.term == now.term, Rule::LapsesWithOfficers)?;
+        let is_outdated = matches!(act, Act::Offer { after, .. } if *after != self.offer.1);
+        require(!is_outdated, Rule::LapsesWithOffer)?;
         let is_overtaken = match act {
             Act::Move { id, .. } if !then.is_old => self.changed.get(id) > Some(&then.revision),
             Act::Pay(_) | Act::Open { .. } | Act::Batch { .. } if !then.is_old => false,
@@ -521,8 +558,12 @@ impl Model {
                 let ballot = self.ballots.opened.get(id).ok_or(Rule::BallotsTime)?;
                 require(ballot.is_open_at(at.held_ms), Rule::BallotsTime)
             }
-            Act::Open { id, closes_ms, .. } => {
+            Act::Open { id, closes_ms, rules } => {
                 is_new(id, self.ballots.opened.keys().collect())?;
+                let is_whole = |slate: Slate| {
+                    (0..slate.candidates).all(|it| self.ballots.chunks.contains(&(slate, it / 10)))
+                };
+                require(rules.slate.is_none_or(is_whole), Rule::SlateIsWhole)?;
                 require(closes_ms.is_none_or(|ms| ms > at.now_ms), Rule::BallotsTime)
             }
             Act::Close { id } => {
@@ -539,7 +580,9 @@ impl Model {
                 let has_name = |(made, _): &(Act, u64)| matches!(made, Act::MoveShares(it) if it.id == transfer.id);
                 require(!self.made.iter().any(has_name), Rule::SharesMoveOnce)
             }
-            Act::Move { .. } | Act::SetOfficers(_) | Act::Appoint { .. } => Ok(()),
+            Act::Move { .. } | Act::SetOfficers(_) | Act::Appoint { .. } | Act::Offer { .. } => {
+                Ok(())
+            }
         }
     }
 
@@ -549,9 +592,15 @@ impl Model {
         match act {
             Act::Pay(order) => {
                 require(!self.is_half_loaded || !act.uses_members(), Rule::HalfLoaded)?;
+                self.fund.can_spend(match order.kind {
+                    PaymentKind::Grant => Amount(order.amount.0 * members.len() as u128),
+                    PaymentKind::List(list) => order.amount - list.withheld - list.retained,
+                    _ => order.amount,
+                })?;
                 self.pay(order, &members);
             }
             Act::Credit { order, numbers } => {
+                self.fund.can_spend(order.amount)?;
                 numbers.iter().try_for_each(|&it| self.credit(it, CashOutStage::Returned))?;
                 self.fund.paid.insert(order.id.clone(), order.clone());
             }
@@ -606,6 +655,7 @@ impl Model {
                 let post = self.staff.entry(*address).or_default();
                 (post.0, post.1) = (*role, post.1 + 1);
             }
+            Act::Offer { terms, after } => self.offer = (terms.clone(), after + 1),
             Act::SetOfficers(officers) => {
                 (self.officers, self.term) = (officers.clone(), self.term + 1)
             }
@@ -637,20 +687,21 @@ impl Model {
     fn pay(&mut self, order: &Order, members: &Members) {
         let total: u128 = members.values().map(|row| u128::from(row.shares)).sum();
         let part = |row: &Member| {
-            let share = order.amount.0 * u128::from(row.shares) / total;
+            let share = || order.amount.0 * u128::from(row.shares) / total;
             Amount(match order.kind {
                 PaymentKind::Grant => order.amount.0,
+                PaymentKind::Withdrawal { .. } => 0,
                 PaymentKind::DividendWith(Terms {
                     round_to: Amount(step),
                     minimum,
                     withheld_ppm,
                 }) => {
                     let gross =
-                        Some(share / step * step).filter(|&it| it >= minimum.0).unwrap_or(0);
+                        Some(share() / step * step).filter(|&it| it >= minimum.0).unwrap_or(0);
                     let steps = gross / step * u128::from(withheld_ppm);
                     gross - (steps + 500_000) / 1_000_000 * step
                 }
-                _ => share,
+                _ => share(),
             })
         };
         let listed = self.fund.lists.iter().find(|(list, _)| list == order).map(|it| it.1.clone());

@@ -490,7 +490,7 @@ impl Story {
     fn load(&mut self, officer: Address, plan: &ImportPlan, sheet: &[Member]) -> Checked {
         let mut chunks: Vec<_> = self.world.chain.treasury.chunks(plan).collect();
         let is_vote =
-            |request: &Request| matches!(request, Request::Vote { .. } | Request::CashOut(_));
+            |request: &Request| matches!(request, Request::Vote { .. } | Request::CashOut(..));
         // The docs leave open whom a key stands for while its row is on its way.
         let no_vote_waits = !self.world.open.values().any(|open| is_vote(&open.request));
         // The removals must leave a chunk, or they would finish the import.

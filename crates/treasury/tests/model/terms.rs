@@ -1,6 +1,8 @@
 //! The words in which calls are put to the model, and in which it answers.
 
-use marrowgate_treasury::{BallotRules, Officers, Order, Part, PaymentKind, Role, ShareTransfer};
+use marrowgate_treasury::{
+    BallotRules, CashOutTerms, Officers, Order, Part, PaymentKind, Role, ShareTransfer, Slate,
+};
 use marrowgate_types::{Address, Amount, Hash};
 
 use crate::register::Person;
@@ -47,6 +49,10 @@ pub(crate) enum Act {
         role: Option<Role>,
         after: u32,
     },
+    Offer {
+        terms: Option<CashOutTerms>,
+        after: u32,
+    },
 }
 
 impl Act {
@@ -62,7 +68,7 @@ impl Act {
         match self {
             Self::Pay(order) => !matches!(order.kind, PaymentKind::Withdrawal { .. }),
             Self::Close { .. } | Self::SetOfficers(_) | Self::Appoint { .. } => false,
-            Self::Withdraw { .. } | Self::Credit { .. } => false,
+            Self::Withdraw { .. } | Self::Credit { .. } | Self::Offer { .. } => false,
             _ => true,
         }
     }
@@ -99,7 +105,10 @@ pub(crate) enum Request {
         replaces: Replaces,
         owner: Option<Person>,
     },
-    CashOut(Amount),
+    /// One chunk of candidates, by its position.
+    LoadSlate(Slate, u16),
+    /// In a currency.
+    CashOut(Amount, &'static str),
     CancelCashOut(u64),
     CloseRun {
         first: u64,
@@ -125,9 +134,9 @@ impl Request {
     pub(crate) fn part(&self) -> Part {
         match self {
             Self::Approve { act, .. } | Self::Revoke(act) | Self::RevokeAll(act, _) => act.part(),
-            Self::CashOut(_) | Self::CancelCashOut(_) | Self::CloseRun { .. } => Part::Fund,
+            Self::CashOut(..) | Self::CancelCashOut(_) | Self::CloseRun { .. } => Part::Fund,
             Self::Enter(..) => Part::Register,
-            Self::Vote { .. } | Self::Tally { .. } => Part::Ballots,
+            Self::Vote { .. } | Self::Tally { .. } | Self::LoadSlate(..) => Part::Ballots,
         }
     }
 }
@@ -190,4 +199,11 @@ pub(crate) enum Rule {
     InOneRun,
     CreditedOnce,
     ReturnIsCredited,
+    SlateIsWhole,
+    SlateIsCounted,
+    LapsesWithOffer,
+    OnlyAsOffered,
+    KeepsItsCurrency,
+    HoldsEnough,
+    CoinsAreSetAside,
 }

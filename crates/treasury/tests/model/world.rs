@@ -264,13 +264,8 @@ impl World {
                 );
             }
         }
-        let paid: Amount = self.model.fund.credits.values().copied().sum();
         let balance = self.chain.sandbox.balance(self.chain.treasury.fund);
-        self.expect(
-            Rule::MoneyIsExact,
-            balance,
-            WEALTH + self.model.fund.cash_outs.handed_in(None) - paid,
-        )
+        self.expect(Rule::MoneyIsExact, balance, self.model.fund.balance())
     }
 
     fn follow(&mut self, mut open: Open, receipt: &Receipt) -> Checked {
@@ -366,7 +361,8 @@ impl World {
             Request::Revoke(_) => Verdict::Nothing,
             Request::RevokeAll(..) => Verdict::Revoked(borsh::from_slice(output).unwrap()),
             Request::Vote { .. }
-            | Request::CashOut(_)
+            | Request::LoadSlate(..)
+            | Request::CashOut(..)
             | Request::CancelCashOut(_)
             | Request::CloseRun { .. } => Verdict::Done,
             Request::Tally { .. } => {
@@ -465,11 +461,20 @@ impl World {
             });
             let right = (id, ballot.is_withdrawn, ballot.result());
             self.expect(Rule::ResultFollowsRules, (id, withdrawn, found), right)?;
+            let counts: Option<Tally> = self.chain.view(ballots, "counts", id);
+            self.expect(
+                Rule::TallyIsExact,
+                (id, counts.map(|it| it.shares)),
+                (id, ballot.counts()),
+            )?;
         }
+        let set_aside = self.chain.view(fund, "set_aside", ());
+        self.expect(Rule::CoinsAreSetAside, set_aside, self.model.fund.cash_outs.set_aside())?;
         let (found, register): (Vec<Traced>, _) =
             (self.chain.view(fund, "cash_outs", Some(0u64)), &self.model.register);
         self.expect(Rule::MembersCashOut, found.len(), self.model.fund.cash_outs.all.len())?;
         for ((found, id), right) in found.into_iter().zip(&self.model.fund.cash_outs.all) {
+            self.expect(Rule::KeepsItsCurrency, &*found.currency, right.currency)?;
             // A leaver may have no id, but never that of a member.
             let holder = id.and_then(|id| register.with_id(&id));
             let member = Some(right.person).filter(|&it| register.is_only(it, &found.member));

@@ -1,9 +1,10 @@
 //! The steps of elections and cash-outs.
 
 use marrowgate_treasury::{
-    BallotAction, BallotRules, CashOutTerms, Part, Quorum, RegisterAction, Traced, returns_order,
+    BallotAction, BallotRules, CashOutTerms, Order, Part, PaymentKind, Quorum, RegisterAction,
+    Slate, SlatePlan, Traced, returns_order,
 };
-use marrowgate_types::{Address, Amount};
+use marrowgate_types::{Address, Amount, Call};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -11,12 +12,17 @@ use super::{Step, Story};
 use crate::chain::yes_or_no;
 use crate::model::choices_under;
 use crate::terms::{Act, Replaces, Request};
-use crate::world::{Checked, Fault};
+use crate::world::{Checked, Fault, STAFF};
+
+const CURRENCIES: [&str; 2] = ["EUR", "CHF"];
 
 impl Story {
     /// A story with elections and cash-outs.
     pub(crate) fn with_elections_and_a_bank(mut self) -> Result<Self, Fault> {
-        let steps: [(Step, usize); 8] = [
+        let steps: [(Step, usize); 10] = [
+            (Self::offer, 2),
+            // An empty treasury pays nothing that others would wait behind, so most stories keep it full.
+            (Self::empty_the_fund, if self.chance(0.3) { 3 } else { 0 }),
             (Self::open_election, 3),
             (Self::mark, 12),
             (Self::withdraw, 1),
@@ -29,12 +35,56 @@ impl Story {
         self.steps.extend(steps.into_iter().flat_map(|(step, times)| vec![step; times]));
         self.world.settle()?;
         let terms = CashOutTerms { currency: "EUR".into(), step: Amount(1), minimum: Amount(1) };
-        let offer = RegisterAction::OfferCashOuts { terms: Some(terms), after: 0 };
-        let (chain, officers) = (&mut self.world.chain, &self.world.model.officers);
+        let (act, call) = self.offer_of(Some(terms));
+        let officers = self.world.model.officers.clone();
         for &officer in &officers.addresses[..officers.threshold.into()] {
-            chain.send(officer, chain.treasury.propose_to_register(&offer));
+            let (call, seen) = self.world.bound(call.clone(), Part::Register);
+            self.world.send(
+                officer,
+                call,
+                Request::Approve { act: act.clone(), seen, joins: false },
+            );
         }
         self.world.block().map(|()| self)
+    }
+
+    fn offer_of(&self, terms: Option<CashOutTerms>) -> (Act, Call) {
+        let after = self.world.model.offer.1;
+        let action = RegisterAction::OfferCashOuts { terms: terms.clone(), after };
+        (Act::Offer { terms, after }, self.world.chain.treasury.propose_to_register(&action))
+    }
+
+    fn offer(&mut self) -> Checked {
+        let currency = CURRENCIES.choose(&mut self.rng).unwrap().to_string();
+        let [step, minimum] =
+            [[1, 1, 2], [0, 1, 200]].map(|it| Amount(*it.choose(&mut self.rng).unwrap()));
+        let terms = self.chance(0.85).then_some(CashOutTerms { currency, step, minimum });
+        let (act, call) = self.offer_of(terms);
+        self.propose(act, call)
+    }
+
+    /// Withdraws all that is not set aside, or one unit more.
+    fn empty_the_fund(&mut self) -> Checked {
+        let fund = &self.world.model.fund;
+        let free = fund.balance() - fund.cash_outs.set_aside();
+        let amount = free + Amount((free == Amount::ZERO || self.chance(0.7)).into());
+        let order =
+            Order { id: self.name('e', 9), kind: PaymentKind::Withdrawal { to: STAFF[0] }, amount };
+        let call = self.world.chain.treasury.pay(&order, 0);
+        self.propose(Act::Pay(order), call)
+    }
+
+    /// Loads some candidates. Now and then a chunk is left in the post, or is sent twice.
+    fn upload_slate(&mut self) -> Result<Slate, Fault> {
+        let names = Vec::from_iter((0..self.rng.random_range(3..32)).map(|it| format!("c{it}")));
+        let plan = SlatePlan::new(&names);
+        for (index, call) in (0..).zip(plan.calls(self.world.chain.treasury)) {
+            let (officer, request) = (self.officer(), Request::LoadSlate(plan.slate(), index));
+            let copies = *[0, 1, 1, 1, 1, 2].choose(&mut self.rng).unwrap();
+            (0..copies).for_each(|_| self.world.send(officer, call.clone(), request.clone()));
+            self.in_the_post.extend((copies == 0).then_some((officer, call, request)));
+        }
+        self.world.block().map(|()| plan.slate())
     }
 
     fn members_key(&mut self) -> Address {
@@ -47,9 +97,11 @@ impl Story {
             [Quorum::Members(0), Quorum::Members(2), Quorum::Ppm(2_000), Quorum::Ppm(200_000)];
         let (id, quorum) = (self.name('b', 5), *quorums.choose(&mut self.rng).unwrap());
         let (by_shares, seats) = (self.chance(0.5), self.rng.random_range(1..4));
-        let rules = BallotRules { by_shares, quorum, seats, slate: None };
+        let slate = self.chance(0.5).then(|| self.upload_slate()).transpose()?;
+        let rules = BallotRules { by_shares, quorum, seats, slate };
         let mut question = yes_or_no(None);
         question.choices.extend((2..choices_under(rules)).map(|it| it.to_string()));
+        question.choices.retain(|_| slate.is_none());
         let action = BallotAction::open(id.clone(), question, rules);
         let call = self.world.chain.treasury.propose_to_ballots(&action);
         self.propose(Act::Open { id, closes_ms: None, rules }, call)
@@ -57,7 +109,9 @@ impl Story {
 
     fn mark(&mut self) -> Checked {
         let (sender, ballot) = (self.members_key(), self.ballot());
-        let marks = Vec::from_iter((0..4).filter(|_| self.chance(0.35)));
+        let slate = self.world.model.ballots.opened.get(&ballot).and_then(|it| it.rules.slate);
+        let marks = slate.map_or([0, 1, 2, 3], |it| [0, 1, it.candidates - 1, it.candidates]);
+        let marks = Vec::from_iter(marks.into_iter().filter(|_| self.chance(0.35)));
         let seen = self.world.votes_seen(&ballot, sender);
         let call = self.world.chain.treasury.cast_marks(&ballot, &marks, &seen);
         let (replaces, owner) = (Replaces::Named(seen), self.world.model.register.owner_of(sender));
@@ -73,11 +127,11 @@ impl Story {
 
     fn cash_out(&mut self) -> Checked {
         let (sender, amount) = (self.members_key(), Amount(self.rng.random_range(1..1_000)));
-        self.world.send(
-            sender,
-            self.world.chain.treasury.cash_out(amount, "EUR"),
-            Request::CashOut(amount),
-        );
+        let offered =
+            self.world.model.offer.0.as_ref().is_some_and(|it| it.currency == CURRENCIES[1]);
+        let currency = CURRENCIES[usize::from(offered != self.chance(0.1))];
+        let call = self.world.chain.treasury.cash_out(amount, currency);
+        self.world.send(sender, call, Request::CashOut(amount, currency));
         self.world.block()
     }
 
