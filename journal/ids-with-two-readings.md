@@ -28,8 +28,16 @@ The model demands the mark exactly where another person has had the id. One stor
 A trial then got past that guard. `1007` left, `01007` joined, and a spreadsheet dropped the zero. Refusing such a joiner would not have helped the registers that have both already.
 So `pay` and `bank export` look for each number's other spellings, of up to 19 digits. The first limit was ten, which left out the numbers on cards. The register is keyed by hashes, so they look each spelling up, or read the whole register if that is less work.
 
-Ids that differ only in case are not checked. A list of 400,000 took 6.4, 7.8 and 8.4 s before, and 8.6, 10.5 and 10.2 s now, run alternately on four pinned producers of a busy machine.
-A list of 12 million was not run again. Reading 25 million members should add about 4 minutes to its 232 s. A count of padded ids in the register would spare most treasuries that, but its modules had been pinned.
+A list of 400,000 took 6.4, 7.8 and 8.4 s before, and 8.6, 10.5 and 10.2 s now, run alternately on four pinned producers of a busy machine.
+At 25 million members, reading the register added about three minutes, until [it was read without a view](treasury-at-size.md#reading-the-register-without-a-view).
+
+## The same id in another case (F910)
+
+An export that writes every id in capitals turns `ab7` into `AB7`, who may be another member. Case now counts as zeros do. An id of n letters has 2^n spellings, which are looked up
+if that is less work than reading the register. Looking up only the usual forms (all small, all capitals) would have missed `McKay`.
+
+Sheets of changes had the same holes. `ab7,5` made a second member beside `AB7`, and so did an id with a no-break space, which variants of a sample sheet pointed to.
+And `7,remove` removed `7` although `007` was a member too. All three are now refused.
 
 ## An invitation covered accounts that got no link (F822)
 
@@ -39,11 +47,20 @@ Reading the code showed two more holes: an import that is planned while the *inv
 Both patches are deleted. One list of the accounts that the register has had now gives both the cover and the links. Leaving the leavers out would have needed a range for each gap, and a batch holds 256.
 The price is that the list is in memory, at 16 bytes and the id for each account.
 
-## Bank details that are renumbered before the register
+## Bank details that are renumbered before the register (F911)
 
-No design can tell. The file is the only link from an id to a bank account, and the wrong file is byte for byte the right one of a member who has married and changed banks.
-Comparing with earlier runs would miss everyone's first cash-out. A column of addresses would be filled by a look-up on the id, and so repeat the mistake. A hash of the IBAN in the request would let anyone test a guess of it.
-So this is a stated limit.
+The file is the only link from an id to a bank account, and the wrong file can be byte for byte the right one of a member who has married and changed banks. The first conclusion was
+that no design can tell, so it was only a stated limit. But most renumberings leave a sign, and `bank export` now refuses on each of these:
+
+| Sign | What it misses | When it is wrong |
+| --- | --- | --- |
+| A pending proposal adds or removes the id | a change that nobody has proposed yet | the member is only leaving, or getting a new address |
+| An earlier run paid the id under another name and another IBAN | a first cash-out | the member has changed both |
+| An earlier run paid this IBAN for another member, whose row no longer has it | people who have never been paid | an heir has the account |
+| The file has an id that the register never had, and lacks a member | ids that only change hands | a joiner is not imported yet, and some member has no bank account |
+
+A wrong refusal costs one row with the request's reference, or in the last case an option. The last sign needs both halves, since a file with yesterday's joiners would otherwise be refused every month.
+A swap between two people who have never been paid still shows nothing. A column of addresses would be filled by a look-up on the id, and so repeat the mistake. A hash of the IBAN in the request would let anyone test a guess of it.
 
 ## Smaller ones
 

@@ -11,7 +11,7 @@ These are single runs of the development build, on a machine whose load was two 
 | `totals` of that list | 219 s | 0.95 GB, in a second run that was stopped at 98% | |
 | a dry run of `import` with the whole sheet, and no stated totals | stopped unfinished after 10 minutes | 1.7 GB after 8 minutes | not measured |
 
-**A sheet is packed.** Each row had been a struct and a string, with the id copied into a map. Now the ids lie end to end, and the tables hold positions. A CSV file is still read whole, so one with 25 million addresses would take over 2 GB.
+**A sheet is packed.** Each row had been a struct and a string, with the id copied into a map. Now the ids lie end to end, and the tables hold positions.
 
 **An import drops the members who have no bearing on it,** as the register's pages arrive. A property test shows that the plan is the same. Changing millions of rows still takes memory for each.
 
@@ -50,6 +50,49 @@ One producer ran the large profile as an archive, pinned in the same way and und
 
 The list paid its stated total, but this chain was not audited. The dry run compared every member, and then rightly refused the sheet, which still had the 1,500 who had left.
 `books` waits for the archive's index, which has 12 million payments to enter first. The node's memory peaked at 5.9 GB. It had been 13 GB before [the index was mended](bugs/index-kills-an-archive.md).
+
+## Reading the register without a view
+
+The check for [ids that differ in zeros](ids-with-two-readings.md) came after those runs, and made a long list read every member. In a dry run of the list of 12 million, that took about 165 s of 264 s.
+The node's interpreter gives about 140,000 members a second, and a node of 2 cores runs one view at a time.
+
+| Option | Verdict |
+| --- | --- |
+| The register counts its padded ids | Its module is pinned, and an upgraded register would have no count. |
+| The command keeps the ids on disk | The first run is as slow, and a stale copy would weaken the check. |
+| The node searches for twins | The node would have to know the treasury. |
+| The node lists any contract's storage | Chosen. The same search took about 25 s. |
+
+Only the last was built. Its price is that the command knows how a member is stored, and downloads about 40 bytes for each. It fails if the count is not the register's.
+
+These are single runs on one producer, an archive pinned to 2 cores at a high priority, with its home in memory. The machine's load was 30 to 120, and other work shared those cores.
+
+| Command, at 25 million members | Build | Took | Most memory |
+| --- | --- | --- | --- |
+| 3,000 changes | development, twice; release | 5.8 and 5.9 s; 6.5 s | 39 MB |
+| a list of 12 million, from the command to final | development; release | 272 s; 242 s | 649 MB |
+| `books` straight after that list | development; release | **29.8 s; 14.7 s** | 27 MB |
+| `books`, the next four times | development; release | 0.1 s; 0.1 to 1.8 s | 26 MB |
+| `totals` of one list | development | 127 s | 1.28 GB |
+| `invite` | release | stopped after 330 s and 10.7 million links | 727 MB |
+| `create` from a 1.9 GB sheet with addresses | release | stopped after 15,000 chunks | 1.99 GB |
+| the `import` that resumes it | release | stopped after its first chunks | 1.99 GB |
+| `import` of a whole sheet with 10,000 changes, and no stated totals | release | 386 s, beside `invite` | 1.14 GB |
+
+Each list paid its stated total, but the chain was not audited.
+
+**A long CSV sheet is read in parts.** The last row of each part is read again with the next, since a quoted cell may span lines. A property test cuts random files anywhere, and demands the same rows.
+
+**A resumed `create` makes the first plan again,** and sends the chunks that the register lacks. It used to compare the sheet with the register, which holds several copies of each missing row. That was not measured.
+
+## Why `books` waits
+
+The guess was that the index spent its 31 s on entering a row for each of 12 million payments. So a large payout is now one sorted list, in groups of 128, which took 0.7 s to enter.
+But the development build then still waited 29.8 s, so the guess was wrong, or at most part of the cause. What that change gains by itself was not measured.
+
+A log of the index's blocks in the release build showed the rest. The index starts on a block only once it is final, and runs it a second time. The block in which the list lands took it 8.4 s,
+and each of the next blocks about 1 s. A history waits for the latest final block, so `books` waited for five of those too.
+Nothing that waits for a second run can take 2 s on such a node. The chain's own run would have to hand its payments to the index, or `books` would have to take its last lines from receipts. Neither was built.
 
 ## A slower export (F881)
 

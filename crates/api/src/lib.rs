@@ -16,6 +16,7 @@ mod producers;
 pub mod schema;
 mod statement;
 mod status;
+mod storage;
 mod submit;
 
 pub use account::{
@@ -43,6 +44,7 @@ pub use statement::{AccountEntry, AccountHistory, Change, Reason};
 pub use status::{
     Failure, Outcome, Outcomes, OutcomesRequest, StopCount, TransactionInfo, TxStatus, Waiting,
 };
+pub use storage::StoragePage;
 pub use submit::{
     JsonAction, JsonTransaction, SignedTransaction, Submitted, SubmittedTransaction, Verdict,
 };

@@ -287,6 +287,19 @@ impl Client {
         self.get(&format!("/v1/contracts/{contract}")).await
     }
 
+    /// A page of the entries in a contract's storage whose keys begin with `prefix`, from the key `from` on.
+    pub async fn storage(
+        &self,
+        contract: Address,
+        prefix: &[u8],
+        from: &[u8],
+    ) -> Result<marrowgate_api::StoragePage> {
+        let hex = |key: &[u8]| String::from_iter(key.iter().map(|byte| format!("{byte:02x}")));
+        let (prefix, from) = (hex(prefix), hex(from));
+        self.get_binary(&format!("/v1/contracts/{contract}/storage?prefix={prefix}&from={from}"))
+            .await
+    }
+
     /// A page of a contract's final events within these heights, from an archive. Give the last page's
     /// `cursor` to go on.
     pub async fn contract_events(

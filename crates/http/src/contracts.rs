@@ -2,14 +2,15 @@
 
 use marrowgate_api::limits::PAGE_ENTRIES;
 use marrowgate_api::{
-    Bytes, Code, Computations, ContractInfo, Contracts, ErrorCode, LineSummary, Lines, schema,
+    Bytes, Code, Computations, ContractInfo, Contracts, ErrorCode, LineSummary, Lines, StoragePage,
+    schema,
 };
 use marrowgate_ledger::{Contract, State};
 use marrowgate_types::{Address, Units};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::reply::{Refused, Reply, json};
+use super::reply::{Refused, Reply, binary, json};
 use super::request::{At, Path, Query};
 use super::{App, describe};
 
@@ -132,4 +133,40 @@ pub(super) async fn code(
         Ok(json(&Code { height: state.height(), code: Bytes(code) }))
     })
     .await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Keys {
+    /// Only the keys that begin with these bytes.
+    #[param(value_type = Option<schema::Hex>)]
+    prefix: Option<Bytes>,
+    /// The `next` of the page before.
+    #[param(value_type = Option<schema::Hex>)]
+    from: Option<Bytes>,
+}
+
+/// A page of a contract's keys and values, in borsh. It runs no code, so it is far quicker than a view.
+#[utoipa::path(get, path = "/v1/contracts/{address}/storage",
+    params(("address" = schema::Address, Path), Keys, At),
+    responses((status = OK, content(("application/octet-stream")))))]
+pub(super) async fn storage(
+    api: App,
+    Path(address): Path<Address>,
+    Query(Keys { prefix, from }): Query<Keys>,
+    Query(At { at }): Query<At>,
+) -> Reply {
+    let state = api.snapshot()?.tip(at).state.clone();
+    // A page is about as much work as a short view, and must not hold up the reads of balances.
+    let page = api.lanes.short_runs.run(move || {
+        state.storage_root(address)?.ok_or_else(|| no_contract(&state, address))?;
+        let (prefix, from) = (prefix.unwrap_or_default(), from.unwrap_or_default());
+        let mut page = StoragePage::new(state.height());
+        state.visit_storage(address, &prefix, &from, |key, value| {
+            page.push(key, value);
+            page.next.is_none()
+        })?;
+        Ok(binary(&page))
+    });
+    page.await
 }

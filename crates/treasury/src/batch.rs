@@ -1,6 +1,6 @@
 //! Plans changes to some members from their rows alone, and sends a plan as one batch.
 //!
-//! Nothing here reads the whole register, so its time does not depend on the register's size.
+//! The whole register is read only to find the [twins](crate::twins) of ids that have very many spellings.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -12,6 +12,7 @@ use crate::accounts::lacks_address;
 use crate::reader::ATTEMPTS;
 use crate::sheet::changes::{RowWish, Wished};
 use crate::sheet::{BadRows, Mistake};
+use crate::twins::is_number;
 use crate::{
     BadMembers, Batch, Cause, Change, Difference, Digest, Error, Former, ImportPlan,
     MAX_BATCH_CHANGES, Member, NewAccounts, Piece, Reader, Register, Replaced, Sender, Totals,
@@ -92,7 +93,7 @@ pub async fn plan_changes(
     let addresses = Vec::from_iter(wished.iter().filter_map(Wished::address));
     let (register, totals) = read_excerpt(reader, &ids, &addresses).await?;
     let sheet = apply(&register, wished)?;
-    check_joiners(reader, &register, wished).await?;
+    check_spellings(reader, &register, wished).await?;
     let fund = reader.treasury().fund;
     let sheet = match sheet.iter().any(lacks_address) {
         true => NewAccounts::read(reader).await?.give(&register, &sheet)?,
@@ -121,26 +122,39 @@ pub async fn plan_changes(
     }
 }
 
-/// Refuses a joiner with no address whose id is a member's number written another way, as `1207.0` is.
-async fn check_joiners(
+/// Refuses a row with no address that may mean another member: a joiner's whose id is a member's written
+/// another way, as `1207.0` is, and a member's whose twin has no row.
+async fn check_spellings(
     reader: &Reader,
     register: &Register,
     wished: &[Wished],
 ) -> Result<(), Error> {
-    let present = BTreeSet::from_iter(register.members.iter().map(|it| &it.id));
-    let is_joiner = |row: &&Wished| {
-        matches!(row.wish, RowWish::Set { address: None, .. }) && !present.contains(&row.id)
-    };
-    let twins = wished
-        .iter()
-        .filter(is_joiner)
-        .flat_map(|row| row.same_numbers().into_iter().map(move |id| (id, row)));
-    let (twins, mut bad_rows) = (Vec::from_iter(twins), BadRows::default());
-    for twins in twins.chunks(NAMES_PER_VIEW) {
-        let ids = Vec::from_iter(twins.iter().map(|(id, _)| &**id));
-        let members = reader.excerpt(&ids, &[]).await?.members;
-        for (twin, row) in twins.iter().filter(|(id, _)| members.iter().any(|it| it.id == *id)) {
-            bad_rows.add(row.line, Mistake::SameNumber { id: row.id.clone(), twin: twin.clone() });
+    let present = BTreeSet::from_iter(register.members.iter().map(|it| &*it.id));
+    let lines = HashMap::<_, _>::from_iter(wished.iter().map(|row| (&*row.id, row.line)));
+    let has_address = |row: &Wished| matches!(row.wish, RowWish::Set { address: Some(_), .. });
+    let rows = Vec::from_iter(wished.iter().filter(|row| !has_address(row)));
+    let mut pairs =
+        reader.known_pairs(rows.iter().map(|row| &*row.id).collect(), |_, _| ()).await?;
+    for row in rows.iter().filter(|row| !present.contains(&*row.id) && !is_number(&row.id)) {
+        // Text that is copied from a web page may have spaces that do not break.
+        let spaced = Vec::from_iter(row.id.split_whitespace()).join(" ");
+        pairs.extend(row.same_numbers().into_iter().chain([spaced]).map(|other| (&*row.id, other)));
+    }
+    let joiners =
+        rows.iter().filter(|row| row.wish != RowWish::Remove && !present.contains(&*row.id));
+    let (joiners, mut bad_rows) =
+        (BTreeSet::from_iter(joiners.map(|row| row.line)), BadRows::default());
+    for pairs in pairs.chunks(NAMES_PER_VIEW) {
+        let others = Vec::from_iter(pairs.iter().map(|(_, other)| &**other));
+        let members = reader.excerpt(&others, &[]).await?.members;
+        for (id, twin) in pairs.iter().filter(|(_, other)| members.iter().any(|it| it.id == *other))
+        {
+            let (line, id, twin) = (lines[id], id.to_string(), twin.clone());
+            if joiners.contains(&line) {
+                bad_rows.add(line, Mistake::SameNumber { id, twin });
+            } else if !lines.contains_key(&*twin) {
+                bad_rows.add(line, Mistake::TwinWithoutRow { id, twin });
+            }
         }
     }
     Ok(bad_rows.check()?)

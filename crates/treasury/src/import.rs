@@ -151,9 +151,62 @@ pub async fn load_first(
     first: &FirstImport<'_>,
     progress: impl FnMut(u64, u64),
 ) -> Result<Summary, Error> {
-    let calls = first.chunks().map(|chunk| treasury.load(&chunk));
-    sender.send_stages(&[first.chunk_count()], calls, progress).await?;
+    load_first_but(sender, treasury, first, &HashSet::new(), progress).await
+}
+
+async fn load_first_but(
+    sender: Sender<'_>,
+    treasury: Treasury,
+    first: &FirstImport<'_>,
+    loaded: &HashSet<u32>,
+    progress: impl FnMut(u64, u64),
+) -> Result<Summary, Error> {
+    let missing = first.chunks().filter(|chunk| !loaded.contains(&chunk.index));
+    let calls = missing.map(|chunk| treasury.load(&chunk));
+    sender
+        .send_stages(&[first.chunk_count().saturating_sub(loaded.len())], calls, progress)
+        .await?;
     Reader::new(&sender.client.at(sender.wait.level), treasury).summary().await
+}
+
+/// What an interrupted [`load_first`] has left to do.
+pub struct RestOfFirst<'a> {
+    first: FirstImport<'a>,
+    loaded: HashSet<u32>,
+    /// What the register has so far.
+    pub present: Totals,
+}
+
+impl<'a> RestOfFirst<'a> {
+    /// The rest, if the register is half loaded with the first import of these very `members`.
+    pub async fn read(reader: &Reader, members: &'a Roster) -> Result<Option<Self>, Error> {
+        let summary = reader.summary().await?;
+        let Some(import @ &Import { revision: 0, root, chunks, .. }) = summary.unfinished_import()
+        else {
+            return Ok(None);
+        };
+        let first = FirstImport::new(
+            members,
+            reader.treasury().register,
+            first_run(reader.client()).await?,
+        );
+        if first.action() != (RegisterAction::Import { revision: 0, root, chunks }) {
+            return Ok(None);
+        }
+        let loaded = reader.loaded_chunks(import).await?.iter().map(|it| it.index).collect();
+        let present = Totals { members: summary.members, shares: summary.total_shares };
+        Ok(Some(Self { first, loaded, present }))
+    }
+
+    /// Loads it. `progress` hears how many of the missing chunks are in.
+    pub async fn load(
+        &self,
+        sender: Sender<'_>,
+        treasury: Treasury,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<Summary, Error> {
+        load_first_but(sender, treasury, &self.first, &self.loaded, progress).await
+    }
 }
 
 async fn found_in_stages(

@@ -51,7 +51,7 @@ pub use error::Error;
 pub use export::{Dividend, DividendRow};
 pub use founding::FirstImport;
 pub use import::{
-    Sender, create, deploy, found_for, import, load_first, load_import, plan_import,
+    RestOfFirst, Sender, create, deploy, found_for, import, load_first, load_import, plan_import,
     proposed_import,
 };
 pub use invitees::Invitees;

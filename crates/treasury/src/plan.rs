@@ -230,7 +230,7 @@ impl ImportPlan {
     }
 
     /// The revision that it was planned from, and all its changes in order.
-    pub(crate) fn changes(&self) -> (u64, impl Iterator<Item = &Change>) {
+    pub fn changes(&self) -> (u64, impl Iterator<Item = &Change>) {
         (self.revision, self.removals.iter().chain(&self.additions).flatten())
     }
 

@@ -20,6 +20,10 @@ use crate::{
 /// How often the register is read, when it changes in the middle of each reading.
 pub(crate) const ATTEMPTS: usize = 30;
 
+/// What comes before an address in the keys of the register's members. In every release, their values
+/// begin with the shares and the id.
+const HOLDINGS: &[u8] = b"h";
+
 type Result<T> = std::result::Result<T, Error>;
 
 /// A treasury on one node.
@@ -184,15 +188,29 @@ impl Reader {
         mut visit: impl FnMut(Member),
         mut progress: impl FnMut(u64, u64),
     ) -> Result<()> {
-        let (mut from, mut read, total) = (Some(None::<Address>), 0, self.summary().await?.members);
-        while let Some(first) = from {
-            let input = (first, Some(MAX_PAGE));
-            let page: Page<Member> =
-                view(&self.client, self.treasury.register, "members", &input).await?;
-            read += page.items.len() as u64;
-            page.items.into_iter().for_each(&mut visit);
-            progress(read.min(total), total);
-            from = page.next.map(Some);
+        let fetch = |from: Vec<u8>| {
+            let (client, register) = (self.client.clone(), self.treasury.register);
+            // A task of its own, so that the node makes the next page while this one is visited.
+            tokio::spawn(async move { client.storage(register, HOLDINGS, &from).await })
+        };
+        let summary = self.summary().await?;
+        let (total, mut read, mut next) = (summary.members, 0, Some(fetch(Vec::new())));
+        while let Some(fetching) = next {
+            let mut page = fetching.await.expect("fetching a page does not panic")?;
+            next = page.next.take().map(fetch);
+            let visited = page.each(|key, mut holding| {
+                let address = Address(key.strip_prefix(HOLDINGS)?.try_into().ok()?);
+                let (shares, id) = BorshDeserialize::deserialize(&mut holding).ok()?;
+                visit(Member { id, address, shares });
+                read += 1;
+                Some(())
+            });
+            visited.ok_or_else(|| Error::BadReply("storage".into()))?;
+            progress(total.min(read), total);
+        }
+        // An upgrade by the board may have moved the members elsewhere.
+        if read != total && self.summary().await? == summary {
+            return Err(Error::BadReply("storage".into()));
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! A whole membership, packed so that 25 million fit in under a gigabyte.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 
 use hashbrown::HashTable;
@@ -10,7 +11,7 @@ use crate::{BadMembers, Member, NEW_ACCOUNT, Totals, UNSTATED};
 
 /// Members in the order of their sheet, of whom no two share an id or an address.
 ///
-/// A row takes its id and about 25 bytes, and 40 more if it has an address.
+/// A row takes its id and about 20 bytes, and 40 more if it has an address.
 #[derive(Debug)]
 pub struct Roster {
     rows: Rows,
@@ -24,7 +25,9 @@ struct Rows {
     ids: String,
     /// Where each row's id ends, and the position of its address.
     places: Vec<(u32, u32)>,
-    shares: Vec<u64>,
+    /// The low half of each row's shares, and the high halves of the few rows that have one.
+    shares: Vec<u32>,
+    high_shares: BTreeMap<u32, u32>,
     /// The first two stand for none.
     addresses: Vec<Address>,
 }
@@ -35,6 +38,11 @@ impl Rows {
         &self.ids[row.checked_sub(1).map_or(0, end)..end(row)]
     }
 
+    fn shares(&self, row: u32) -> u64 {
+        let high = self.high_shares.get(&row).map_or(0, |&it| u64::from(it) << 32);
+        high | u64::from(self.shares[row as usize])
+    }
+
     fn address(&self, row: u32) -> Address {
         self.addresses[self.places[row as usize].1 as usize]
     }
@@ -42,8 +50,9 @@ impl Rows {
 
 impl Default for Roster {
     fn default() -> Self {
-        let (ids, places, shares, by_id, by_address, hasher) = Default::default();
-        let rows = Rows { ids, places, shares, addresses: vec![UNSTATED, NEW_ACCOUNT] };
+        let (ids, places, shares, high_shares, by_id, by_address, hasher) = Default::default();
+        let rows =
+            Rows { ids, places, shares, high_shares, addresses: vec![UNSTATED, NEW_ACCOUNT] };
         Self { rows, by_id, by_address, hasher }
     }
 }
@@ -74,7 +83,8 @@ impl Roster {
         let (row, Self { rows, by_id, by_address, hasher }) = (self.len(), self);
         rows.ids += &member.id;
         let end = rows.ids.len().try_into().expect("the ids of a sheet take under 4 GB");
-        rows.shares.push(member.shares);
+        rows.shares.push(member.shares as u32);
+        rows.high_shares.extend(Some((row, (member.shares >> 32) as u32)).filter(|it| it.1 > 0));
         if lacks_address(member) {
             rows.places.push((end, (member.address == NEW_ACCOUNT).into()));
         } else {
@@ -116,7 +126,7 @@ impl Roster {
 
     /// The member in a row, counted from 0.
     pub fn member(&self, row: u32) -> Member {
-        let shares = self.rows.shares[row as usize];
+        let shares = self.rows.shares(row);
         Member { id: self.id(row).into(), address: self.address(row), shares }
     }
 
@@ -127,7 +137,7 @@ impl Roster {
 
     /// Their count, and the sum of their shares.
     pub fn totals(&self) -> Totals {
-        let shares = self.rows.shares.iter().map(|&shares| u128::from(shares)).sum();
+        let shares = (0..self.len()).map(|row| u128::from(self.rows.shares(row))).sum();
         Totals { members: self.len().into(), shares }
     }
 }
@@ -146,7 +156,13 @@ impl IdSet {
         self.hashes.entry(hash, |&it| it == hash, |&it| it).or_insert(hash);
     }
 
-    pub(crate) fn contains(&self, id: &str) -> bool {
+    /// How many ids it has.
+    pub fn count(&self) -> usize {
+        self.hashes.len()
+    }
+
+    /// Whether it has this id.
+    pub fn contains(&self, id: &str) -> bool {
         let hash = self.hasher.hash_one(id);
         self.hashes.find(hash, |&it| it == hash).is_some()
     }

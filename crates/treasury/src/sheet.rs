@@ -18,6 +18,9 @@ mod members;
 mod records;
 
 use std::fmt;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
 use std::sync::Arc;
 
 pub use self::doubt::{Doubt, Doubts};
@@ -26,7 +29,7 @@ pub use self::error::{BadRow, Mistake, SheetErrors};
 use self::members::{Outcome, Reading};
 pub use self::records::Source;
 pub use crate::table::number::BadNumber;
-use crate::table::{ABSENT, Column, Table};
+use crate::table::{ABSENT, Column, Table, is_long_text};
 pub use crate::table::{Flaw, TableError};
 use crate::{Former, IdSet, Member, Roster, Totals};
 
@@ -94,6 +97,32 @@ pub fn read_with(
     options: &Options,
     retired: &[Former],
 ) -> Result<Roster, SheetErrors> {
+    read_table(
+        |columns| Table::open(bytes, columns, options.worksheet.as_deref()),
+        options,
+        retired,
+    )
+}
+
+/// The same for a file. A long CSV file is read in parts, since it may be larger than all its members.
+pub fn read_file(
+    path: &Path,
+    options: &Options,
+    retired: &[Former],
+) -> io::Result<Result<Roster, SheetErrors>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    if is_long_text(&file) {
+        return Ok(read_table(|columns| Table::stream(&file, columns), options, retired));
+    }
+    file.read_to_end(&mut bytes)?;
+    Ok(read_with(&bytes, options, retired))
+}
+
+fn read_table<'a>(
+    open: impl Fn(&[Column<'_>; 3]) -> Result<Table<'a, 3>, TableError>,
+    options: &Options,
+    retired: &[Former],
+) -> Result<Roster, SheetErrors> {
     let columns = |is_address_optional| {
         std::array::from_fn(|at| {
             let (name, also) = COLUMNS[at];
@@ -105,7 +134,7 @@ pub fn read_with(
             }
         })
     };
-    let mut table = Table::open(bytes, &columns(true), options.worksheet.as_deref())?;
+    let mut table = open(&columns(true))?;
     let lacks_addresses = table.header.positions[1] == ABSENT;
     let mut read = |reading| members::read(&mut table, reading, options, retired);
     let Outcome { members, doubts } = read(Reading::FIRST)?;
@@ -117,7 +146,7 @@ pub fn read_with(
     };
     if lacks_addresses && may_have_them {
         // This fails with the headings, and with the option that names one.
-        Table::<3>::open(bytes, &columns(false), options.worksheet.as_deref())?;
+        open(&columns(false))?;
     }
     let stated = options.stated;
     if !(doubts.is_empty() || stated.is_complete()) {

@@ -13,6 +13,9 @@ mod text;
 mod workbook;
 
 use std::borrow::Cow;
+use std::fs::File;
+use std::io::Seek;
+use std::os::unix::fs::FileExt;
 
 pub use self::error::TableError;
 pub(crate) use self::error::quoted;
@@ -32,6 +35,25 @@ pub fn printed_rows(text: &str) -> impl Iterator<Item = Vec<String>> {
 /// How many rows of title and notes may stand above the header.
 const MAX_TITLE_ROWS: usize = 100;
 
+/// A larger CSV file is read this much at a time.
+const WINDOW_BYTES: usize = 64 << 10;
+/// The signatures of .xlsx and .ods, and of .xls and a workbook with a password.
+const WORKBOOKS: [&[u8]; 2] = [b"PK\x03\x04", b"\xD0\xCF\x11\xE0"];
+
+/// Whether [`Table::stream`] can read this file, and would save memory.
+pub(crate) fn is_long_text(file: &File) -> bool {
+    let mut start = vec![0; WINDOW_BYTES];
+    file.read_exact_at(&mut start, 0).is_ok()
+        && !WORKBOOKS.contains(&&start[..4])
+        && encoding_rs::Encoding::for_bom(&start).is_none_or(|it| it.0 == encoding_rs::UTF_8)
+}
+
+fn rows_of(mut file: &File, delimiter: u8) -> impl Iterator<Item = Result<Row, TableError>> {
+    let rewound = file.rewind().err().map(Err).into_iter();
+    let rows = rewound.chain(text::streamed_rows(file, delimiter, WINDOW_BYTES));
+    rows.map(|row| row.map_err(|error| TableError::Interrupted(error.to_string())))
+}
+
 /// A file in which a row names each of `N` columns.
 pub(crate) struct Table<'a, const N: usize> {
     source: Source<'a>,
@@ -40,6 +62,7 @@ pub(crate) struct Table<'a, const N: usize> {
 
 enum Source<'a> {
     Text { text: Cow<'a, str>, delimiter: u8 },
+    Stream { file: &'a File, delimiter: u8 },
     Worksheet { workbook: Box<Workbook<'a>>, name: String },
 }
 
@@ -50,8 +73,7 @@ impl<'a, const N: usize> Table<'a, N> {
         columns: &[Column<'_>; N],
         worksheet: Option<&str>,
     ) -> Result<Self, TableError> {
-        // The signatures of .xlsx and .ods, and of .xls and a workbook with a password.
-        if !(bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xD0\xCF\x11\xE0")) {
+        if !WORKBOOKS.iter().any(|it| bytes.starts_with(it)) {
             let text = text::decode(bytes);
             let top = |delimiter| text::rows(&text, delimiter).take(MAX_TITLE_ROWS).collect();
             let tops = DELIMITERS.map(|delimiter| (delimiter, top(delimiter)));
@@ -71,18 +93,36 @@ impl<'a, const N: usize> Table<'a, N> {
         Ok(Self { source: Source::Worksheet { workbook, name }, header })
     }
 
+    /// The same for a file that [`is_long_text`], which is never in memory as a whole.
+    pub(crate) fn stream(file: &'a File, columns: &[Column<'_>; N]) -> Result<Self, TableError> {
+        let mut tops = Vec::new();
+        for delimiter in DELIMITERS {
+            tops.push((
+                delimiter,
+                rows_of(file, delimiter).take(MAX_TITLE_ROWS).collect::<Result<_, _>>()?,
+            ));
+        }
+        let (delimiter, header) = Header::find_all(&tops, columns)?.swap_remove(0);
+        Ok(Self { source: Source::Stream { file, delimiter }, header })
+    }
+
     /// What parts the cells, in a CSV file.
     pub(crate) fn delimiter(&self) -> Option<char> {
         match self.source {
-            Source::Text { delimiter, .. } => Some(delimiter.into()),
+            Source::Text { delimiter, .. } | Source::Stream { delimiter, .. } => {
+                Some(delimiter.into())
+            }
             Source::Worksheet { .. } => None,
         }
     }
 
     /// Hands each row that is not blank to `visit`, the titles and the header too.
-    pub(crate) fn visit_rows(&mut self, visit: impl FnMut(Row)) -> Result<(), TableError> {
+    pub(crate) fn visit_rows(&mut self, mut visit: impl FnMut(Row)) -> Result<(), TableError> {
         match &mut self.source {
             Source::Text { text, delimiter } => text::rows(text, *delimiter).for_each(visit),
+            Source::Stream { file, delimiter } => {
+                rows_of(file, *delimiter).try_for_each(|row| row.map(&mut visit))?
+            }
             Source::Worksheet { workbook, name } => workbook.visit_rows(name, visit)?,
         }
         Ok(())

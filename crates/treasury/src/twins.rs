@@ -1,88 +1,170 @@
-//! Finds the ids of a file that may mean another member, because spreadsheets drop and add leading zeros.
+//! Finds the ids of a file that may mean another member, because programs drop and add leading zeros,
+//! and change the case of letters.
 //!
-//! An id's *twin* is the same number with more or fewer zeros, which another member has or had.
+//! An id's *twin* is another spelling of it in one of those ways, which another member has or had.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
+use std::collections::{BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use hashbrown::HashTable;
 
 use crate::list::{IDS_PER_VIEW, VIEWS_AT_ONCE};
 use crate::sheet::changes::MAX_PADDED_DIGITS;
 use crate::{Error, Payee, Reader};
 
-/// A number, and how many digits it is written with.
-type Spelling = (u64, usize);
+/// About so many members are read in the time that it takes to look one up.
+const READS_PER_LOOK_UP: u64 = 100;
+/// So many are looked up, however small the register is.
+const FEW_LOOK_UPS: u64 = 20;
+/// An id with more letters has too many spellings to look up.
+const MAX_LETTERS: usize = 12;
 
-fn spelling(id: &str) -> Option<Spelling> {
-    let is_number = id.len() <= MAX_PADDED_DIGITS && id.bytes().all(|it| it.is_ascii_digit());
-    Some((id.parse().ok().filter(|_| is_number)?, id.len()))
+pub(crate) fn is_number(id: &str) -> bool {
+    id.len() <= MAX_PADDED_DIGITS && id.bytes().all(|it| it.is_ascii_digit())
 }
 
-fn written((number, width): Spelling) -> String {
-    format!("{number:0width$}")
+/// What all the spellings of an id have in common.
+fn plain(id: &str) -> Cow<'_, str> {
+    if is_number(id) { id.trim_start_matches('0').into() } else { id.to_lowercase().into() }
 }
 
-fn others((number, own): Spelling) -> impl Iterator<Item = Spelling> {
-    let least = number.checked_ilog10().unwrap_or(0) as usize + 1;
-    (least..=MAX_PADDED_DIGITS).filter(move |&width| width != own).map(move |width| (number, width))
+/// What tells an id in ASCII from its other spellings: its count of zeros, or where its capitals are.
+fn shape(id: &str) -> Option<u128> {
+    if is_number(id) {
+        return Some((id.len() - plain(id).len()) as u128);
+    }
+    let capitals = id.bytes().fold(0, |bits, it| bits << 1 | u128::from(it.is_ascii_uppercase()));
+    (id.is_ascii() && id.len() <= u128::BITS as usize).then_some(capitals)
+}
+
+/// Every spelling of an id, its own too, unless there are too many.
+fn spellings(id: &str) -> Option<Vec<String>> {
+    if is_number(id) {
+        let digits = plain(id);
+        let widths = digits.len().max(1)..=MAX_PADDED_DIGITS;
+        return Some(widths.map(|width| format!("{digits:0>width$}")).collect());
+    }
+    let letters = Vec::from_iter(id.match_indices(char::is_alphabetic).map(|(at, _)| at));
+    let spelling = |capitals: u32| {
+        let mut id = id.to_ascii_lowercase();
+        let chosen = letters.iter().enumerate().filter(|(bit, _)| capitals >> bit & 1 == 1);
+        chosen.for_each(|(_, &at)| id[at..=at].make_ascii_uppercase());
+        id
+    };
+    (id.is_ascii() && letters.len() <= MAX_LETTERS)
+        .then(|| (0..1 << letters.len()).map(spelling).collect())
+}
+
+/// An id of the file, and another spelling of it.
+type Pair<'a> = (&'a str, String);
+
+/// Every pair that these ids make, unless there are more than `most`.
+fn all_pairs<'a>(ids: &[&'a str], most: u64) -> Option<Vec<Pair<'a>>> {
+    let mut pairs = Vec::new();
+    for &id in ids {
+        pairs.extend(spellings(id)?.into_iter().filter(|it| it != id).map(|it| (id, it)));
+        if pairs.len() as u64 > most {
+            return None;
+        }
+    }
+    Some(pairs)
 }
 
 impl Reader {
-    /// The twins of each of these ids that has any. `progress` hears how much of how much is searched.
+    /// The twins of each of these ids that is known and has any. `progress` hears how many members of how many are searched.
     pub async fn twins(
         &self,
         ids: impl Iterator<Item = &str>,
-        mut progress: impl FnMut(u64, u64),
+        progress: impl FnMut(u64, u64),
     ) -> Result<HashMap<String, Vec<String>>, Error> {
-        let mut listed = Vec::from_iter(ids.filter_map(spelling));
-        let count = |listed: &[Spelling]| listed.iter().flat_map(|&it| others(it)).count() as u64;
-        // Reading a member takes about as long as looking one up.
-        if count(&listed) > self.summary().await?.members {
-            listed = self.written_otherwise(listed, &mut progress).await?;
-        }
-        let groups = listed.chunks(IDS_PER_VIEW / MAX_PADDED_DIGITS);
-        let (total, mut done, mut twins) = (groups.len() as u64, 0, HashMap::new());
-        let mut answers = stream::iter(groups).map(|it| self.twins_of(it)).buffered(VIEWS_AT_ONCE);
-        while let Some(found) = answers.try_next().await? {
-            twins.extend(found);
-            done += 1;
-            progress(done, total);
+        let mut twins = HashMap::<_, Vec<_>>::new();
+        let pairs = self.known_pairs(Vec::from_iter(ids), progress).await?;
+        let ids = Vec::from_iter(pairs.iter().flat_map(|(id, other)| [*id, other]));
+        let payees = self.each_payee(&ids).await?;
+        for ((id, other), &[own, theirs]) in pairs.into_iter().zip(payees.as_chunks().0) {
+            if own != Payee::Unknown && ![own, Payee::Unknown].contains(&theirs) {
+                twins.entry(id.to_owned()).or_default().push(other);
+            }
         }
         Ok(twins)
     }
 
-    /// Those of `listed` whose number some member or leaver has in another spelling.
-    async fn written_otherwise(
+    /// The pairs whose other spelling some member has or had.
+    pub(crate) async fn known_pairs<'a>(
         &self,
-        mut listed: Vec<Spelling>,
+        ids: Vec<&'a str>,
         progress: impl FnMut(u64, u64),
-    ) -> Result<Vec<Spelling>, Error> {
-        listed.sort_unstable();
-        let mut found = Vec::<Spelling>::new();
-        let mut visit = |id: &str| {
-            let Some((number, width)) = spelling(id) else { return };
-            let later = listed[listed.partition_point(|it| it.0 < number)..].iter();
-            found.extend(later.take_while(|it| it.0 == number).filter(|it| it.1 != width).copied());
+    ) -> Result<Vec<Pair<'a>>, Error> {
+        let Some(pairs) =
+            all_pairs(&ids, self.summary().await?.members / READS_PER_LOOK_UP + FEW_LOOK_UPS)
+        else {
+            return self.search(ids, progress).await;
+        };
+        let payees = self.each_payee(&Vec::from_iter(pairs.iter().map(|it| &*it.1))).await?;
+        Ok(pairs
+            .into_iter()
+            .zip(payees)
+            .filter(|it| it.1 != Payee::Unknown)
+            .map(|it| it.0)
+            .collect())
+    }
+
+    /// The same by reading the whole register.
+    async fn search<'a>(
+        &self,
+        ids: Vec<&'a str>,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<Vec<Pair<'a>>, Error> {
+        let (hasher, mut rows) = (RandomState::new(), HashTable::with_capacity(ids.len()));
+        let hash = |&row: &u32| hasher.hash_one(plain(ids[row as usize]));
+        let mut shapes = BTreeSet::new();
+        for (row, id) in (0..).zip(&ids) {
+            rows.insert_unique(hash(&row), row, hash);
+            shapes.insert(shape(id));
+        }
+        let mut pairs = BTreeSet::new();
+        let mut visit = |other: &str| {
+            // Most files write every id in one way, and a member who is written so is no twin of any.
+            if shapes.len() == 1 && shape(other).is_some_and(|it| shapes.contains(&Some(it))) {
+                return;
+            }
+            let common = plain(other);
+            let alike = rows.iter_hash(hasher.hash_one(&common)).map(|&row| ids[row as usize]);
+            let alike = alike.filter(|&id| id != other && plain(id) == common);
+            pairs.extend(alike.map(|id| (id, other.to_owned())));
         };
         self.each_member(|member| visit(&member.id), progress).await?;
         self.former().await?.iter().for_each(|it| visit(&it.id));
-        Ok(found)
+        Ok(pairs.into_iter().collect())
     }
 
-    async fn twins_of(&self, listed: &[Spelling]) -> Result<HashMap<String, Vec<String>>, Error> {
-        let all = listed.iter().flat_map(|&it| others(it).chain([it]));
-        let ids = Vec::from_iter(all.map(written));
-        let (_, payees) =
-            self.payees(None, &Vec::from_iter(ids.iter().map(String::as_str))).await?;
-        let plain = |payee| if let Payee::Latest(it) = payee { Payee::At(it) } else { payee };
-        let mut known = HashMap::<_, _>::from_iter(ids.iter().zip(payees.into_iter().map(plain)));
-        known.retain(|_, payee| *payee != Payee::Unknown);
-        let of = |&own: &Spelling| {
-            let payee = known.get(&written(own))?;
-            let is_anothers = |id: &String| known.get(id).is_some_and(|it| it != payee);
-            let twins = Vec::from_iter(others(own).map(written).filter(is_anothers));
-            (!twins.is_empty()).then(|| (written(own), twins))
-        };
-        Ok(listed.iter().filter_map(of).collect())
+    /// Where the last member to have each id is paid.
+    pub async fn each_payee(&self, ids: &[&str]) -> Result<Vec<Payee>, Error> {
+        let views = Vec::from_iter(ids.chunks(IDS_PER_VIEW).map(|ids| self.payees(None, ids)));
+        let pages: Vec<_> = stream::iter(views).buffered(VIEWS_AT_ONCE).try_collect().await?;
+        let latest = |payee| if let Payee::Latest(it) = payee { Payee::At(it) } else { payee };
+        let payees = Vec::from_iter(pages.into_iter().flat_map(|(_, page)| page).map(latest));
+        Some(payees)
+            .filter(|it| it.len() == ids.len())
+            .ok_or_else(|| Error::BadReply("payees".into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+        #[test]
+        fn looking_up_and_searching_find_the_same_spellings(id in "[01aAbB-]{1,3}", other in "[01aAbB-]{1,3}") {
+            let is_alike = plain(&id) == plain(&other);
+            prop_assert_eq!(spellings(&id).unwrap().contains(&other), is_alike);
+            prop_assert_eq!(is_alike && shape(&id) == shape(&other), id == other);
+        }
     }
 }

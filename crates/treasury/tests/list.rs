@@ -165,3 +165,11 @@ proptest! {
         prop_assert!(rows.is_sorted_by(|one, other| one.address < other.address));
     }
 }
+
+#[test]
+fn a_note_is_the_same_however_its_accents_are_stored() {
+    let with = |note| {
+        read(format!("member,amount,note\n7,1,{note}\n").as_bytes(), &stated(1, 100)).unwrap()
+    };
+    assert_eq!(with("Ka\u{308}se"), with("Käse"));
+}

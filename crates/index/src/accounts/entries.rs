@@ -16,6 +16,7 @@ use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount, Height, Timestamp};
 
 use super::lines::{Effect, Line, LineReader, Recall, lines_of};
+use super::payouts::{self, LARGE_CREDITS};
 use crate::index::{Hints, Key, Location};
 use crate::{BlockReader, IndexError};
 
@@ -30,7 +31,7 @@ pub(super) fn payment_key(address: Address, place: Location) -> Vec<u8> {
 }
 
 /// What a call moved as it landed. An other end that is the contract is left out, since a payout has
-/// many, and its receipt names that. Rows are made one at a time, since a payout has millions.
+/// many, and its receipt names that. The credits of a [large payout](payouts) are left out too.
 pub(super) fn landed(
     landing: &Landing,
     receipt: &Receipt,
@@ -43,6 +44,7 @@ pub(super) fn landed(
         (contract, (Reason::Value, Change::In(value), Some(receipt.sender))),
         (contract, (Reason::Payment, Change::Out(paid), payee)),
     ];
+    let credits = if credits.len() < LARGE_CREDITS { &credits[..] } else { &[] };
     let credits =
         credits.iter().map(|&(to, amount)| (to, (Reason::Payment, Change::In(amount), None)));
     let between_contracts = landing.payments.iter().flat_map(|Payments { payer, credits }| {
@@ -144,20 +146,27 @@ impl Statements {
 
     /// The places in `range` at which the balance may have changed: all, or over `limit` of the first.
     /// Then what calls moved at those.
-    fn places(
+    pub(super) fn places(
         &self,
         address: Address,
         range: Range<Location>,
         limit: usize,
     ) -> Result<Places, IndexError> {
-        let mut paid = BTreeMap::new();
+        let mut paid = BTreeMap::<_, Vec<_>>::new();
         for row in
             self.payments.range(&address.0, &payment_key(address, range.start)).take(limit + 1)
         {
             let (key, value) = row?;
+            if key >= payment_key(address, range.end) {
+                break;
+            }
             let place = key.last_chunk().map(|&place| Location::unpack(u64::from_be_bytes(place)));
             let row = place.zip(borsh::from_slice::<Vec<Moved>>(&value.bytes).ok());
             paid.extend([row.ok_or(IndexError::Diverged(self.height))?]);
+        }
+        for credit in payouts::paid_to(&self.payments, address, range.start).take(limit + 1) {
+            let (place, amount) = credit?;
+            paid.entry(place).or_default().push((Reason::Payment, Change::In(amount), None));
         }
         let mut places: BTreeSet<_> =
             self.hints.from(Key::Account(address), range.start, limit + 1)?;

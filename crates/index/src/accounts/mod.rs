@@ -7,6 +7,7 @@
 mod entries;
 mod events;
 mod lines;
+mod payouts;
 mod replay;
 
 use std::path::{Path, PathBuf};

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use super::entries::{Statements, landed, payment_key};
 use super::events;
 use super::lines::{Line, LineWriter, lines_of};
+use super::payouts::{self, LARGE_CREDITS};
 use crate::IndexError;
 use crate::index::{Index, Key, Location};
 use crate::permit::{ReadPermit, heap_bytes};
@@ -228,9 +229,12 @@ impl Replayer {
             let place = Location { height, ordinal };
             let rows = landings.get(&receipt.id).into_iter().flat_map(|it| landed(it, receipt));
             let log = landings.get(&receipt.id).and_then(|it| it.more_events.as_ref());
+            let credits = landings.get(&receipt.id).map(|it| &it.credits[..]);
+            let large = credits.filter(|it| it.len() >= LARGE_CREDITS).unwrap_or_default();
             rows.map(move |(address, moved)| {
                 (payment_key(address, place), Some(Value::new(encode(&moved))))
             })
+            .chain(payouts::rows(place, large))
             .chain(events::rows(receipt, place, log))
         });
         Ok(rows.chunks(SLICE_ROWS).into_iter().try_for_each(|it| self.payments.update(it))?)

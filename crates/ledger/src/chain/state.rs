@@ -267,6 +267,26 @@ impl State {
         Ok(Some(row.code.blob.read()?.to_vec()))
     }
 
+    /// Hands over what has landed in a contract's storage under `prefix`, in the order of the keys and
+    /// beginning at `from`, for as long as `visit` returns true.
+    pub fn visit_storage(
+        &self,
+        contract: Address,
+        prefix: &[u8],
+        from: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<()> {
+        let mut contracts = self.current_world()?.contracts;
+        let fits = prefix.len().max(from.len()) <= Limit::KeyBytes.most();
+        let Some(row) = contracts.get(contract.0)?.filter(|_| fits) else { return Ok(()) };
+        let mut entries = row.storage.range(&Space::Data.key(prefix), &Space::Data.key(from));
+        let start = Space::Data.key(&[]).len();
+        while entries.peek()?.is_some_and(|(key, value)| visit(&key[start..], value)) {
+            entries.pass();
+        }
+        Ok(())
+    }
+
     /// The module that the call `id` ran in a contract, if it ended at `height`. That is unknown for
     /// a call in the very block of an upgrade that took no lock.
     pub fn module_of(&self, contract: Address, id: TxId, height: Height) -> Result<Option<Module>> {

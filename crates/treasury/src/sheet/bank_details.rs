@@ -10,6 +10,36 @@ use crate::table::{Column, number};
 const DETAIL_COLUMNS: [(&str, &[&str]); 4] =
     [COLUMNS[0], ("name", &["accountholder", "holder"]), ("iban", &[]), ("bic", &["swift"])];
 
+fn columns(headings: [Option<&str>; 4]) -> [Column<'_>; 4] {
+    std::array::from_fn(|at| {
+        let (name, also) = DETAIL_COLUMNS[at];
+        Column { name, also, chosen: headings[at], is_optional: name == "bic" }
+    })
+}
+
+/// Hands over the id of each row that has an account, but for numbers that a spreadsheet has rewritten.
+pub fn each_id(
+    source: Source<'_>,
+    headings: [Option<&str>; 4],
+    mut visit: impl FnMut(String),
+) -> Result<(), SheetErrors> {
+    let is_rewritten = |id: &str| id.ends_with(".0") && number::parse(id, None).is_ok();
+    records::read(
+        source,
+        &columns(headings),
+        |_| false,
+        |record| {
+            if let Ok(id) = record.cell(0).and_then(id::read)
+                && record.cell(2) != Ok("")
+                && !is_rewritten(&id)
+            {
+                visit(id);
+            }
+            Ok(())
+        },
+    )
+}
+
 /// The accounts of the `wanted` members who have a row. Nobody else's details are checked or kept.
 /// The `headings` are those of the member, the name, the IBAN and the BIC, if not the usual.
 pub fn read(
@@ -17,16 +47,12 @@ pub fn read(
     headings: [Option<&str>; 4],
     wanted: &HashSet<&str>,
 ) -> Result<HashMap<String, BankAccount>, SheetErrors> {
-    let columns: [_; 4] = std::array::from_fn(|at| {
-        let (name, also) = DETAIL_COLUMNS[at];
-        Column { name, also, chosen: headings[at], is_optional: name == "bic" }
-    });
     let (mut accounts, mut lines, mut rewritten) = (HashMap::new(), HashMap::new(), Vec::new());
     let wanted_id = |record: &Record<'_>| {
         record.cell(0).and_then(id::read).ok().filter(|id| wanted.contains(&**id))
     };
     let is_wanted = |record: &Record<'_>| wanted_id(record).is_some();
-    records::read(source, &columns, is_wanted, |record| {
+    records::read(source, &columns(headings), is_wanted, |record| {
         let Some(id) = wanted_id(&record) else {
             let cell = record.cell(0).unwrap_or_default();
             let id = number::parse(cell, None).ok().map(|it| it.value.to_string());

@@ -182,7 +182,7 @@ pub enum Mistake {
     )]
     SharedId(String, Address),
     #[error(
-        "{id:?} may mean {twin:?}, who is someone else, since spreadsheets drop and add zeros. In place \
+        "{id:?} may mean {twin:?}, who is someone else, since programs change zeros and case. In place \
          of the id, write the address that `treasury statement` shows for the one whom you mean"
     )]
     Twin { id: String, twin: String },
@@ -202,6 +202,11 @@ pub enum Mistake {
          member with this id, give an address, or write `new` as their address"
     )]
     SameNumber { id: String, twin: String },
+    #[error(
+        "{id:?} may mean {twin:?}, who is another member, since programs change zeros and case. Give \
+         each of them a row, with their present shares if those stay"
+    )]
+    TwinWithoutRow { id: String, twin: String },
     #[error("member {0:?} has this address too")]
     TakenAddress(String),
     #[error("shares {} may have a decimal mark or a separator of thousands: write them with digits only", quoted(.0))]

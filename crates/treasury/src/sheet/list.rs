@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 
 use marrowgate_types::{Address, Amount};
+use unicode_normalization::UnicodeNormalization;
 
 use super::{BadNumber, BadRows, COLUMNS, Mistake, SheetErrors, id};
 use crate::table::number::{self, DECIMAL_MARKS};
@@ -165,7 +166,7 @@ impl Rows<'_> {
         let id = id::read(self.cell(row, 0)?)?;
         let (amount, withheld, retained) =
             (self.money(row, 1)?, self.money(row, 2)?, self.money(row, 3)?);
-        let note = unescape(self.cell(row, 4)?);
+        let note: String = unescape(self.cell(row, 4)?).nfc().collect();
         let is_unfit = |c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER;
         if note.len() > MAX_NOTE_BYTES || note.contains(is_unfit) {
             return Err(Mistake::Note);

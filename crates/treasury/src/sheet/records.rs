@@ -55,7 +55,9 @@ pub(super) fn read<const N: usize>(
     let (mut bad_rows, mut is_empty) = (BadRows::default(), true);
     table.visit_rows(|row| {
         let record = Record { row: &row, columns, positions: &header.positions };
-        if row.line < header.row.line && may_be_record(&record) {
+        // Excel takes a first line such as `sep=;` for the delimiter.
+        let names_delimiter = row.line == 1 && row.filled().eq(["sep="]);
+        if row.line < header.row.line && !names_delimiter && may_be_record(&record) {
             return bad_rows.add(row.line, Mistake::RowAboveHeader(header.row.line));
         } else if row.line <= header.row.line || header.is_repeated_by(&row) {
             return;

@@ -6,6 +6,8 @@ use super::MAX_TITLE_ROWS;
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum TableError {
+    #[error("it could not be read to its end: {0}")]
+    Interrupted(String),
     #[error("this workbook cannot be read ({0}): save it as .xlsx with no password, or as CSV")]
     Workbook(String),
     #[error("this workbook is damaged ({0}): use another copy of it")]

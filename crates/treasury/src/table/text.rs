@@ -1,6 +1,7 @@
 //! The rows of a CSV file, and how text is kept from running as a formula in one.
 
 use std::borrow::Cow;
+use std::io::{self, Read};
 
 use super::number::is_formatted;
 use super::row::is_error;
@@ -59,6 +60,43 @@ pub(super) fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     rows.filter(|row| row.swallows_cells || row.filled().next().is_some())
 }
 
+/// The same rows of a file that is not in UTF-16, which is read about `window` bytes at a time.
+pub(super) fn streamed_rows(
+    mut file: impl Read,
+    delimiter: u8,
+    window: usize,
+) -> impl Iterator<Item = io::Result<Row>> {
+    let (mut bytes, mut text, mut lines_before, mut has_ended) =
+        (Vec::new(), String::new(), 0, false);
+    let next_rows = move || {
+        if has_ended {
+            return None;
+        }
+        let wanted = window.max(text.len() + bytes.len());
+        let read = file.by_ref().take(wanted as u64).read_to_end(&mut bytes);
+        has_ended = !matches!(read, Ok(1..));
+        if let Err(error) = read {
+            return Some(vec![Err(error)]);
+        }
+        // Each later stretch begins with a line ending, so none is taken to begin with a byte order mark.
+        let ends_line = |byte: &u8| b"\r\n".contains(byte);
+        let cut = bytes.windows(2).rposition(|pair| !ends_line(&pair[0]) && ends_line(&pair[1]));
+        let cut = if has_ended { bytes.len() } else { cut.map_or(0, |at| at + 1) };
+        text += &decode(bytes.drain(..cut).as_slice());
+        let mut found = Vec::from_iter(rows(&text, delimiter));
+        // The last row may go on, so it is read again with the next stretch.
+        let passed = found.pop_if(|_| !has_ended).and_then(|last| last.line.checked_sub(2));
+        found.iter_mut().for_each(|row| row.line += lines_before);
+        if let Some(passed) = passed {
+            let (end, _) = text.match_indices('\n').nth(passed).expect("a line has ended there");
+            text.drain(..end);
+            lines_before += passed;
+        }
+        Some(found.into_iter().map(Ok).collect())
+    };
+    std::iter::from_fn(next_rows).flatten()
+}
+
 /// Notes what the quotes do in `row`, with which `rest` begins. The CSV reader lets a cell go on
 /// after its closing quote, and makes `12` of `"1"2`.
 fn examine_quotes(row: &mut Row, mut rest: &[u8], delimiter: u8) {
@@ -109,4 +147,29 @@ pub(crate) fn unescape(value: &str) -> &str {
 /// Whether the text could be taken for a formula, or for what a spreadsheet has made of a value.
 fn needs_apostrophe(text: &str) -> bool {
     !text.starts_with(char::is_alphanumeric) || is_error(text) || is_formatted(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::select;
+
+    use super::*;
+
+    const PARTS: [&[u8]; 9] =
+        [b"1", b",", b"\"", b"\n", b"\r", b" ", b"\xA0", "é".as_bytes(), "\u{feff}".as_bytes()];
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5_000))]
+        #[test]
+        fn a_file_has_the_same_rows_however_it_is_cut(
+            parts in prop::collection::vec(select(&PARTS[..]), 0..60),
+            window in 1..20usize,
+        ) {
+            let bytes = parts.concat();
+            let facts = |row: Row| (row.line, row.cells, row.flaws, row.quoted, row.swallows_cells);
+            let streamed = streamed_rows(&bytes[..], b',', window).map(|row| facts(row.unwrap()));
+            prop_assert_eq!(Vec::from_iter(streamed), Vec::from_iter(rows(&decode(&bytes), b',').map(facts)));
+        }
+    }
 }

@@ -3,7 +3,7 @@
 //! A file is written only from a run that is final. Before that a member could still cancel, or another run
 //! take the same cash-outs, and the bank would pay them all the same.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, BufWriter};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -13,9 +13,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::api::Level;
 use marrowgate_treasury::pain001::{BankAccount, BankFile, Version};
 use marrowgate_treasury::sheet::bank_details;
-use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Reader, Traced};
+use marrowgate_treasury::{BankRun, CashOut, CashOutStage, IdSet, Payee, Reader, Traced};
 use marrowgate_types::{Call, Timestamp};
 
+use super::bank_doubts::Evidence;
 use super::bank_record::{Instruction, Record, folder_of};
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
@@ -60,6 +61,9 @@ pub(super) struct Export {
     /// Give back the coins of members who have no bank details [default: refuse, and name them]
     #[arg(long)]
     cancel_missing: bool,
+    /// The ids that the register has never had are not those of renumbered members [default: refuse, if some member has no row]
+    #[arg(long)]
+    ignore_unknown_ids: bool,
     /// Send and write nothing. Check the details, and print the payments
     #[arg(long)]
     dry_run: bool,
@@ -90,6 +94,8 @@ fn parse_day(text: &str) -> Result<String, &'static str> {
 struct Matched {
     payments: Vec<(CashOut, BankAccount)>,
     missing: Vec<Traced>,
+    /// The numbers of the payments whose row names them by their reference.
+    named: HashSet<u64>,
 }
 
 impl Export {
@@ -102,6 +108,75 @@ impl Export {
         Ok(Instruction { payer: self.payer()?.parts().map(String::from), day: self.date.clone() })
     }
 
+    fn headings(&self) -> [Option<&str>; 4] {
+        [&self.member_column, &self.name_column, &self.iban_column, &self.bic_column]
+            .map(Option::as_deref)
+    }
+
+    fn accounts_of(&self, wanted: &HashSet<&str>) -> anyhow::Result<HashMap<String, BankAccount>> {
+        table_file::read(&self.details, self.worksheet.as_deref(), |source| {
+            bank_details::read(source, self.headings(), wanted)
+        })
+    }
+
+    /// Fails if the details may number the members otherwise than the register does.
+    async fn check_numbering(&self, desk: &Desk<'_>, matched: &Matched) -> anyhow::Result<()> {
+        let by_id = Vec::from_iter(
+            matched.payments.iter().filter(|it| !matched.named.contains(&it.0.number)),
+        );
+        if by_id.is_empty() {
+            return Ok(());
+        }
+        let evidence = Evidence::read(&desk.books.reader, &self.details).await;
+        let doubts =
+            evidence.context("nothing was sent")?.doubts(&by_id, |ids| self.accounts_of(ids))?;
+        let shown = doubts.iter().take(NAMED_IN_ERRORS).map(|(it, why)| {
+            format!(
+                "\n  member {:?} at {} ({}): {why}",
+                it.member,
+                it.address,
+                desk.treasury.bank_reference(it.number)
+            )
+        });
+        ensure!(
+            doubts.is_empty(),
+            "nothing was sent: {} may have someone else's account for {} of the cash-outs. Make sure whose \
+             each is, and give it a row with its reference in place of the id:{}",
+            self.details.display(),
+            doubts.len(),
+            String::from_iter(shown)
+        );
+        if self.ignore_unknown_ids { Ok(()) } else { self.check_ids(&desk.books.reader).await }
+    }
+
+    /// Fails if the details have new ids and lack present ones, as they do once the numbers have shifted.
+    async fn check_ids(&self, reader: &Reader) -> anyhow::Result<()> {
+        let (mut present, mut listed, mut others) =
+            (IdSet::default(), IdSet::default(), Vec::new());
+        reader.each_member(|member| present.insert(&member.id), |_, _| ()).await?;
+        table_file::read(&self.details, self.worksheet.as_deref(), |source| {
+            bank_details::each_id(source, self.headings(), |id| {
+                if present.contains(&id) {
+                    listed.insert(&id);
+                } else if reader.treasury().cash_out_number(&id).is_none() {
+                    others.push(id);
+                }
+            })
+        })?;
+        let (others, lacking) =
+            (Vec::from_iter(others.iter().map(String::as_str)), present.count() - listed.count());
+        let mut payees = others.iter().zip(reader.each_payee(&others).await?);
+        match payees.find(|it| it.1 == Payee::Unknown && lacking > 0) {
+            None => Ok(()),
+            Some((id, _)) => bail!(
+                "nothing was sent: {} has ids that the register has never had, such as {id:?}, and lacks \
+                 {lacking} of its members. If you have renumbered the members, change the register first. If \
+                 no id has passed to another person, add --ignore-unknown-ids",
+                self.details.display()
+            ),
+        }
+    }
+
     /// A row names a cash-out by its reference, or else its member by an id that can mean nobody else.
     fn with_details(&self, desk: &Desk<'_>, mut all: Vec<Traced>) -> anyhow::Result<Matched> {
         all.retain(|(it, _)| it.stage != CashOutStage::Cancelled);
@@ -109,13 +184,10 @@ impl Export {
             Vec::from_iter(all.iter().map(|it| desk.treasury.bank_reference(it.0.number)));
         let ids = all.iter().filter_map(|(_, id)| id.as_deref());
         let wanted = HashSet::from_iter(ids.chain(references.iter().map(String::as_str)));
-        let headings =
-            [&self.member_column, &self.name_column, &self.iban_column, &self.bic_column];
-        let accounts = table_file::read(&self.details, self.worksheet.as_deref(), |source| {
-            bank_details::read(source, headings.map(Option::as_deref), &wanted)
-        })?;
+        let accounts = self.accounts_of(&wanted)?;
         let mut matched = Matched::default();
         for ((cash_out, id), reference) in all.into_iter().zip(&references) {
+            matched.named.extend(accounts.get(reference).map(|_| cash_out.number));
             match accounts.get(reference).or_else(|| accounts.get(id.as_ref()?)) {
                 Some(account) => matched.payments.push((cash_out, account.clone())),
                 None => matched.missing.push((cash_out, id)),
@@ -137,7 +209,7 @@ impl Export {
         let (file, names) = (self.details.display(), Vec::from_iter(names).join(", "));
         let advice = match missing.iter().any(|(_, id)| id.is_none()) {
             true => {
-                ". An id that has changed, or that two members have had with or without leading zeros, \
+                ". An id that has changed, or that two members have had but for zeros or case, \
                 may mean someone else in your file. `treasury statement` shows whose an address is. Give them a row with the \
                 reference in place of the id"
             }
@@ -222,6 +294,9 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
         id.take_if(|id| twins.contains_key(id));
     }
     let (mut run, matched) = earlier.map_or_else(|| args.next(&desk, waiting), Ok)?;
+    if is_new {
+        args.check_numbering(&desk, &matched).await?;
+    }
     let file = args.file(&desk, (&run, &payer), &matched.payments);
     file.write(io::sink()).context("nothing was sent")?;
     let mut notes = Notes::default();
@@ -300,7 +375,7 @@ async fn close(
     args: &Export,
     desk: &Desk<'_>,
     run: &mut BankRun,
-    Matched { payments, missing }: &Matched,
+    Matched { payments, missing, .. }: &Matched,
 ) -> anyhow::Result<()> {
     let confirm = async |call: Call| match desk.confirm(call).await?.failure {
         Some(failure) => bail!("no file was written: {}", show::printable(&failure.to_string())),

@@ -58,6 +58,10 @@ impl Record {
         write().with_context(|| format!("nothing was sent: cannot write {}", path.display()))
     }
 
+    pub(super) fn is_beside(details: &Path, run: &BankRun) -> std::io::Result<bool> {
+        path_of(details, run).try_exists()
+    }
+
     pub(super) fn load(details: &Path, run: &BankRun) -> anyhow::Result<Self> {
         let path = path_of(details, run);
         let read = || {

@@ -5,6 +5,7 @@ mod amend;
 mod ballot;
 mod ballot_words;
 mod bank;
+mod bank_doubts;
 mod bank_export;
 mod bank_record;
 mod books;

@@ -9,7 +9,9 @@ use marrowgate_client::api::Level;
 use marrowgate_treasury::{
     self as treasury, BadMembers, BatchPlan, Decision, Difference, IdSet, ImportPlan,
 };
-use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
+use marrowgate_treasury::{
+    Reader, Replaced, RestOfFirst, Review, Sender, Summary, Totals, Treasury,
+};
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
@@ -110,6 +112,9 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     let members = args.sheet.read_for_import(present).await?;
     let client = args.wait.connect(global).await?.at(Level::Confirmed);
     let reader = Reader::open(&client, args.treasury).await?;
+    if let Some(rest) = RestOfFirst::read(&reader, &members).await? {
+        return resume_create(&args, global, reader.treasury(), &rest, members.totals()).await;
+    }
     let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
     let planning = || {
         treasury::plan_import(
@@ -168,6 +173,38 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         }
     }
     old_keys.check_again(&books).await
+}
+
+/// The rest of a `create` only adds members, perhaps millions, so their rows are counted and not listed.
+async fn resume_create(
+    args: &Import,
+    global: &Global,
+    treasury: Treasury,
+    rest: &RestOfFirst<'_>,
+    after: Totals,
+) -> anyhow::Result<()> {
+    let mut notes = Notes::default();
+    notes.add("treasury", treasury.fund.to_string());
+    let added = after.members.saturating_sub(rest.present.members);
+    let review = Review { before: rest.present, after, ..Review::default() };
+    review::note(Difference { added, ..Difference::default() }, &review, &mut notes);
+    if !args.consent.dry_run {
+        let session = Session::open(global, &args.wait).await?;
+        let officers =
+            Reader::new(&session.client.at(Level::Confirmed), treasury).officers().await?;
+        let is_officer = officers.addresses.contains(&session.signer.address());
+        anyhow::ensure!(
+            is_officer,
+            "nothing was sent: only an officer of the treasury may load its members"
+        );
+        let loading = async |progress: &mut dyn FnMut(u64, u64)| {
+            rest.load(sender(&session), treasury, progress).await
+        };
+        let loaded = with_progress(&session, treasury.register, CHUNKS, loading).await;
+        let summary = loaded.with_context(|| stopped(treasury, &args.sheet))?;
+        describe_decision(Decision::Done(summary), treasury.fund, &mut notes);
+    }
+    notes.print(global)
 }
 
 /// Sends `call`, which approves `plan`, and loads the import if that was the last approval.

@@ -59,7 +59,7 @@ impl Sheet {
         &mut self,
         present: impl AsyncFnOnce() -> anyhow::Result<IdSet>,
     ) -> anyhow::Result<Roster> {
-        match sheet::read_with(&self.bytes()?, &self.options(), &[]) {
+        match self.read_members(&[])? {
             Ok(members) => return Ok(members),
             Err(SheetErrors::Doubtful(doubts)) if doubts.may_be_of_present_members() => {
                 self.present = present().await?.into();
@@ -70,8 +70,14 @@ impl Sheet {
     }
 
     fn read_asking(&mut self, ask: Ask, terminal: Option<impl BufRead>) -> anyhow::Result<Roster> {
-        let bytes = self.bytes()?;
-        let members = sheet::read_with(&bytes, &self.options(), &[]);
+        // A pipe can be read only once.
+        let is_pipe = self.path.metadata().is_ok_and(|it| !it.is_file());
+        let piped = is_pipe.then(|| self.bytes()).transpose()?;
+        let read = |sheet: &Self| match &piped {
+            Some(bytes) => Ok(sheet::read_with(bytes, &sheet.options(), &[])),
+            None => sheet.read_members(&[]),
+        };
+        let members = read(self)?;
         let Some(mut terminal) = terminal.filter(|_| !self.options().stated.is_complete()) else {
             return self.named(members);
         };
@@ -89,7 +95,7 @@ impl Sheet {
         if self.total_shares.is_none() {
             self.total_shares = Some(answer("Total of their shares", &mut terminal)?);
         }
-        self.named(sheet::read_with(&bytes, &self.options(), &[]))
+        self.named(read(self)?)
     }
 
     /// The rows of a sheet that has only changes.
@@ -111,7 +117,7 @@ impl Sheet {
 
     /// Fails with the lines of the rows that have one of these addresses.
     pub(super) fn check_retired(&self, retired: &[Former]) -> anyhow::Result<()> {
-        self.named(sheet::read_with(&self.bytes()?, &self.options(), retired)).map(drop)
+        self.named(self.read_members(retired)?).map(drop)
     }
 
     /// The words that make another command read the sheet as this one did.
@@ -128,6 +134,11 @@ impl Sheet {
             words.extend(value.as_deref().map(|value| format!("--{option}={}", quoted(value))));
         }
         words.join(" ")
+    }
+
+    fn read_members(&self, retired: &[Former]) -> anyhow::Result<Result<Roster, SheetErrors>> {
+        sheet::read_file(&self.path, &self.options(), retired)
+            .with_context(|| format!("cannot read {}", self.path.display()))
     }
 
     fn bytes(&self) -> anyhow::Result<Vec<u8>> {

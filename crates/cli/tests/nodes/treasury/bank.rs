@@ -146,6 +146,8 @@ fn only_the_board_changes_the_currency_and_a_file_has_one() {
         let run = office.run("ann", &format!("{export} {currency} --out {currency}.xml"));
         assert_eq!([&run["currency"], &run["total"]], [currency, total]);
     }
+    office.both_run(&format!("treasury bank stop {treasury}"));
+    office.refuses("ann", &ask("8"), "takes no cash-outs");
 }
 
 #[test]
@@ -236,4 +238,67 @@ fn an_id_pays_nobody_if_another_member_has_it_with_more_or_fewer_zeros() {
     let import = format!("treasury import {treasury} day.csv --changes --yes");
     office.refuses("ann", &import, "0543210987654321");
     office.refuses("ann", &pay(&["123456789012345"]), "may mean \"0123456789012345\"");
+}
+
+#[test]
+fn nor_if_another_member_has_it_in_another_case() {
+    let (office, treasury, _, export) = with_a_request();
+    let import = |rows: &str| {
+        office.write("day.csv", &format!("member,shares,address\n{rows}\n"));
+        format!("treasury import {treasury} day.csv --changes --yes")
+    };
+    let pay = format!("treasury pay {treasury} list.csv --id a --dry-run --rows 1 --total 1");
+    office.run("ann", &import("zoë,1,\nNo 7,1,"));
+    office.refuses("ann", &import("No\u{a0}7,2,"), "but \"No 7\" is");
+    // The first has few spellings, which are looked up. For the second the register is read.
+    for (id, twin) in [("m00000", "M00000"), ("zoë", "ZOË")] {
+        office.refuses("ann", &import(&format!("{twin},1,")), &format!("but {id:?} is"));
+        office.run("ann", &import(&format!("{twin},1,new")));
+        let doubt = format!("line 2: {id:?} may mean {twin:?}");
+        office.write("list.csv", &format!("member,amount\n{id},1\n"));
+        office.refuses("ann", &pay, &doubt);
+        office.refuses("ann", &import(&format!("{id},remove,")), &doubt);
+        office.run("ann", &import(&format!("{id},9,\n{twin},1,")));
+    }
+    office.refuses("ann", &format!("{export} may --dry-run"), "may mean someone else");
+}
+
+#[test]
+fn details_that_were_renumbered_before_the_register_pay_nobody() {
+    let (office, treasury, all, export) = with_a_request();
+    let (may, june) = (format!("{export} may --out a.xml"), format!("{export} june --dry-run"));
+    let shifted = DETAILS.replace("m00001", "m00003");
+    office.write("details.csv", &shifted);
+    office.refuses("ann", &may, "never had, such as \"m00003\"");
+    office.run("ann", &format!("{may} --ignore-unknown-ids"));
+
+    office.write("day.csv", &format!("member,shares,address\nbob,1,{}\n", office.address("bob")));
+    let import = format!("treasury import {treasury} day.csv --changes --yes");
+    office.run("ann", &import);
+    for key in ["ann", "bob"] {
+        office.run(key, &format!("treasury cash-out {treasury} 6"));
+    }
+    let details = |rows: &str| {
+        let rows =
+            rows.replace("OLD", "NL91ABNA0417164300").replace("NEW", "GB29NWBK60161331926819");
+        office.write("details.csv", &format!("member,name,iban\n{rows}\n"));
+    };
+    details("m00000,Bob,NEW\nbob,Ada,OLD");
+    office.refuses("ann", &june, "paid them under another name and IBAN");
+    office.refuses("ann", &june, "this IBAN was that of member \"m00000\"");
+    // Neither a new bank nor a joint account raises a doubt.
+    details("m00000,ADA,NEW\nbob,Bob,NEW");
+    office.run("ann", &june);
+    details("m00000,Ada,OLD\nbob,Bob,OLD");
+    let reference = office.run("ann", &june)["cash_outs"][0]["reference"].take();
+
+    office.share_with_bob(treasury);
+    office.write(
+        "day.csv",
+        &format!("member,shares,address\nm00000,remove,\nX,1,{}\n", all[0].address),
+    );
+    assert_eq!(office.run("ann", &import)["decision"], "pending");
+    office.refuses("ann", &june, "a pending proposal changes who has this id");
+    details(&format!("m00000,Ada,OLD\nbob,Bob,OLD\n{reference},Ada,OLD"));
+    office.run("ann", &june);
 }

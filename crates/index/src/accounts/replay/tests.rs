@@ -11,7 +11,6 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::accounts::entries::Moved;
 use crate::accounts::lines::{Effect, Lines, Short};
 
 const ACCOUNTS: f64 = 400_000.0;
@@ -196,11 +195,15 @@ fn pay_out(count: u32) {
     let outcome = Outcome { receipts: vec![receipt], repeats: Vec::new() };
     rig.replayer.note_payments(height, &outcome).unwrap();
 
-    let row = |address| {
-        let key = payment_key(address, Location { height, ordinal: 0 });
-        let row = rig.replayer.payments.get(&key).unwrap().unwrap();
-        borsh::from_slice::<Vec<Moved>>(&row.bytes).unwrap()
-    };
+    rig.replayer.tip.height = height;
+    let statements = rig.replayer.statements().unwrap();
+    let [place, later, end] = [0, 1, 2].map(|ordinal| Location { height, ordinal });
+    let since = |from, address| statements.places(address, from..end, 9).unwrap().1;
+    let row = |address| since(place, address).remove(&place).unwrap();
+    for stranger in [account(count + 1), Address([0; 32]), Address([0xff; 32])] {
+        assert!(since(place, stranger).is_empty());
+    }
+    assert!(since(later, sender).is_empty());
     let paid = |rank: u32| (Reason::Payment, Change::In(Amount(rank.into())), None);
     for rank in 8..=count.min(200_000) {
         assert_eq!(row(account(rank)), [paid(rank)]);
@@ -216,7 +219,12 @@ fn pay_out(count: u32) {
 
 #[test]
 fn a_payout_that_is_entered_in_slices_has_every_row_whole() {
-    pay_out(150_000);
+    pay_out(LARGE_CREDITS as u32 - 1);
+}
+
+#[test]
+fn so_has_a_large_payout_whose_last_group_holds_one_credit() {
+    pay_out(128 * 1_000 + 1);
 }
 
 #[test]

@@ -1,0 +1,110 @@
+//! The signs that the ids in a file of bank details have passed to other people ahead of the register.
+//!
+//! The file is the only link from an id to a bank account, so no sign is proof. Each stops an export
+//! until the treasurer has said who is meant.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::path::Path;
+
+use marrowgate_treasury::pain001::BankAccount;
+use marrowgate_treasury::{
+    CashOut, CashOutStage, Change, Error, Reader, RegisterAction, likeness, proposed_batch,
+    proposed_import,
+};
+
+use super::bank_record::Record;
+
+/// What is known, apart from the file, of whom each id means.
+pub(super) struct Evidence {
+    /// The ids that a pending proposal takes from a member, or gives to one.
+    changing: BTreeSet<String>,
+    /// The payments of the runs whose records lie beside the file, oldest first, each with its run's name.
+    paid: Vec<(String, CashOut, BankAccount)>,
+}
+
+impl Evidence {
+    pub(super) async fn read(reader: &Reader, details: &Path) -> anyhow::Result<Self> {
+        if reader.summary().await?.unfinished_import().is_some() {
+            return Err(Error::HalfLoaded.into());
+        }
+        let mut paid = Vec::new();
+        for run in reader.bank_runs().await? {
+            if !Record::is_beside(details, &run)? {
+                continue;
+            }
+            let record = Record::load(details, &run)?;
+            let all = reader.many_cash_outs(Some(run.first - 1), run.last - run.first + 1).await?;
+            for (it, _) in all.into_iter().filter(|it| it.0.stage == CashOutStage::Exported) {
+                let account = record.payee(it.number)?;
+                paid.push((run.id.clone(), it, account));
+            }
+        }
+        Ok(Self { changing: changing_ids(reader).await?, paid })
+    }
+
+    /// Each of the `payments` whose account may be someone else's, and why. `accounts_of` reads the
+    /// file's rows for other ids.
+    pub(super) fn doubts<'a>(
+        &self,
+        payments: &[&'a (CashOut, BankAccount)],
+        accounts_of: impl FnOnce(&HashSet<&str>) -> anyhow::Result<HashMap<String, BankAccount>>,
+    ) -> anyhow::Result<Vec<(&'a CashOut, String)>> {
+        let by_id = HashMap::<_, _>::from_iter(self.paid.iter().map(|it| (&it.1.member, it)));
+        let by_iban = HashMap::<_, _>::from_iter(self.paid.iter().map(|it| (iban(&it.2), it)));
+        let paid_for_another = |(own, account): &(CashOut, BankAccount)| {
+            let last = by_iban.get(iban(account)).copied();
+            last.filter(|it| it.1.member != own.member && it.1.address != own.address)
+        };
+        let others = payments.iter().filter_map(|it| paid_for_another(it)).map(|it| &*it.1.member);
+        let others = accounts_of(&others.collect())?;
+        let doubt = |payment @ (own, account): &(CashOut, BankAccount)| {
+            if self.changing.contains(&own.member) {
+                return Some("a pending proposal changes who has this id".into());
+            }
+            if let Some((run, _, last)) = by_id.get(&own.member) {
+                if iban(last) == iban(account) {
+                    return None;
+                } else if likeness(last.parts()[0]) != likeness(account.parts()[0]) {
+                    return Some(format!("run {run:?} paid them under another name and IBAN"));
+                }
+            }
+            let (run, CashOut { member, .. }, _) = paid_for_another(payment)?;
+            let is_joint = others.get(member).is_some_and(|it| iban(it) == iban(account));
+            (!is_joint).then(|| format!("in run {run:?} this IBAN was that of member {member:?}"))
+        };
+        Ok(payments.iter().filter_map(|&it| Some((&it.0, doubt(it)?))).collect())
+    }
+}
+
+fn iban(account: &BankAccount) -> &str {
+    account.parts()[1]
+}
+
+async fn changing_ids(reader: &Reader) -> anyhow::Result<BTreeSet<String>> {
+    let mut ids = BTreeSet::new();
+    let mut note = |change: &Change| {
+        let passes =
+            matches!(change, Change::Add(_) | Change::Remove { .. } | Change::Leave { .. });
+        ids.extend(change.member().filter(|_| passes).map(String::from));
+    };
+    for proposal in reader.proposals_of(reader.treasury().register).await? {
+        match &proposal.action {
+            RegisterAction::Amend(changes) => changes.iter().for_each(&mut note),
+            RegisterAction::Batch(batch) => {
+                proposed_batch(reader, batch)
+                    .await?
+                    .iter()
+                    .flat_map(|it| &it.changes)
+                    .for_each(&mut note);
+            }
+            action => {
+                proposed_import(reader, action)
+                    .await?
+                    .iter()
+                    .flat_map(|it| it.changes().1)
+                    .for_each(&mut note);
+            }
+        }
+    }
+    Ok(ids)
+}
