@@ -544,7 +544,7 @@ impl World {
                         ballot
                             .votes
                             .get(voter)
-                            .filter(|it| it.marks.len() == 1)
+                            .filter(|it| matches!(it.marks[..], [0..16]))
                             .map(|it| it.marks[0] as u8),
                     );
                     Some((ballot.roll.get(voter)?.clone(), choice))
