@@ -30,7 +30,7 @@ use crate::permit::{ReadPermit, heap_bytes};
 
 /// The key in the tree of payments under which the last block is. No account's key is so short. It
 /// changes with what the books hold, so that an earlier release's are made again.
-const TIP: &[u8] = b"tip 4";
+const TIP: &[u8] = b"tip 5";
 const CACHE_BYTES: u64 = 64 << 20;
 /// The books are saved when this much has changed, or after this many blocks.
 const DIRTY_BYTES: u64 = 96 << 20;
