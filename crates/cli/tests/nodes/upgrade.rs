@@ -103,7 +103,7 @@ fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, blocks: &[Value], top:
 /// Starts the four homes of a folder as if they were the originals. None of their blocks may be lost.
 fn upgrade(folder: &str) {
     let (scratch, devnet) = start_copy(&format!("{DATA}/{folder}"));
-    carry_on(&devnet, scratch.path(), &old_blocks(scratch.path()), use_the_new_features);
+    carry_on(&devnet, scratch.path(), &old_blocks(scratch.path()));
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn so_do_four_that_have_lost_every_disk_and_restore_one_backup_of_format_3() {
 
     let backup: Value = read_json(&dir.join("backup.json"));
     let saved = backup["final_height"].as_u64().unwrap() as usize;
-    carry_on(&devnet, dir, &old_blocks(dir)[..saved], |_, _, _| Vec::new());
+    carry_on(&devnet, dir, &old_blocks(dir)[..saved]);
 }
 
 #[test]
@@ -164,16 +164,17 @@ fn so_do_four_that_restore_the_copies_which_formats_1_and_2_called_backups() {
         devnet.wait_ready(PATIENCE).unwrap();
         // A restore takes only final blocks from a backup, so the locked one may be made anew.
         let final_blocks: Vec<Value> = read_json(&dir.join("blocks.json"));
-        carry_on(&devnet, dir, &final_blocks, |_, _, _| Vec::new());
+        carry_on(&devnet, dir, &final_blocks);
     }
 }
 
-/// Runs a command with the key that has this name.
-type Run<'a> = &'a (dyn Fn(&str, &str) -> Value + Sync);
-
 /// Takes each action that the old release lacked. The three contracts work side by side, to save time.
 /// Returns the amounts of its payouts.
-fn use_the_new_features(run: Run<'_>, dir: &Path, treasury: Address) -> Vec<u128> {
+fn use_the_new_features(
+    run: &(impl Fn(&str, &str) -> Value + Sync),
+    dir: &Path,
+    treasury: Address,
+) -> Vec<u128> {
     let run = |key, verb: &str, rest: &str| run(key, &format!("treasury {verb} {treasury} {rest}"));
     let decide =
         |verb, rest: &str| ["key", "bob"].map(|officer| run(officer, verb, rest))[1].take();
@@ -235,12 +236,7 @@ fn use_the_new_features(run: Run<'_>, dir: &Path, treasury: Address) -> Vec<u128
 
 /// Finishes what the old release began, and demands exact balances and the same `old_blocks`. The
 /// audit at the end replays every block from the genesis, and compares each state root.
-fn carry_on(
-    devnet: &Devnet,
-    dir: &Path,
-    old_blocks: &[Value],
-    then: fn(Run<'_>, &Path, Address) -> Vec<u128>,
-) {
+fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
     let api = devnet.node(3).api();
     let story: Story = read_json(&dir.join("story.json"));
     let (treasury, client) = (story.treasury, client(api));
@@ -290,7 +286,7 @@ fn carry_on(
     assert_eq!(balances.balances, amounts);
 
     assert_the_past_is_served(devnet, dir, old_blocks, balances.height);
-    let later = then(&run, dir, treasury);
+    let later = use_the_new_features(&run, dir, treasury);
     let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
     let dividends = audit["dividends"].as_array().unwrap().iter();
     let dividends = dividends.map(|it| (it["amount"].clone(), it["each_paid_once"].clone()));

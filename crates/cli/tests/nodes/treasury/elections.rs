@@ -32,7 +32,7 @@ fn a_board_withdraws_a_mistake_and_members_elect_two_of_two_thousand() {
     }
     office.write("all.csv", "candidate\nAda\nBen\n");
     office.refuses("ann", &open.replace("--seats 2", "--seats 3"), "more seats than");
-    office.write("all.csv", &format!("sep=,\ncandidate,region\n{names}"));
+    office.write("all.csv", &format!("candidate,region\n{names}"));
     office.refuses("member", &open, "only an officer");
     let proposed = office.run("ann", &open);
     let approve = format!("treasury approve {treasury} {}", proposed["proposal"].as_str().unwrap());
