@@ -41,6 +41,22 @@ fn every_locale_gives_the_same_rows() {
             "note\tretained\tmember\tpurchases\tgross\twithholding\nfuel, 2027\t\t007\t9\t$1,234.50\t300\n\t1\tZoë\t8\t$5\t\n",
         ),
         (
+            2,
+            "member,amount,withheld,retained,note\n007,1.2345E+03,3.00E+02,0.00E+00,\"fuel, 2027\"\nZoë,5.00E+00,,1.0E+00,\n",
+        ),
+        (
+            2,
+            "member;amount;withheld;retained;note\n007;1,23450E+03;3,00E+02;;fuel, 2027\nZoë;500E-02;;1;\n",
+        ),
+        (
+            2,
+            "member;amount;withheld;retained;note\n007;￥１，２３４．５;３００;;fuel, 2027\nZoë;５.00;;１;\n",
+        ),
+        (
+            2,
+            "member;amount;withheld;retained;note\n007;CHF 1'234.50;300 CHF;CHF -;fuel, 2027\nZoë;CHF5;;1;\n",
+        ),
+        (
             4,
             "Refunds\n\nmember;amount;withheld;retained;note\n007;1 234,5;300;0;fuel, 2027\nZoë;5;0;1\nTotal;1 239,50;300;1\n;1239,5\nPrinted today\n",
         ),
@@ -95,6 +111,9 @@ fn each_mistake_is_named_with_its_line() {
         ("b,1.005,0,\nc,1.5,0,", "line 3: amount \"1.005\": a coin has only 2 decimal places"),
         ("b,five,0,", "line 3: amount \"five\": this is not a number"),
         ("b,1E+3,0,", "line 3: amount \"1E+3\": scientific"),
+        ("b,500,1.2E+02,", "line 3: withheld \"1.2E+02\": scientific"),
+        ("b,5 MIO,0,", "line 3: amount \"5 MIO\": this is not a number"),
+        ("b,CHF -5,0,", "line 3: amount \"CHF -5\": it cannot be negative"),
         ("b,#N/A,0,", "line 3: the amount cell holds a spreadsheet's error"),
         ("b,5,6,", "line 3: more is withheld and retained than the amount"),
         ("b,1,200.50,0,x", "line 3: the row has more cells"),

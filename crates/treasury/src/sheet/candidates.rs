@@ -10,12 +10,23 @@ use crate::skeleton;
 use crate::table::Column;
 
 /// The names in the column `candidate`, or in the one with this `heading`, in the file's order.
-pub fn read(source: Source<'_>, heading: Option<&str>) -> Result<Vec<String>, SheetErrors> {
+/// Only its place tells a title from a name, so `skipped` hears of each, to tell the user.
+pub fn read(
+    source: Source<'_>,
+    heading: Option<&str>,
+    mut skipped: impl FnMut(&str),
+) -> Result<Vec<String>, SheetErrors> {
     let also = &["candidates", "candidatename", "name"];
     let column = Column { name: "candidate", also, chosen: heading, is_optional: false };
     let (mut names, mut lines) = (Vec::new(), HashMap::new());
-    // Nothing tells a title from a name.
-    let may_be_name = |record: &Record<'_>| !matches!(record.cell(0), Ok(""));
+    let may_be_name = |record: &Record<'_>| match record.cell(0) {
+        Ok("") => false,
+        Ok(title) if record.looks_like_title => {
+            skipped(title);
+            false
+        }
+        _ => true,
+    };
     records::read(source, &[column], may_be_name, |record| {
         let name = record.text(0)?;
         if let Err(why) = check_text(&name, MAX_CHOICE_BYTES) {

@@ -19,6 +19,8 @@ pub(super) struct Record<'a> {
     row: &'a Row,
     columns: &'a [Column<'a>],
     positions: &'a [usize],
+    /// Whether it has one value, and a blank row just above the header sets it apart. No sorting does that.
+    pub(super) looks_like_title: bool,
 }
 
 impl Record<'_> {
@@ -47,21 +49,31 @@ impl Record<'_> {
 pub(super) fn read<const N: usize>(
     Source { bytes, worksheet }: Source<'_>,
     columns: &[Column<'_>; N],
-    may_be_record: impl Fn(&Record<'_>) -> bool,
+    mut may_be_record: impl FnMut(&Record<'_>) -> bool,
     mut take: impl FnMut(Record<'_>) -> Result<(), Mistake>,
 ) -> Result<(), SheetErrors> {
     let mut table = Table::open(bytes, columns, worksheet)?;
     let (header, delimiter) = (table.header.clone(), table.delimiter());
     let (mut bad_rows, mut is_empty) = (BadRows::default(), true);
+    let (positions, mut above) = (&header.positions, Vec::<Row>::new());
     table.visit_rows(|row| {
-        let record = Record { row: &row, columns, positions: &header.positions };
-        // Excel takes a first line such as `sep=;` for the delimiter.
-        let names_delimiter = row.line == 1 && row.filled().eq(["sep="]);
-        if row.line < header.row.line && !names_delimiter && may_be_record(&record) {
-            return bad_rows.add(row.line, Mistake::RowAboveHeader(header.row.line));
-        } else if row.line <= header.row.line || header.is_repeated_by(&row) {
+        if row.line < header.row.line {
+            // Excel takes a first line such as `sep=;` for the delimiter.
+            let names_delimiter = row.line == 1 && row.filled().eq(["sep="]);
+            return above.extend(Some(row).filter(|_| !names_delimiter));
+        }
+        let last_line = |row: &Row| row.line + row.cells.as_slice().matches('\n').count();
+        let is_set_apart = above.last().is_some_and(|it| last_line(it) + 1 < header.row.line);
+        for row in above.drain(..) {
+            let looks_like_title = is_set_apart && row.filled().count() == 1;
+            if may_be_record(&Record { row: &row, columns, positions, looks_like_title }) {
+                bad_rows.add(row.line, Mistake::RowAboveHeader(header.row.line));
+            }
+        }
+        if row.line == header.row.line || header.is_repeated_by(&row) {
             return;
         }
+        let record = Record { row: &row, columns, positions, looks_like_title: false };
         is_empty = false;
         let is_wide = (header.row.cells.len()..row.cells.len()).any(|at| !row.value(at).is_empty());
         let taken = match delimiter {

@@ -28,6 +28,9 @@ pub enum BadNumber {
 pub(crate) const DECIMAL_MARKS: [char; 2] = ['.', ','];
 /// What a spreadsheet's format for money puts before or after a number.
 const CURRENCY_SIGNS: &str = "$€£¥₹₩";
+/// Other letters are refused, since they may be a factor or a side of the account, as `MIO` and `DR` are.
+const CURRENCY_CODES: &str =
+    "AUD BRL CAD CHF CNY CZK DKK EUR GBP HUF INR JPY KES KRW MXN NOK NZD PLN RON SEK USD ZAR";
 
 /// What a cell says.
 #[derive(Clone, Copy)]
@@ -73,16 +76,15 @@ pub(crate) fn parse(cell: &str, decimal_mark: Option<char>) -> Result<Number, Ba
     if is_digits(cell) {
         return cell.parse().map(sure).map_err(|_| BadNumber::TooLarge);
     }
-    // An East Asian keyboard types full-width digits and marks.
-    if cell.chars().all(|c| ('\u{ff01}'..='\u{ff19}').contains(&c)) && !cell.is_empty() {
-        return parse(&String::from_iter(cell.nfkc()), decimal_mark);
-    }
+    let cell = &*narrowed(cell);
     if cell.starts_with(['-', '\u{2212}', '(']) || cell.ends_with('-') {
         return Err(BadNumber::Negative);
     }
     let cell = cell.strip_prefix('+').unwrap_or(cell);
     if is_scientific(cell) {
-        return parse(&without_exponent(cell).ok_or(BadNumber::Scientific)?, None);
+        let mark = if cell.contains(',') { ',' } else { '.' };
+        let whole = read_with(&without_exponent(cell, mark)?, mark);
+        return whole.unwrap_or(Err(BadNumber::NotANumber)).map(sure);
     }
     match DECIMAL_MARKS.map(|mark| read_with(cell, mark)) {
         [Some(by_point), Some(by_comma)] if by_point != by_comma => {
@@ -100,20 +102,23 @@ pub(crate) fn parse(cell: &str, decimal_mark: Option<char>) -> Result<Number, Ba
 
 /// An amount of money in base units, if `mark` is its decimal mark and a coin has that many `decimals`.
 pub(crate) fn parse_money(cell: &str, mark: char, decimals: u8) -> Result<u128, BadNumber> {
-    let cell = cell.trim_matches(|c: char| c.is_whitespace() || CURRENCY_SIGNS.contains(c));
+    let cell = narrowed(cell);
+    let cell = without_currency(&cell);
     // The accounting format shows zero as a dash.
     if cell == "-" {
         return Ok(0);
     } else if cell.starts_with(['-', '\u{2212}', '(']) || cell.ends_with('-') {
         return Err(BadNumber::Negative);
     }
+    let cell = cell.strip_prefix('+').unwrap_or(cell);
+    if is_scientific(cell) {
+        return parse_money(&without_exponent(cell, mark)?, mark, decimals);
+    }
     let (whole, fraction) = cell.split_once(mark).unwrap_or((cell, "0"));
     let whole: Cow<'_, str> = match whole {
-        _ if !is_digits(fraction) && is_scientific(cell) => return Err(BadNumber::Scientific),
         _ if !is_digits(fraction) => return Err(BadNumber::NotANumber),
         "" if !cell.is_empty() => "0".into(),
         _ if is_digits(whole) => whole.into(),
-        _ if is_scientific(cell) => return Err(BadNumber::Scientific),
         _ => ungrouped(whole).ok_or(BadNumber::NotANumber)?.into(),
     };
     let fraction = fraction.trim_end_matches('0');
@@ -134,12 +139,40 @@ fn is_scientific(cell: &str) -> bool {
     cell.contains(['e', 'E']) && cell.replace(',', ".").parse::<f64>().is_ok()
 }
 
-/// The whole number, if the cell spells out every digit of it, as `1.20E+02` does.
-fn without_exponent(cell: &str) -> Option<String> {
-    let (digits, exponent) = cell.split_once(['e', 'E'])?;
-    let (whole, fraction) = digits.split_once(DECIMAL_MARKS).unwrap_or((digits, ""));
-    let (moved, rest) = fraction.split_at_checked(exponent.parse().ok()?)?;
-    rest.bytes().all(|digit| digit == b'0').then(|| format!("{whole}{moved}"))
+/// The same digits with the decimal `mark` moved, if that adds none on the right. So `1.20E+02` says
+/// just what `120` does, while `1.2E+02` may be 123.
+fn without_exponent(cell: &str, mark: char) -> Result<String, BadNumber> {
+    let (digits, exponent) = cell.split_once(['e', 'E']).ok_or(BadNumber::NotANumber)?;
+    let (whole, fraction) = digits.split_once(mark).unwrap_or((digits, ""));
+    if !is_digits(&format!("{whole}{fraction}")) {
+        return Err(BadNumber::NotANumber);
+    }
+    let exponent: i8 = exponent.parse().map_err(|_| BadNumber::Scientific)?;
+    let padding = "0".repeat(usize::from(exponent.min(0).unsigned_abs()));
+    let digits = format!("{padding}{whole}{fraction}");
+    let point = whole.len() + usize::from(exponent.max(0).unsigned_abs());
+    let (whole, fraction) = digits.split_at_checked(point).ok_or(BadNumber::Scientific)?;
+    Ok(format!("0{whole}{mark}{fraction}0"))
+}
+
+/// The cell with plain digits and marks for the full-width ones that an East Asian keyboard types.
+fn narrowed(cell: &str) -> Cow<'_, str> {
+    let is_wide = |c: &char| ('\u{ff01}'..='\u{ff19}').contains(c) || "￡￥￦".contains(*c);
+    if cell.is_ascii() {
+        return cell.into();
+    }
+    let narrow = |c: char| Some(c).filter(is_wide).and_then(|it| it.nfkc().next()).unwrap_or(c);
+    cell.chars().map(narrow).collect()
+}
+
+fn without_currency(cell: &str) -> &str {
+    let is_padding = |c: char| c.is_whitespace() || CURRENCY_SIGNS.contains(c);
+    let cell = cell.trim_matches(is_padding);
+    if !cell.contains(|c: char| c.is_ascii_uppercase()) {
+        return cell;
+    }
+    let strip = |code| cell.strip_prefix(code).or_else(|| cell.strip_suffix(code));
+    CURRENCY_CODES.split(' ').find_map(strip).unwrap_or(cell).trim_matches(is_padding)
 }
 
 /// The cell's meaning if `mark` is the decimal mark, or `None` if it is then no number.

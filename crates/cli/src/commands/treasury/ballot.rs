@@ -189,7 +189,9 @@ impl Counting {
     fn candidates(&self) -> anyhow::Result<Option<Vec<String>>> {
         let read = |path: &PathBuf| {
             table_file::read(path, self.worksheet.as_deref(), |source| {
-                candidates::read(source, self.candidate_column.as_deref())
+                candidates::read(source, self.candidate_column.as_deref(), |title| {
+                    eprintln!("note: {title:?} is taken for a title, and is NOT a candidate");
+                })
             })
         };
         self.candidates.as_ref().map(read).transpose()

@@ -1,0 +1,25 @@
+//! What stands above the heading of the candidates is never left out in silence.
+
+use marrowgate_treasury::sheet::{Source, candidates};
+
+/// The titles that were skipped, or the refusal.
+fn titles(above: &str) -> Result<Vec<String>, String> {
+    let (text, mut titles) = (format!("{above}candidate,region\nAda,North\nBen,\n"), Vec::new());
+    let source = Source { bytes: text.as_bytes(), worksheet: None };
+    let names = candidates::read(source, None, |title| titles.push(title.to_owned()));
+    assert_eq!(names.map_err(|it| it.to_string())?, ["Ada", "Ben"]);
+    Ok(titles)
+}
+
+#[test]
+fn a_title_that_a_blank_row_sets_apart_is_named_and_skipped() {
+    assert_eq!(titles("Election 2027,\nThe board\n,\n").unwrap(), ["Election 2027", "The board"]);
+    assert_eq!(titles("sep=,\n"), Ok(Vec::new()));
+}
+
+#[test]
+fn any_other_row_above_the_heading_may_be_a_candidate() {
+    for above in ["Abe\n", "Election\n\nAbe\n", "Abe,South\n\n", "\"Abe\nLincoln\"\n"] {
+        assert!(titles(above).unwrap_err().contains("stands above the header"), "{above}");
+    }
+}
