@@ -8,7 +8,7 @@ use marrowgate_types::{Address, Amount, Call};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::{Step, Story};
+use super::{ROOM, Step, Story};
 use crate::chain::yes_or_no;
 use crate::model::choices_under;
 use crate::terms::{Act, Replaces, Request};
@@ -19,7 +19,8 @@ const CURRENCIES: [&str; 2] = ["EUR", "CHF"];
 impl Story {
     /// A story with elections and cash-outs.
     pub(crate) fn with_elections_and_a_bank(mut self) -> Result<Self, Fault> {
-        let steps: [(Step, usize); 10] = [
+        let steps: [(Step, usize); 11] = [
+            (Self::overdraw_behind_a_grant, 1),
             (Self::offer, 2),
             // An empty treasury pays nothing that others would wait behind, so most stories keep it full.
             (Self::empty_the_fund, if self.chance(0.3) { 3 } else { 0 }),
@@ -36,16 +37,21 @@ impl Story {
         self.world.settle()?;
         let terms = CashOutTerms { currency: "EUR".into(), step: Amount(1), minimum: Amount(1) };
         let (act, call) = self.offer_of(Some(terms));
+        self.approve_at_once(&act, &call);
+        self.world.block().map(|()| self)
+    }
+
+    /// Enough officers approve, all for the next block.
+    fn approve_at_once(&mut self, act: &Act, call: &Call) {
         let officers = self.world.model.officers.clone();
         for &officer in &officers.addresses[..officers.threshold.into()] {
-            let (call, seen) = self.world.bound(call.clone(), Part::Register);
+            let (call, seen) = self.world.bound(call.clone(), act.part());
             self.world.send(
                 officer,
                 call,
                 Request::Approve { act: act.clone(), seen, joins: false },
             );
         }
-        self.world.block().map(|()| self)
     }
 
     fn offer_of(&self, terms: Option<CashOutTerms>) -> (Act, Call) {
@@ -72,6 +78,23 @@ impl Story {
             Order { id: self.name('e', 9), kind: PaymentKind::Withdrawal { to: STAFF[0] }, amount };
         let call = self.world.chain.treasury.pay(&order, 0);
         self.propose(Act::Pay(order), call)
+    }
+
+    /// A withdrawal that would fit now waits for a grant, which leaves it one unit short.
+    fn overdraw_behind_a_grant(&mut self) -> Checked {
+        self.cash_out()?;
+        let model = &self.world.model;
+        let free = model.fund.balance() - model.fund.cash_outs.set_aside();
+        let Some(left) = free.checked_sub(Amount(model.register.members.len() as u128)) else {
+            return Ok(());
+        };
+        let withdrawal = PaymentKind::Withdrawal { to: STAFF[0] };
+        for (kind, amount) in [(PaymentKind::Grant, Amount(1)), (withdrawal, left + Amount(1))] {
+            let order = Order { id: self.name('o', 99), kind, amount };
+            let call = self.world.chain.treasury.pay(&order, ROOM);
+            self.approve_at_once(&Act::Pay(order), &call);
+        }
+        self.world.block()
     }
 
     /// Loads some candidates. Now and then a chunk is left in the post, or is sent twice.
