@@ -136,7 +136,7 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
             match proposed_import(&books.reader, &action).await? {
                 Some(plan) => {
                     review::describe(plan.review(), ROWS_SHOWN, &mut notes.text);
-                    review::note(plan.difference(), plan.review(), &mut facts);
+                    review::note_import(&plan, &mut facts, global);
                 }
                 None => _ = notes.text.add("  but", UNSEEN),
             }
@@ -199,7 +199,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             let checked = check_payable(&desk.books.client, &Vec::from_iter(newcomers)).await;
             checked.context("nothing was sent")?;
             if consent.dry_run {
-                review::note(plan.difference(), plan.review(), &mut notes);
+                review::note_import(&plan, &mut notes, global);
                 review::describe(plan.review(), usize::MAX, &mut notes.text);
                 return notes.print(global);
             }

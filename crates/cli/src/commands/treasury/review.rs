@@ -7,6 +7,7 @@ use marrowgate_treasury::{Difference, Former, ImportPlan, Member, Replaced, Revi
 use serde_json::{Value, json};
 
 use super::notes::Notes;
+use crate::Global;
 use crate::show::{self, Fields};
 
 /// How many rows are spelt out for people, but for a dry run. JSON has them all.
@@ -90,12 +91,29 @@ fn verb(row: &RowChange) -> &'static str {
 
 /// The counts for people, and everything for programs.
 pub(super) fn note(difference: Difference, review: &Review, notes: &mut Notes) {
+    note_counts(difference, review, notes);
+    note_rows(review, notes);
+}
+
+/// The same for an import, which may have millions of rows. Each takes kilobytes as JSON, so that is
+/// made only if it is to be printed.
+pub(super) fn note_import(plan: &ImportPlan, notes: &mut Notes, global: &Global) {
+    note_counts(plan.difference(), plan.review(), notes);
+    if global.json {
+        note_rows(plan.review(), notes);
+    }
+}
+
+fn note_counts(difference: Difference, review: &Review, notes: &mut Notes) {
     let Difference { added, removed, changed, renamed, retired, restored } = difference;
     notes.add("added", added).add("changed", changed).add("renamed", renamed);
     notes.add("removed", removed).add("retired", retired).add("restored", restored);
-    let Review { before, after, rows, restored } = review;
     let large = review.large().map(|large| large.to_string());
     notes.text.add_each("large", &large);
+    notes.json.insert("large".into(), large.into());
+}
+
+fn note_rows(Review { before, after, rows, restored }: &Review, notes: &mut Notes) {
     let member = |it: &Member| json!({"member": it.id, "address": it.address, "shares": it.shares.to_string()});
     let change = |row: &RowChange| {
         let [old, new] = [row.before(), row.after()].map(|row| row.map(member));
@@ -104,12 +122,11 @@ pub(super) fn note(difference: Difference, review: &Review, notes: &mut Notes) {
     let moved = rows.iter().filter(|row| verb(row) == "move").filter_map(RowChange::after);
     let moved = moved.map(|it| json!({ "member": it.id, "address": it.address }));
     let restored = restored.iter().map(|it| json!({ "member": it.id, "address": it.address }));
-    let facts: [(&str, Value); 8] = [
+    let facts: [(&str, Value); 7] = [
         ("members_before", before.members.into()),
         ("members_after", after.members.into()),
         ("total_shares_before", before.shares.to_string().into()),
         ("total_shares_after", after.shares.to_string().into()),
-        ("large", large.into()),
         ("moved", moved.collect()),
         ("brought_back", restored.collect()),
         ("changes", rows.iter().map(change).collect()),

@@ -149,7 +149,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         }
         return notes.print(global);
     };
-    review::note(plan.difference(), plan.review(), &mut notes);
+    review::note_import(&plan, &mut notes, global);
     if args.consent.dry_run {
         review::describe(plan.review(), usize::MAX, &mut notes.text);
         return notes.print(global);
@@ -225,7 +225,7 @@ pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> a
     }
     let describe = desk.if_taken(|begun, notes| describe(loaded.unwrap_or(begun), notes));
     desk.report(&session.join(approval.id).await?, |decision, notes| {
-        review::note(plan.difference(), plan.review(), notes);
+        review::note_import(plan, notes, desk.global);
         describe(decision, notes);
     })
 }
