@@ -14,6 +14,7 @@ fn titles(above: &str) -> Result<Vec<String>, String> {
 #[test]
 fn a_title_that_a_blank_row_sets_apart_is_named_and_skipped() {
     assert_eq!(titles("Election 2027,\nThe board\n,\n").unwrap(), ["Election 2027", "The board"]);
+    assert_eq!(titles("# Exported: today\n").unwrap(), ["# Exported: today"]);
     assert_eq!(titles("sep=,\n"), Ok(Vec::new()));
 }
 
@@ -22,4 +23,10 @@ fn any_other_row_above_the_heading_may_be_a_candidate() {
     for above in ["Abe\n", "Election\n\nAbe\n", "Abe,South\n\n", "\"Abe\nLincoln\"\n"] {
         assert!(titles(above).unwrap_err().contains("stands above the header"), "{above}");
     }
+}
+
+#[test]
+fn a_space_that_does_not_break_is_a_space() {
+    let source = Source { bytes: "candidate\nAda\u{a0}Obi\n".as_bytes(), worksheet: None };
+    assert_eq!(candidates::read(source, None, |_| ()).unwrap(), ["Ada Obi"]);
 }

@@ -434,6 +434,13 @@ fn members_without_addresses_load_only_as_the_stated_totals_say() {
     ["a", "Suma"].into_iter().for_each(|id| ids.insert(id));
     let present = Options { present: ids.into(), ..Options::default() };
     assert_eq!(read_with(b"member,shares\na,1\nSuma,2\n", &present, &[]).unwrap().len(), 2);
+    // The id is looked for as the register has it.
+    let mut ids = marrowgate_treasury::IdSet::default();
+    ["Zo\u{eb}", "1005"].into_iter().for_each(|id| ids.insert(id));
+    let present = Options { present: ids.into(), ..Options::default() };
+    let read = |text: &str| read_with(text.as_bytes(), &present, &[]).map(|it| it.len());
+    assert_eq!(read("member,shares\n1.005E+03,1\nZoe\u{308},2\n"), Ok(2));
+    assert!(read("Zoe\u{308},2\nmember,shares\n1005,1\n").is_err());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use marrowgate_types::Address;
 use super::{BadRow, COLUMNS, Doubt, Doubts, Mistake, Options, SheetErrors, TableError, id};
 use crate::export::Recogniser;
 use crate::table::number::{self, DECIMAL_MARKS, Marks};
-use crate::table::{ABSENT, DELIMITERS, Flaw, Header, Row, Table, shape, unescape};
+use crate::table::{ABSENT, DELIMITERS, Flaw, Header, Row, Table, shape};
 use crate::{Former, IdSet, Member, NEW_ACCOUNT, Roster, UNSTATED};
 
 /// One way to read a whole sheet. None mixes two ways, since among the many mixtures some wrong
@@ -132,7 +132,7 @@ impl Members<'_> {
         let is_labelled_total = || row.filled().any(id::may_label_total);
         let is_blank = || !row.filled().any(|cell| cell.contains(char::is_alphanumeric));
         if row.line < self.header.row.line {
-            if resembles_member(row) || self.present.contains(id) && !shares.is_empty() {
+            if resembles_member(row) || self.is_present(id) && !shares.is_empty() {
                 self.refuse(row.line, Mistake::AboveHeader(self.header.row.line));
             }
         } else if row.swallows_cells {
@@ -145,7 +145,7 @@ impl Members<'_> {
         } else if is_blank() || self.header.is_repeated_by(row) {
         } else if address.contains(char::is_alphabetic) && !id.is_empty() && !is_labelled_total()
             || is_new(address)
-            || address.is_empty() && self.present.contains(unescape(id))
+            || address.is_empty() && self.is_present(id)
         {
             self.add_member(row);
         } else if address.is_empty() && self.may_be_keyless_member(id, shares) {
@@ -233,6 +233,11 @@ impl Members<'_> {
 
     fn doubt_notes(&mut self) {
         self.notes.drain(..).for_each(|line| self.doubts.add(line, Doubt::MayBeTotal));
+    }
+
+    /// Whether the register has the id that is in this cell.
+    fn is_present(&self, cell: &str) -> bool {
+        self.present.count() > 0 && id::read(cell).is_ok_and(|id| self.present.contains(&id))
     }
 
     fn add_member(&mut self, row: &Row) {

@@ -19,7 +19,8 @@ pub(super) struct Record<'a> {
     row: &'a Row,
     columns: &'a [Column<'a>],
     positions: &'a [usize],
-    /// Whether it has one value, and a blank row just above the header sets it apart. No sorting does that.
+    /// Whether it has one value, and a blank row just above the header sets it apart, which no sorting
+    /// does. Or else it is an export's comment, such as `# Exported: today`.
     pub(super) looks_like_title: bool,
 }
 
@@ -33,9 +34,10 @@ impl Record<'_> {
         self.row.flaw(at).map_or(Ok(self.row.value(at)), |flaw| Err(Mistake::Flawed(name, flaw)))
     }
 
-    /// A cell of words, which are the same however a program stores their accents.
+    /// A cell of words, which are the same however a program stores their accents and spaces.
     pub(super) fn text(&self, column: usize) -> Result<String, Mistake> {
-        let text: String = unescape(self.cell(column)?).nfc().collect();
+        let text = unescape(self.cell(column)?).replace(['\u{a0}', '\u{202f}'], " ");
+        let text: String = text.nfc().collect();
         if text.contains(char::REPLACEMENT_CHARACTER) {
             return Err(Mistake::NotUtf8(self.columns[column].name));
         }
@@ -65,7 +67,8 @@ pub(super) fn read<const N: usize>(
         let last_line = |row: &Row| row.line + row.cells.as_slice().matches('\n').count();
         let is_set_apart = above.last().is_some_and(|it| last_line(it) + 1 < header.row.line);
         for row in above.drain(..) {
-            let looks_like_title = is_set_apart && row.filled().count() == 1;
+            let looks_like_title =
+                row.filled().count() == 1 && (is_set_apart || row.value(0).starts_with("# "));
             if may_be_record(&Record { row: &row, columns, positions, looks_like_title }) {
                 bad_rows.add(row.line, Mistake::RowAboveHeader(header.row.line));
             }
