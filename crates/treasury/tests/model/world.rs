@@ -10,8 +10,8 @@ use std::convert::Infallible;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_treasury::{
-    BallotDetails, Decision, ImportPlan, LastVote, Member, Officers, Part, Payment, ProposalId,
-    Row, Standing, StatementLine, Tally, Traced, Treasury, Who,
+    BallotDetails, BallotRules, Decision, ImportPlan, LastVote, Member, Officers, Part, Payment,
+    ProposalId, Row, Standing, StatementLine, Tally, Traced, Treasury, Who,
 };
 use marrowgate_treasury_types::MAX_REPLACED;
 use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units, encode};
@@ -550,6 +550,14 @@ impl World {
                     Some((ballot.roll.get(voter)?.clone(), choice))
                 });
                 self.expect(Rule::VotesFollowPeople, (id, &who, found), (id, &who, right))?;
+                // A standing shows no vote for several choices, or for one past the 16th.
+                if ballot.rules != BallotRules::PLAIN {
+                    let found: Option<Vec<u16>> =
+                        self.chain.view(treasury.ballots, "marks", (id, &who));
+                    let voter = voters.iter().find(|it| ballot.roll.contains_key(it));
+                    let right = voter.and_then(|it| Some(ballot.votes.get(it)?.marks.clone()));
+                    self.expect(Rule::VotesFollowPeople, (id, &who, found), (id, &who, right))?;
+                }
             }
         }
         Ok(())
