@@ -17,6 +17,11 @@ use crate::Global;
 use crate::progress::Progress;
 use crate::send::parse_coins;
 
+/// How the fund refuses to begin an upload whose members were looked up in an earlier revision.
+const OVERTAKEN: &str = "the register has changed since this list was read";
+/// A registrar who never pauses must not keep the command going for ever.
+const MAX_OVERTAKEN: usize = 10;
+
 #[derive(clap::Args)]
 pub(super) struct Pay {
     #[command(flatten)]
@@ -140,11 +145,21 @@ pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
     }
     let desk = send.open(global).await?;
     let listed = file.read(&desk.books)?;
-    let plan = file.plan(&desk.books, &id, &listed, shared).await?;
+    let mut overtaken = 0;
+    let plan = loop {
+        let plan = file.plan(&desk.books, &id, &listed, shared).await?;
+        if desk.books.reader.payment(&id).await?.is_some() {
+            break plan;
+        }
+        match upload(&desk, &plan).await {
+            Err(error) if format!("{error:#}").contains(OVERTAKEN) && overtaken < MAX_OVERTAKEN => {
+                eprintln!("the register has just changed, so the members are looked up again");
+                overtaken += 1;
+            }
+            uploaded => break uploaded.map(|()| plan)?,
+        }
+    };
     let order = plan.order();
-    if desk.books.reader.payment(&id).await?.is_none() {
-        upload(&desk, &plan).await?;
-    }
     desk.pay(order, pay::approval(&desk.books, order, Asked::Anew(&title)).await?).await
 }
 
