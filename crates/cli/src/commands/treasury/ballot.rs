@@ -145,7 +145,15 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             );
             // The next vote can name this one only once a block holds it.
             desk.session.wait_for_a_block();
-            desk.send(desk.treasury.cast_marks(&id, &marks, &seen.nonces()), voted).await
+            let sent = desk.run(desk.treasury.cast_marks(&id, &marks, &seen.nonces())).await?;
+            // Those are the words of a module that is pinned.
+            if sent.failure.as_ref().is_some_and(|it| it.message.contains("the ballot was opened"))
+            {
+                eprintln!(
+                    "note: what counts is who was a member when the ballot was first proposed"
+                );
+            }
+            desk.report(&sent, voted)
         }
         Command::Close(Target { send, id }) => {
             let desk = send.open(global).await?;

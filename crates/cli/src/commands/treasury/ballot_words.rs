@@ -18,7 +18,7 @@ pub(super) struct Poll {
     pub(super) choices: Vec<String>,
     /// Halts may have moved it from the question's.
     closes_ms: Option<u64>,
-    is_over: bool,
+    pub(super) is_over: bool,
 }
 
 impl Poll {

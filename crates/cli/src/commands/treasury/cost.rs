@@ -83,7 +83,10 @@ impl Cost {
             if is_verbose(global) { format!(" ({blocks} blocks)") } else { String::new() };
         let time = match self.place {
             Place::Reserved | Place::Leading => format!("about {time}{in_blocks}"),
-            _ => format!("up to {time}{in_blocks}, and less if those ahead end"),
+            Place::Yielding => format!(
+                "it speeds up once the treasury's running payout has ended, and at worst takes {time}{in_blocks}"
+            ),
+            Place::Below(_) => format!("up to {time}{in_blocks}, and less if those ahead end"),
         };
         let place = match self.place {
             Place::Reserved => "is enough in the treasury's reserved place".into(),

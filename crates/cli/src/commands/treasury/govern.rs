@@ -4,13 +4,15 @@ use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::Level;
 use marrowgate_treasury::{
-    Ballot, BallotAction, Batch, Change, Decision, FundAction, Officers, Order, Part, PaymentKind,
-    Proposal, ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced, RowChange,
-    ShareTransfer, Summary, check_payable, deciding_call, proposed_batch, proposed_import, units,
+    Ballot, BallotAction, Batch, CashOutStage, Change, Decision, FundAction, Officers, Order, Part,
+    PaymentKind, Proposal, ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced,
+    RowChange, ShareTransfer, Summary, check_payable, deciding_call, proposed_batch,
+    proposed_import, units,
 };
 use marrowgate_types::{Address, Call, Hash, encode};
 use serde_json::json;
 
+use super::ballot_words::Poll;
 use super::books::{Books, ReadArgs};
 use super::desk::{Desk, SendArgs, await_what_was_read, under_way};
 use super::notes::Notes;
@@ -83,7 +85,7 @@ enum Subject {
 }
 
 impl Subject {
-    /// Notes its title and its record date, if it has them.
+    /// Notes its title and its record date, if it has them, and what has made it impossible.
     async fn add_context(
         &self,
         books @ Books { reader, .. }: &Books,
@@ -98,9 +100,19 @@ impl Subject {
                     notes.add("warning", warning);
                 }
                 if let PaymentKind::Returns { hash, .. } = order.kind {
-                    cash_out::describe(books, &reader.returns(hash).await?, notes);
+                    let returns = reader.returns(hash).await?;
+                    cash_out::describe(books, &returns, notes);
+                    if returns.iter().any(|it| it.stage == CashOutStage::Returned) {
+                        add_obstacle("one of these has been credited again already", notes);
+                    }
                 }
                 Some(reader.prospect(order).await?).filter(|it| it.is_fixed).map(|it| it.record)
+            }
+            Self::Ballot(BallotAction::Withdraw { id }) => {
+                if Poll::find(reader, id).await?.is_over {
+                    add_obstacle("the ballot is closed", notes);
+                }
+                None
             }
             Self::Ballot(action) => reader.record_date(action).await?,
             _ => None,
@@ -110,6 +122,11 @@ impl Subject {
         }
         Ok(())
     }
+}
+
+fn add_obstacle(why: &str, notes: &mut Notes) {
+    notes.text.add("  but", format_args!("it cannot be made: {why}"));
+    notes.json.insert("obstacle".into(), why.into());
 }
 
 pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Result<()> {

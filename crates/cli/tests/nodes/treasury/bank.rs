@@ -51,7 +51,14 @@ fn a_cash_out_reaches_one_file_and_is_credited_again_at_most_once() {
     office.refuses("member", &ask(&format!("--cancel {first}")), "in a file for the bank");
 
     let (before, credit) = (office.balance(member), bank("return", &format!("{first} --id r")));
+    office.run("ann", &bank("return", &format!("{first} --id twice")));
+    let obstacle = || {
+        office.run("ann", &format!("treasury proposals {treasury}"))["proposals"][0]["obstacle"]
+            .take()
+    };
+    assert!(obstacle().is_null());
     assert_eq!(office.both_run(&credit)["paid"], "12500000");
+    assert_eq!(obstacle(), "one of these has been credited again already");
     assert_eq!(office.run("ann", &credit)["decision"], "already_done");
     office.refuses(
         "ann",

@@ -59,6 +59,23 @@ fn a_board_withdraws_a_mistake_and_members_elect_two_of_two_thousand() {
 }
 
 #[test]
+fn a_withdrawal_that_the_close_has_overtaken_is_shown_as_impossible() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let treasury = office.create(&members(3));
+    office.share_with_bob(treasury);
+    let ballot = |verb: &str| format!("treasury ballot {verb} {treasury} --id agm");
+    let obstacle = || {
+        office.run("ann", &format!("treasury proposals {treasury}"))["proposals"][0]["obstacle"]
+            .take()
+    };
+    office.both_run(&format!("{} Agreed?", ballot("open")));
+    office.run("ann", &ballot("withdraw"));
+    assert!(obstacle().is_null());
+    office.both_run(&ballot("close"));
+    assert_eq!(obstacle(), "the ballot is closed");
+}
+
+#[test]
 fn a_ballot_past_its_deadline_is_shown_as_closed() {
     let office = Office::on(Network::launch(1, 0, |_| ()));
     let treasury = office.create(&members(3));
