@@ -277,6 +277,9 @@ pub async fn plan_import(
     let (narrowing, _, unfinished) =
         read_register(&reader, begin, Narrowing::add, progress).await?;
     let plan = narrowing.plan(replaced)?;
+    if let Some((old, new)) = plan.review().rewritten_id().filter(|_| unfinished.is_none()) {
+        return Err(BadMembers::Rewritten { old: old.clone(), new: new.clone() }.into());
+    }
     let first_run = first_run(client).await?;
     Ok(match unfinished {
         Some((import, loaded)) => Some(plan.resuming_or_fitted(&import, &loaded, first_run)),

@@ -30,6 +30,11 @@ pub enum BadMembers {
     Strands { id: String, what: &'static str },
     #[error("the member {0:?} is listed twice")]
     RepeatedId(String),
+    #[error(
+        "the sheet has {new:?} in place of member {old:?}, as if a program had rewritten the number: \
+         write the id as the register has it"
+    )]
+    Rewritten { old: String, new: String },
     #[error("two members have the address {0}")]
     RepeatedAddress(Address),
     #[error("the members have {} of the addresses that are retired: give others", .0.len())]

@@ -6,6 +6,7 @@ use std::fmt;
 
 use marrowgate_types::Address;
 
+use crate::table::number;
 use crate::{Cause, Former, Member, Register, likeness};
 
 /// One member whom an import touches.
@@ -196,6 +197,18 @@ impl Review {
         } else {
             self.passed_address().or_else(|| self.like_ids())
         }
+    }
+
+    /// An id in digits that goes, and one that comes which is the same number in a format, as `1207.0` is.
+    pub(crate) fn rewritten_id(&self) -> Option<(&String, &String)> {
+        let ids =
+            self.rows.iter().map(|row| [row.before(), row.after()].map(|it| it.map(|it| &it.id)));
+        let ids = ids.filter(|[old, new]| old != new);
+        let formatted = ids.clone().filter_map(|[_, new]| new).filter(|it| !number::is_digits(it));
+        let formatted: HashMap<_, _> =
+            formatted.filter_map(|id| Some((number::parse(id, None).ok()?.value, id))).collect();
+        let mut plain = ids.filter_map(|[old, _]| old).filter(|it| number::is_digits(it));
+        plain.find_map(|old| Some((old, *formatted.get(&old.parse::<u64>().ok()?)?)))
     }
 
     fn passed_address(&self) -> Option<Large> {

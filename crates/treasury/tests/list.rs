@@ -186,9 +186,9 @@ proptest! {
 }
 
 #[test]
-fn a_note_is_the_same_however_its_accents_are_stored() {
+fn a_note_is_the_same_however_its_accents_and_spaces_are_stored() {
     let with = |note| {
         read(format!("member,amount,note\n7,1,{note}\n").as_bytes(), &stated(1, 100)).unwrap()
     };
-    assert_eq!(with("Ka\u{308}se"), with("Käse"));
+    assert_eq!(with("Ka\u{308}se\u{a0}1"), with("Käse 1"));
 }

@@ -9,11 +9,10 @@
 use std::collections::BTreeSet;
 
 use marrowgate_types::{Address, Amount};
-use unicode_normalization::UnicodeNormalization;
 
-use super::{BadNumber, BadRows, COLUMNS, Mistake, SheetErrors, id};
+use super::{BadNumber, BadRows, COLUMNS, Mistake, SheetErrors, id, records};
 use crate::table::number::{self, DECIMAL_MARKS};
-use crate::table::{Column, Flaw, Header, Row, Table, unescape};
+use crate::table::{Column, Flaw, Header, Row, Table};
 use crate::{ListRow, Listed, MAX_NOTE_BYTES, NOBODY};
 
 /// The usual headings, and others that can only mean the same. The first two columns must be there.
@@ -166,7 +165,7 @@ impl Rows<'_> {
         let id = id::read(self.cell(row, 0)?)?;
         let (amount, withheld, retained) =
             (self.money(row, 1)?, self.money(row, 2)?, self.money(row, 3)?);
-        let note: String = unescape(self.cell(row, 4)?).nfc().collect();
+        let note = records::words(self.cell(row, 4)?);
         let is_unfit = |c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER;
         if note.len() > MAX_NOTE_BYTES || note.contains(is_unfit) {
             return Err(Mistake::Note);

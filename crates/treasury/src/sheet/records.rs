@@ -34,15 +34,19 @@ impl Record<'_> {
         self.row.flaw(at).map_or(Ok(self.row.value(at)), |flaw| Err(Mistake::Flawed(name, flaw)))
     }
 
-    /// A cell of words, which are the same however a program stores their accents and spaces.
     pub(super) fn text(&self, column: usize) -> Result<String, Mistake> {
-        let text = unescape(self.cell(column)?).replace(['\u{a0}', '\u{202f}'], " ");
-        let text: String = text.nfc().collect();
+        let text = words(self.cell(column)?);
         if text.contains(char::REPLACEMENT_CHARACTER) {
             return Err(Mistake::NotUtf8(self.columns[column].name));
         }
         Ok(text)
     }
+}
+
+/// A cell of words, which are the same however a program stores their accents and spaces.
+pub(super) fn words(cell: &str) -> String {
+    let plain = |c| if matches!(c, '\u{a0}' | '\u{202f}') { ' ' } else { c };
+    unescape(cell).nfc().map(plain).collect()
 }
 
 /// Hands each record to `take`. Fails with every mistake that it finds, or if there is no record.

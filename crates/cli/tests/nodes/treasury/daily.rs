@@ -126,3 +126,19 @@ fn a_members_number_in_another_form_makes_no_new_member() {
     office.write("day.csv", "member,shares,address\n1207,30,\n1208,1,\n42,1,new\n");
     assert_eq!(office.run("ann", &format!("{import} --yes"))["members"], 4);
 }
+
+#[test]
+fn nor_does_it_replace_a_member_in_a_whole_sheet() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let mut all = members(2);
+    (all[0].id, all[1].id) = ("1207".into(), "1208.0".into());
+    let import = format!("treasury import {} sheet.csv --dry-run", office.create(&all));
+    for id in ["1207.0", "１２０７", "1.207"] {
+        all[0].id = id.into();
+        office.write_sheet(&all);
+        office.refuses("ann", &import, "in place of member \"1207\"");
+    }
+    (all[0].id, all[1].id) = ("1207".into(), "1208".into());
+    office.write_sheet(&all);
+    assert_eq!(office.run("ann", &import)["renamed"], 1);
+}
