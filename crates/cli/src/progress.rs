@@ -39,6 +39,10 @@ impl Progress {
 
     /// Shows that `done` of `total` things are done, with an estimate from the pace so far.
     pub(crate) fn count(&mut self, label: &str, done: u64, total: u64) {
+        // Another stage has begun, to whose pace the time so far does not belong.
+        if done < self.bar.position() {
+            self.bar.reset_elapsed();
+        }
         let elapsed_ms = self.bar.elapsed().as_millis() as u64;
         let left_ms = elapsed_ms.saturating_mul(total - done).checked_div(done);
         let estimate = left_ms.map(|ms| format!(", about {} to go", show::duration(ms)));
