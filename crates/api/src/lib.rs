@@ -5,6 +5,7 @@
 
 mod account;
 mod activity;
+mod brief;
 mod chain;
 mod changes;
 mod contract;
@@ -23,6 +24,7 @@ pub use account::{
     Account, BalanceProof, Balances, BalancesRequest, NextNonce, OpenCall, OpenCalls,
 };
 pub use activity::{Activity, BlockActivity};
+pub use brief::{BriefOutcomes, IdStart};
 pub use chain::{
     BlockInfo, BlockOutcomes, BlockSummary, DoubleVote, DoubleVotes, Event, GenesisInfo, Holdings,
     Level, RawBlock, Status, UnknownLevel,

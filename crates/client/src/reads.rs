@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use marrowgate_api::limits::OUTCOME_IDS;
 use marrowgate_api::{
     Account, AccountHistory, Activity, Balances, BalancesRequest, BlockInfo, BlockOutcomes,
-    CallRequest, Code, Computations, ContractInfo, Contracts, DoubleVote, DoubleVotes, ErrorCode,
-    GenesisInfo, Health, Level, Lines, NextNonce, OpenCalls, Outcome, Outcomes, OutcomesRequest,
-    Problem, RawBlock, SignedTransaction, Simulation, Status, TransactionInfo, View,
+    BriefOutcomes, CallRequest, Code, Computations, ContractInfo, Contracts, DoubleVote,
+    DoubleVotes, ErrorCode, GenesisInfo, Health, Level, Lines, NextNonce, OpenCalls, Outcome,
+    Outcomes, OutcomesRequest, Problem, RawBlock, SignedTransaction, Simulation, Status,
+    TransactionInfo, View,
 };
 use marrowgate_types::{Address, Genesis, Height, Nonce, Params, Timestamp, TxId};
 
@@ -98,6 +99,11 @@ impl Client {
     /// The transactions whose status a block changed.
     pub async fn block_outcomes(&self, height: Height) -> Result<BlockOutcomes> {
         self.get_binary(&format!("/v1/blocks/{height}/outcomes")).await
+    }
+
+    /// The same in fewer bytes, for a reader who knows the ids that it looks for.
+    pub async fn brief_outcomes(&self, height: Height) -> Result<BriefOutcomes> {
+        self.get_binary(&format!("/v1/blocks/{height}/outcomes/brief")).await
     }
 
     /// A block with its batches and certificates, for replaying it.

@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use axum::response::IntoResponse;
-use marrowgate_api::{BlockInfo, BlockOutcomes, BlockSummary, ErrorCode, Level, Outcome, RawBlock};
+use marrowgate_api::{
+    BlockInfo, BlockOutcomes, BlockSummary, BriefOutcomes, ErrorCode, Level, Outcome, RawBlock,
+};
 use marrowgate_index::{BlockGuard, Snapshot, summarize};
-use marrowgate_ledger::Receipt;
+use marrowgate_ledger::{Kind, Receipt};
 use marrowgate_replica::Summary;
 use marrowgate_types::{BlockHash, Height, ProducerId, Round};
 
@@ -90,6 +92,29 @@ pub(super) async fn outcomes(
     about_block(&api, height, move |_, snapshot| {
         let logged = read(snapshot, height, at)?;
         Ok(encoding.reply(&some_outcomes(&logged, snapshot.is_final(height), 0..records(&logged))))
+    })
+    .await
+}
+
+/// The same in borsh, with only the first 8 bytes of the id of a transfer that succeeded.
+#[utoipa::path(get, path = "/v1/blocks/{height}/outcomes/brief", params(("height" = u64, Path), At),
+    responses((status = OK, content(("application/octet-stream")))))]
+pub(super) async fn brief_outcomes(
+    api: App,
+    Path(height): Path<Height>,
+    Query(At { at }): Query<At>,
+) -> Reply {
+    about_block(&api, height, move |_, snapshot| {
+        let (logged, is_final) = (read(snapshot, height, at)?, snapshot.is_final(height));
+        let repeats = logged.outcome.repeats.iter().map(|repeat| repeat.id).collect();
+        let rest = BlockOutcomes { repeats, ..some_outcomes(&logged, is_final, 0..0) };
+        let mut brief = BriefOutcomes::new(rest);
+        for receipt in logged.outcome.receipts.iter().filter(|it| describe::is_change(it)) {
+            let unverified = logged.is_unverified;
+            let outcome = Outcome { unverified, ..describe::outcome(receipt, is_final) };
+            brief.push(outcome, matches!(receipt.kind, Kind::Transfer));
+        }
+        Ok(binary(&brief))
     })
     .await
 }

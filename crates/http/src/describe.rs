@@ -13,10 +13,13 @@ use super::reply::Reply;
 
 /// The changes of status among a block's receipts, as the API shows them.
 pub fn changes(receipts: &[Receipt], block_is_final: bool) -> Vec<api::Outcome> {
-    // A released call that finds no place has only come to wait for another reason.
-    let still_waits =
-        |it: &Receipt| it.entry == Entry::Updated && matches!(it.status, Status::Waiting(_));
-    receipts.iter().filter(|it| !still_waits(it)).map(|it| outcome(it, block_is_final)).collect()
+    receipts.iter().filter(|it| is_change(it)).map(|it| outcome(it, block_is_final)).collect()
+}
+
+/// Whether a receipt changes a status. A released call that finds no place has only come to wait for
+/// another reason.
+pub(super) fn is_change(receipt: &Receipt) -> bool {
+    receipt.entry != Entry::Updated || !matches!(receipt.status, Status::Waiting(_))
 }
 
 /// A receipt in short.

@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
-use marrowgate_client::api::{BlockOutcomes, BlockSummary, Outcome, TxStatus};
+use marrowgate_client::api::{
+    BlockOutcomes, BlockSummary, BriefOutcomes, IdStart, Outcome, TxStatus,
+};
 use marrowgate_ledger::NONCE_WORD_UNITS;
 use marrowgate_types::{Amount, Height, Params, ProducerId, Timestamp, TxId, Units};
 use tokio::sync::watch;
@@ -137,10 +139,6 @@ impl Violations {
     }
 }
 
-fn start_of(id: TxId) -> [u8; 8] {
-    *id.0.first_chunk().expect("an id has 32 bytes")
-}
-
 pub(super) struct Record {
     pub(super) in_flight: HashMap<TxId, InFlight>,
     pub(super) book: Book,
@@ -181,7 +179,7 @@ pub(super) struct Record {
     /// See `Load::crowded`.
     crowded: bool,
     /// The first eight bytes of each id that was refused for good, since there may be millions.
-    given_up: HashSet<[u8; 8]>,
+    given_up: HashSet<IdStart>,
 }
 
 impl Record {
@@ -238,7 +236,7 @@ impl Record {
 
     /// Notes that a transaction was refused for good. No block may hold it.
     pub(super) fn give_up(&mut self, id: TxId) {
-        self.given_up.insert(start_of(id));
+        self.given_up.insert(BriefOutcomes::start_of(id));
         if let Some(sent) = self.in_flight.remove(&id) {
             self.ended(&sent);
         }
@@ -283,6 +281,11 @@ impl Record {
         }
     }
 
+    /// The ids of all that is in flight, by their starts.
+    pub(super) fn ids_in_flight(&self) -> HashMap<IdStart, TxId> {
+        self.in_flight.keys().map(|&id| (BriefOutcomes::start_of(id), id)).collect()
+    }
+
     /// Enters the next final block, as `node` served it.
     pub(super) fn enter(&mut self, node: usize, block: &BlockOutcomes, now: Ms) {
         let height = block.block.height;
@@ -303,7 +306,7 @@ impl Record {
         self.book.open(height);
         for outcome in &block.outcomes {
             let Some(mut sent) = self.in_flight.remove(&outcome.id) else {
-                if self.given_up.remove(&start_of(outcome.id)) {
+                if self.given_up.remove(&BriefOutcomes::start_of(outcome.id)) {
                     let id = outcome.id;
                     self.violations.add(format!("{id} was refused, and block {height} holds it"));
                 }

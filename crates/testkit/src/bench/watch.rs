@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use marrowgate_client::api::{BlockOutcomes, Event, Level};
-use marrowgate_client::{Client, Events};
+use marrowgate_client::{Client, Error, Events};
 use marrowgate_types::Height;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -136,9 +136,25 @@ async fn listen(
     }
 }
 
+/// A block's outcomes, from their brief form. Only the bench's own transfers have their whole ids.
+async fn fetch_brief(run: &Run, client: &Client, height: Height) -> Option<BlockOutcomes> {
+    let brief = client.brief_outcomes(height).await.ok()?;
+    // Whatever the block holds was sent before now, and stays in flight until a block is entered.
+    let ids = run.record.lock().ids_in_flight();
+    brief.expand(|start| ids.get(&start).copied())
+}
+
+/// A block's outcomes, even from a node of a release that has no brief form.
+async fn fetch(run: &Run, client: Client, height: Height) -> Result<BlockOutcomes, Error> {
+    match fetch_brief(run, &client, height).await {
+        Some(block) => Ok(block),
+        None => client.block_outcomes(height).await,
+    }
+}
+
 /// Fetches a block's outcomes while it is being made final. Gives them if it was.
 async fn fetch_early(run: &Run, node: usize, height: Height) -> Option<(usize, BlockOutcomes)> {
-    let block = run.nodes[node].at(Level::Confirmed).block_outcomes(height).await.ok()?;
+    let block = fetch_brief(run, &run.nodes[node].at(Level::Confirmed), height).await?;
     first_at(run.announced.subscribe(), height).await;
     (run.record.lock().finals.get(&height)?.block == block.block).then_some((node, block))
 }
@@ -165,7 +181,7 @@ async fn follow(run: Arc<Run>, confirmed: watch::Receiver<Highest>) {
         let late = async {
             let first = first_at(run.announced.subscribe(), height).await;
             drop(timeout(observer.map_or(HEDGE, |_| REQUEST_TIMEOUT), failed.cancelled()).await);
-            run.ask(first, async |client| client.block_outcomes(height).await).await
+            run.ask(first, |client| fetch(&run, client, height)).await
         };
         let (node, block) = tokio::select! {
             biased;

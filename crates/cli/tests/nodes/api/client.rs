@@ -171,6 +171,8 @@ async fn the_loser_of_a_nonce_names_the_winner_and_a_retry_is_harmless() {
     let listed = net.client.block_outcomes(loser.ended_height.unwrap()).await.unwrap();
     assert!(listed.repeats.contains(&loser.id));
     assert!(listed.outcomes.iter().all(|outcome| outcome.id != loser.id));
+    let brief = net.client.brief_outcomes(listed.block.height).await.unwrap();
+    assert_eq!(brief.expand(|_| Some(rivals[0].id())), Some(listed));
 
     assert_eq!(net.client.try_submit(&rivals).await.unwrap(), [Verdict::Known, Verdict::Known]);
     let late = net.client.submit(&[net.sign_with_nonce(5, pay(member(0), 3))]).await.unwrap_err();
