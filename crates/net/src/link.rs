@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use marrowgate_process::send_evenly;
 use marrowgate_replica::{Allowance, Pace};
 use marrowgate_types::Address;
 use prometheus_client::metrics::counter::Counter;
@@ -144,6 +145,10 @@ impl Link {
         for (lane, mut connection) in connections.into_iter().enumerate() {
             let pool = transport.pools.of(lane, link.guest.is_some());
             move_to(pool, &mut connection)?;
+            // Batches and proposals go to all producers at once.
+            if in_mesh && lane <= WIDE_LANE {
+                send_evenly(connection.get_ref().0);
+            }
             let (reading, writing, widening) = split_lane(connection);
             if lane == WIDE_LANE {
                 link.widening = Some(widening);

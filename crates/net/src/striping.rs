@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Buf;
 use futures_util::future::try_join_all;
+use marrowgate_process::send_evenly;
 use marrowgate_replica::{Lane, Pace, wide_connections};
 use marrowgate_types::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
@@ -336,6 +337,7 @@ impl Transport {
         if let Some(Widening { reader, writer, .. }) = link.widening.take()
             && stripes.iter_mut().all(|stripe| move_to(pool, stripe).is_ok())
         {
+            stripes.iter().filter(|_| link.in_mesh).for_each(|it| send_evenly(it.get_ref().0));
             let (reading, writing) = stripes.into_iter().map(tokio::io::split).unzip();
             let _ = (reader.send(reading), writer.send(writing));
             self.widenings.inc();
