@@ -88,15 +88,17 @@ fn a_node_that_joined_by_state_sync_is_audited_from_the_producers_pieces_or_gets
     let report = support::json(network.dir.path(), &words);
     assert_eq!([&report["violations"], &report["transactions"]], [0, 20], "{report}");
 
+    // All are down at once, or the first would mend its pieces from those of the others.
     for node in &network.devnet.nodes()[..4] {
+        node.kill().unwrap();
         for file in node.home().join("data/chain").read_dir().unwrap().map(Result::unwrap) {
             if file.file_name().to_string_lossy().contains("-000000000-") {
                 std::fs::remove_file(file.path()).unwrap();
             }
         }
-        node.restart().unwrap();
     }
-    follower.restart().unwrap();
+    follower.kill().unwrap();
+    network.devnet.start_all().unwrap();
     network.devnet.wait_ready(PATIENCE).unwrap();
     let refusal = support::refusal(network.dir.path(), &words);
     assert!(refusal.contains("cannot get block"), "{refusal}");
