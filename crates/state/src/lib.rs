@@ -29,6 +29,7 @@
 mod cache;
 mod checkpoint;
 mod chunk;
+mod estimate;
 mod fork;
 mod hashing;
 mod link;

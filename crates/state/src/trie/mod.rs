@@ -34,7 +34,7 @@ const LEAST_WEIGHT: u64 = 128;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Totals {
     pub(crate) count: u64,
-    weight: u64,
+    pub(crate) weight: u64,
 }
 
 impl Totals {

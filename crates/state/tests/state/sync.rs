@@ -156,3 +156,26 @@ fn keys_that_begin_alike_travel_in_a_third_of_their_bytes() {
     }
     assert!(3 * sent_bytes < sync.fetched_bytes(), "{sent_bytes} for {sync:?}");
 }
+
+#[test]
+fn an_estimate_finds_a_crowd_under_one_prefix_and_one_large_tree_among_many() {
+    let store = Store::in_memory();
+    let hashed = |n: u32| Hash::of(&n.to_be_bytes()).0;
+    let row = || Some(Value::from(vec![7; 16]));
+    let crowd = || (0..50_000u32).map(|n| ([&[9; 28], &n.to_be_bytes()[..]].concat(), row()));
+    let (mut accounts, mut register, mut contracts) = (store.tree(), store.tree(), store.tree());
+    accounts.update(crowd().chain((0..5_000).map(|n| (hashed(n).to_vec(), row())))).unwrap();
+    register.update(crowd().map(|(key, _)| (key, Some(Value::from(vec![8; 16]))))).unwrap();
+    contracts.update((0..500).map(|n| (hashed(n), row()))).unwrap();
+    contracts.insert(&hashed(500), Value::default().with_tree(&register)).unwrap();
+    let mut root = store.tree();
+    for table in 0..200u8 {
+        let mut other = store.tree();
+        other.insert(&[table], Value::default()).unwrap();
+        let tree = [&accounts, &contracts].get(usize::from(table)).copied().unwrap_or(&other);
+        root.insert(&[table], Value::default().with_tree(tree)).unwrap();
+    }
+    store.checkpoint(&[&root]).unwrap();
+    let (estimate, size) = (store.estimate_bytes(root.root()).unwrap(), store.stats().disk_bytes);
+    assert!(estimate.abs_diff(size) < size / 4, "{estimate} for {size}");
+}
