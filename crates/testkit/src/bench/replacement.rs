@@ -60,7 +60,11 @@ impl Operators {
         let first = quorum.next().context("none of the homes has a producer's key")?;
         take(first, ChangeStep::Propose { epoch, change }).await?;
         if let Some(newcomer) = newcomer {
-            until(run, |it| it.proposals.iter().any(|it| it.ready.contains(&newcomer))).await;
+            // A lone producer's proposal needs no approval, so it may never be seen to wait for one.
+            let is_ready = |it: &ChainInfo| {
+                it.epoch > epoch || it.proposals.iter().any(|it| it.ready.contains(&newcomer))
+            };
+            until(run, is_ready).await;
         }
         try_join_all(quorum.map(|signer| take(signer, ChangeStep::Approve { proposal }))).await?;
         until(run, |it| it.epoch > epoch).await;
