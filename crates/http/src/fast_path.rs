@@ -1,12 +1,13 @@
-//! The first handler of every request, which takes transactions past the router.
+//! The first handler of every request, which takes transactions and reads of a balance past the router.
 //!
-//! Nearly all of a busy node's requests send a transaction. Those go straight to their handler,
+//! Nearly all of a busy node's requests are of those two kinds. They go straight to their handler,
 //! because each of the router's layers costs a request an allocation and a copy.
 
 use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
+use axum::extract::State;
 use axum::handler::Handler;
 use axum::http::header::ORIGIN;
 use axum::http::{Method, Request};
@@ -14,13 +15,17 @@ use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use marrowgate_api::ErrorCode;
+use marrowgate_api::{Demand, ErrorCode};
+use marrowgate_process::moment;
+use marrowgate_types::Address;
 
 use super::panics::contain_async;
 use super::reply::Refused;
-use super::{Api, reply, submit};
+use super::request::{At, Path, Query};
+use super::{Api, accounts, freshness, reply, submit};
 
 const SUBMIT: &str = "/v1/transactions";
+const ACCOUNT: &str = "/v1/accounts/{address}";
 
 pub(super) struct FastPath {
     api: Arc<Api>,
@@ -48,6 +53,14 @@ impl FastPath {
     }
 
     async fn route(&self, request: Request<Incoming>, is_submission: bool) -> Response {
+        if let Some((address, demand, at)) = self.read_of_account(&request) {
+            let api = State(self.api.clone());
+            let read =
+                async || accounts::account(api, Path(address), Query(at)).await.into_response();
+            // Boxed, so that a connection which only sends transactions needs no room for it.
+            let held = Box::pin(freshness::hold_to(&self.api, (demand, at.at), moment(), read));
+            return reply::complete(&self.api, ACCOUNT, held.await.into_response()).await;
+        }
         // A page from another origin needs the router's word that it is allowed.
         if !is_submission || request.headers().contains_key(ORIGIN) {
             let Ok(response) = Box::pin(self.router.call(request)).await;
@@ -55,5 +68,15 @@ impl FastPath {
         }
         let response = submit::submit.call(request.map(Body::new), self.api.clone()).await;
         reply::complete(&self.api, SUBMIT, response).await
+    }
+
+    /// What a well-formed read of one account asks for. The router explains whatever is wrong with
+    /// another, and marks every read for caches if other origins are allowed.
+    fn read_of_account(&self, request: &Request<Incoming>) -> Option<(Address, Demand, At)> {
+        let is_plain =
+            request.method() == Method::GET && self.api.settings.allow_origins.is_empty();
+        let uri = Some(request.uri()).filter(|_| is_plain)?;
+        let address = uri.path().strip_prefix("/v1/accounts/")?.parse().ok()?;
+        Some((address, Query::of(uri).ok()?.0, Query::of(uri).ok()?.0))
     }
 }

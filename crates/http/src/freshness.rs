@@ -305,7 +305,7 @@ pub(super) async fn guard(
             finality = await_demand(&api, (demand, Level::Final), came).await.map(drop);
         }
     }
-    let response = hold_to(&api, (demand, Level::Confirmed), came, request, next).await?;
+    let response = hold_to(&api, (demand, Level::Confirmed), came, || next.run(request)).await?;
     if response.extensions().get::<DeniesFinality>().is_some() {
         finality?;
     }
@@ -319,7 +319,7 @@ pub(super) async fn guard_final(
     request: Request,
     next: Next,
 ) -> Reply {
-    hold_to(&api, (demand, Level::Final), moment(), request, next).await
+    hold_to(&api, (demand, Level::Final), moment(), || next.run(request)).await
 }
 
 /// Wraps those that describe the latest state of a level.
@@ -330,19 +330,19 @@ pub(super) async fn guard_state(
     request: Request,
     next: Next,
 ) -> Reply {
-    hold_to(&api, (demand, at), moment(), request, next).await
+    hold_to(&api, (demand, at), moment(), || next.run(request)).await
 }
 
-async fn hold_to(
+/// Gives what `answer` does, once the node meets what was `asked` by a request that `came` at that time.
+pub(super) async fn hold_to<F: Future<Output = Response>>(
     api: &Api,
     asked: (Demand, Level),
     came: Moment,
-    request: Request,
-    next: Next,
+    answer: impl FnOnce() -> F,
 ) -> Reply {
     let (freshness, trails) = await_demand(api, asked, came).await?;
     let ages = [freshness, freshness.at(Level::Final)].map(|it| (it, it.health()));
-    let mut response = next.run(request).await;
+    let mut response = answer().await;
     let denies_finality = response.extensions().get::<DeniesFinality>().is_some();
     let (freshness, health) = ages[usize::from(denies_finality)];
     label_age(Health { stale: health.stale || trails, ..health }, response.headers_mut());

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use axum::body::HttpBody;
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
-use axum::http::HeaderValue;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
+use axum::http::{HeaderValue, Uri};
 use borsh::BorshDeserialize;
 use futures_util::StreamExt;
 use marrowgate_api::limits::SUBMIT_BYTES;
@@ -39,11 +39,17 @@ impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Path<T>
 /// The parameters after the `?`.
 pub(super) struct Query<T>(pub(super) T);
 
+impl<T: DeserializeOwned> Query<T> {
+    pub(super) fn of(uri: &Uri) -> Reply<Self> {
+        Ok(Self(extract::Query::try_from_uri(uri).map_err(Refused::bad_request)?.0))
+    }
+}
+
 impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     type Rejection = Refused;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
-        Ok(Self(extract::Query::try_from_uri(&parts.uri).map_err(Refused::bad_request)?.0))
+        Self::of(&parts.uri)
     }
 }
 
