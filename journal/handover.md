@@ -116,3 +116,16 @@ Recovery from overload took 27% of its bound at the median, about 49% at the 99t
 Of the next 38,000, two missed that bound, and none failed otherwise. So 100,000 seeds have yet to pass.
 
 Three things that the seeds seldom or never reach now have directed tests: a wipe that stops the chain until two disks are trusted, a second emergency restart, and a pledge that an ordinary change frees. None of those showed a fault.
+
+## The rows again
+
+`scenarios/changes` ran once in each mode at `6f22dab3`, in the dev profile, on a machine with a load of 80 to 140. Each ran beside a payout to 240,000, and none had a violation.
+
+| Mode | Slots lost | p99 of the worst 10 s | Also |
+| --- | ---: | ---: | --- |
+| all 7 replaced | 0 | 2,176 ms | An empty node then joined from the genesis by a state sync, proved a balance and gave block 1 |
+| rolling upgrade, and then a profile | 0 | 2,181 ms | |
+| stolen key | 0 | 2,218 ms | out one block after the last approval |
+| emergency restart, after 20 s without finality | 3 | 29,076 ms | final 2,167 ms after the last acceptance |
+
+All 19 plants for the handover and the restart were caught again.

@@ -158,6 +158,38 @@ So the fixes cure those seeds, and hardly move the rest. **They gave no real mar
 - Seed 3,052,489 takes 89% of it. A removal becomes final in the middle of the overload, and the leaver and its follower both send their pools again.
 - Seed 3,061,024 takes 75%. Five followers compete for one unpaid share, and the losers' repeats are checked at every block.
 
+## Each signature once, and payments first (F933 to F935)
+
+For the five seeds above, every signature that a node checked in the recovery was listed with the way that it came. Both guesses were right, and the second was only part of a wider fault.
+
+- **Copies that will not pay stood ahead of payments (F933).** In seed 3,040,983, followers still held about 90 leftovers of the faults. The lobby kept them in their order of arrival, and the small pool passed a few in each block.
+  What will not pay now waits in a second line, and comes in only while the pool is under half full.
+- **A transaction was checked each time that it came (F934).** Only a copy of what the pool held was free. So a producer checked a payment in another's batch, again when its follower moved, and again in the second batch that the move caused.
+  Of the 1,020 checks of forwarded transactions and batches by the producers of seeds 3,040,983 and 3,027,558, over half were such copies. The earlier fixes each removed one source of copies, and this one makes copies cheap, whatever their source.
+  A node remembers its latest 28,672 to 57,344 checked signatures, in up to 10 MB.
+- **A real node did not note the batches that it had checked (F935).** It handed its list of claims to the checking threads, and then took the empty list to mean that it had checked nothing. A copy that waited for that check was checked again,
+  unless the replica had stored the batch meanwhile. The simulator has no such step. It was found by reading, has no test, and its cost was not measured.
+
+The figures are the percentage of the bound that the recovery took.
+
+| Seed | Before | Only the second line | Only the memory | Both |
+| --- | ---: | ---: | ---: | ---: |
+| 3,028,149 | **103** | 44 | 58 | 41 |
+| 3,040,983 | **120** | 58 | 90 | 36 |
+| 3,027,558 | 95 | 95 | 34 | 34 |
+| 3,052,489 | 89 | 89 | 53 | 53 |
+| 3,061,024 | 75 | 75 | 71 | 71 |
+
+The usual seed gains nothing, since it has few copies. [The sweep](sweeps.md#the-sweep-with-changes) has the whole distribution. Each of the first two fixes has a test in `forwarding.rs` that fails without it.
+
+**What is left.** A copy that comes while the first still awaits its check is checked too, which is what seed 3,061,024 spends its time on. Batches that come in pieces are not remembered, and at 100,000 transactions a second the memory
+spans only half a second. Its cost at such rates is three lookups in a table for each signature. While a pool stays over half full, a forwarded transaction that will not pay does not reach a block, so its sender learns its fate late.
+
+**Tried, and dropped:** letting those in only below a quarter of the pool. The five seeds took 37, 40, 34, 53 and 56%, which is no clear gain, and a merely busy node would have shut them out.
+
+**A second reading of [the old price for earlier batches](#a-batch-from-before-the-overload).** It is a little looser than what it replaced. Such a batch is free whatever its size, and so is an equal one that its author seals again.
+With it switched off, seeds 3,000,000 to 3,000,149 sent exactly the same messages, and seed 3,038,097 still failed with 100 s. The planted bug `rechecked-batches` is still caught, by seed 8.
+
 ## A pool that drains too slowly (F662)
 
 The same sweep found that **seed 1881 failed** `Progress`, before its overload begins. After the faults, a producer's pool of 395 transactions drained at two a block. A follower's pool of 234 drained at under one a block, and held 51 when the 490 s were up. Blocks were final throughout, and that follower left its upstream about every 48 s.

@@ -204,3 +204,7 @@ These seeds check no signature, and the interpreter takes 3%. The figures are pr
 
 The parts of the last row were not measured alone. It keeps overflow checks and this project's debug assertions, and drops those of other projects' crates. It takes about ten minutes to build on a busy machine.
 More would need fewer passes or fewer heartbeats, and that would change the runs.
+
+## The sweep with changes
+
+Seeds 3,000,000 to 3,099,999 are being run with the code of `6f22dab3`. The first 49,500 to end have passed. The slowest recovery from overload took 71% of its bound.
