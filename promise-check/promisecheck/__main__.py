@@ -71,6 +71,8 @@ SHOULD_REACH = (
     "entries of histories",
     "events",
     "statuses held until final",
+    "blocks read in brief",
+    "entries of storage listed",
     "refusals as busy",
     "blocks of a new producer",
     "calls that ended at an earlier price",

@@ -10,7 +10,7 @@ import aiohttp
 import msgspec
 from blake3 import blake3
 
-from . import api
+from . import api, compact
 from . import record as rec
 
 T = TypeVar("T")
@@ -85,6 +85,13 @@ class Client:
         except NotFound:
             return None
 
+    async def binary(self, node: int, path: str) -> bytes | None:
+        """As `found`, for a reply in borsh. Release 0.3.0 has none of these routes."""
+        answer = await self.exchange(node, path, None)
+        if answer and answer[0] not in (200, 404, 410, 429, 503):
+            self.add(rec.Trouble(node, f"{path} gave {answer[0]} {answer[1][:300]!r}"))
+        return answer[1] if answer and answer[0] == 200 else None
+
     async def submit(self, node: int, batch: Sequence[rec.Signed]) -> list[api.Verdict]:
         asked, body = now(), [signed.transaction for signed in batch]
         path, answer, reply = "/v1/transactions", None, None
@@ -117,7 +124,9 @@ class Client:
         if not (changes := await self.found(node, f"{path}/outcomes", api.BlockOutcomes)):
             return None
         digest = blake3(msgspec.json.encode([block, changes])).hexdigest()
-        self.add(rec.BlockRead(node, asked, now(), height, digest))
+        answered, brief = now(), await self.binary(node, f"{path}/outcomes/brief")
+        agrees = None if brief is None else compact.says_the_same(brief, changes)
+        self.add(rec.BlockRead(node, asked, answered, height, digest, agrees))
         if self.digests.setdefault(height, digest) != digest:
             self.add(rec.Dissent(block, changes.outcomes, changes.repeats, digest))
         return rec.Archived(block, changes.outcomes, changes.repeats, digest)
@@ -163,6 +172,11 @@ class Client:
         asked, body = now(), {"method": "read", "input": ""}
         if reply := await self.found(node, f"/v1/contracts/{probe}/view?at={at}", api.View, body):
             self.add(rec.ProbeRead(node, asked, now(), at, probe, reply))
+
+    async def storage(self, node: int, probe: str) -> None:
+        asked = now()
+        if reply := await self.binary(node, f"/v1/contracts/{probe}/storage"):
+            self.add(rec.StorageRead(node, asked, now(), probe, *compact.storage_page(reply)))
 
     async def view(self, node: int, at: api.Level, contract: str, method: str, data: str) -> None:
         asked, body = now(), {"method": method, "input": data}

@@ -58,6 +58,7 @@ class Reader:
                 await client.block(node, rng.randint(self.first_height, sender.height))
                 await client.double_votes(node)
                 await client.chain(node)
+                await client.storage(node, rng.choice(self.probes))
                 await client.outcomes(node, ids)
                 transaction = sender.signed[rng.choice(ids)].transaction
                 await client.nonce(node, transaction.sender, transaction.nonce)

@@ -293,6 +293,16 @@ class StatusRead(Exchange):
 class BlockRead(Exchange):
     height: int
     digest: str
+    brief_agrees: bool | None = None
+    """Whether its outcomes in brief said the same, if the node gave those too."""
+
+
+class StorageRead(Exchange):
+    """All that a probe has stored, as of a final block."""
+
+    probe: str
+    height: int
+    entries: list[tuple[str, str]]
 
 
 class Streamed(Exchange):
@@ -391,6 +401,7 @@ Reply = (
     | Verdicts
     | StatusRead
     | BlockRead
+    | StorageRead
     | Streamed
     | TransactionRead
     | Simulated

@@ -124,6 +124,21 @@ def an_early_write(model: Model) -> None:
     read.reply.output = (u64(count + 1) + u64(digest)).hex()
 
 
+@caught_by("writes_land_all_at_once")
+def a_listing_that_lacks_a_write(model: Model) -> None:
+    read = next(it for it in model.record.all(rec.ProbeRead) if model.probes.at(it.probe, it.reply.height)[0])
+    only_the_count = [(b"c".hex(), read.reply.output[:16])]
+    page = rec.StorageRead(
+        read.node, read.asked, read.answered, read.probe, read.reply.height, only_the_count
+    )
+    model.whole_record.entries.append(page)
+
+
+@caught_by("final_blocks_agree")
+def other_outcomes_in_brief(model: Model) -> None:
+    model.record.all(rec.BlockRead)[0].brief_agrees = False
+
+
 @caught_by("balances_are_exact")
 def a_member_paid_before_the_landing(model: Model) -> None:
     member, landing = model.setup.treasuries[0].members[-1].address, dividend(model).ended or 0

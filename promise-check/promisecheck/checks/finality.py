@@ -37,6 +37,9 @@ def final_blocks_agree(model: Model) -> Evidence:
         if later.parent != earlier.hash:
             yield f"block {later.height} is not a child of block {earlier.height}"
     for read in model.record.all(rec.BlockRead):
+        model.reached["blocks read in brief"] += read.brief_agrees is not None
+        if read.brief_agrees is False:
+            yield f"node {read.node} gave other outcomes for block {read.height} in brief than in full"
         if (kept := model.blocks.get(read.height)) and kept.digest != read.digest:
             others = [other for other in model.record.all(rec.Dissent) if other.digest == read.digest]
             served = others[0].outcomes if others else kept.outcomes

@@ -59,6 +59,12 @@ def writes_land_all_at_once(model: Model) -> Evidence:
         expected = b"".join(map(u64, model.probes.at(read.probe, height))).hex()
         if height <= model.height and read.reply.output != expected:
             yield f"node {read.node} at height {height}: {read.probe} has {read.reply.output}, not {expected}"
+    for page in model.record.all(rec.StorageRead):
+        count, digest = model.probes.at(page.probe, page.height)
+        stored = [(b"c".hex(), u64(count).hex()), (b"d".hex(), u64(digest).hex())] if count else []
+        model.reached["entries of storage listed"] += len(page.entries)
+        if page.height <= model.height and page.entries != stored:
+            yield f"node {page.node} at height {page.height}: {page.probe} lists {page.entries}, not {stored}"
 
 
 @check
