@@ -2,12 +2,14 @@
 
 use anyhow::{bail, ensure};
 use marrowgate_treasury::{
-    Cause, Change, NEW_ACCOUNT, NewAccounts, Officers, RegisterAction, Who, account_number, strands,
+    Cause, Change, NEW_ACCOUNT, NewAccounts, Officers, RegisterAction, Summary, Who,
+    account_number, strands,
 };
 use marrowgate_types::Address;
 
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
+use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
 use super::undo::{Wish, check_own_approvals, void_earlier};
 use super::{changes, sheet};
@@ -77,7 +79,15 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
         return report_unchanged(&desk, Wish::Officers).await;
     }
     check_board(&desk.books, &officers, desk.session.signer.address()).await?;
-    desk.decide(desk.treasury.set_officers(&officers), sheet::describe).await
+    desk.decide(desk.treasury.set_officers(&officers), describe_board(&officers)).await
+}
+
+/// What is printed once these officers have taken over.
+pub(super) fn describe_board(board: &Officers) -> impl FnOnce(Summary, &mut Notes) {
+    |summary, notes| {
+        notes.text.add_each("officer", &board.addresses).add("threshold", board.threshold);
+        sheet::describe(summary, notes);
+    }
 }
 
 /// Whether the register `is_so`, and still is once this officer's earlier calls can no longer change it.

@@ -253,7 +253,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         }
         Subject::Officers(officers) => {
             amend::check_board(&desk.books, &officers, desk.session.signer.address()).await?;
-            desk.decide(call, sheet::describe).await
+            desk.decide(call, amend::describe_board(&officers)).await
         }
         Subject::Other(action) => {
             changes::check(&desk.books, &action).await?;
