@@ -58,6 +58,10 @@ fn every_locale_gives_the_same_rows() {
         ),
         (
             4,
+            "member,amount,withheld,retained,note\n-,$,$,$,\n--,--,==\n007,1234.5,300,,\"fuel, 2027\"\nZoë,5,0,1,\n",
+        ),
+        (
+            4,
             "Refunds\n\nmember;amount;withheld;retained;note\n007;1 234,5;300;0;fuel, 2027\nZoë;5;0;1\nTotal;1 239,50;300;1\n;1239,5\nPrinted today\n",
         ),
     ] {

@@ -804,3 +804,14 @@ fn a_sheet_with_slips_in_any_order_of_columns_is_read_right_or_refused() {
     }
     assert!(read_right > 1_000, "{read_right}");
 }
+
+#[test]
+fn a_ruled_line_among_changes_is_no_member_but_a_dash_with_shares_may_be() {
+    let rows = |text: &str| {
+        let text = format!("member,shares\n{text}\n7,1\n");
+        marrowgate_treasury::sheet::changes::read(text.as_bytes(), &Options::default())
+            .map(|it| it.len())
+    };
+    assert_eq!(rows("-,\n---,---"), Ok(1));
+    assert!(rows("-,5").is_err() && rows("###,###").is_err());
+}

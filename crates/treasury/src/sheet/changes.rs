@@ -76,7 +76,8 @@ pub fn read(bytes: &[u8], options: &Options) -> Result<Vec<Wished>, SheetErrors>
     table.visit_rows(|row| {
         if row.line < header.row.line && row.filled().count() > 1 && row.filled().any(is_value) {
             return bad_rows.add(row.line, Mistake::AboveHeader(header.row.line));
-        } else if row.line <= header.row.line || header.is_repeated_by(&row) {
+        } else if row.line <= header.row.line || header.is_repeated_by(&row) || row.is_decoration()
+        {
             return;
         }
         has_unlike_lengths |= row.cells.len() != named;

@@ -146,7 +146,10 @@ impl Rows<'_> {
         let is_total = self.skips_totals && id::may_label_total(member);
         let is_flawed =
             self.header.positions[..2].iter().any(|&at| row.flaw(at) == Some(Flaw::Uncomputed));
-        if is_total || (!is_flawed && (member.is_empty() || amount.is_empty())) {
+        if is_total
+            || row.is_decoration()
+            || (!is_flawed && (member.is_empty() || amount.is_empty()))
+        {
             self.has_skipped_total |= is_total;
             self.skipped.extend(Some(row.line).filter(|_| self.skipped.len() < LINES_SHOWN));
         } else if let Err(mistake) = self.add_payment(row) {

@@ -27,7 +27,7 @@ pub enum BadNumber {
 
 pub(crate) const DECIMAL_MARKS: [char; 2] = ['.', ','];
 /// What a spreadsheet's format for money puts before or after a number.
-const CURRENCY_SIGNS: &str = "$€£¥₹₩";
+pub(super) const CURRENCY_SIGNS: &str = "$€£¥₹₩";
 /// Other letters are refused, since they may be a factor or a side of the account, as `MIO` and `DR` are.
 const CURRENCY_CODES: &str =
     "AUD BRL CAD CHF CNY CZK DKK EUR GBP HUF INR JPY KES KRW MXN NOK NZD PLN RON SEK USD ZAR";

@@ -55,6 +55,13 @@ impl Row {
         self.cells.iter().map(value).filter(|value| !value.is_empty())
     }
 
+    /// Whether it has only dashes and signs, as a ruled line or a row of units under the header has.
+    pub(crate) fn is_decoration(&self) -> bool {
+        let is_sign = |c: char| "-–—=_% ".contains(c) || super::number::CURRENCY_SIGNS.contains(c);
+        let is_sound = self.flaws.is_empty() && !self.swallows_cells;
+        is_sound && self.filled().all(|value| value.chars().all(is_sign))
+    }
+
     pub(crate) fn flaw(&self, column: usize) -> Option<Flaw> {
         let noted = self.flaws.iter().find(|(at, _)| *at == column).map(|(_, flaw)| *flaw);
         noted.or_else(|| is_error(self.value(column)).then_some(Flaw::Error))
