@@ -18,8 +18,7 @@ mod members;
 mod records;
 
 use std::fmt;
-use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -29,7 +28,7 @@ pub use self::error::{BadRow, Mistake, SheetErrors};
 use self::members::{Outcome, Reading};
 pub use self::records::Source;
 pub use crate::table::number::BadNumber;
-use crate::table::{ABSENT, Column, Table, is_long_text};
+use crate::table::{ABSENT, Column};
 pub use crate::table::{Flaw, TableError};
 use crate::{Former, IdSet, Member, Roster, Totals};
 
@@ -97,29 +96,20 @@ pub fn read_with(
     options: &Options,
     retired: &[Former],
 ) -> Result<Roster, SheetErrors> {
-    read_table(
-        |columns| Table::open(bytes, columns, options.worksheet.as_deref()),
-        options,
-        retired,
-    )
+    read_table(Source::of(bytes, options.worksheet.as_deref()), options, retired)
 }
 
-/// The same for a file. A long CSV file is read in parts, since it may be larger than all its members.
+/// The same for a file, which need not fit in memory.
 pub fn read_file(
     path: &Path,
     options: &Options,
     retired: &[Former],
 ) -> io::Result<Result<Roster, SheetErrors>> {
-    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
-    if is_long_text(&file) {
-        return Ok(read_table(|columns| Table::stream(&file, columns), options, retired));
-    }
-    file.read_to_end(&mut bytes)?;
-    Ok(read_with(&bytes, options, retired))
+    Source::with_file(path, options.worksheet.as_deref(), |it| read_table(it, options, retired))
 }
 
-fn read_table<'a>(
-    open: impl Fn(&[Column<'_>; 3]) -> Result<Table<'a, 3>, TableError>,
+fn read_table(
+    source: Source<'_>,
     options: &Options,
     retired: &[Former],
 ) -> Result<Roster, SheetErrors> {
@@ -134,7 +124,7 @@ fn read_table<'a>(
             }
         })
     };
-    let mut table = open(&columns(true))?;
+    let mut table = source.open(&columns(true))?;
     let lacks_addresses = table.header.positions[1] == ABSENT;
     let mut read = |reading| members::read(&mut table, reading, options, retired);
     let Outcome { members, doubts } = read(Reading::FIRST)?;
@@ -146,7 +136,7 @@ fn read_table<'a>(
     };
     if lacks_addresses && may_have_them {
         // This fails with the headings, and with the option that names one.
-        open(&columns(false))?;
+        source.open(&columns(false))?;
     }
     let stated = options.stated;
     if !(doubts.is_empty() || stated.is_complete()) {

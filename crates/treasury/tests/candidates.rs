@@ -5,7 +5,7 @@ use marrowgate_treasury::sheet::{Source, candidates};
 /// The titles that were skipped, or the refusal.
 fn titles(above: &str) -> Result<Vec<String>, String> {
     let (text, mut titles) = (format!("{above}candidate,region\nAda,North\nBen,\n"), Vec::new());
-    let source = Source { bytes: text.as_bytes(), worksheet: None };
+    let source = Source::of(text.as_bytes(), None);
     let names = candidates::read(source, None, |title| titles.push(title.to_owned()));
     assert_eq!(names.map_err(|it| it.to_string())?, ["Ada", "Ben"]);
     Ok(titles)
@@ -27,6 +27,16 @@ fn any_other_row_above_the_heading_may_be_a_candidate() {
 
 #[test]
 fn a_space_that_does_not_break_is_a_space() {
-    let source = Source { bytes: "candidate\nAda\u{a0}Obi\n".as_bytes(), worksheet: None };
+    let source = Source::of("candidate\nAda\u{a0}Obi\n".as_bytes(), None);
     assert_eq!(candidates::read(source, None, |_| ()).unwrap(), ["Ada Obi"]);
+}
+
+#[test]
+fn a_file_that_is_read_in_parts_gives_the_same_names() {
+    let names = Vec::from_iter((0..2_000).map(|at| format!("{at:060}")));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, format!("Election\r\n\r\ncandidate\r\n{}", names.join("\r\n"))).unwrap();
+    let read =
+        Source::with_file(file.path(), None, |source| candidates::read(source, None, |_| ()));
+    assert_eq!(read.unwrap().unwrap(), names);
 }

@@ -1,17 +1,58 @@
 //! Reads a file in which every row below the header is one record, and nothing is totalled.
 
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
 use unicode_normalization::UnicodeNormalization;
 
 use super::{BadRows, Mistake, SheetErrors, TableError};
-use crate::table::{Column, Row, Table, unescape};
+use crate::table::{Column, Row, Table, is_long_text, unescape};
 
 /// A CSV file or an .xlsx workbook.
 #[derive(Debug, Clone, Copy)]
 pub struct Source<'a> {
-    /// The file's bytes.
-    pub bytes: &'a [u8],
+    content: Content<'a>,
     /// The one worksheet of a workbook to read.
-    pub worksheet: Option<&'a str>,
+    worksheet: Option<&'a str>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Content<'a> {
+    Bytes(&'a [u8]),
+    LongText(&'a File),
+}
+
+impl<'a> Source<'a> {
+    /// A file with these bytes.
+    pub fn of(bytes: &'a [u8], worksheet: Option<&'a str>) -> Self {
+        Self { content: Content::Bytes(bytes), worksheet }
+    }
+
+    /// Lets `read` have the file at `path`. A long CSV file is read in parts, since it may have a row
+    /// for each of millions of members.
+    pub fn with_file<T>(
+        path: &Path,
+        worksheet: Option<&str>,
+        read: impl FnOnce(Source<'_>) -> T,
+    ) -> io::Result<T> {
+        let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+        if is_long_text(&file) {
+            return Ok(read(Source { content: Content::LongText(&file), worksheet }));
+        }
+        file.read_to_end(&mut bytes)?;
+        Ok(read(Source::of(&bytes, worksheet)))
+    }
+
+    pub(super) fn open<const N: usize>(
+        self,
+        columns: &[Column<'_>; N],
+    ) -> Result<Table<'a, N>, TableError> {
+        match self.content {
+            Content::Bytes(bytes) => Table::open(bytes, columns, self.worksheet),
+            Content::LongText(file) => Table::stream(file, columns),
+        }
+    }
 }
 
 /// A row, whose cells are asked for by their place among the wanted columns.
@@ -53,12 +94,12 @@ pub(super) fn words(cell: &str) -> String {
 ///
 /// Sorting a sheet can move its header down. So a row above it that `may_be_record` is a mistake.
 pub(super) fn read<const N: usize>(
-    Source { bytes, worksheet }: Source<'_>,
+    source: Source<'_>,
     columns: &[Column<'_>; N],
     mut may_be_record: impl FnMut(&Record<'_>) -> bool,
     mut take: impl FnMut(Record<'_>) -> Result<(), Mistake>,
 ) -> Result<(), SheetErrors> {
-    let mut table = Table::open(bytes, columns, worksheet)?;
+    let mut table = source.open(columns)?;
     let (header, delimiter) = (table.header.clone(), table.delimiter());
     let (mut bad_rows, mut is_empty) = (BadRows::default(), true);
     let (positions, mut above) = (&header.positions, Vec::<Row>::new());

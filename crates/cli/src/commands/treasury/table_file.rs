@@ -11,7 +11,7 @@ pub(super) fn read<T>(
     worksheet: Option<&str>,
     parse: impl FnOnce(Source<'_>) -> Result<T, SheetErrors>,
 ) -> anyhow::Result<T> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    parse(Source { bytes: &bytes, worksheet })
+    Source::with_file(path, worksheet, parse)
+        .with_context(|| format!("cannot read {}", path.display()))?
         .with_context(|| format!("nothing was sent, because of {}", path.display()))
 }
