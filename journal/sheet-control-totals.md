@@ -58,3 +58,39 @@ or share, and none crashed. Of the 47 that were refused, 10 had two readings and
 - An id is text, so `1001.0` and `1,001` load as they are written. The member's address and shares are right, and `import` shows it as a renaming.
 - Two slips in one row can cancel in its length. Under `member,shares,note,address`, the row `ann,1,200,ADDRESS` loads as 1 share. That is the limit above, and only the totals show it.
 - A row with no address that stands above the header, or on another worksheet, is taken for a title or for other data. Only the totals show that too.
+
+## Every reader of a sheet
+
+The generator was run on each command that reads a file, against a real node: `import` with and without totals, `import --changes`, `pay`, the candidates of `ballot open`, and `bank export`.
+Each had a CSV sample and a workbook. A second set of samples had only numbers as ids, since the generator rewrites only columns of numbers. That set found two of the faults below.
+
+| Found | Now |
+| --- | --- |
+| `import` took `１２０７` at the address of `1207` for a corrected id. It would have done so with `1207.0` too. | It is refused. |
+| A no-break space stayed in a note, a payee's name or a candidate's, and changed a list's hash. | It is a space. |
+| A present member whose accent was stored apart was not known, so the row needed totals. Above the header it would have passed for a title. | The id is normalised first. |
+| Money in full-width digits, or with a code such as `CHF`, was refused. | It is read. |
+| `7.05E+00` was refused as money. | It is read if it spells out every whole digit, since it then says just what `7.05` does. `1.2E+02` may be 123, and is refused. |
+| Any title above the candidates was refused. | One that begins with `# `, or that a blank row sets apart, is skipped and named. |
+| A ruled line or a row of units was refused in lists and changes. | It is skipped. |
+
+The last run had no crash and no silent misreading:
+
+| Reader | Variants | The same result | Changed on purpose, with another result | Refused |
+| --- | --- | --- | --- | --- |
+| `import`, without totals | 221 | 132 | 4 | 85 |
+| `import`, with totals | 121 | 77 | 4 | 40 |
+| `import --changes` | 137 | 76 | 6 | 55 |
+| `pay` | 173 | 103 | 33 | 37 |
+| candidates | 119 | 95 | 0 | 24 |
+| bank details | 107 | 72 | 2 | 33 |
+
+Most of the refused files were damaged or empty.
+
+These refusals were kept, because the file has two readings:
+
+- A word straight above the candidates' header may be a title, or a name that sorting has put there.
+- `1002.0`, `1,002` and `１００２` may be member 1002, or another id. Ids are text, and earlier releases have loaded such ids as they were written. Reading them as numbers would make the usual sheet of such a register mean other people.
+- Without totals, `1,250` may be a fraction, and a joiner with no address may be a total. With totals both load.
+
+A damaged id that is still valid text, such as `about 1001`, is a new id to `import`. It shows as a joiner or a renaming in the dry run.

@@ -127,3 +127,32 @@ The first guess was the check for moved members, and forcing that inline gained 
 
 It had excused anyone who was back at their address under 0.2.0. Without that excuse one story failed: a move back erases the departure, so the record is the same whether 0.1.0 or 0.2.0 made the first move.
 The model now excuses only a retired address that was brought back, and a directed test shows both histories.
+
+## The targets once more
+
+This was the development build. For the timed rows, one producer ran the large profile as an archive on 2 quiet cores, with its home in memory. For the others, node and command shared a machine whose load was over 100.
+
+| Command, at 25 million members | Took | Most memory |
+| --- | --- | --- |
+| 3,000 changes, three times | 6.1, 6.0 and 6.0 s | 36 MB |
+| a list of 12 million, from the command to final | 270 s | 0.64 GB |
+| `books`: straight after that list; the next two times | **23.8 s**; 0.9 and 1.3 s | 23 MB |
+| `create` | not timed | 1.12 GB |
+| `dividend --dry-run` | not timed | 1.43 GB |
+| `totals` of the list | not timed | 1.19 GB |
+| a dry run of `import`, with an address in every row and no change | not timed | 1.80 GB |
+| the same with no addresses, and other shares in 1 million rows; in 2.5 million | not timed | 1.71 GB; **2.83 GB** |
+| a dry run of `bank export`, with 25 million rows of details: read whole; read in parts | not timed | **2.13 GB**; 0.79 GB |
+
+`invite` and `audit` were not run at this size, and no large import was sent.
+
+**An import takes about 750 bytes for each row that changes,** so it passes 2 GB at about 1.4 million. Before these runs it also made every row into JSON, whether or not that was printed. What dropping that gains was not measured.
+The rest is in the plan, which holds each row as it was, as it will be, and as a change. Packing those would touch the review, the resumption and the approvers' check, and was not built. Cutting one import into several would let a dividend go by half of it.
+
+**The chain's own run cannot hand its payments to the index.** Listing a long call's credits is the slow part, and a block would then wait for it. Receipts do not say what a call took in or paid out either, so `books` still waits.
+
+**A year at 400,000 members** was followed again from [the treasurer's tasks](../docs/tasks/treasurer.md) and [cash-outs](../docs/tasks/cash-outs.md), on four producers, with a clerk, a registrar and two of three officers approving by command. No command failed, and the audit found no fault in the chain, the books or the totals.
+
+On four archives in the fast profile, each pinned to 2 of 6 quiet cores which the command shared, a list of 400,000 took 10.5, 10.6 and 9.3 s from the command to final. `books` took 0.4, 0.3 and 0.2 s straight after each.
+
+**A list could be overtaken.** The test of upgrades changes the register while it pays a list. Once, a change fell between the lookups and the start of the upload, and `pay` stopped. It now looks the members up again.
