@@ -47,7 +47,7 @@ On the third trial the client gave up after its usual 30 s. Lookups now have tha
 
 | Change | Why | By itself |
 | --- | --- | --- |
-| Buckets travel as LZ4 blocks, and four times as many chunks may be in flight. | A bucket holds whole keys, and members' keys share 28 bytes. | The state came at 19 to 26 MB a second over a link of 12.5, except for the heaps, which are random. Uncompressed, its 6.1 GB need at least 490 s. |
+| Buckets travel as LZ4 blocks, and four times as many chunks may be in flight. | A bucket holds whole keys, and members' keys share 28 bytes. | The state came at 18 to 26 MB a second over a link of 12.5, except for the heaps, which are random. Uncompressed, its 6.1 GB need at least 490 s. |
 | A peer that lacks the very state leases one of its own, and serves the chunks that they share. | Busy nodes checkpoint at heights of their own. On the third trial five of six sources sent nothing. | In the simulator, two such peers send more than the one that has the state. Not measured on real nodes. |
 | The estimate of a state's size follows the weights that branches state. | A sample missed the one prefix of the members' accounts, and the register among 500 contracts. It said 1.2 GB for 6.1. | Within a quarter in a test of that shape. |
 

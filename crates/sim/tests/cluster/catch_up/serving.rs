@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use marrowgate_disk::Disk;
-use marrowgate_replica::{Activity, Halt, Message, Response};
+use marrowgate_replica::{Activity, Halt, Message, Response, Update};
 use marrowgate_sim::Line;
 use marrowgate_state::StateError;
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Units, encode};
@@ -76,7 +76,7 @@ fn a_node_that_meets_damage_while_it_serves_a_state_stops_and_mends_it() {
 #[test]
 fn peers_that_lack_the_very_state_serve_what_theirs_shares_with_it() {
     let mut net = Net::new(4, 0);
-    net.nodes[0].config.settings.checkpoint_blocks = 11;
+    net.nodes[0].config.settings.checkpoint_blocks = 67;
     net.crash(0);
     net.start(0);
     net.until("it is ready", 10_000, |net| net.view(0).ready);
@@ -103,7 +103,8 @@ fn peers_that_lack_the_very_state_serve_what_theirs_shares_with_it() {
     (0..3).for_each(|node| net.nodes[node].line.kbit_per_s = Some(2_000));
     wipe(&mut net, 3);
     net.until("it is ready", 30_000, |net| net.view(3).ready);
-    assert_eq!(net.view(3).counters.state_syncs, 1);
+    let is_its_own = |it: &Update| matches!(it, Update::Synced(tip) if tip.block.height.0 % 8 != 0);
+    assert!(net.updates(3).iter().any(is_its_own), "the others checkpoint at every eighth block");
     let [own, first, second] = sent.take();
     assert!(first + second > own, "{own} chunks from the holder, {first} and {second} from others");
 }
