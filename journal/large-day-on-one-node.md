@@ -49,7 +49,7 @@ On the third trial the client gave up after its usual 30 s. Lookups now have tha
 | --- | --- | --- |
 | Buckets travel as LZ4 blocks, and four times as many chunks may be in flight. | A bucket holds whole keys, and members' keys share 28 bytes. | The state came at 18 to 26 MB a second over a link of 12.5, except for the heaps, which are random. Uncompressed, its 6.1 GB need at least 490 s. |
 | A peer that lacks the very state leases one of its own, and serves the chunks that they share. | Busy nodes checkpoint at heights of their own. On the third trial five of six sources sent nothing. | In the simulator, two such peers send more than the one that has the state. Not measured on real nodes. |
-| The estimate of a state's size follows the weights that branches state. | A sample missed the one prefix of the members' accounts, and the register among 500 contracts. It said 1.2 GB for 6.1. | Within a quarter in a test of that shape. |
+| The estimate of a state's size follows the weights that branches state. | A sample missed the one prefix of the members' accounts, and the register among 500 contracts. It said 1.2 GB for 6.1. | Within a quarter in a test of that shape. **On the real state it said 8.7 GB for 5.2,** perhaps since it counts a record date's copy of the register again. |
 
 Each chunk is compressed by itself, so a reply keeps its form, and a peer can make a node unpack at most 4 KiB for each. Compressing whole replies would gain more, but would unpack a stranger's megabytes on a link's thread. That was only reasoned.
 [An earlier entry](bugs/late-spares-lack-the-state.md) rejected serving other states' chunks, since uniform load changes nearly all accounts. That holds for a state from minutes later, but the first sources lease one from seconds later.
@@ -64,12 +64,18 @@ The newcomer had 2 cores and a home on disk. Its link had 100 Mbit/s each way, 0
 
 It took 4.5 GB. It was a new producer, and not a wiped one. It was still fetching its share of history three minutes later, and said that it was not ready, as it should.
 
+**A wiped producer voted again after 351 s.** It was one of four on an idle chain, behind the same link, and all ran on the shared cores. It received 2.1 GB for a state of 5.2, so compression gains 2.4 times.
+That is twice the 170 s that its link needs, where the aim is 1.3 times. It fetched at 4 to 29 MB of state a second as the machine's load varied. Storing chunks has the lowest priority, which is the likely cause.
+
 **The rule for sparse packs is removed.** On the third trial it [saved no bytes and doubled the operations](large-day-reads.md#each-by-itself-on-the-large-day).
 
 ## Uniform keys again
 
 **`uniform.toml` missed in a run on these noisy cores,** with a p99 of 8.0 s and 14.8 in its worst 10 s. All balances were right. Blocks took 730 to 1,045 ms, where [the run that held](uniform-keys.md#what-they-gained) took 580 to 820.
 Above 900 ms the node lowers its capacity and refuses, and it refused 1.4 million times. The dividend landed after 122 s. The node took 4.8 GB, its home 20.6 GB, and a restart after a kill 12.9 s.
+
+**A second run, with all the changes above, missed by more:** 22.5 s, and 37.3 in its worst 10 s. The machine was busier still. Blocks took 800 to 1,200 ms, the dividend 172 s, the node 4.9 GB, its home 21.8 GB, and a restart 14.2 s.
+All balances were right. So the required rate has no slack, and needs cores that are as fast as a quiet Zen 5's. The figures below are of the first run.
 
 | Threads | µs for each transaction |
 | --- | --- |
