@@ -95,6 +95,8 @@ pub struct Consensus {
     is_awaiting_followers: bool,
     /// The current round's block, if the next one's steps are to be run on it already.
     favourite: Option<BlockRef>,
+    /// When it last voted.
+    voted_at: Ms,
 
     due: Due,
     /// The blocks fetched since `due.fetch` was set.
@@ -150,6 +152,7 @@ impl Consensus {
             is_running_ahead: false,
             is_awaiting_followers: false,
             favourite: None,
+            voted_at: 0,
             due: Due::default(),
             fetching: Vec::new(),
             settled: false,
@@ -328,6 +331,10 @@ impl Consensus {
             };
             let Some(allowed) = rules.next_vote() else { return };
             let (phase, block) = allowed.subject();
+            if phase == Phase::Prepare && self.lingers(block.round) {
+                return;
+            }
+            self.voted_at = self.clock.ms;
             let vote = self.signer.vote(self.committees.chain(), phase, block, self.me);
             allowed.lock(&mut self.record);
             self.record.last_vote = Some(vote);

@@ -47,6 +47,11 @@ const PROMPT_REPEATS: u32 = 32;
 /// After that the gaps double, up to this much for each producer. So however many they are, each soon
 /// gets at most 40 repeats a second.
 const REPEAT_MS_PER_PRODUCER: Ms = 25;
+/// How long a producer lingers after a confirm vote, unless two slots are less. It covers a lost packet
+/// between distant sites, and is less than the wait for a step, so that no round times out for it.
+const LINGER_MS: Ms = 350;
+/// From this length on a slot outlasts a block's votes by itself, and nobody lingers.
+const ROOMY_SLOT_MS: Ms = 1_000;
 /// The wait for finality starts at one time-out and doubles this many times at most.
 const MAX_WAIT_DOUBLINGS: u32 = 4;
 
@@ -70,6 +75,10 @@ impl Timing {
     /// How far finality may lag before waiting for it is given up.
     pub(crate) fn hopeful_blocks(&self) -> u64 {
         (HOPEFUL_MS / self.slot_ms).clamp(*HOPEFUL_BLOCKS.start(), *HOPEFUL_BLOCKS.end())
+    }
+
+    pub(crate) fn linger_ms(&self) -> Ms {
+        if self.slot_ms < ROOMY_SLOT_MS { LINGER_MS.min(2 * self.slot_ms) } else { 0 }
     }
 
     pub(crate) fn next_slot_start(&self, time: Timestamp) -> Timestamp {

@@ -1,9 +1,10 @@
 //! The wait of a steady load through one of 60 producers on ordinary links at three sites, in virtual
 //! time, and what each kind of message costs a block. The way between client and node is left out.
 //!
-//! `cargo run --release -p marrowgate-sim --example wait -- [SLOT_MS] [RATE] [SILENT] [SEED] [SECONDS]`
+//! `cargo run --release -p marrowgate-sim --example wait -- [SLOT_MS] [RATE] [SILENT] [SEED] [SECONDS] [JOB_MS]`
 //!
-//! The silent producers are paused 2 s into the load.
+//! The silent producers are paused 2 s into the load. Every tenth producer takes up to `JOB_MS` over
+//! each job.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -35,7 +36,9 @@ fn main() -> Checked {
     (setup.params.block_time_ms, setup.settings.checkpoint_blocks) = (argument(1, 300), 64);
     let mut cluster = Cluster::new(setup, seed)?;
     for (at, node) in cluster.nodes.iter_mut().enumerate() {
-        (node.line, node.processor, node.job_ms) = (Line::at_site(at % 3), Processor::SMALL, 4);
+        let job_ms = if at % 10 == 9 { argument(6, 4) } else { 4 };
+        (node.line, node.processor, node.job_ms) =
+            (Line::at_site(at % 3), Processor::SMALL, job_ms);
     }
     cluster.run_ms(6_000)?;
     let door = seed as usize % 3;

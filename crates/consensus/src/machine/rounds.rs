@@ -2,12 +2,13 @@
 
 use std::cell::LazyCell;
 
-use marrowgate_types::Round;
+use marrowgate_types::{Phase, Round, Vote};
 
 use super::{Consensus, Turn};
 use crate::entry::{furthest, leading_seat};
 use crate::pacing::{Awaited, FINALITY_LAG_BLOCKS, FUTILE_LAG_BLOCKS, Stage};
 use crate::peers::Peer;
+use crate::record::round_of;
 use crate::{Ask, Chain, Entry, Holding, Readiness, Standing};
 
 impl Consensus {
@@ -185,6 +186,22 @@ impl Consensus {
 
     pub(super) fn finality_is_possible(&self) -> bool {
         self.spare_voters().is_some()
+    }
+
+    /// Whether to put off the prepare vote of `round`, which would forfeit the vote to finalize its
+    /// parent. Where no voter can be spared, one such forfeit keeps that block from becoming final by
+    /// itself. A producer that is catching up does not linger, and nobody does for a voter who is far behind.
+    pub(super) fn lingers(&mut self, round: Round) -> bool {
+        let Some(Vote { phase: Phase::Confirm, block, .. }) = self.record.last_vote else {
+            return false;
+        };
+        self.proposals.get(&round).is_some_and(|it| it.parent == block)
+            && round_of(&self.certified.anchor) < block.round
+            && self.tip().round <= round
+            // Where a majority is a final quorum, the votes that opened the round are all that it takes.
+            && !self.committee().is_thin()
+            && self.quorum_is_within(FINALITY_LAG_BLOCKS)
+            && !self.reached(self.voted_at + self.timing.linger_ms())
     }
 
     /// A fast majority that prepares each block before the slower producers have confirmed the last

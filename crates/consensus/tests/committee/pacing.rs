@@ -192,6 +192,21 @@ fn a_fast_majority_waits_for_finality_when_the_others_are_slow() {
 }
 
 #[test]
+fn where_no_voter_can_be_spared_most_blocks_are_final_by_themselves_though_votes_outlast_the_slot()
+{
+    let mut sim = Sim::running(30, 300, 8);
+    (21..30).for_each(|index| sim.stop(index));
+    sim.delay_ms = 20..120;
+    sim.nodes[..3].iter_mut().for_each(|node| node.execute_ms = 150);
+    sim.run(5_000);
+    let (height, finals) = (sim.watch.finalized.height.0, sim.watch.finalized_at.len());
+    sim.run(30_000);
+    let blocks = (sim.watch.finalized.height.0 - height) as usize;
+    let by_themselves = sim.watch.finalized_at.len() - finals;
+    assert!(blocks >= 95 && 10 * by_themselves >= 9 * blocks, "{by_themselves} of {blocks}");
+}
+
+#[test]
 fn skewed_clocks_cost_no_more_than_their_skew() {
     let mut sim = Sim::running(20, SLOT_MS, 9);
     for index in 0..20 {
