@@ -9,6 +9,7 @@ Only separate machines show what a packet and a wake-up cost.
 1. Where does the entry node's processor time go at the peak, and was the miss due to `devnet` making every node an archive?
 2. Why do 19 silent producers cost seconds?
 3. What does each change that this suggests gain by itself, with old and new on one set of machines? This is still open.
+4. Do the required figures then hold through a slow machine as well as a fast one?
 
 ## The runs
 
