@@ -21,6 +21,9 @@ const PROBE_GAP_MS: u64 = 50;
 /// The share that is refused grows from none at the first lateness to all at the second.
 const LATE_MS: u64 = 200;
 const HOPELESS_MS: u64 = 800;
+/// In a peak, both are this much later for all but large requests. A refusal costs most of what taking a
+/// small one does, and its sender seconds. So a short peak is better spent in the queue.
+const BORNE_MS: u64 = 500;
 /// A node that is late with fewer requests than this meanwhile is not late because of them.
 const CROWD: u32 = 32;
 /// A probe behind this many signatures shows how long each takes. The door then knows how late the
@@ -78,6 +81,8 @@ struct State {
     pace: Option<Pace>,
     /// When the last one ended, and the lateness that it found.
     found: Option<(Moment, u64)>,
+    /// When the last peak that it was told of ends.
+    peak_end: Option<Moment>,
     /// Grows with each request by the share to refuse. A whole one is a refusal.
     owed: u64,
     /// When this second of counting began, its refusals, and those of the second before.
@@ -140,7 +145,7 @@ impl Door {
         let is_spared = state.taken.spares(now, bytes);
         let shortage = if unchecked >= MAX_UNCHECKED * if is_spared { 2 } else { 1 } {
             Some((Shortage::Checks, LEAST_RETRY_MS))
-        } else if !is_spared && state.is_turned_away(now, unchecked) {
+        } else if !is_spared && state.is_turned_away(now, unchecked, bytes) {
             Some((Shortage::Time, LEAST_RETRY_MS))
         } else {
             state.shut.filter(|&(until, _)| now < until).map(|(_, ms)| (Shortage::Room, ms))
@@ -156,6 +161,11 @@ impl Door {
     pub fn stay_ms(retry_after_ms: u64, bytes: usize) -> Option<u64> {
         let stays = retry_after_ms >= THRONGED_RETRY_MS && bytes <= SMALL_REQUEST_BYTES;
         stays.then_some(retry_after_ms.min(LONGEST_STAY_MS))
+    }
+
+    /// Bears more lateness until `peak_end`. The caller must not make a lasting overload of that.
+    pub fn bear_until(&self, peak_end: Moment) {
+        self.0.lock().peak_end = Some(peak_end);
     }
 
     /// Notes that the probe has come through.
@@ -196,14 +206,15 @@ impl State {
         crowded.map_or(0, |(began, _)| now.ms_since(began))
     }
 
-    fn is_turned_away(&mut self, now: Moment, unchecked: usize) -> bool {
+    fn is_turned_away(&mut self, now: Moment, unchecked: usize, bytes: usize) -> bool {
         const WHOLE: u64 = HOPELESS_MS - LATE_MS;
         // What a probe found holds for as long as the queue that it found would take.
         let found = self.found.filter(|&(at, ms)| now < at.after_ms(ms));
         let late_ms = found.map_or(0, |(_, ms)| ms).max(self.probed_ms(now));
         let pace = self.pace.filter(|_| unchecked >= MANY_UNCHECKED);
         let late_ms = late_ms.max(pace.map_or(0, |it| it.ms_for(unchecked)));
-        self.owed += late_ms.saturating_sub(LATE_MS).min(WHOLE);
+        let is_borne = bytes <= MIDDLING_REQUEST_BYTES && self.peak_end > Some(now);
+        self.owed += late_ms.saturating_sub(LATE_MS + BORNE_MS * u64::from(is_borne)).min(WHOLE);
         let is_refused = self.owed >= WHOLE;
         self.owed %= WHOLE;
         is_refused
@@ -242,6 +253,19 @@ mod tests {
     #[test]
     fn the_later_a_crowded_node_is_the_more_it_refuses() {
         assert_eq!([150, 500, 2_000].map(|ms| refusals(ms, 100).len()), [0, 500, 1_000]);
+    }
+
+    #[test]
+    fn in_a_peak_it_bears_more_lateness_but_not_any() {
+        let refused = |late_ms, peak_ms| {
+            let door = Door::default();
+            assert!((0..CROWD).all(|_| door.pass(Moment(0), 0, LONE).refusal.is_none()));
+            door.end_probe(Moment(late_ms));
+            door.bear_until(Moment(peak_ms));
+            (0..1_000).filter_map(|_| door.pass(Moment(late_ms), 0, LONE).refusal).count()
+        };
+        assert_eq!([700, 1_000, 1_300].map(|ms| refused(ms, 2_000)), [0, 500, 1_000]);
+        assert_eq!(refused(500, 500), 500, "the peak is over");
     }
 
     #[test]
