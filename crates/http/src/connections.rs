@@ -27,7 +27,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use marrowgate_api::{ErrorCode, Problem};
-use marrowgate_process::{Naps, open_file_limit, resend_sooner};
+use marrowgate_process::{Naps, Strain, open_file_limit, resend_sooner};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -94,6 +94,8 @@ pub struct Listener {
     pub requests: Handle,
     /// The naps that the threads for `requests` take.
     pub naps: Naps,
+    /// Where to note that a crowd is answered slowly.
+    pub strain: Strain,
     /// How many threads each kind of blocking work may keep busy.
     pub threads: usize,
 }

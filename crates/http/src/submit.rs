@@ -10,6 +10,7 @@
 mod funds;
 mod gather;
 mod repeats;
+mod turns;
 mod verdict;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use utoipa::ToSchema;
 
 pub(super) use self::gather::Groups;
 pub(super) use self::repeats::Screen;
+pub(super) use self::turns::Turns;
 use self::verdict::{TxSummary, VERDICT_BYTES};
 use super::freshness::not_ready;
 use super::reply::{Encoding, Refused, Reply, ReplyPermit, binary, json};
@@ -91,12 +93,9 @@ pub(super) async fn submit(
         api.freshness().require_current()?;
     }
     let full = has_room(&api, payload.bytes.len()).await?;
-    let freshness = api.freshness();
-    let doubt = freshness.doubt().map(|cause| not_ready(&cause));
-    let unmet = freshness.require(demand, moment()).err().map(Refused::into_problem);
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
     // The payload stays charged for the transactions that were decoded from it.
-    let (mut checked, _payload) = if payload.bytes.len() <= INLINE_BYTES {
+    let (mut checked, payload) = if payload.bytes.len() <= INLINE_BYTES {
         (decode(&payload, is_lone)?, payload)
     } else {
         let mut memory = api.lanes.json_memory.share();
@@ -106,6 +105,14 @@ pub(super) async fn submit(
         };
         Box::pin(api.lanes.signatures.run(decoding)).await?
     };
+    let all_wait = || api.node.pool().has_lines_for(&checked.valid);
+    if !api.turns.take(moment, (checked.valid.len(), payload.bytes.len()), all_wait).await {
+        let busy = Refused::busy("with transactions that need not wait").into_problem();
+        checked.bar(&api, &busy, is_call);
+    }
+    let freshness = api.freshness();
+    let doubt = freshness.doubt().map(|cause| not_ready(&cause));
+    let unmet = freshness.require(demand, moment()).err().map(Refused::into_problem);
     if let Some(doubt) = &doubt {
         checked.bar(&api, doubt, is_call);
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join;
-use marrowgate_process::Naps;
+use marrowgate_process::{Naps, Strain, moment};
 use marrowgate_replica::{Lap, Refusal};
 use marrowgate_types::Transaction;
 use parking_lot::Mutex;
@@ -32,6 +32,8 @@ const SHORTEST_GATHER: Duration = Duration::from_millis(10);
 const LONGEST_GATHER_IF_SLOW: Duration = Duration::from_millis(40);
 /// A group of this many requests shows a crowd.
 const CROWD: usize = 8;
+/// A crowd of lone senders whose group takes this long shows that the node is strained.
+const SLOW_GROUP: Duration = Duration::from_millis(40);
 /// After a lone request it has this long for each transaction, up to the second time. Requests of some
 /// tens would otherwise each wake four threads, and then wait for the same sync.
 const GATHER_PER_TRANSACTION: Duration = Duration::from_micros(40);
@@ -58,13 +60,14 @@ pub(crate) struct Groups {
     /// The requests that await the next group, or `None` while no task is making groups.
     queue: Mutex<Option<Vec<Request>>>,
     naps: Naps,
+    strain: Strain,
     /// What the last group of several requests took until its transfers were answered.
     last_took: Mutex<Duration>,
 }
 
 impl Groups {
-    pub(crate) fn new(naps: Naps) -> Self {
-        Self { queue: Mutex::default(), naps, last_took: Mutex::default() }
+    pub(crate) fn new(naps: Naps, strain: Strain) -> Self {
+        Self { queue: Mutex::default(), naps, strain, last_took: Mutex::default() }
     }
 }
 
@@ -126,6 +129,7 @@ async fn make_groups(api: Arc<Api>) {
 
 async fn answer_group(api: Arc<Api>, group: Vec<Request>) {
     let (began, is_shared) = (Instant::now(), group.len() > 1);
+    let is_crowd = group.iter().filter(|it| it.transactions.len() == 1).count() >= CROWD;
     let claims = group.iter().map(|it| api.node.verifier().transactions(&it.transactions));
     let all_hold = match claims.collect::<Result<Vec<_>, _>>() {
         Ok(claims) => api.checker.all_hold(claims.into_iter().flatten().collect()).await,
@@ -135,11 +139,22 @@ async fn answer_group(api: Arc<Api>, group: Vec<Request>) {
     let (calls, others) = group.into_iter().partition(Request::has_call);
     let others = async {
         admit(&api, others, all_hold).await;
+        if is_crowd && began.elapsed() >= SLOW_GROUP {
+            note_strain(&api);
+        }
         if is_shared {
             *api.groups.last_took.lock() = began.elapsed();
         }
     };
     join(others, admit(&api, calls, all_hold)).await;
+}
+
+fn note_strain(api: &Api) {
+    let (strain, now) = (&api.groups.strain, moment());
+    strain.note(now);
+    if let Some(end) = strain.peak_end(now) {
+        api.node.door().bear_until(end);
+    }
 }
 
 /// Answers `requests`, whose signatures are checked again unless they are known to `all_hold`.

@@ -11,6 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use super::Input;
+use super::housekeeping::Housekeeping;
 use super::vitals::SyncTime;
 use crate::crash::Trap;
 
@@ -25,6 +26,7 @@ impl Workers {
         checker: &Checker,
         trap: Option<Arc<Trap>>,
         sync_time: &SyncTime,
+        housekeeping: &Housekeeping,
         registry: &mut Registry,
     ) -> io::Result<Self> {
         let times = JobTimes::new_with_constructor(|| {
@@ -35,11 +37,14 @@ impl Workers {
             let (sender, jobs) = mpsc::channel::<Job>();
             let (results, trap, times) = (results.clone(), trap.clone(), times.clone());
             let sync_time = sync_time.clone();
-            let checker = checker.clone();
+            let (checker, housekeeping) = (checker.clone(), housekeeping.clone());
             std::thread::Builder::new().name(format!("{queue:?}").to_lowercase()).spawn(
                 move || {
                     priority_of(queue).assume();
                     for job in jobs {
+                        if matches!(job.kind(), JobKind::Checkpoint | JobKind::Prune) {
+                            housekeeping.wait_out_peak();
+                        }
                         let (kind, start) = (job.kind(), Instant::now());
                         let _aside = (kind == JobKind::Execute).then(|| checker.step_aside());
                         let done = sync_time.watch(queue, || match &trap {

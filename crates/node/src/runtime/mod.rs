@@ -24,6 +24,7 @@
 
 mod checking;
 mod driver;
+mod housekeeping;
 mod jobs;
 mod log;
 mod metrics;
@@ -42,7 +43,7 @@ use marrowgate_http::{Handle, Listener};
 use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use marrowgate_process::{
-    Checker, Gather, Naps, Priority, clocks, ignore_hangups, napping_pool, pool,
+    Checker, Gather, Naps, Priority, Strain, clocks, ignore_hangups, napping_pool, pool,
 };
 use marrowgate_replica::{
     Config, Event, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS, Replica, View,
@@ -57,6 +58,7 @@ use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 use self::driver::{Driver, Input, Links, Tickets, hand_over};
+use self::housekeeping::Housekeeping;
 use self::jobs::Workers;
 use self::log::Narrator;
 use self::metrics::Gauges;
@@ -264,7 +266,8 @@ async fn serve(
     let monitoring = pool("api-monitoring", 1, Priority::Monitoring)?;
     let socket = listen(&monitoring, settings.api.listen, "api.listen").await?;
     let view = replica.view();
-    let (driver, handle, inputs) = parts.wire(replica)?;
+    let strain = Strain::default();
+    let (driver, handle, inputs) = parts.wire(replica, strain.clone())?;
 
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
@@ -291,7 +294,7 @@ async fn serve(
     let api = upkeep.spawn(marrowgate_http::serve(
         handle,
         checker,
-        Listener { socket, monitoring, requests, naps, threads },
+        Listener { socket, monitoring, requests, naps, strain, threads },
         history,
         settings.api.clone(),
         stop.clone(),
@@ -349,7 +352,11 @@ impl Parts<'_> {
     }
 
     /// Joins the replica to its workers and links, and to those who watch it.
-    fn wire(&self, replica: Replica) -> io::Result<(Driver, Handle, mpsc::Sender<Input>)> {
+    fn wire(
+        &self,
+        replica: Replica,
+        strain: Strain,
+    ) -> io::Result<(Driver, Handle, mpsc::Sender<Input>)> {
         let Config { genesis, key, .. } = &self.config;
         let (epochs, me) = (replica.epochs(), replica.view().producer);
         let (input_sender, inputs) = mpsc::channel();
@@ -405,7 +412,10 @@ impl Parts<'_> {
             .crash_at
             .map(|point| Trap::set(point, views.clone(), self.options.finish_log));
         let sync_time = vitals::SyncTime::default();
-        let workers = Workers::start(&input_sender, &batch_checker, trap, &sync_time, ours)?;
+        let store = replica.ledger().store().clone();
+        let housekeeping = Housekeeping::new(strain, store, self.config.settings.checkpoint_bytes);
+        let workers =
+            Workers::start(&input_sender, &batch_checker, trap, &sync_time, &housekeeping, ours)?;
         let (links, vitals) = (transport.clone(), input_sender.clone());
         let measure = move || {
             if let Err(error) = vitals::start(sync_time, links, vitals) {

@@ -119,6 +119,16 @@ impl Pool {
         self.0.read().get(id).is_some()
     }
 
+    /// Whether each of `transactions` calls a contract for which some call in the pool must wait.
+    pub fn has_lines_for(&self, transactions: &[Transaction]) -> bool {
+        transactions.iter().all(|it| {
+            it.body()
+                .action
+                .call()
+                .is_some_and(|call| self.lock().lines.contains_key(&call.contract))
+        })
+    }
+
     /// The transaction, if it awaits a block here.
     pub fn get(&self, id: TxId) -> Option<Transaction> {
         self.0.read().get(id).map(|pending| Transaction::clone(&pending.transaction))
