@@ -235,12 +235,20 @@ impl Sim {
     }
 
     /// Any final block of its epoch decides a planned change. A newcomer then starts.
+    ///
+    /// Only the first to see such a block is told, and the others must learn from it. But the change is in
+    /// the chain, so if every disk that knew of it is lost, the next final block shows it again.
     fn hand_over(&mut self, index: usize, proof: Arc<Certificate>) {
         let next = proof.block.round.epoch() as usize + 1;
-        if next == self.handovers.len() + 1 && next < self.setup.known.len() {
-            self.handovers.push(proof);
+        let is_new = next == self.handovers.len() + 1 && next < self.setup.known.len();
+        let is_forgotten = next == self.handovers.len()
+            && self.nodes.iter().all(|node| node.known.max(node.disk.decided) < next);
+        if is_new || is_forgotten {
             self.nodes[index].disk.decided = next;
             self.schedule(index, 0, Event::Learn(next));
+        }
+        if is_new {
+            self.handovers.push(proof);
             let is_newcomer = |node: &Node| self.setup.joins(node.id) == next;
             if let Some(newcomer) = self.nodes.iter().position(is_newcomer) {
                 self.restart(newcomer);
