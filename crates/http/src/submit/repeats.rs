@@ -27,8 +27,18 @@ impl Screen {
     }
 }
 
+/// Whether memory alone shows that no final block has used its nonce. That costs a lone request far
+/// less than a change of threads, and after a failover tens of thousands of them are screened.
+fn is_unused(api: &Api, &TxSummary { sender, nonce, .. }: &TxSummary) -> bool {
+    let is_used = || api.history.latest()?.finalized.state.nonce_used(sender, nonce).ok();
+    marrowgate_ledger::from_memory(is_used) == Some(Some(false))
+}
+
 /// Which of the transactions are sure to be in a final block, if they are screened.
 pub(super) async fn screen(api: &Arc<Api>, summaries: &[TxSummary]) -> Option<Vec<bool>> {
+    if matches!(summaries, [one] if api.screen.0.load(Relaxed) > 0 && is_unused(api, one)) {
+        return None;
+    }
     let snapshot = (api.screen.0.load(Relaxed) > 0).then(|| api.history.latest())??;
     let found =
         api.look_up_each(snapshot, summaries.to_vec(), |snapshot, it| it.is_final(snapshot));

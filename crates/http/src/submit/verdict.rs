@@ -27,7 +27,7 @@ const RETRY_AFTER_MS: u64 = 100;
 pub(super) struct TxSummary {
     id: TxId,
     pub(super) sender: Address,
-    nonce: Nonce,
+    pub(super) nonce: Nonce,
     expires: Option<Timestamp>,
     /// Whether this node held it before this request.
     was_held: bool,
