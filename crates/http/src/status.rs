@@ -1,7 +1,7 @@
 //! The node and its chain as a whole.
 
 use marrowgate_api::{
-    BlockSummary, DoubleVote, DoubleVotes, GenesisInfo, Health, Holdings, Level, Status,
+    DoubleVote, DoubleVotes, GenesisInfo, Health, Holdings, Level, Status,
 };
 
 use super::App;
@@ -15,18 +15,13 @@ const TIME_IN_DOUBT: &str = "the chain's time is in doubt: the clocks of too few
 /// Whether the node is ready, and how far its chain goes.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 pub(super) async fn status(api: App) -> Reply {
-    let (snapshot, final_height) =
-        api.history.with_final_height(|| api.node.view().finalized.block.height);
     let view = api.node.view();
-    let tip = |level| {
-        let tip = snapshot.as_ref()?.tip(level);
-        Some(BlockSummary::new(tip.block, tip.state.time()))
-    };
-    let (confirmed, r#final) = (tip(Level::Confirmed), tip(Level::Final));
+    let (span, final_height) = api.history.announce(view.finalized.block.height);
+    let (confirmed, r#final) = span.map(|it| (it.confirmed, it.finalized)).unzip();
     let (freshness, height) =
         (api.freshness(), confirmed.map_or(view.confirmed.block.height, |block| block.height));
     let Health { age_ms, stale, .. } = freshness.health();
-    let stale = stale || snapshot.is_none();
+    let stale = stale || span.is_none();
     Ok(json(&Status {
         height,
         ready: !stale && !freshness.is_rebuilding,
@@ -41,9 +36,7 @@ pub(super) async fn status(api: App) -> Reply {
         final_height,
         confirmed,
         r#final,
-        first_height: snapshot
-            .as_ref()
-            .map_or_else(|| *api.node.blocks().heights().start(), |it| it.first_height()),
+        first_height: span.map_or(view.log_start, |it| it.first_height),
         peers: view.peers.len() as u64,
         pending: view.counters.pool_transactions,
     }))

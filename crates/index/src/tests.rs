@@ -502,12 +502,28 @@ fn no_snapshot_takes_back_a_final_height_that_was_told_without_one() {
     world.busy_block();
     world.last_final = 2;
     let announced = || {
-        let (snapshot, height) = history.with_final_height(|| Height(2));
-        (snapshot.is_some(), height)
+        let (span, height) = history.announce(Height(2));
+        (span.is_some(), height)
     };
     assert_eq!(announced(), (false, Height(2)));
-    history.publish(begun_earlier);
+    history.publish(Some(begun_earlier));
     assert_eq!(announced(), (false, Height(2)));
-    history.publish(world.snapshot().unwrap());
+    history.publish(world.snapshot());
     assert_eq!(announced(), (true, Height(2)));
+}
+
+#[test]
+fn the_status_needs_no_lock_of_the_log_and_follows_its_trimming() {
+    let (mut world, history) = (World::new(0), ReceiptIndex::default());
+    (0..3).for_each(|_| world.busy_block());
+    history.publish(world.snapshot());
+    let first_height = || history.announce(Height::ZERO).0.map(|span| span.first_height);
+    let mut log = world.log.0.lock();
+    log.0.retain(|height, _| height.0 > 2);
+    assert_eq!(first_height(), Some(Height(1)));
+    drop(log);
+    history.renew_span();
+    assert_eq!(first_height(), Some(Height(3)));
+    history.publish(None);
+    assert_eq!(first_height(), None);
 }

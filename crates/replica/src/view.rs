@@ -59,6 +59,8 @@ pub struct View {
     pub confirmed: Tip,
     /// The last final block.
     pub finalized: Tip,
+    /// The first block of the log's unbroken range, as of the last checkpoint.
+    pub log_start: Height,
     /// Which history those belong to. What was derived from the blocks of another is void.
     pub branch: Branch,
     /// What its followers may show already. It passes a block on before it has run and saved it.

@@ -28,6 +28,7 @@ impl Replica {
             round: consensus.map_or(confirmed.block.round, |consensus| consensus.round()),
             confirmed,
             finalized: self.chain.finalized().clone(),
+            log_start: self.chain.log_start(),
             branch: self.syncer.branch(),
             passed_on: self.feed.passed_on,
             peers: self.peers.view(self.role.is_producer()),
