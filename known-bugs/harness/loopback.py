@@ -1,6 +1,7 @@
 """Ports, requests and servers on loopback."""
 
 import json
+import os
 import random
 import socket
 import threading
@@ -12,8 +13,10 @@ from typing import Any
 
 
 def free_ports(count: int) -> int:
+    """$PORTS, such as 22000-22999, keeps them within that range."""
+    lowest, highest = map(int, os.environ.get("PORTS", "10000-31999").split("-"))
     while True:
-        first = random.randrange(10_000, 32_000)
+        first = random.randint(lowest, highest + 1 - count)
         with suppress(OSError):
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()

@@ -31,6 +31,9 @@ pub(super) struct Lanes {
     pub(super) reads: Lane,
     /// Reads that need a block from disk.
     pub(super) old_blocks: Lane,
+    /// Looking up transactions whose nonces are used. Anyone can send those for free, so it leaves half
+    /// of the cores to others.
+    pub(super) repeats: Lane,
     /// Scrapes of the metrics, which matter most when every other lane is full.
     pub(super) metrics: Lane,
     pub(super) signatures: Lane,
@@ -49,6 +52,7 @@ impl Lanes {
             // Reads wait for the disk as well as for a core.
             reads: Lane::new("reading", 4 * threads, 4_096, Kind::Pooled),
             old_blocks: Lane::new("reading old blocks", threads, 512, Kind::Pooled),
+            repeats: Lane::new("looking up repeats", threads.div_ceil(2), 4_096, Kind::Pooled),
             metrics: Lane::new("with its metrics", 1, 64, Kind::Paced),
             signatures: Lane::new("checking signatures", threads, 4_096, Kind::Pooled),
             short_runs: Lane::new("running views", threads.div_ceil(2), 256, Kind::Idle),

@@ -84,6 +84,20 @@ impl Api {
         answers
     }
 
+    /// Which of `items` pass `test`, in `lane`. One that it cannot judge does not.
+    pub(super) async fn sift<T: Send + Sync + 'static>(
+        self: &Arc<Self>,
+        lane: &Lane,
+        snapshot: &Arc<Snapshot>,
+        items: Vec<T>,
+        test: fn(&T, &Snapshot) -> Reply<bool>,
+    ) -> Vec<bool> {
+        let (count, deadline) = (items.len(), Instant::now() + LOOKUP_TIME);
+        let one = move |snapshot: &Snapshot, at: usize| test(&items[at], snapshot);
+        let found = self.in_turns(lane, snapshot, count, deadline, one).await;
+        found.into_iter().map(|it| it.unwrap_or(false)).collect()
+    }
+
     /// Runs `work` for each number below `count`.
     async fn in_turns<U: Send + 'static>(
         self: &Arc<Self>,

@@ -65,7 +65,9 @@ for _ in range(0 if CONTROL else given.connections):
     threading.Thread(target=flood, daemon=True).start()
 time.sleep(40)
 over.set()
-waits = bench.report()["windows_p99_ms"]
+report = bench.report()
+waits = report["windows_p99_ms"]
+say("the p99 of each stage in ms:", {it["stage"]: it["p99_ms"] for it in report["stages"]})
 say("the flood got, a second:", {name: it // 40 for name, it in verdicts.items()})
 say("the bystander's p99 in ms, in each 10 s:", *waits)
 usual, beside = max(waits[:3]), max(waits[4:])

@@ -3,6 +3,9 @@
 //! An id is the hash of all that was signed, so `known` is true whatever signature comes with it. Asking
 //! the history first would cost every first try a read. So it is asked only while repeats are being
 //! found, and a repeat that is not screened gets the same verdict by the long way.
+//!
+//! Only a transaction whose nonce is used goes on to the index, in a narrow lane. A flood of repeats so
+//! queues there, where no first try and no read comes, and takes no core from them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -40,7 +43,12 @@ pub(super) async fn screen(api: &Arc<Api>, summaries: &[TxSummary]) -> Option<Ve
         return None;
     }
     let snapshot = (api.screen.0.load(Relaxed) > 0).then(|| api.history.latest())??;
-    let found =
-        api.look_up_each(snapshot, summaries.to_vec(), |snapshot, it| it.is_final(snapshot));
-    Some(Box::pin(found).await.into_iter().map(|it| it.unwrap_or(false)).collect())
+    let all = summaries.to_vec();
+    let mut are_final =
+        Box::pin(api.sift(&api.lanes.reads, &snapshot, all, TxSummary::is_settled)).await;
+    let settled = summaries.iter().zip(&are_final).filter(|(_, it)| **it).map(|(it, _)| *it);
+    let have_won = api.sift(&api.lanes.repeats, &snapshot, settled.collect(), TxSummary::has_won);
+    let have_won = Box::pin(have_won).await;
+    are_final.iter_mut().filter(|it| **it).zip(have_won).for_each(|(it, has_won)| *it = has_won);
+    Some(are_final)
 }

@@ -91,11 +91,14 @@ impl TxSummary {
         }
     }
 
-    /// Whether the state and the index alone show that a final block holds it.
-    pub(super) fn is_final(self, snapshot: &Snapshot) -> Reply<bool> {
-        let Self { id, sender, nonce, .. } = self;
-        Ok(snapshot.finalized.state.nonce_used(sender, nonce)?
-            && snapshot.has_won(id, sender, nonce)?)
+    /// Whether a final block has used its nonce.
+    pub(super) fn is_settled(&self, snapshot: &Snapshot) -> Reply<bool> {
+        Ok(snapshot.finalized.state.nonce_used(self.sender, self.nonce)?)
+    }
+
+    /// Whether the index alone shows that it was the one to use its nonce.
+    pub(super) fn has_won(&self, snapshot: &Snapshot) -> Reply<bool> {
+        Ok(snapshot.has_won(self.id, self.sender, self.nonce)?)
     }
 
     fn reviewed(
@@ -122,7 +125,7 @@ impl TxSummary {
                 _ => verdict,
             });
         }
-        if snapshot.has_won(id, sender, nonce)? {
+        if self.has_won(snapshot)? {
             return Ok(Verdict::Known);
         }
         Ok(match snapshot.winner(sender, nonce)? {
