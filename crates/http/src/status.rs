@@ -1,8 +1,6 @@
 //! The node and its chain as a whole.
 
-use marrowgate_api::{
-    DoubleVote, DoubleVotes, GenesisInfo, Health, Holdings, Level, Status,
-};
+use marrowgate_api::{DoubleVote, DoubleVotes, GenesisInfo, Health, Holdings, Level, Status};
 
 use super::App;
 use super::freshness::not_ready;

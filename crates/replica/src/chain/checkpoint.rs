@@ -5,12 +5,15 @@
 //! in good time, so its checkpoints still include those of faster nodes. It also checkpoints whenever its
 //! memory or the size of its log calls for it, and then takes the confirmed state as well if finality lags.
 //! And it checkpoints when a burst of work has ended, since it then has time to spare.
+//!
+//! Producers would so all write at once, and no quorum would be left at full speed. They plan a costly
+//! checkpoint at the same height, but *take turns* to write it.
 
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_store::CheckpointList;
-use marrowgate_types::Height;
+use marrowgate_types::{Height, ProducerId};
 
 use super::{Around, Chain};
 use crate::chain::plan::Plan;
@@ -38,6 +41,12 @@ const MOST_HALVINGS: u32 = 3;
 /// which none does in a period of like blocks.
 const BURST_MS: u64 = 1_500;
 const BURST_PARTS: u64 = 256;
+/// With four turns, about a quarter of the producers write at a time.
+const TURNS: u64 = 4;
+/// The last turn comes this part of a period late, which a restart may have to replay as well.
+const LATEST_TURN_PARTS: u64 = 4;
+/// With less to write than this, a checkpoint is over too soon to be worth a turn.
+const COSTLY_BYTES: u64 = 1 << 20;
 
 /// The time that this node has spent running blocks since its last checkpoint. It is measured, since
 /// the same block takes ten times as long over a large state as over a small one.
@@ -76,6 +85,8 @@ pub(super) struct Checkpoints {
     manifest: CheckpointList,
     log_final: Height,
     log_start: Height,
+    /// A checkpoint that awaits its turn, and the final height at which that comes.
+    waiting: Option<(Plan, Height)>,
     writing: bool,
     pruning: bool,
     /// What a restart would read from the log, counted as changed bytes.
@@ -102,6 +113,7 @@ impl Checkpoints {
             manifest,
             log_final,
             log_start,
+            waiting: None,
             writing: false,
             pruning: false,
             logged_bytes,
@@ -117,7 +129,14 @@ impl Checkpoints {
     }
 
     pub(super) fn saved(&mut self, manifest: CheckpointList, log_start: Height) {
-        (self.manifest, self.log_start) = (manifest, log_start);
+        (self.manifest, self.log_start, self.waiting) = (manifest, log_start, None);
+    }
+
+    /// With this much changed state, memory calls for a checkpoint.
+    fn most_dirty_bytes(&self, settings: &Settings) -> u64 {
+        let most_bytes = settings.checkpoint_bytes;
+        let passing = DIRTY_PER_BLOCK_BYTE * self.block_bytes.saturating_sub(SMALL_BLOCK_BYTES);
+        most_bytes + passing.min(most_bytes.saturating_mul(MOST_TIMES_AS_MUCH - 1))
     }
 
     /// Counts a job that ran a block or a part of one. Such jobs wait for each other.
@@ -159,15 +178,22 @@ impl Chain {
         disk: &Arc<dyn Disk>,
         blocks: &BlockStore,
         leased: Option<Height>,
+        seat: Option<ProducerId>,
     ) {
         if self.checkpoints.writing {
             return;
         }
-        let Some(plan) = self.plan_checkpoint(settings, leased) else { return };
+        if self.checkpoints.waiting.is_none()
+            && let Some(plan) = self.plan_checkpoint(settings, leased)
+        {
+            self.checkpoints.waiting = Some((plan, self.turn(seat)));
+            self.checkpoints.logged_bytes = 0;
+            let last_ended_ms = self.checkpoints.work.last_ended_ms;
+            self.checkpoints.work = Work { last_ended_ms, ..Work::default() };
+        }
+        let Some(plan) = self.take_turn(settings) else { return };
+        let plan = Plan { leased, ..plan };
         self.checkpoints.writing = true;
-        self.checkpoints.logged_bytes = 0;
-        let last_ended_ms = self.checkpoints.work.last_ended_ms;
-        self.checkpoints.work = Work { last_ended_ms, ..Work::default() };
         let (disk, store) = (disk.clone(), self.ledger.store().clone());
         let blocks = blocks.clone();
         let write = move || {
@@ -187,20 +213,43 @@ impl Chain {
         );
     }
 
+    /// The final height at which this node is to write a checkpoint that it has just planned.
+    fn turn(&self, seat: Option<ProducerId>) -> Height {
+        let Checkpoints { logged_bytes, work, .. } = &self.checkpoints;
+        let is_costly = self.ledger.store().excess_bytes().max(*logged_bytes) >= COSTLY_BYTES;
+        let waits = is_costly && !work.burst_has_ended;
+        let turn = seat.filter(|_| waits).map_or(0, |id| id.index() as u64 % TURNS);
+        let delay = turn * work.blocks / (LATEST_TURN_PARTS * (TURNS - 1));
+        Height(self.tree.trunk.finalized().block.height.0 + delay)
+    }
+
+    /// The waiting checkpoint, once its turn has come. None waits while finality lags, memory is
+    /// short, or there is time to spare.
+    fn take_turn(&mut self, settings: &Settings) -> Option<Plan> {
+        let &(_, turn) = self.checkpoints.waiting.as_ref()?;
+        let is_due = self.tree.trunk.finalized().block.height >= turn
+            || self.is_finality_lagging()
+            || self.ledger.store().excess_bytes() >= self.checkpoints.most_dirty_bytes(settings)
+            || self.checkpoints.work.burst_has_ended;
+        self.checkpoints.waiting.take_if(|_| is_due).map(|(plan, _)| plan)
+    }
+
+    fn is_finality_lagging(&self) -> bool {
+        let trunk = &self.tree.trunk;
+        trunk.confirmed().block.height.0 > trunk.finalized().block.height.0 + USUAL_LEAD_BLOCKS
+    }
+
     fn plan_checkpoint(&mut self, settings: &Settings, leased: Option<Height>) -> Option<Plan> {
-        let Checkpoints { manifest, logged_bytes, work, block_bytes, moved, .. } =
-            &mut self.checkpoints;
+        let most_dirty = self.checkpoints.most_dirty_bytes(settings);
+        let lagging = self.is_finality_lagging();
+        let Checkpoints { manifest, logged_bytes, work, moved, .. } = &mut self.checkpoints;
         let longest = settings.checkpoint_blocks.max(1);
         let period = work.period(longest);
         let (finalized, confirmed) = (self.tree.trunk.finalized(), self.tree.trunk.confirmed());
         let (final_height, height) = (finalized.block.height.0, confirmed.block.height.0);
         let most_bytes = settings.checkpoint_bytes;
-        let passing = DIRTY_PER_BLOCK_BYTE * block_bytes.saturating_sub(SMALL_BLOCK_BYTES);
-        let most_dirty =
-            most_bytes + passing.min(most_bytes.saturating_mul(MOST_TIMES_AS_MUCH - 1));
         let heavy = std::mem::take(moved)
             && (self.ledger.store().excess_bytes() >= most_dirty || *logged_bytes >= most_bytes);
-        let lagging = height > final_height + USUAL_LEAD_BLOCKS;
         let new_period = final_height / period > manifest.final_height().0 / period;
         let save_confirmed = lagging && (heavy || height >= manifest.height().0 + period);
         let save_final = final_height > manifest.final_height().0

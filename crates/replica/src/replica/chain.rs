@@ -63,9 +63,11 @@ impl Replica {
 
     pub(super) fn checkpoint(&mut self) {
         if !self.syncer.is_fetching_state() {
+            let me = self.port.me;
             let around = &mut Around::new(self.port.io(), &mut self.batches, &mut self.counters);
             let (settings, leased) = (&self.config.settings, self.syncer.lowest_lease());
-            self.chain.checkpoint(around, settings, &self.disk, self.archive.store(), leased);
+            let (blocks, seat) = (self.archive.store(), me.producer());
+            self.chain.checkpoint(around, settings, &self.disk, blocks, leased, seat);
         }
     }
 }

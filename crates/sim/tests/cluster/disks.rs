@@ -146,6 +146,40 @@ fn restarts_do_not_put_off_the_checkpoint_that_a_long_log_calls_for() {
 }
 
 #[test]
+fn producers_write_a_costly_checkpoint_in_turns_and_a_crash_before_or_after_one_loses_nothing() {
+    let mut net = Net::with(5, 0, |params, settings| {
+        params.ordinary_units = marrowgate_types::Units(1_000_000);
+        (settings.checkpoint_blocks, settings.checkpoint_bytes) = (96, 96 << 20);
+    });
+    let mut paid = 0;
+    for _ in 0..60 {
+        net.pay(0, ALICE, 1_300);
+        paid += 1_300;
+        net.run_slots(1);
+    }
+    net.until_paid(ALICE, paid);
+    let written = |net: &Net| Vec::from_iter(net.views().map(|view| view.counters.checkpoints));
+    assert_eq!(written(&net), [0; 5]);
+    for (height, expected) in
+        [(100, [1, 0, 0, 0, 1]), (108, [1, 1, 0, 0, 1]), (116, [1, 1, 1, 0, 1])]
+    {
+        while net.view(0).finalized.block.height.0 < height {
+            net.pay(0, ALICE, 1);
+            paid += 1;
+            net.run_slots(1);
+        }
+        assert_eq!(written(&net), expected);
+    }
+    for node in [2, 3] {
+        net.kill(node);
+        net.start(node);
+        assert!(net.view(node).finalized.block.height.0 >= 96 || node == 3);
+    }
+    net.until("all are ready", 60_000, |net| net.views().all(|view| view.ready));
+    net.until_paid(ALICE, paid);
+}
+
+#[test]
 fn a_node_whose_blocks_are_slow_to_run_leaves_fewer_of_them_to_a_restart() {
     let mut net = Net::with(4, 0, |_, settings| {
         (settings.checkpoint_blocks, settings.checkpoint_bytes) = (256, 96 << 20);
