@@ -37,6 +37,11 @@ const PACE_MS: u64 = 4_000;
 const LEAST_RETRY_MS: u64 = 100;
 const LONGEST_RETRY_MS: u64 = 4_000;
 const SECOND_MS: u64 = 1_000;
+/// A slow node is kept busy by far fewer refusals than that. So the time also grows by a step with each
+/// second in which a crowd was refused, and over so many for each that was let in. It shrinks by a step
+/// with any other second.
+const BACKOFF_STEP_MS: u64 = 250;
+const REFUSED_PER_TAKEN: u64 = 2;
 /// A large crowd still comes back too often. So once the time to retry is this long, a request of up
 /// to so many bytes spends some of it at the door, which costs no processor time, and is judged again.
 const THRONGED_RETRY_MS: u64 = 500;
@@ -85,9 +90,49 @@ struct State {
     peak_end: Option<Moment>,
     /// Grows with each request by the share to refuse. A whole one is a refusal.
     owed: u64,
-    /// When this second of counting began, its refusals, and those of the second before.
-    refusals: Option<(Moment, u64, u64)>,
+    retries: Retries,
     taken: Taken,
+}
+
+/// What the time to retry is worked out from.
+#[derive(Debug, Default)]
+struct Retries {
+    /// When this second of counting began.
+    began: Option<Moment>,
+    /// The requests of this second.
+    taken: u64,
+    refused: u64,
+    /// The refusals of the second before.
+    refused_before: u64,
+    backoff_ms: u64,
+}
+
+impl Retries {
+    fn advance(&mut self, now: Moment) {
+        let seconds = now.ms_since(*self.began.get_or_insert(now)) / SECOND_MS;
+        if seconds == 0 {
+            return;
+        }
+        let is_thronged =
+            self.refused >= CROWD.into() && self.refused > REFUSED_PER_TAKEN * self.taken;
+        let steps_up = u64::from(is_thronged);
+        let backoff_ms = (self.backoff_ms + steps_up * BACKOFF_STEP_MS)
+            .saturating_sub((seconds - steps_up) * BACKOFF_STEP_MS)
+            .min(LONGEST_RETRY_MS);
+        let refused_before = if seconds == 1 { self.refused } else { 0 };
+        *self = Self { began: Some(now), taken: 0, refused: 0, refused_before, backoff_ms };
+    }
+
+    /// Gives the least time that a refused request is to wait.
+    fn refuse(&mut self) -> u64 {
+        self.refused += 1;
+        // Equal times would bring those who met a shut door back at the same point of a later slot.
+        let sixteenths = 12 + self.refused % 9;
+        self.refused
+            .max(self.refused_before)
+            .min(LONGEST_RETRY_MS)
+            .max(self.backoff_ms * sixteenths / 16)
+    }
 }
 
 /// How quickly signatures are checked: a probe behind so many took `ms`.
@@ -150,10 +195,12 @@ impl Door {
         } else {
             state.shut.filter(|&(until, _)| now < until).map(|(_, ms)| (Shortage::Room, ms))
         };
+        state.retries.advance(now);
         if shortage.is_none() {
             state.taken.add(bytes);
+            state.retries.taken += 1;
         }
-        let refusal = shortage.map(|(it, ms)| (it, ms.max(state.count_refusal(now))));
+        let refusal = shortage.map(|(it, ms)| (it, ms.max(state.retries.refuse())));
         Passage { refusal, starts_probe }
     }
 
@@ -219,17 +266,6 @@ impl State {
         self.owed %= WHOLE;
         is_refused
     }
-
-    /// Gives the least time that the refused request is to wait.
-    fn count_refusal(&mut self, now: Moment) -> u64 {
-        let (began, count, before) = self.refusals.get_or_insert((now, 0, 0));
-        if now.ms_since(*began) >= SECOND_MS {
-            *before = if now.ms_since(*began) < 2 * SECOND_MS { *count } else { 0 };
-            (*began, *count) = (now, 0);
-        }
-        *count += 1;
-        (*count).max(*before).min(LONGEST_RETRY_MS)
-    }
 }
 
 #[cfg(test)]
@@ -277,6 +313,26 @@ mod tests {
     fn the_more_are_refused_the_longer_they_are_told_to_wait() {
         let waits_ms = refusals(2_000, 100);
         assert_eq!((waits_ms[0], waits_ms[999]), (100, 1_000));
+    }
+
+    #[test]
+    fn the_time_to_retry_grows_while_most_of_a_crowd_is_refused_and_then_shrinks() {
+        let door = Door::default();
+        let longest_ms = |second: i64, taken, refused| {
+            let ask = |unchecked| {
+                let now = Moment(1_000 * second);
+                let passage = door.pass(now, unchecked, LONE);
+                door.end_probe(now);
+                passage.refusal.map(|(_, ms)| ms)
+            };
+            assert!((0..taken).all(|_| ask(0).is_none()));
+            (0..refused).filter_map(|_| ask(2 * MAX_UNCHECKED)).max().unwrap()
+        };
+        assert!((0..20).all(|second| longest_ms(second, 0, CROWD - 1) == LEAST_RETRY_MS));
+        assert!((20..40).all(|second| longest_ms(second, 50, 100) == LEAST_RETRY_MS));
+        let growing = Vec::from_iter((40..60).map(|second| longest_ms(second, 10, 100)));
+        assert_eq!([growing[0], growing[4], growing[19]], [100, 1_250, 5_000]);
+        assert_eq!([longest_ms(69, 0, 9), longest_ms(80, 0, 9)], [2_500, 100]);
     }
 
     #[test]
