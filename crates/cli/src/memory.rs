@@ -12,8 +12,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use mimalloc::sys::{
-    mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_remap_threshold,
-    mi_option_t,
+    mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_purge_delay,
+    mi_option_remap_threshold, mi_option_t,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -37,10 +37,13 @@ const WHILE_BUSY: [(mi_option_t, c_long); 3] = [
 const LARGE_STATE_BYTES: u64 = 4 << 30;
 
 /// The allocator always asks for huge pages. This decides whether the system grants them from now on.
-pub(crate) fn allow_huge_pages(_are_allowed: bool) {
+pub(crate) fn allow_huge_pages(are_allowed: bool) {
+    // Left to itself it gives back only whole huge pages, and nearly each of those has something in use.
+    let least_kib = if are_allowed { 2 << 10 } else { 64 };
+    mimalloc::option_set(mi_option_arena_purge_min_size, least_kib);
     // A refusal costs only time or memory.
     #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(!_are_allowed);
+    let _ = rustix::thread::disable_transparent_huge_pages(!are_allowed);
 }
 
 fn has_large_state(chain: &Path) -> bool {
