@@ -340,3 +340,55 @@ The cost, only reasoned, is up to 3 ms each time that a block's work passes thro
 | `surge --step 4000`, on quiet cores, with every balance right | `BUG: missed: ['the rate of the drain', 'the waits afterwards', 'status, health or metrics']; 11620 of 11982 a second, 9970 in the drain, and then a p99 of 0 ms against 2202`. The p99 and longest answers in ms were `{'/metrics': (72, 138), '/v1/status': (26, 576), '/v1/health': (37, 98)}` |
 
 The build in these runs, and in the idle ones after the change, also had producers write costly checkpoints in turns. That is not in the code, since its own test did not show the turns. Its share in the figures is not known.
+
+## What a flood of repeats cost a bystander
+
+The case now prints the stages of the bystander's wait. Beside the flood, admission had a p99 of 94 ms and the look at a status 78 ms. Both queued in the lane for reads, behind the flood's 32 lists.
+That lane also ran eight turns at once on two cores, so every other thread of low priority waited too.
+
+A transaction is now screened in two steps. The state says whether its nonce is used, which is all that a first try needs. Only then is the index asked, in a lane of its own with half of the threads.
+These are three alternating runs of `repeats` on a quiet machine.
+
+| | The bystander's p99 beside the flood, ms. About 1,992 is usual | Repeats answered a second |
+| --- | --- | --- |
+| before | 2,129; 2,141; 2,140 | 117,000; 75,000; 104,000 |
+| after | **2,002; 2,003; 1,998** | 65,000; 62,000; 55,000 |
+
+The cost is in the last column. A sender who fails over during a flood also waits in that lane, for a request that holds a final transaction.
+
+## Status from a copy
+
+Status took two locks that health does not. One was the block log's, for `first_height`. The other guards the latest snapshot, and **was held while the old snapshot was freed**, with its two states.
+Status could also be the last holder of a snapshot, and then freed it itself. It now reads a copy of three heights, which the index publishes with each snapshot. Which of the three caused the slow answers was not traced.
+`first_height` may now lag the deletion of old blocks until the index next looks, which it does about four times a second.
+
+## Refusals on a slow node
+
+In the drain of a surge, the threads for requests took 18 to 22% of the core, and most of that was the kernel's and HTTP's work for each request. Seven nodes refused 2,300 requests of 50 a second, and took about 110.
+The time to retry was a millisecond for each refusal of the last second, so at 330 for each node it never exceeded the senders' own pause. The door now also backs off for as long as it refuses over two requests for each that it takes.
+The times are spread, since 4 s are two whole slots, and would bring a sender back to a door that is shut at that point of each.
+
+## Memory that the allocator kept
+
+The memory that stayed after a pause was free. The allocator always asks for huge pages, and so gave back only whole free ranges of 2 MiB, even in a node that the system grants none. Such a node now gives back ranges of 64 KiB.
+In this run four producers of six took 500 transfers a second without finality, and were stopped for 9 s. Each had its own setting.
+
+| Resident MB | After 10 s | After 60 s | While the senders resend | Once they have ended |
+| --- | --- | --- | --- | --- |
+| as it was | 96 | 105 | 230 | 224 |
+| **ranges of 64 KiB**, two nodes | 93; 90 | 95; 92 | 185; 190 | 144; 157 |
+| no delay before memory is given back | 64 | 69 | 131 | 116 |
+
+The last was not adopted, since it costs page faults in every block. That cost was not measured. The rise itself remains: after a pause, senders move to another node and resend all that is not final, over 2,048 connections.
+
+## Checkpoints in turns
+
+Producers plan a checkpoint at the same height, since state sync needs the same state on many. One of over 1 MiB is now written in one of four turns, of which the last is a quarter of a period late.
+The simulator's test shows the turns, and crashes before and after one. An earlier draft failed that test for a reason that was not found. **The gain was not measured.** A restart may replay a quarter more.
+A checkpoint that memory calls for does not wait, so those can still fall together.
+
+## Nonces out of order, with the same roots
+
+No fix was found, and by reasoning there is none. Such a nonce's word is a row of a second tree, and the root that is voted on covers that row in every block. So whatever holds the state must change and hash one more row and its path.
+Only the reads can be saved, and [they are already made together](pool-in-slabs.md#nonces-out-of-order). Hashing that tree on another thread would hide the time where a core is free, which is not so in an overload.
+They therefore still cost half as much again, until new rules keep two words in the account's row.
