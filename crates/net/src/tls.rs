@@ -18,8 +18,8 @@ use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
-    SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, NamedGroup,
+    ServerConfig, SignatureScheme,
 };
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -44,7 +44,9 @@ impl Tls {
         let signer = ring::sign::any_eddsa_type(&seed.into()).expect("every seed is a key");
         let key = CertifiedKey::new(vec![public_key_der(key.address())], signer);
         #[allow(deprecated, reason = "ring lacks post-quantum secrecy, and links carry no secrets")]
-        let provider = ring::default_provider();
+        let mut provider = ring::default_provider();
+        // The default, P-384, took most of a handshake's time, and is stronger than the keys that sign.
+        provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
         Self { provider: Arc::new(provider), key: Arc::new(key) }
     }
 
