@@ -73,6 +73,9 @@ Two tests failed on the way, and both pass unchanged with those two limits.
 - `changes_among_crashes` failed at seed 166, for lack of progress. Blocks were still becoming final. But the test tells only one producer of a change, and that one's disk was wiped before it had told another. A real node finds the change in the chain. Without any lingering seed 471 fails alike, so the test now shows a forgotten change again.
 - `twins_of_19_of_60` caught one twin where it expects two, while producers still lingered in 2 s slots. Without any lingering, it catches none with three of the seeds 0 to 11. Why was not looked into. No final block forked.
 
+The exhaustive searches have 2 s slots, so they now meet no lingering. They passed unchanged before that limit was added, too.
+Of the first test's seeds 0 to 2,999, five still stall with or without lingering (703, 1700, 1946, 2415 and 2921), and 976 only with it. In the three that were traced, which include 976, the test wipes a second disk of three while the first is still recovering, so too few witnesses are left. No block was undone.
+
 ## What each change gained
 
 These are `experiments/entry-switches` on one set of machines, all AMD EPYC of family 26 with AVX-512 IFMA. A loop took 0.43 to 0.95 s on those of the load's site, and **the entry node was the slowest of them**.
@@ -105,3 +108,30 @@ The refused came back, and cost the thread for requests as much again. So in a p
 What it costs: a strained node takes longer over a crowd of waiting calls, holds up to 96 MiB more of unsaved state, and may have 15 s more to replay after a crash.
 
 ## The final runs
+
+These are `ad5dd572` with the changes above, built with 16 codegen units, on another set of the same processors. The loop took 0.44 to 1.12 s at the load's site. S was its slowest machine, and M its median, with 0.84.
+The bench now downloads outcomes in brief and the mesh paces its bursts, and both are in these figures. The first line lacks the pacing, and was the machines' first run. Each is one run, and none that ended had a violation.
+
+| ms | Through | The bench: p50; p99; worst 10 s | Real clients: the same | Required | The payout |
+| --- | --- | --- | --- | --- | --- |
+| fast, 66 s | S | 1,276; **3,127; 3,545** | 1,378; 10,317; 10,806 | 900; 1,500 | 3.2 s |
+| fast, 5 minutes | M | 465; 715; 1,066 | 463; 695; 1,097 | 900; 1,500 | 3.1 s |
+| default, 5 minutes | S | 1,385; **2,425; 2,810** | 1,386; 2,417; 2,781 | 2,400; 2,800 | not reached |
+| fast, 19 silent, 265 s | S | no report | | 2,000 | about 3 s |
+
+**The fast profile holds through the median machine.** Its peak had a p99 of about 760. The 50,000 waiting calls were parked in 31 s, where they had taken 10 to 14. Through S they took 42 s in the default profile, and 59 with 19 silent. The worst window came in the calm, from one gap of 0.8 s between blocks, whose cause was not found.
+
+**It does not hold through the slowest.** S missed before the peak: while the 499 computations filled their heaps, it needed over 500 ms for a block, even after the senders had left it, and fell 4.6 s behind.
+A machine's first use of its memory probably adds to that, since the other set's first run was also bad there. Blocks have 25 guaranteed steps, so only a change of the rules, or leaders who wait for the entry node, could prevent it. Neither was built.
+
+When the senders came back and resent, the threads for requests took 2.5 times their usual time for 30 s, with 14,000 switches a second. By the code, repeats had turned on the screen for 65,536 further transactions, and each lone one changed threads for it.
+A lone first try is now screened from memory. That came after these runs, so its gain is only reasoned.
+
+**The default profile misses by 25 and 10 ms through the slowest machine,** and was not run through another. The limit is 2,200, and calm windows had 2,300 to 2,350. The slowest 1% spent 229 ms on their request for a status, though the node was a third idle.
+That request waits for the index and then changes to a thread of low priority, so answering it from memory is the next thing to try. The run has the crowd of calls, in which the leader was killed, but not the landing, which comes after 27 minutes.
+On the first set, 165 s through the slowest machine gave 2,503 and 2,932. The slowest 1% then spent 222 ms on the bench's download of outcomes, and now 24. That is no gain for a member.
+
+**With 19 silent there is no figure for the whole wait.** The machines were given back while the bench still waited for the silent ones to catch up. The entry node's own log has 877 blocks in those 265 s, so nearly every slot had one that was final by itself.
+From the slot to the commit they took 322 ms at the median, 612 at the p99 and 773 at most. That leaves 2,000 within reach, but says nothing of admission.
+
+**The targets remain out of reach,** for [the same reasons](wait-on-machines.md#the-final-code). A lone request still costs the thread for requests about 55 µs. Its profile is flat, so only a server without hyper would cut that much, and none was built.
