@@ -4,8 +4,12 @@
 //! into a second batch. Both happen most when producers are behind with their checks, so checking each
 //! copy would keep them behind. The pool is no such memory: it lacks what is in other producers'
 //! batches, what found it full, and what a block has just taken.
+//!
+//! Under a heavy load without copies, this memory would only cost time. So when it has long been of no
+//! use it *rests*: it deals with a sample of the signatures, and the first copy among those wakes it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use hashbrown::HashMap;
 use marrowgate_types::{Address, Claim, Statement};
@@ -14,27 +18,43 @@ use parking_lot::RwLock;
 /// At least this many are remembered, which is more than a lobby holds, and at most twice as many.
 /// That fills two tables of 4.8 MB.
 const GENERATION: usize = 28_672;
+/// It rests once it has taken this many since the last copy, and then looks at one in so many.
+const RESTS_AFTER: usize = 4 * GENERATION;
+const SAMPLED: u8 = 16;
 
 /// Clones share it, so that any thread can pass over a copy.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct Proven(Arc<RwLock<[BySignature; 2]>>);
+pub(crate) struct Proven {
+    generations: Arc<RwLock<[BySignature; 2]>>,
+    since_copy: Arc<AtomicUsize>,
+}
 
 type BySignature = HashMap<[u8; 64], (Address, Statement)>;
 
 impl Proven {
     /// Takes out of `claims` those that are known to hold.
     pub(super) fn sift(&self, claims: &mut Vec<Claim>) {
-        let generations = self.0.read();
+        let (generations, heeds, before) = (self.generations.read(), self.heeds(), claims.len());
         claims.retain(|claim| {
             let mut known = generations.iter().filter_map(|it| it.get(&claim.signature.0));
-            !known.any(|it| *it == (claim.signer, claim.statement))
+            !(heeds(claim) && known.any(|it| *it == (claim.signer, claim.statement)))
         });
+        if claims.len() < before {
+            self.since_copy.store(0, Ordering::Relaxed);
+        }
+    }
+
+    /// Which claims it deals with at present.
+    fn heeds(&self) -> impl Fn(&Claim) -> bool {
+        let is_awake = self.since_copy.load(Ordering::Relaxed) < RESTS_AFTER;
+        move |claim| is_awake || claim.signature.0[0].is_multiple_of(SAMPLED)
     }
 
     /// Takes `claims` that hold.
     pub(super) fn add(&self, claims: &[Claim]) {
-        let [newer, older] = &mut *self.0.write();
-        for claim in claims {
+        let ([newer, older], heeds) = (&mut *self.generations.write(), self.heeds());
+        self.since_copy.fetch_add(claims.len(), Ordering::Relaxed);
+        for claim in claims.iter().filter(|claim| heeds(claim)) {
             if newer.len() == GENERATION {
                 std::mem::swap(newer, older);
                 newer.clear();
@@ -69,6 +89,20 @@ mod tests {
         ];
         proven.sift(&mut claims);
         assert_eq!(claims.len(), 3);
+    }
+
+    #[test]
+    fn it_rests_while_no_copies_come_and_wakes_when_they_do() {
+        let proven = Proven::default();
+        let unknown_of = |numbers: std::ops::Range<usize>| {
+            let mut claims = Vec::from_iter(numbers.map(claim));
+            proven.add(&claims);
+            proven.sift(&mut claims);
+            claims.len()
+        };
+        proven.add(&Vec::from_iter((2_000..).take(RESTS_AFTER).map(claim)));
+        assert!((900..1_000).contains(&unknown_of(0..1_000)));
+        assert_eq!(unknown_of(1_000..2_000), 0);
     }
 
     #[test]
