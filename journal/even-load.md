@@ -1,7 +1,7 @@
 # An even load through 60 producers
 
 Sixty producers of 2 cores are required to hold 160,000 transfers a second on fast links and 20,000 on ordinary ones, for 5 minutes and with a p99 within 3 s.
-[The first runs](large-day.md#sixty-producers-on-separate-machines) missed both. This entry says what was tried next.
+[The first runs](large-day.md#sixty-producers-on-separate-machines) missed both. This entry says what was tried next. [The second now holds](#ordinary-links), and [the first does not](#fast-links-a-miss).
 
 ## A leader that emptied its block
 
@@ -47,4 +47,88 @@ The question is whether both rates hold on producers that are no archives, besid
 One machine has too few cores for 60 producers at these rates, and the simulator's TCP is too kind.
 The smallest cluster that can say has the 60 producers, and one load machine of 8 cores at each of the three sites.
 
-That run has not been made, so **neither rate is known to hold**.
+Every machine was a Zen 5 with AVX-512 IFMA. Their speeds still differed, and the slowest took three to four times as long as the quickest to run a block. Traffic went through tunnels that use the machines' own cores.
+Each load machine sent a third of `rate.toml` to the 20 producers of its site, so there were 1.2 million accounts and 60,000 senders. The accounts were mostly opened before the links were slowed.
+On ordinary links each socket was given CUBIC and packets of 1,500 bytes, and the load machines had the same loss and jitter. Fast links had BBR and packets of 60 kB.
+A figure is one run, and a p99 is that of the worst of the three parts. Every signature was checked, and no run had a violation.
+
+### Ordinary links
+
+At `ebf7340a`, five minutes at 20,000 a second had a **p99 of 6.4 s**, and 4.3 in the best part. Half of each machine was idle. There were two causes.
+
+**Outcomes.** The bench reads every block's outcomes within the wait. Those of 40,000 transfers are 2.3 MB, which took 1.0 to 1.6 s over one near but lossy connection.
+A node now also serves them [in brief](../crates/api/src/brief.rs), at 9 bytes for a transfer that succeeded. The bench still reads all of them before a wait ends, but it knows its transfers by the first 8 bytes of their ids.
+So that gain is the reader's, and the chain is no quicker for it.
+
+**Bursts.** Producers 45 to 59 waited about 390 ms for each block's batches, and producers 0 to 19 about 20. Connections to those fifteen sent 3 to 6% of their bytes again, and others at most 0.6%.
+An author gives each batch to its peers in the order of their numbers, and CUBIC sends ten packets to each at once. That is 850 kB, or 68 ms of the line, whose queue seems to hold about 50. So the same peers lost their copies in every slot.
+A proposal of 400 hashes does the same. The simulator had not shown it.
+
+Linux works out a pace for every connection, but under CUBIC it keeps to that only if the socket has a limit of its own. So the lanes for votes and batches between producers now have a limit that is never reached.
+These trials lasted 30 s, over 120,000 accounts and with no payout. All read outcomes in brief. [A patch](../experiments/rate-switches) has the switches.
+
+| TCP paces | From the slot to final, ms | Packets that a producer repeats in a second | p99, ms |
+| --- | --- | --- | --- |
+| nothing | 502 to 534 | 74 | 3,050 |
+| batches | 391 to 412 | 14 | 2,824 |
+| **batches and votes** | 335 to 356 | 14 | 2,756 |
+| batches, which are sealed every 200 ms in place of 300 | 431 to 454 | 15 | 2,891 |
+
+Smaller batches lost, probably because they make the proposal longer. Letting each author begin with another peer was not tried: a voter needs every author's batches, so that would spread the losses to all of them.
+Pacing was not measured by itself at 300 ms blocks.
+
+These are the runs of `rate.toml` at 20,000 a second.
+
+| Build | For | p50, s | The parts' p99, s | The worst 10 s |
+| --- | --- | --- | --- | --- |
+| `ebf7340a` | 5 minutes | 3.4 | 4.27; 5.15; **6.45** | 7.4 |
+| `51fe0557` with both changes, and 16 codegen units | 5 minutes | 1.8 | 2.90; 2.85; **2.93** | 3.6 |
+
+The margin is thin. The slowest 1% spent 2.2 s until their slot, 0.46 on the block and its votes, and 0.1 to 0.2 on the outcomes. The worst 10 s came after 100 and 200 s, for a reason that was not sought.
+The aim of 60,000 a second was not tried. It would fill three fifths of each line, and one connection between distant sites would have to carry 1 Mbit/s.
+
+### Fast links: a miss
+
+**The limit.** At 160,000 a second, two cores have 12.5 µs for a transfer. This is the mean of six producers' profiles at `ebf7340a`, with 160,000 offered and about 140,000 final.
+
+| Work | Share of the two cores | µs a transfer | Least |
+| --- | --- | --- | --- |
+| signatures in batches | 30% | 4.3 | 2.7 to 3.2 with this library, on a quiet core |
+| execution | 14% | 2.0 | 0.15 |
+| the tunnel, with its kernel threads | 13% | 1.8 | nothing of the node's |
+| the links: TLS, decoding, ids and pieces | 12% | 1.7 | |
+| history, the index, the log and checkpoints | 10% | 1.4 | |
+| clients, their signatures and the inbox | 6% | 0.8 | |
+| the replica and the votes | 5% | 0.7 | |
+| the rest of the kernel | 3% | 0.4 | |
+| idle | 7% | | |
+
+That is 13.2 µs, of which the node's own threads take 11. These shares include the 7% that the hosts withheld. Outside the signatures' library no function has over 1.5%.
+So the median machine would be full at about 150,000. But finality needs the 41st quickest, and a sender needs the machine that it uses. A sixtieth of the senders are more than 1%, so the p99 follows the slowest machines.
+Those were full at 120,000. They then fetch second copies of batches that wait in their own queues, which triples their links' share.
+
+The wait also needs room. A block of 320,000 transfers takes the 41st machine 0.7 s, and the slot and the votes leave about 0.6. Holding 160,000 within 3 s would take about a third off every transfer, or machines whose traffic costs them nothing.
+
+| Offered | For | Build | Final a second | p99, s |
+| --- | --- | --- | --- | --- |
+| 120,000 | 50 s | `ebf7340a` | all | 4.2. It was 2.8 to 3.2 in each 10 s after the first 20, which have the payout |
+| 160,000 | 50 s | `ebf7340a` | 131,000 | 36 |
+| 130,000 | 50 s | with the first three options below, each on half of the machines | all | 11 |
+| 160,000 | 70 s | with all of the options | 122,000 | 51 |
+
+The first three options were compared within one run, by the medians of 30 machines with each and 30 without. Two halves that differed in nothing were 0.002 idle cores and 27 ms apart.
+
+| Option | Idle cores: without; with | Running a block, ms: without; with |
+| --- | --- | --- |
+| huge pages from the start | 0.21; 0.28 | 620; 528 |
+| groups of 32,768 signatures, in which more keys repeat | 0.22; 0.26 | 591; 578 |
+| the checks at niceness 3 | 0.22; 0.29 | 595; 528 |
+| a least window of three times the size | only on all machines at once | |
+| 400 ms before asking for a proposal's batches, in the run at 160,000 | 0.15; 0.12 | 658; 662 |
+
+Each of the first three gains 2 to 4% of a machine. But together, and with the larger window, they carried less than the plain build had on the first set of machines, so none was kept.
+Clearing huge pages took 9% of one producer's time while it grew, and large groups gain only where few keys sign.
+On one machine, building the signatures' library for the native processor or with far more inlining gained nothing beyond the noise.
+
+Not tried, by the size of what each might gain: checking fewer signatures on each producer, which [was taken out](signatures.md#why-it-was-taken-out); running batches before they are ordered, which would take execution out of the wait;
+senders who leave a slow node; and a table of addresses that outlasts a batch, which would shorten what the tunnels carry by up to a third.
