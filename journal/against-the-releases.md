@@ -4,7 +4,7 @@ The work for 25 million members was to make nothing slower or larger at 400,000.
 
 ## What got worse
 
-This table is from the series up to `f29c5c24`.
+[The closing series](#the-closing-series) has the latest findings. This table is from the series up to `f29c5c24`.
 
 | What | 0.3.0 | 0.4.0 | Why |
 | --- | --- | --- | --- |
@@ -57,9 +57,67 @@ Processor time, peak memory and writes are the kernel's figures for the median n
 - In `peak`, a client that has been refused gives up what falls due during its pause. So the rate measures the node and its client together.
 - The host had other tenants. The row "waited for the host" sums that over the 32 cores. **Three runs lost about 300 s or more to it**, and say little about the code.
 
+## The closing series
+
+`9a1b8d2` ran against `06a4ac9a`, which is later than the commit of [the final series](#the-final-series) and is built with [one codegen unit](binary-size.md).
+It comes before the linger and the handling of peaks. The series followed the method above, and no run was disturbed. Each cell has runs 1; 2; 3.
+**The third day of 0.3.0 had no waiting calls, and the first of `06a4ac9a` had a line of only 29,950**, so those two loads were lighter.
+
+These got worse than in 0.3.0:
+
+- The binary is 0.6 MB larger, and 4.4 MB larger without its symbols.
+- The day's p50 and p99 were 7 to 15 ms higher in the two runs with the whole line. The 50,000 waiting calls took 2.15 and 2.16 s, where they took 2.07 and 2.10.
+- One restart after loading took 3.0 s, where 0.3.0 took 1.7. The other two took 0.5 s.
+- Loading wrote 124 to 153 MB, where it wrote 119 to 121, and left 123 to 152 MB on the disk, where it left 119.
+- One dry run after loading took 3.4 s, where the worst of 0.3.0 took 2.8.
+- At 50,000 transfers a second, the node wrote about 2.5% more.
+- The best run of `peak` was that of 0.3.0, though the later commit has the higher median.
+
+| Part | Figure | 0.3.0 | `06a4ac9a` |
+| --- | --- | --- | --- |
+| `day` | p50, ms | 1,112; 1,112; 1,108 | 1,112; 1,125; 1,122 |
+| | p99, ms | 2,097; 2,098; 2,093 | 2,097; 2,112; 2,105 |
+| | worst 10 s, ms | 2,156; 2,166; 2,148 | 2,134; 2,188; 2,167 |
+| | running the waiting calls, s | 2.10; 2.07; none | 2.05; 2.16; 2.15 |
+| | all parked at, s | 90; 60; never | never; 34; 64 |
+| | transactions | 182,065; 182,070; 182,109 | 181,885 each |
+| | steps | 786; 759; 838 | 901; 874; 872 |
+| | units, thousands | 1,248; 1,238; 1,268 | 1,276; 1,265; 1,265 |
+| | processor, s | 44.6; 39.9; 41.8 | 22.5; 25.4; 23.7 |
+| | memory, MB | 672; 706; 574 | 624; 710; 660 |
+| | written, MB | 1,544; 1,478; 1,491 | 1,354; 1,288; 1,364 |
+| | disk, MB | 1,517; 1,457; 1,460 | 1,479; 1,448; 1,465 |
+| `loading` | `treasury create`, s | 25.4; 25.6; 25.7 | 21.5; 23.1; 23.4 |
+| | dry run, s | 2.55; 2.32; 2.84 | 2.55; 3.42; 2.67 |
+| | restart, s | 1.67; 1.70; 1.72 | 0.54; 0.53; 3.01 |
+| | processor, s | 9.9; 9.2; 9.5 | 6.8; 9.5; 8.0 |
+| | memory, MB | 265; 271; 271 | 236; 246; 241 |
+| | written, MB | 119; 121; 119 | 124; 153; 136 |
+| | disk, MB | 118; 119; 119 | 123; 152; 123 |
+| `quick` | `treasury create`, s | 27.9; 27.7; 27.6 | 25.2; 26.4; 25.5 |
+| | dry run, s | 2.46; 2.20; 2.78 | 2.37; 2.80; 2.59 |
+| | dividend, s | 1.52; 1.16; 1.17 | 1.14; 1.11; 1.41 |
+| | export, s | 2.45; 2.41; 2.77 | 2.48; 2.72; 2.57 |
+| | restart, s | 1.14; 1.12; 1.26 | 0.82; 1.08; 0.92 |
+| | processor, s | 12.8; 12.1; 13.2 | 9.4; 11.5; 10.2 |
+| | memory, MB | 278; 284; 281 | 243 each |
+| | disk, MB | 152 each | 151; 153; 152 |
+| `transfers` | p99, ms | 2,216; 2,289; 2,290 | 2,246; 2,246; 2,239 |
+| | refused at first | 0; 0; 2,550 | 0; 0; 0 |
+| | processor, s | 23.1; 27.8; 26.1 | 25.3; 25.2; 24.1 |
+| | memory, MB | 520; 544; 555 | 494; 480; 487 |
+| | written, MB | 416; 418; 418 | 428; 431; 425 |
+| | disk, MB | 380; 373; 376 | 380; 375; 372 |
+| `peak` | final a second | 98,370; 79,138; 84,436 | 88,743; 90,279; 93,815 |
+| | p99, ms | 2,738; 2,873; 2,864 | 2,764; 2,654; 2,623 |
+| | processor, s | 38.8; 37.8; 38.8 | 38.8; 38.4; 38.9 |
+| | memory, MB | 991; 817; 992 | 908; 794; 916 |
+| all | binary; stripped, MB | 47.7; 37.8 | 48.4; 42.2 |
+| | waited for the host, s | 0; 1; 2 | 1; 2; 1 |
+
 ## The final series
 
-Both releases ran against `f0736030`, which is later than the commits of the other series. Each cell has runs 1; 2; 3.
+Both releases ran against `f0736030`, which is later than the commits of the series below. Each cell has runs 1; 2; 3.
 
 ### The final series against 0.1.0
 
