@@ -47,10 +47,10 @@ The question is whether both rates hold on producers that are no archives, besid
 One machine has too few cores for 60 producers at these rates, and the simulator's TCP is too kind.
 The smallest cluster that can say has the 60 producers, and one load machine of 8 cores at each of the three sites.
 
-Every machine was a Zen 5 with AVX-512 IFMA. Their speeds still differed, and the slowest took three to four times as long as the quickest to run a block. Traffic went through tunnels that use the machines' own cores.
+Every machine of the first two sets was a Zen 5 with AVX-512 IFMA. A third set had older processors without it. Within a set, speeds still differed, and the slowest took three to four times as long as the quickest to run a block. Traffic went through tunnels that use the machines' own cores.
 Each load machine sent a third of `rate.toml` to the 20 producers of its site, so there were 1.2 million accounts and 60,000 senders. The accounts were mostly opened before the links were slowed.
 On ordinary links each socket was given CUBIC and packets of 1,500 bytes, and the load machines had the same loss and jitter. Fast links had BBR and packets of 60 kB.
-A figure is one run, and a p99 is that of the worst of the three parts. Every signature was checked, and no run had a violation.
+A figure is one run, and a p99 is that of the worst of the three parts. Every signature was checked, and no run that ended had a violation. No time was left for release 0.3.0, so nothing here is side by side with it.
 
 ### Ordinary links
 
@@ -129,6 +129,11 @@ The first three options were compared within one run, by the medians of 30 machi
 Each of the first three gains 2 to 4% of a machine. But together, and with the larger window, they carried less than the plain build had on the first set of machines, so none was kept.
 Clearing huge pages took 9% of one producer's time while it grew, and large groups gain only where few keys sign.
 On one machine, building the signatures' library for the native processor or with far more inlining gained nothing beyond the noise.
+
+**Without IFMA the rate is far lower.** On the third set, 100,000 were offered for two minutes, and the producers took about 50,000 a second. Signatures had 0.72 cores, or about 14 µs each.
+That run was stopped, so it has no p99 and its balances were not checked. The five minutes at 160,000 were not run, there or elsewhere.
+
+The build of that set had a memory of checked signatures, which the others lacked. It rests while no copies come, and neither its cost nor that saving was measured.
 
 Not tried, by the size of what each might gain: checking fewer signatures on each producer, which [was taken out](signatures.md#why-it-was-taken-out); running batches before they are ordered, which would take execution out of the wait;
 senders who leave a slow node; and a table of addresses that outlasts a batch, which would shorten what the tunnels carry by up to a third.
