@@ -1,7 +1,7 @@
 # An even load through 60 producers
 
 Sixty producers of 2 cores are required to hold 160,000 transfers a second on fast links and 20,000 on ordinary ones, for 5 minutes and with a p99 within 3 s.
-[The first runs](large-day.md#sixty-producers-on-separate-machines) missed both. This entry says what was tried next. [The second now holds](#ordinary-links), and [the first does not](#fast-links-a-miss).
+[The first runs](large-day.md#sixty-producers-on-separate-machines) missed both. This entry says what was tried next. [The second now holds on the newer processors](#ordinary-links), and [the first does not](#fast-links-a-miss).
 
 ## A leader that emptied its block
 
@@ -83,8 +83,12 @@ These are the runs of `rate.toml` at 20,000 a second.
 | --- | --- | --- | --- | --- |
 | `ebf7340a` | 5 minutes | 3.4 | 4.27; 5.15; **6.45** | 7.4 |
 | `51fe0557` with both changes, and 16 codegen units | 5 minutes | 1.8 | 2.90; 2.85; **2.93** | 3.6 |
+| `06a4ac9a` with `ef2b06e5`, on the third set | 5 minutes | 1.9 | 3.19; **3.28**; 3.25 | 3.8 |
 
-The margin is thin. The slowest 1% spent 2.2 s until their slot, 0.46 on the block and its votes, and 0.1 to 0.2 on the outcomes. The worst 10 s came after 100 and 200 s, for a reason that was not sought.
+**So it held on Zen 5, and missed by 0.28 s without IFMA.** There a signature took 18 µs, and the slowest 1% spent up to 2.5 s until their slot. Probably the last batches were still being checked when the leader proposed.
+One machine also took five times the median to run a block, and its senders are more than 1%. An earlier start on that set was abandoned without a result, since one part was still opening its accounts.
+
+On Zen 5 the margin is thin. The slowest 1% spent 2.2 s until their slot, 0.46 on the block and its votes, and 0.1 to 0.2 on the outcomes. The worst 10 s came after 100 and 200 s, for a reason that was not sought.
 The aim of 60,000 a second was not tried. It would fill three fifths of each line, and one connection between distant sites would have to carry 1 Mbit/s.
 
 ### Fast links: a miss
