@@ -113,7 +113,7 @@ In one run of `lose-every-disk`, the backup had all 53 final blocks, and its gre
 
 Seeds 3,000,000 to 3,025,999 all passed with [those fixes](overload.md#what-each-of-those-gained) and the one for [a leaver's word](bugs/a-leaver-vouches-for-freshness.md).
 Recovery from overload took 27% of its bound at the median, about 49% at the 99th percentile, and 73% at worst.
-Of the next 38,000, two missed that bound, and none failed otherwise. So 100,000 seeds have yet to pass.
+Of the next 38,000, two missed that bound, and none failed otherwise. All 100,000 [passed later](sweeps.md#the-sweep-with-changes).
 
 Three things that the seeds seldom or never reach now have directed tests: a wipe that stops the chain until two disks are trusted, a second emergency restart, and a pledge that an ordinary change frees. None of those showed a fault.
 
@@ -128,4 +128,5 @@ Three things that the seeds seldom or never reach now have directed tests: a wip
 | stolen key | 0 | 2,218 ms | out one block after the last approval |
 | emergency restart, after 20 s without finality | 3 | 29,076 ms | final 2,167 ms after the last acceptance |
 
-All 19 plants for the handover and the restart were caught again.
+All 19 plants for the handover and the restart were caught again. All 21 searches of those two passed, the large ones included. Both ran at `6007cddf`, before producers lingered for the finalize vote.
+In one run of `lose-every-disk`, the backup had all 78 final blocks, its greatest lag was 1.0 s, and restoring it took 18 s.

@@ -207,4 +207,74 @@ More would need fewer passes or fewer heartbeats, and that would change the runs
 
 ## The sweep with changes
 
-Seeds 3,000,000 to 3,099,999 are being run with the code of `6f22dab3`. The first 49,500 to end have passed. The slowest recovery from overload took 71% of its bound.
+**Seeds 3,000,000 to 3,099,999 all passed.** They ran in 200 parts of 500, and took 0.38 processor seconds each on a busy machine. The build was of `6f22dab3` before its last rebase, which changed only `crates/http`.
+It has [the fixes for the tail of recovery](overload.md#each-signature-once-and-payments-first-f933-to-f935). It lacks what came later, such as lingering for the finalize vote, the door's patience in a peak and the changes to state sync.
+
+Every seed was held to the bound for recovery from overload. In the median part, the median seed took 27% of it, and the 99th percentile 49%. Sixteen seeds took over 60%, and the slowest, 3,022,803, took 73%. That one was not traced.
+
+| Reached | Seeds of 100,000 | Times |
+| --- | ---: | ---: |
+| message delayed | 13,523 | 10,758,188 |
+| message lost | 12,213 | 2,555,545 |
+| message duplicated | 7,531 | 1,015,407 |
+| request refused at the door | 99,529 | 5,886,887 |
+| recovery from overload shown in time | 100,000 | 100,000 |
+| two-way partition | 16,762 | 36,022 |
+| one-way partition | 16,659 | 36,149 |
+| pause | 16,539 | 35,195 |
+| slow machine | 16,441 | 35,286 |
+| all clocks skewed | 16,708 | 36,021 |
+| process killed | 16,827 | 35,983 |
+| power cut | 16,624 | 35,290 |
+| power cut everywhere at once | 16,892 | 36,741 |
+| power cut that lost or tore unsynced writes | 40,518 | 181,538 |
+| node stopped by a failed write | 22,312 | 37,781 |
+| recovery cut short by a failed write | 5,091 | 6,183 |
+| twin started | 11,419 | 14,421 |
+| lie: batch withheld | 13,717 | 662,773 |
+| lie: vote withheld | 4,696 | 983,402 |
+| lie: two blocks or votes in one round | 4,662 | 477,495 |
+| lie: continuation omitted | 2,540 | 25,337 |
+| lie: continuation repeated | 2,491 | 25,073 |
+| lie: continuation forged | 2,569 | 25,549 |
+| lie: false status or answer to a challenge | 3,912 | 440,813 |
+| lie: bad chunk, block or batch served | 11,778 | 715,890 |
+| double vote proven | 9,638 | 9,638 |
+| state sync finished | 49,798 | 88,559 |
+| old state recomputed from the log | 1,518 | 7,829 |
+| state pruned | 100,000 | 422,639 |
+| block read from behind the log | 65,982 | 8,623,408 |
+| block that no node held restored from pieces | 11,503 | 140,817 |
+| executed block dropped at a first step | 10,237 | 14,360 |
+| executed block dropped at a middle step | 9,184 | 14,762 |
+| executed block dropped at a landing | 13,871 | 20,260 |
+| confirmed block undone at a first step | 5,695 | 13,367 |
+| confirmed block undone at a middle step | 3,874 | 14,929 |
+| confirmed block undone at a landing | 7,032 | 17,978 |
+| producer added | 75,022 | 197,765 |
+| producer removed | 72,765 | 226,906 |
+| parameters or steward changed | 71,118 | 311,418 |
+| handover with a computation live | 65,002 | 230,583 |
+| rival changes decided in confirmed blocks | 6,615 | 133,664 |
+| bare majority goes on in a handover | 29,837 | 48,210 |
+| disk wiped in a handover | 17,164 | 17,164 |
+| handover beside a liar | 14,796 | 95,678 |
+| wipe that stopped the chain until operators trusted their disks | 4 | 4 |
+| node slept through two changes | 18,761 | 18,761 |
+| message passed over for its epoch or its seats | 76,366 | 1,217,096 |
+| stranger takes the places | 5,215 | 6,245 |
+| stranger floods the lines | 5,106 | 6,147 |
+| stranger sends junk to the treasury | 5,138 | 6,091 |
+| top-up that outbids | 1,727 | 1,886 |
+| stop by an authority | 1,734 | 1,888 |
+| reservation | 5,125 | 6,092 |
+| transaction acknowledged | 100,000 | 27,640,106 |
+| final block | 100,000 | 8,819,444 |
+| final step | 94,066 | 2,058,044 |
+| computation landed | 93,608 | 779,177 |
+| computation failed | 71,674 | 155,344 |
+| call parked | 82,467 | 970,791 |
+| call waited for a place | 15,030 | 61,700 |
+| open call cancelled | 13,097 | 15,823 |
+| duplicate or nonce conflict in a block | 92,751 | 1,608,208 |
+| large loser of a nonce paid | 1,993 | 2,032 |
