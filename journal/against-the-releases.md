@@ -4,7 +4,7 @@ The work for 25 million members was to make nothing slower or larger at 400,000.
 
 ## What got worse
 
-[The closing series](#the-closing-series) has the latest findings. This table is from the series up to `f29c5c24`.
+[The series of the frozen code](#the-frozen-code) has the latest findings. This table is from the series up to `f29c5c24`.
 
 | What | 0.3.0 | 0.4.0 | Why |
 | --- | --- | --- | --- |
@@ -56,6 +56,71 @@ Processor time, peak memory and writes are the kernel's figures for the median n
 - The waiting calls come after their lock's first step, so they were all parked anywhere from 26 to 78 s into the day.
 - In `peak`, a client that has been refused gives up what falls due during its pause. So the rate measures the node and its client together.
 - The host had other tenants. The row "waited for the host" sums that over the 32 cores. **Three runs lost about 300 s or more to it**, and say little about the code.
+
+## The frozen code
+
+`7e425a6`, `9a1b8d2` and `a4067c5b` ran in turn on one quiet machine, three times each. No run had a violation. Each cell has runs 1; 2; 3.
+To save time, **`transfers` and `peak` ran beside `day`**, on cores 12-19 and 20-31, once `loading` and `quick` had ended. The rest followed the method above.
+The two releases together waited 17 s for the host in their first runs, and no other run waited more than 2 s.
+**The second day of 0.3.0 had a line of only 20,900, and its third had no waiting calls**, so those loads were lighter.
+
+These got worse than in 0.3.0:
+
+- A restart after loading took 2.6 to 3.0 s, where it took 1.5 to 1.6.
+- The binary is 0.7 MB larger, and 4.5 MB larger without its symbols.
+- In two runs, loading left 136 and 152 MB on the disk, where it left 119.
+- Against the one day of 0.3.0 with the whole line, the p50 and the p99 were about 10 ms higher, and the worst 10 s 18 to 42 ms. The waiting calls took 0.1 s longer.
+- At 50,000 transfers a second, the node wrote and kept about 1% more.
+- In `quick`, the slowest dry run took 3.1 s, where the slowest of 0.3.0 took 2.8. The medians were 2.5 and 2.6.
+
+These got worse than in 0.1.0:
+
+- The binary is 18 MB larger.
+- Loading at 300 ms blocks took 26 s, where it took 21 to 22.
+- Every dry run and every export was slower than the slowest of 0.1.0 in the same part. So was the dividend, in two runs of three.
+- One restart of 0.1.0 after loading took 0.5 s, which no later one matched. Its other two took over 8 s.
+- In two runs, `peak` took more memory than in any run of 0.1.0, at a higher rate.
+
+| Part | Figure | 0.1.0 | 0.3.0 | `a4067c5b` |
+| --- | --- | --- | --- | --- |
+| `day` | p50, ms | 1,126; 1,121; 1,123 | 1,115; 1,107; 1,103 | 1,124; 1,126; 1,124 |
+| | p99, ms | 2,135; 2,123; 2,130 | 2,099; 2,092; 2,089 | 2,108; 2,112; 2,110 |
+| | worst 10 s, ms | 2,580; 2,575; 2,511 | 2,164; 2,134; 2,111 | 2,193; 2,206; 2,182 |
+| | running the waiting calls, s | 9.47; 9.95; 9.97 | 2.05; 2.00; none | 2.13; 2.15; 2.16 |
+| | all parked at, s | 70; 76; 36 | 90; never; never | 60; 66; 46 |
+| | steps | 1,011; 1,012; 1,009 | 786; 786; 761 | 874 each |
+| | units, thousands | 423 each | 1,248; 1,248; 1,238 | 1,265 each |
+| | processor, s | 39.2; 35.1; 37.3 | 42.4; 39.5; 38.6 | 24.2; 23.6; 24.2 |
+| | memory, MB | 663; 641; 642 | 665; 587; 565 | 588; 581; 636 |
+| | written, MB | 1,646; 1,640; 1,618 | 1,537; 1,497; 1,395 | 1,350; 1,308; 1,324 |
+| | disk, MB | 1,610; 1,605; 1,584 | 1,527; 1,494; 1,367 | 1,450; 1,449; 1,430 |
+| `loading` | `treasury create`, s | 123.0; 122.6; 122.8 | 25.4; 25.2; 25.2 | 22.5; 22.6; 22.4 |
+| | dry run, s | 2.38; 2.05; 1.78 | 2.43; 2.77; 2.81 | 2.78; 2.75; 2.72 |
+| | restart, s | 0.53; 8.40; 8.18 | 1.49; 1.63; 1.56 | 2.99; 2.67; 2.57 |
+| | processor, s | 16.2; 15.7; 15.9 | 8.6; 9.2; 9.5 | 8.1; 8.2; 7.6 |
+| | memory, MB | 283; 280; 276 | 272; 266; 268 | 244; 246; 237 |
+| | written, MB | 204; 165; 167 | 119 each | 152; 149; 119 |
+| | disk, MB | 216; 175; 165 | 118; 119; 119 | 152; 136; 118 |
+| `quick` | `treasury create`, s | 21.5; 21.9; 22.2 | 27.4; 27.5; 27.6 | 25.9; 25.7; 25.8 |
+| | deposit, s | 0.25; 0.20; 0.09 | 0.55; 0.23; 0.22 | 0.59; 0.29; 0.29 |
+| | dry run, s | 1.75; 2.04; 1.98 | 2.12; 2.64; 2.80 | 3.06; 2.45; 2.25 |
+| | dividend, s | 1.14; 1.13; 1.20 | 1.15; 1.42; 1.75 | 1.18; 1.49; 1.47 |
+| | export, s | 2.09; 2.03; 2.08 | 2.14; 2.41; 2.60 | 2.56; 2.20; 2.34 |
+| | restart, s | 1.08; 1.13; 1.14 | 1.05; 1.17; 0.91 | 0.86; 0.78; 0.83 |
+| | processor, s | 14.4; 14.8; 15.2 | 11.8; 12.6; 13.0 | 11.0; 10.4; 10.3 |
+| | memory, MB | 337; 331; 336 | 278; 278; 260 | 241; 243; 241 |
+| | disk, MB | 189 each | 152 each | 152 each |
+| `transfers` | p99, ms | 2,648; 2,459; 2,469 | 2,303; 2,269; 2,262 | 2,245; 2,243; 2,237 |
+| | refused at first | 0 each | 0 each | 0 each |
+| | processor, s | 27.7; 25.2; 26.9 | 27.2; 24.9; 26.6 | 24.2 each |
+| | memory, MB | 557; 549; 569 | 478; 554; 525 | 469; 504; 459 |
+| | written, MB | 529; 540; 536 | 417; 415; 415 | 419; 419; 417 |
+| | disk, MB | 531; 532; 531 | 369; 372; 371 | 376; 377; 375 |
+| `peak` | final a second | 74,741; 85,864; 82,118 | 76,731; 87,490; 85,902 | 98,614; 95,584; 102,074 |
+| | p99, ms | 3,633; 3,143; 3,414 | 2,799; 2,809; 2,776 | 2,628; 2,649; 2,646 |
+| | processor, s | 39.7; 39.8; 39.8 | 38.2; 38.5; 38.8 | 39.1; 38.9; 39.0 |
+| | memory, MB | 868; 909; 830 | 892; 935; 971 | 971; 805; 948 |
+| all | binary; stripped, MB | 30.1; 23.2 | 47.7; 37.8 | 48.4; 42.3 |
 
 ## The closing series
 
