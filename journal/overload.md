@@ -392,3 +392,31 @@ A checkpoint that memory calls for does not wait, so those can still fall togeth
 No fix was found, and by reasoning there is none. Such a nonce's word is a row of a second tree, and the root that is voted on covers that row in every block. So whatever holds the state must change and hash one more row and its path.
 Only the reads can be saved, and [they are already made together](pool-in-slabs.md#nonces-out-of-order). Hashing that tree on another thread would hide the time where a core is free, which is not so in an overload.
 They therefore still cost half as much again, until new rules keep two words in the account's row.
+
+## Two hundred producers
+
+`idle --producers 200 --cores 32` **made no block in three minutes**, in one run. Other work still ran on the machine, and the nodes got 10 cores in the last minute. The mesh never settled: the logs had 33,664 reports of dials that timed out.
+The threads that dial had used 1,771 s of processor time and those that accept 466, against 433 for the replica and the lanes together. Both ends of 19,900 links dial three connections, and a dial that takes over 10 s is wasted and made again.
+
+In a profile of 70 producers, the largest item of a handshake was P-384, which the TLS library prefers. Links now prefer X25519, and still link to nodes that prefer P-384. **The gain was not measured, and the 200 were not run again.**
+It may not suffice: 70 producers on four very busy cores still took 92 s to their fifth block. The next step would be a bound on the dials that are under way, which must not let dead peers take all the places.
+
+Apart from handshakes, each of 70 idle producers took about 78 ms a slot: 34 in the vote lane, 23 in the replica and 14 in the bulk lanes. No function had over 4%. If that grows with their number, 200 need about 22 cores.
+
+## The table on the last code
+
+One run each, on a machine with a load of 120 to 950 on 32 cores. The surge and the starved producers had cores to themselves.
+
+| Test | Seen |
+| --- | --- |
+| `surge --peak 6499`, which a search had found 12 minutes before | 6,930 a second in the surge and 5,988 in the drain, with every balance right. The worst p99 afterwards was 2,293 ms against 2,235. Status, health and metrics had a p99 of 115, 56 and 112 ms, but took **up to 672, 583 and 391 ms** |
+| `stall` | 92 MB after 2,000 blocks, 97 after 10,000, 109 after 20,000, and 130 once finality was back, which took 699 s. Every balance was right |
+| `stall`, before the allocator's change | 102, 148 and **279 MB**. Finality was back after 227 s, and every balance was right |
+| `stall`, with the allocator's change as a setting | 102, 143 and 121 MB, and 214 after a pause. **Finality had not returned after 11 minutes**, when the run was ended. The two that had been away ran 15 to 20 blocks a second, and the chain 15 |
+| `starved` | 20 of 20 slots |
+| `idle`, 70 producers on 4 shared cores | 30 of 30 slots |
+
+Health is now as slow at its worst as status, so what remains is not a lock of status's own. It was not traced. The door's back-off was not measured alone in a full surge. With 10,000 a second offered
+for 30 s on a quiet machine that carries about 5,000, three runs with it and three without did not differ. The drain's margin is small: its slowest two minutes ran at 82% of the peak.
+
+The original script for the ignored proxy names a node on loopback, which takes no proxy. It passes only because the error says so. The case in `known-bugs` shows a payment through a proxy.
