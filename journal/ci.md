@@ -47,3 +47,7 @@ So three of four were real, and a retry would have hidden them. The property tes
 
 The case of a restart during a state sync (F68) began to fail every time when fetches moved to several connections. Its relay slowed each connection and not the line, so the sync was over before the restart.
 The connections now share the 300 kB a second, and the case demands that the sync is still under way.
+
+The case of a treasury that the console denied for good (F235) broke in its set-up once, and then in 8 of 96 runs that printed the page. The case kills two of five producers. If that falls amid a block's last votes,
+the others cannot know what is final, so they rightly answer 503 and never "not found". The page showed that reason, while the case waited for a denial.
+The set-up now makes a new chain until its node does deny the treasury. The verdict is unchanged. The first guess, that the browser had failed to load the page, was wrong.

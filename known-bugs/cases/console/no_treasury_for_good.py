@@ -8,14 +8,27 @@ import json
 
 from harness.addresses import sheet, someone
 from harness.case import CONTROL, say, verdict
-from harness.loopback import serve
+from harness.loopback import http, serve
 from harness.net import Net, ballot
 from harness.web import in_browser
 
-net, down = Net(producers=5, block_time="500ms"), [] if CONTROL else [3, 4]
-net.kill(*down)
-members = sheet([("ann", someone("ann"), 1)])
-treasury = net.json("treasury", "create", members, "--wait", "confirmed", "--timeout", "10s")["treasury"]
+down, members = [] if CONTROL else [3, 4], sheet([("ann", someone("ann"), 1)])
+
+
+def chain_with_treasury() -> tuple[Net, str]:
+    """If the two die amid a block's last votes, the others doubt what is final and deny nothing."""
+    for _ in range(10):
+        net = Net(producers=5, block_time="500ms")
+        net.kill(*down)
+        made = net.json("treasury", "create", members, "--wait", "confirmed", "--timeout", "10s")["treasury"]
+        if CONTROL or http(f"{net.api(0)}/v1/contracts/{made}?at=final&max_age_ms=0")[0] == 404:
+            return net, made
+        say("the node is in doubt, so the set-up begins again")
+        net.kill(0, 1, 2)
+    raise AssertionError("no node denied the treasury")
+
+
+net, treasury = chain_with_treasury()
 net.json(*ballot(treasury, "open", "agm", "Agreed?", "--wait", "confirmed"))
 
 
