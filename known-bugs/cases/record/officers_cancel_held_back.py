@@ -1,6 +1,6 @@
 """While receipts are slow, a leader leaves an officer's cancel out of the block that holds its target.
 
-Default genesis, four producers, each on an uplink of 4 Mbit/s and with 300 transfers a second from its
+Default genesis, four producers, each on an uplink of 2 Mbit/s and with 300 transfers a second from its
 clients. An officer of a reserved treasury sends a transfer to producer 0, and its cancel a slot later, 1.1 s
 before the next block. A leader whose receipts are slow leaves out the others' newest batches "but for
 cancels". It knows those by the kind Urgent (`newest_of_others` in replica/src/chain/batches/mod.rs), and an
@@ -24,7 +24,7 @@ assert net.get(f"/v1/contracts/{net.treasury(sheet)['treasury']}")["reserved"]
 sender = Account(net, 10**12) if CONTROL else Account(net)
 crowd = [Account(net, 10**12) for _ in range(4)]
 for i in range(4):
-    sh(*net.inside(i), "sh", "-c", "tc qdisc add dev eth0 root tbf rate 4mbit burst 16k latency 2s")
+    sh(*net.inside(i), "sh", "-c", "tc qdisc add dev eth0 root tbf rate 2mbit burst 16k latency 2s")
 over = threading.Event()
 
 
