@@ -51,3 +51,6 @@ The connections now share the 300 kB a second, and the case demands that the syn
 The case of a treasury that the console denied for good (F235) broke in its set-up once, and then in 8 of 96 runs that printed the page. The case kills two of five producers. If that falls amid a block's last votes,
 the others cannot know what is final, so they rightly answer 503 and never "not found". The page showed that reason, while the case waited for a denial.
 The set-up now makes a new chain until its node does deny the treasury. The verdict is unchanged. The first guess, that the browser had failed to load the page, was wrong.
+
+Two cases of overload (F554) failed in a run of all the cases, and passed by themselves. Each pins 60 or 70 producers to the first cores that it may use, and the runner had started them together, so they got 1.5 to 2 of their 3 or 4 cores.
+The table now marks such cases as `alone`.

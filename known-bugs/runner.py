@@ -12,6 +12,7 @@ import threading
 import time
 import tomllib
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -50,6 +51,7 @@ class Case:
     needs: str = ""
     by_hand: str = ""
     seconds: int = 0
+    alone: bool = False
 
     def __post_init__(self) -> None:
         if self.state not in ("open", "limit", "fixed", "unshown"):
@@ -146,6 +148,13 @@ def run(case: Case, logs: Path) -> End:
     return end
 
 
+def run_all(cases: list[Case], at_once: int, run_one: Callable[[Case], End]) -> Counter[End]:
+    """Those that must be alone come last, in turn."""
+    with ThreadPoolExecutor(at_once) as pool:
+        ends = Counter(pool.map(run_one, [it for it in cases if not it.alone]))
+    return ends + Counter(run_one(it) for it in cases if it.alone)
+
+
 def main() -> bool:
     parser = argparse.ArgumentParser(prog="known-bugs/run", description=__doc__)
     parser.add_argument("wanted", nargs="*", help="bugs such as F40, or starts of names; by default all")
@@ -178,8 +187,7 @@ def main() -> bool:
     given.logs.mkdir(parents=True, exist_ok=True)
     for need in {need for it in cases for need in it.needs.split()}:
         lack(need)
-    with ThreadPoolExecutor(given.j) as pool:
-        ends = Counter(pool.map(lambda it: run(it, given.logs), cases))
+    ends = run_all(cases, given.j, lambda it: run(it, given.logs))
     counts = ", ".join(f"{ends[end]} {end}" for end in End if ends[end])
     print(f"{counts} (outputs are in {given.logs})")
     return ends.keys() <= GOOD

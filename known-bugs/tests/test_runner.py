@@ -1,11 +1,12 @@
 """The runner's judgement, and the table's agreement with the scripts."""
 
 import re
+import time
 
 import pytest
 
 from releases import RELEASES
-from runner import HERE, Case, End, judge, table
+from runner import HERE, Case, End, judge, run_all, table
 
 
 @pytest.mark.parametrize(
@@ -39,3 +40,17 @@ def test_no_reason_fits_a_bare_verdict() -> None:
 
 def test_a_small_machine_builds_no_release() -> None:
     assert [it.name for it in table() if it.is_quick and RELEASES.keys() & it.needs.split()] == []
+
+
+def test_a_case_that_must_be_alone_overlaps_no_other() -> None:
+    events = []
+
+    def note(case: Case) -> End:
+        events.append(case.name)
+        time.sleep(0.05)
+        events.append(case.name)
+        return End.PASSED
+
+    cases = [Case(name, "F0", "fixed", "", alone=name in "ab") for name in "abcd"]
+    assert run_all(cases, 4, note) == {End.PASSED: 4}
+    assert "".join(events[4:]) == "aabb"
