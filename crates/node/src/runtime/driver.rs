@@ -316,3 +316,60 @@ impl Driver {
         self.epochs.committees().key(peer).expect("a peer was once a key")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_disk::MemDisk;
+    use marrowgate_process::{Gather, Priority};
+    use marrowgate_replica::{Config, HeldBatch};
+    use marrowgate_types::{
+        Action, Amount, Batch, BatchKind, Body, Genesis, Nonce, Params, Producer, ProducerId,
+        SecretKey,
+    };
+
+    use super::*;
+
+    fn key(number: u8) -> SecretKey {
+        SecretKey::from_seed([number; 32])
+    }
+
+    /// Those of the first of two producers. Its replica never gets their inputs.
+    fn links() -> Links {
+        let producer = |it: u8| Producer { name: it.to_string(), key: key(it).address() };
+        let genesis = Genesis {
+            name: "links".into(),
+            time: clocks().wall,
+            params: Params::default(),
+            fee_account: Address([9; 32]),
+            producers: vec![producer(0), producer(1)],
+            allocations: Vec::new(),
+        };
+        let config = Config::new(Arc::new(genesis), key(0), [0; 32]);
+        let replica = Replica::open(config, Arc::new(MemDisk::new()), clocks()).unwrap();
+        let checker = Checker::start("checks", 1, Priority::Chain, Gather::Never).unwrap();
+        Links {
+            epochs: replica.epochs(),
+            verifier: replica.verifier(),
+            checking: Default::default(),
+            batch_checker: checker.clone(),
+            follower_checker: checker,
+            inputs: mpsc::channel().0,
+            naps: Naps::new(THRONGED_ROUND),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_batch_that_was_checked_is_not_checked_again_before_the_replica_has_it() {
+        let (links, author, sender) = (links(), ProducerId(1), key(2).address());
+        let chain = links.epochs.current().committee.chain();
+        let action = Action::Transfer { to: sender, amount: Amount(1) };
+        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, key: None, action };
+        let batch = Batch::new(author, BatchKind::Ordinary, vec![body.sign(&key(2)).unwrap()]);
+        let (from, message) =
+            (Peer::Producer(author), Message::Batches(vec![HeldBatch::new(batch)]));
+        let checks = || links.verifier.claims(from, &message).unwrap().len();
+        assert_eq!(checks(), 1);
+        links.take(from, &message.packet().bytes, FramePermit::detached()).await.unwrap();
+        assert_eq!(checks(), 0);
+    }
+}
