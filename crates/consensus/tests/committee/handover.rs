@@ -63,10 +63,13 @@ fn a_key_counts_only_in_the_epochs_in_which_it_has_a_seat() {
     assert_eq!(verdict(2, 1, 1), Some(BadMessage::UnknownEpoch(2)));
 }
 
+/// In these seeds one of three leaves and is wiped, then one who stays is wiped, and the other restarts.
+const WIPED_AFTER_A_LEAVER: [u64; 6] = [703, 976, 1700, 1946, 2415, 2921];
+
 #[test]
 fn changes_among_crashes_partitions_and_wiped_disks_never_undo_a_confirmed_block() {
     let (mut changes, mut wiped_in_handover, mut slept_through_two) = (0, 0, 0);
-    for seed in seeds() {
+    for seed in seeds().chain(WIPED_AFTER_A_LEAVER) {
         let _seed = Seed(seed);
         let mut sim = committee(seed, &[2, 3, 4, 5, 6, 7]);
         let mut wiped = None;

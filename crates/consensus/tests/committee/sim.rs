@@ -31,6 +31,8 @@ pub(crate) struct Disk {
     decided: usize,
     /// When each block has been executed.
     blocks: BTreeMap<BlockHash, u64>,
+    /// For each handover, the first final certificate that showed it to be over, and when that is synced.
+    settled: Vec<(Arc<Certificate>, u64)>,
 }
 
 impl Disk {
@@ -173,7 +175,8 @@ impl Sim {
     }
 
     pub(crate) fn empty_disk(&self) -> Disk {
-        Disk { record: None, decided: 0, blocks: BTreeMap::from([(self.setup.genesis.hash, 0)]) }
+        let blocks = BTreeMap::from([(self.setup.genesis.hash, 0)]);
+        Disk { record: None, decided: 0, blocks, settled: Vec::new() }
     }
 
     pub(crate) fn standing(&self, node: usize) -> Option<Standing> {
@@ -189,6 +192,7 @@ impl Sim {
         let node = &mut self.nodes[index];
         (node.machine, node.life, node.busy_until) = (None, node.life + 1, 0);
         node.disk.blocks.retain(|_, done| *done <= self.now);
+        node.disk.settled.retain(|(_, synced)| *synced <= self.now);
     }
 
     /// Tells the others that their links to a node have closed.
@@ -256,6 +260,29 @@ impl Sim {
         }
     }
 
+    /// A node syncs a final certificate once it has run the block.
+    fn log_final(&mut self, index: usize, proof: &Arc<Certificate>) {
+        let disk = &mut self.nodes[index].disk;
+        let settled = disk.settled.last().map_or(0, |(last, _)| last.block.round.epoch());
+        if let Some(&done) = disk.blocks.get(&proof.block.hash)
+            && proof.block.round.epoch() > settled
+        {
+            disk.settled.push((proof.clone(), done.max(self.now) + SYNC_MS.end));
+        }
+    }
+
+    /// A real node starts with the last final certificate of its log, and so knows that a handover is over.
+    /// Here a producer learns that only when the faults end, so that no block's safety can rest on it.
+    fn recall_final(&mut self, index: usize) {
+        let (now, node) = (self.clock(index), &mut self.nodes[index]);
+        if let (Some(machine), Some((proof, _))) = (&mut node.machine, node.disk.settled.last())
+            && proof.block.height > node.finalized
+        {
+            machine.learn(now, proof.clone());
+            self.poll(index);
+        }
+    }
+
     pub(crate) fn restart_on(&mut self, index: usize, disk: Disk) {
         self.nodes[index].disk = disk;
         self.restart(index);
@@ -297,6 +324,7 @@ impl Sim {
             if self.standing(index).is_none() || was_twin {
                 self.restart(index);
             }
+            self.recall_final(index);
         }
         let goal = Height(self.watch.confirmed.height.0 + 3);
         let most_ms =
@@ -408,6 +436,7 @@ impl Sim {
             Action::Final(proof) => {
                 self.nodes[index].finalized = proof.block.height;
                 self.watch.finalize(&self.tree, proof.block, self.now);
+                self.log_final(index, &proof);
                 self.hand_over(index, proof);
             }
             Action::DoubleVote(proof) => {

@@ -31,6 +31,21 @@ fn a_handover_that_is_in_no_block_outlasts_a_blackout_and_a_lost_disk() {
     net.until("the new epoch is final", 60_000, |net| net.final_state().epoch().number == 1);
 }
 
+#[test]
+fn one_disk_shows_that_a_handover_is_over_after_a_blackout_that_loses_the_other_two() {
+    let mut net = Net::set_up(3, 0, |setup| (setup.seats_change, setup.seeds) = (true, 3));
+    net.run_slots(4);
+    let removal = net.unseat(2);
+    net.approve(&removal, 0);
+    net.until("the removal", 60_000, |net| net.view(0).finalized.block.round.epoch() == 1);
+    let height = net.confirmed_height(0) + 3;
+    (0..3).for_each(|at| net.cut_power(at));
+    // The old committee could now give no recovery its two witnesses.
+    (1..3).for_each(|at| net.replace_disk(at, MemDisk::new()));
+    (0..3).for_each(|at| net.start(at));
+    net.until("blocks are final", 60_000, |net| (0..2).all(|at| net.final_height(at) >= height));
+}
+
 /// Four founders seat the `newcomers` and remove the `leavers`. Nobody then rebuilds a piece until the
 /// `wiped` have lost their disks.
 fn rebuild_from_leavers(newcomers: usize, leavers: &[usize], wiped: &[usize]) {
