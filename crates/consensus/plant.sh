@@ -69,6 +69,14 @@ plant trusted-minority restart.rs 's/ && has_heard$/ \&\& (has_heard || true)/' 
 plant trusted-floor restart.rs 's/= (horizon.max(round), false)/= (Round::ZERO, false)/' \
     model a_trusted_copy 'counterexample'
 
+# Bugs that act only while a producer lingers.
+plant lingering-vote machine.rs \
+    's/self.lingers(block.round) {/& let vote = self.signer.vote(self.committees.chain(), phase, block, self.me);\
+     self.actions.push(Action::Broadcast(Message::Vote(vote)));/' \
+    model a_crash_while_lingering_undoes 'a double vote'
+plant lingering-lock machine.rs 's/self.lingers(block.round) {/& self.record.soft_lock = None;/' \
+    model three_linger_over 'conflicting Confirm'
+
 # The rules of a handover, in the order of machine/handover.rs.
 plant founders-quorum machine/inbound.rs 's/committees.of(block.round)/committees.of(Round::ZERO)/' \
     committee all_of_seven_are_replaced 'panicked'

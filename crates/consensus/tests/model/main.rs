@@ -9,6 +9,7 @@
 mod adversary;
 mod emergency;
 mod handover;
+mod lingering;
 mod memo;
 mod producer;
 mod search;
@@ -24,6 +25,8 @@ use support::Seat;
 struct Bounds {
     producers: usize,
     final_quorum: Option<u16>,
+    /// Whether slots are so short that producers linger.
+    short_slots: bool,
     /// Those whom an emergency restart leaves out only stand in for honest producers, at less cost.
     /// They can do no more than those, if they lead no round and their epoch has one round with blocks.
     liars: &'static [u16],
@@ -65,6 +68,7 @@ impl Bounds {
 const THREE: Bounds = Bounds {
     producers: 3,
     final_quorum: Some(2),
+    short_slots: false,
     liars: &[],
     changes: &[],
     hasty: false,

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use marrowgate_consensus::Standing;
-use marrowgate_types::{Hash, ProducerId, encode};
+use marrowgate_types::{BlockRef, Hash, ProducerId, encode};
 
 use crate::adversary::Adversary;
 use crate::producer::{Input, Output, Producer, World};
@@ -43,6 +43,8 @@ pub(crate) struct Memo {
     menus: Table<Vec<StepId>>,
     moves: HashMap<(ProducerState, StepId), Option<Move>>,
     answers: HashMap<(ProducerState, ProducerId, u64), Option<StepId>>,
+    /// For each state that lingers, the block that it has yet to prepare.
+    put_off: HashMap<ProducerState, BlockRef>,
 }
 
 impl Memo {
@@ -55,6 +57,7 @@ impl Memo {
             menus: Table::new(),
             moves: HashMap::new(),
             answers: HashMap::new(),
+            put_off: HashMap::new(),
         }
     }
 
@@ -77,6 +80,15 @@ impl Memo {
 
     pub(crate) fn is_sure(&self, state: ProducerState) -> bool {
         self.producers.get(state).machine.is_sure()
+    }
+
+    pub(crate) fn put_off(&self, state: ProducerState) -> Option<BlockRef> {
+        self.put_off.get(&state).copied()
+    }
+
+    /// The epoch that it has entered.
+    pub(crate) fn epoch(&self, state: ProducerState) -> u64 {
+        self.producers.get(state).machine.round().epoch()
     }
 
     pub(crate) fn output(&self, id: OutputId) -> &Output {
@@ -104,11 +116,14 @@ impl Memo {
 
     pub(crate) fn intern(&mut self, producer: Producer, outputs: Vec<Output>) -> Move {
         let outputs = outputs.into_iter().map(|it| self.outputs.id(&it.identity(), it)).collect();
+        let put_off = producer.put_off(&self.world);
         // The derived debug form shows every field.
-        (self.producers.id(format!("{producer:?}").as_bytes(), producer), outputs)
+        let state = self.producers.id(format!("{producer:?}").as_bytes(), producer);
+        self.put_off.extend(put_off.map(|block| (state, block)));
+        (state, outputs)
     }
 
-    /// The result of a step, if it has outputs or is wanted `anyway`.
+    /// The result of a step, if it has outputs, leaves the producer lingering or is wanted `anyway`.
     pub(crate) fn take(&mut self, from: ProducerState, step: StepId, anyway: bool) -> Option<Move> {
         if let Some(known) = self.moves.get(&(from, step)) {
             return known.clone();
@@ -117,7 +132,8 @@ impl Memo {
         let outputs = producer.step(&mut self.world, self.steps.get(step));
         let halted = producer.machine.standing() == Standing::Halted && producer.pledged.is_none();
         assert!(!halted, "counterexample: producer {} halts although it has no twin", producer.id);
-        let result = (anyway || !outputs.is_empty()).then(|| self.intern(producer, outputs));
+        let is_kept = anyway || !outputs.is_empty() || producer.put_off(&self.world).is_some();
+        let result = is_kept.then(|| self.intern(producer, outputs));
         self.moves.insert((from, step), result.clone());
         result
     }

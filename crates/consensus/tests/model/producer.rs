@@ -10,8 +10,8 @@ use marrowgate_consensus::{
     Record, Signer, Status, Summary, leader,
 };
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Committees, Handover, Pledges, ProducerId, Round, Timestamp, Vote,
-    encode,
+    Block, BlockHash, BlockRef, Committees, Handover, Phase, Pledges, ProducerId, Round, Timestamp,
+    Vote, encode,
 };
 
 use crate::Bounds;
@@ -21,6 +21,8 @@ use crate::support::{Setup, Tree};
 const START: Timestamp = Timestamp(1_000_000);
 /// Longer than any time-out within the bounds.
 const LONG_MS: u64 = 60_000;
+/// As long as a producer lingers, which is less than the time-out of a round that has its block.
+const LINGER_MS: u64 = 350;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, borsh::BorshSerialize)]
 pub(crate) enum Disk {
@@ -43,6 +45,8 @@ pub(crate) enum Input {
     TimeOut {
         skip: u64,
     },
+    /// It has lingered for as long as it will.
+    Wait,
     Restart(Disk),
     /// It is shown the handover to this epoch.
     Learn(usize),
@@ -167,6 +171,19 @@ impl Producer {
         })
     }
 
+    /// The block whose prepare vote it is putting off, if it lingers: time alone would bring that vote.
+    pub(crate) fn put_off(&self, world: &World) -> Option<BlockRef> {
+        let last = self.record.as_ref()?.last_vote()?;
+        if !world.bounds.short_slots || last.phase != Phase::Confirm {
+            return None;
+        }
+        let actions = self.machine.clone().poll(self.now.after_ms(LINGER_MS), &world.tree);
+        actions.iter().find_map(|action| match action {
+            Action::Save(record) => record.last_vote().filter(|it| *it != last).map(|it| it.block),
+            _ => None,
+        })
+    }
+
     pub(crate) fn step(&mut self, world: &mut World, inputs: &[Input]) -> Vec<Output> {
         let mut outputs = Vec::new();
         let has_retired = self.machine.committee().has_retired(self.id);
@@ -199,6 +216,7 @@ impl Producer {
                         self.hear_everyone(*skip);
                     }
                 }
+                Input::Wait => self.now = self.now.after_ms(LINGER_MS),
                 Input::Restart(disk) => {
                     match disk {
                         Disk::Good => {}

@@ -5,7 +5,8 @@
 //! producer can be in after signing its part. That covers every combination, in far fewer steps.
 //!
 //! One kind of step is left out: a delivery after which the producer has signed nothing new, unless
-//! it is an answer to a challenge. The adversary can make that delivery later, when it has an effect.
+//! it is an answer to a challenge or leaves the producer lingering. The adversary can make that
+//! delivery later, when it has an effect.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,8 @@ use crate::adversary::Adversary;
 use crate::memo::{Memo, OutputId, ProducerState, StepId};
 use crate::producer::{Disk, Input, Output, Producer, World};
 use crate::support::{Setup, Tree};
+
+const SHORT_SLOT_MS: u64 = 300;
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Stage {
@@ -46,7 +49,10 @@ struct Search {
 /// Panics with a counterexample if there is one within `bounds`, or if the search never got to
 /// see one of the `expected` things.
 pub(crate) fn check(bounds: Bounds, expected: &[&str]) {
-    let params = Params { final_quorum: bounds.final_quorum, ..Params::default() };
+    let mut params = Params { final_quorum: bounds.final_quorum, ..Params::default() };
+    if bounds.short_slots {
+        params.block_time_ms = SHORT_SLOT_MS;
+    }
     let mut setup = Setup::new(bounds.producers, params);
     bounds.changes.iter().for_each(|&seat| setup.plan(seat));
     let mut search = Search {
@@ -116,7 +122,8 @@ impl Search {
             let mut pending: Vec<_> = reached.states[place].iter().copied().collect();
             while let Some(state) = pending.pop() {
                 let answers = self.answers(state, reached);
-                for &step in steps.iter().chain(&answers) {
+                let wait = self.memo.put_off(state).map(|_| self.memo.step(vec![Input::Wait]));
+                for &step in steps.iter().chain(&answers).chain(&wait) {
                     let (restarts, answered) = (Some(step) == restart, answers.contains(&step));
                     let Some((next, mut outputs)) =
                         self.memo.take(state, step, restarts || answered)
@@ -126,11 +133,13 @@ impl Search {
                     if !self.memo.is_sure(state) && self.memo.is_sure(next) {
                         self.seen.insert("recovery");
                     }
+                    self.note_end_of_lingering(state, step, next, &outputs);
+                    let is_kept = answered || self.memo.put_off(next).is_some();
                     outputs.retain(|output| !stage.signed.contains(output));
                     if restarts || !outputs.is_empty() {
                         let entry = moves.entry((place, outputs, restarts));
                         entry.or_insert((step, BTreeSet::new())).1.insert(next);
-                    } else if answered && reached.states[place].insert(next) {
+                    } else if is_kept && reached.states[place].insert(next) {
                         pending.push(next);
                     }
                 }
@@ -162,6 +171,36 @@ impl Search {
             }
         }
         Ok(())
+    }
+
+    /// Notes what a step has done to a producer, if that was lingering.
+    fn note_end_of_lingering(
+        &mut self,
+        from: ProducerState,
+        step: StepId,
+        to: ProducerState,
+        outputs: &[OutputId],
+    ) {
+        let memo = &self.memo;
+        let Some(block) = memo.put_off(from) else { return };
+        let tree = &memo.world.tree.0;
+        let parent = tree[&tree[&block.hash].parent].block;
+        let casts = |subject| {
+            let mut outputs = outputs.iter().map(|&id| memo.output(id));
+            outputs
+                .any(|it| matches!(it, Output::Vote(vote) if (vote.phase, vote.block) == subject))
+        };
+        let (prepares, last) = (casts((Phase::Prepare, block)), memo.inputs(step).last());
+        let things = [
+            ("lingering pays", prepares && casts((Phase::Finalize, parent))),
+            ("lingering runs out", prepares && matches!(last, Some(Input::Wait))),
+            ("a time-out in lingering", prepares && matches!(last, Some(Input::TimeOut { .. }))),
+            ("a crash in lingering", matches!(last, Some(Input::Restart(_)))),
+            ("a pledge in lingering", !outputs.is_empty() && matches!(last, Some(Input::Pledge))),
+            ("a handover in lingering", memo.epoch(to) > memo.epoch(from)),
+            ("lingering across a change", block.round.epoch() > parent.round.epoch()),
+        ];
+        self.seen.extend(things.into_iter().filter_map(|(thing, is_so)| is_so.then_some(thing)));
     }
 
     /// Every answer that a producer in `state` could get to its challenge, if it needs any.
