@@ -145,7 +145,7 @@ impl Consensus {
             // Rule 2 of a handover: the next epoch is entered by asking, like any later round.
             _ if self.handover_round().is_some() => return self.handover_round(),
             Stage::TimedOut if !informed => return Some(round.next()),
-            Stage::TimedOut => self.pacing.stride(self.committee().size()),
+            Stage::TimedOut => self.stride(),
             _ if self.own_round_for_recovery() > round && self.is_kept_waiting() => 1,
             _ if self.proposals.contains_key(&round) => return None,
             _ if !self.doubts_leader() || can_lead(&round) => return None,
@@ -156,6 +156,14 @@ impl Consensus {
         let last = furthest(self.committee(), round);
         let first = Round(round.0 + stride).max(self.round_for_recovery()).min(last);
         Some((first.0..=last.0).map(Round).find(can_lead).unwrap_or(first))
+    }
+
+    /// How many rounds to move on after a time-out. The stride stays as it is while no majority can lead,
+    /// so one of a whole turn would come back to the same leader for ever, and no witness would vote.
+    fn stride(&self) -> u64 {
+        let producers = self.committee().size();
+        let stride = self.pacing.stride(producers);
+        if stride == producers as u64 && !self.majority_can_lead() { 1 } else { stride }
     }
 
     /// The round that recovering producers need the others to reach. It is followed only when no

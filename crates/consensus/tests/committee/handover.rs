@@ -65,11 +65,13 @@ fn a_key_counts_only_in_the_epochs_in_which_it_has_a_seat() {
 
 /// In these seeds one of three leaves and is wiped, then one who stays is wiped, and the other restarts.
 const WIPED_AFTER_A_LEAVER: [u64; 6] = [703, 976, 1700, 1946, 2415, 2921];
+/// In this one two are left, of which one recovers, and both have a stride of two rounds.
+const STRIDE_OF_A_WHOLE_TURN: u64 = 12_423;
 
 #[test]
 fn changes_among_crashes_partitions_and_wiped_disks_never_undo_a_confirmed_block() {
     let (mut changes, mut wiped_in_handover, mut slept_through_two) = (0, 0, 0);
-    for seed in seeds().chain(WIPED_AFTER_A_LEAVER) {
+    for seed in seeds().chain(WIPED_AFTER_A_LEAVER).chain([STRIDE_OF_A_WHOLE_TURN]) {
         let _seed = Seed(seed);
         let mut sim = committee(seed, &[2, 3, 4, 5, 6, 7]);
         let mut wiped = None;
