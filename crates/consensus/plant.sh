@@ -64,7 +64,7 @@ plant thin-recovery restart.rs 's/ || is_thin && !trust_disk;/;/' \
     model of_three_an_old_disk 'conflicting Finalize'
 plant votes-on-their-way restart.rs 's/State::Trusting | State::Recovered(_) | State::Overruled)/State::Waiting(_) | &/' \
     model in_a_later_round 'conflicting Finalize'
-plant trusted-minority restart.rs 's/ && has_heard$/ \&\& (has_heard || true)/' \
+plant trusted-minority restart.rs 's/ && has_heard()$/ \&\& (has_heard() || true)/' \
     committee the_operators_word 'panicked'
 plant trusted-floor restart.rs 's/= (horizon.max(round), false)/= (Round::ZERO, false)/' \
     model a_trusted_copy 'counterexample'
