@@ -159,6 +159,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [wait](wait.md) | What makes up a sender's wait, and what limits a short slot? |
 | [wait-on-machines](wait-on-machines.md) | Where does the wait go on 60 small machines, and do QUIC or a shorter slot help? |
 | [entry-node](entry-node.md) | Why does the node that takes the load fill at the peak, and why do 19 silent producers cost seconds? |
+| [lingering-checked](lingering-checked.md) | Is lingering safe, and why did six seeds with changes stall? |
 | [fewer-packets](fewer-packets.md) | Which syncs and packets can a short slot do without? |
 | [dividend-day](dividend-day.md) | What happened when the whole day first ran on separate machines? |
 | [large-day](large-day.md) | What does the hardware allow for 25 million members? |

@@ -75,6 +75,7 @@ Two tests failed on the way, and both pass unchanged with those two limits.
 
 The exhaustive searches have 2 s slots, so they now meet no lingering. They passed unchanged before that limit was added, too.
 Of the first test's seeds 0 to 2,999, five still stall with or without lingering (703, 1700, 1946, 2415 and 2921), and 976 only with it. In the three that were traced, which include 976, the test wipes a second disk of three while the first is still recovering, so too few witnesses are left. No block was undone.
+[A later entry](lingering-checked.md) has searches with lingering, and the cause of those stalls.
 
 ## What each change gained
 

@@ -168,7 +168,7 @@ For the five seeds above, every signature that a node checked in the recovery wa
   Of the 1,020 checks of forwarded transactions and batches by the producers of seeds 3,040,983 and 3,027,558, over half were such copies. The earlier fixes each removed one source of copies, and this one makes copies cheap, whatever their source.
   A node remembers its latest 28,672 to 57,344 checked signatures, in up to 10 MB.
 - **A real node did not note the batches that it had checked (F935).** It handed its list of claims to the checking threads, and then took the empty list to mean that it had checked nothing. A copy that waited for that check was checked again,
-  unless the replica had stored the batch meanwhile. The simulator has no such step. It was found by reading, has no test, and its cost was not measured.
+  unless the replica had stored the batch meanwhile. The simulator has no such step. It was found by reading, and its cost was not measured. Its test came later, in `crates/node/src/runtime/driver.rs`, and fails without the fix.
 
 The figures are the percentage of the bound that the recovery took.
 

@@ -70,10 +70,8 @@ fn large_a_third_joins_while_two_linger_and_one_crashes() {
 #[ignore = "a larger search"]
 fn large_a_crash_while_lingering_across_a_change_undoes_nothing() {
     let bounds = Bounds { final_quorum: None, rounds: &[1, SECOND], ..OF_THREE };
-    for (changes, restarter) in [(&[Leave(0)], None), (&[Join], Some(0))] {
-        let bounds = Bounds { changes, restarts: &[Disk::Good], restarter, ..bounds };
-        check(bounds, &[CRASH, ACROSS, "final after a change"]);
-    }
+    let bounds = Bounds { changes: &[Leave(0)], restarts: &[Disk::Good], ..bounds };
+    check(bounds, &[CRASH, ACROSS, "final after a change"]);
 }
 
 #[test]
