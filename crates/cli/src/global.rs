@@ -1,7 +1,7 @@
 //! The options that every command takes.
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 
@@ -10,8 +10,13 @@ use marrowgate_client::Client;
 use marrowgate_types::{Address, SecretKey};
 use serde::Serialize;
 
+use crate::long_json::{LongJson, write_value};
 use crate::send::Note;
 use crate::{passphrase, show};
+
+/// Up to this much is printed in one write, so that a reader who takes only the first line has still
+/// been given all. No pipe holds more.
+const WRITE_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -91,7 +96,17 @@ impl Global {
 
     /// Prints a command's result: `value` with `--json`, and `text` without.
     pub(crate) fn print(&self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
-        match self.write(value, text) {
+        self.print_long(value, &LongJson::default(), text)
+    }
+
+    /// The same for an object that also has these `long` fields.
+    pub(crate) fn print_long(
+        &self,
+        value: &impl Serialize,
+        long: &LongJson,
+        text: impl Display,
+    ) -> anyhow::Result<()> {
+        match self.write(value, long, text) {
             // A reader such as `head` has had all that it wants.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
             written => written.context("cannot write to standard output"),
@@ -102,13 +117,14 @@ impl Global {
     pub(crate) fn print_outcome(
         &self,
         value: &impl Serialize,
+        long: &LongJson,
         text: impl Display,
         has_ended: bool,
     ) -> anyhow::Result<()> {
         if self.notes.lock().expect("no thread panics with it").is_empty() {
-            return self.print(value, text);
+            return self.print_long(value, long, text);
         }
-        self.write(value, text).context(
+        self.write(value, long, text).context(
             "cannot write the payment's outcome to standard output: run the command again to learn \
              how to see it",
         )?;
@@ -116,23 +132,30 @@ impl Global {
         Ok(())
     }
 
-    fn write(&self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
-        let output = match (self.stale_age_ms(), self.json) {
-            (None, true) => serde_json::to_string(value)?,
-            (None, false) => text.to_string(),
-            (Some(age_ms), true) => {
+    fn write(&self, value: &impl Serialize, long: &LongJson, text: impl Display) -> io::Result<()> {
+        let mut out = BufWriter::with_capacity(WRITE_BYTES, io::stdout().lock());
+        match (self.stale_age_ms(), self.json) {
+            (None, true) if long.is_empty() => out.write_all(&serde_json::to_vec(value)?)?,
+            (age_ms, true) => {
                 let mut value = serde_json::to_value(value)?;
-                (value["stale"], value["age_ms"]) = (true.into(), age_ms.into());
-                value.to_string()
+                if let Some(age_ms) = age_ms {
+                    (value["stale"], value["age_ms"]) = (true.into(), age_ms.into());
+                }
+                match value.as_object() {
+                    Some(fields) => long.write(fields, &mut out)?,
+                    None => write_value(&mut out, value)?,
+                }
             }
-            (Some(age_ms), false) => format!(
+            (None, false) => write!(out, "{text}")?,
+            (Some(age_ms), false) => write!(
+                out,
                 "STALE: this is {} old. The chain has stopped, or the node is cut off and behind.\n\
                  {text}",
                 show::duration(age_ms)
-            ),
-        };
-        // In one write, so that a reader who takes only the first line has still been given all.
-        io::stdout().write_all(format!("{output}\n").as_bytes())
+            )?,
+        }
+        writeln!(out)?;
+        out.flush()
     }
 
     /// Has a payment's note cleared as the program ends, if [`Self::print_outcome`] has succeeded.

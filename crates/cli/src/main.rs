@@ -19,6 +19,7 @@ macro_rules! eprintln {
 
 mod commands;
 mod global;
+mod long_json;
 mod memory;
 mod overflow;
 mod passphrase;

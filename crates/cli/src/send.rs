@@ -24,6 +24,7 @@ use tokio::time::timeout;
 pub(crate) use self::connect::{connect, connect_to_show, showing_stale};
 pub(crate) use self::notes::Note;
 pub(crate) use self::payment::{NameArgs, Unnamed, parse_title};
+use crate::long_json::LongJson;
 use crate::progress::Progress;
 use crate::{Global, show};
 
@@ -353,12 +354,23 @@ impl<'a> Session<'a> {
         extra: Value,
         text: show::Fields,
     ) -> anyhow::Result<()> {
+        self.report_long(info, extra, &LongJson::default(), text)
+    }
+
+    /// The same, with more fields that are `long`.
+    pub(crate) fn report_long(
+        &self,
+        info: &TransactionInfo,
+        extra: Value,
+        long: &LongJson,
+        text: show::Fields,
+    ) -> anyhow::Result<()> {
         let mut json = serde_json::to_value(info)?;
         if let (Value::Object(fields), Value::Object(extra)) = (&mut json, extra) {
             fields.extend(extra);
         }
         let gives_reason = !self.global.json && text.has("reason");
-        self.global.print_outcome(&json, text, info.status.has_ended())?;
+        self.global.print_outcome(&json, long, text, info.status.has_ended())?;
         match &info.failure {
             Some(_) if gives_reason && show::has_one_output() => bail!("it failed"),
             Some(failure) => bail!("it failed: {}", show::printable(&failure.to_string())),

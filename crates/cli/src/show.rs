@@ -9,11 +9,34 @@ use serde_json::Value;
 
 /// Lines of a name and a value, with the values in one column.
 #[derive(Default)]
-pub(crate) struct Fields(Vec<(&'static str, String)>);
+pub(crate) struct Fields(Vec<Box<dyn Lines>>);
+
+/// Lines that are made only when they are printed, since there may be millions.
+pub(crate) trait Lines: Send + Sync {
+    /// Every name that one of them has.
+    fn names(&self) -> Vec<&'static str>;
+
+    /// Each one's name and value.
+    fn lines(&self) -> Box<dyn Iterator<Item = (&'static str, String)> + '_>;
+}
+
+impl Lines for (&'static str, String) {
+    fn names(&self) -> Vec<&'static str> {
+        vec![self.0]
+    }
+
+    fn lines(&self) -> Box<dyn Iterator<Item = Self> + '_> {
+        Box::new(std::iter::once(self.clone()))
+    }
+}
 
 impl Fields {
     pub(crate) fn add(&mut self, name: &'static str, value: impl Display) -> &mut Self {
-        self.0.push((name, printable(&value.to_string())));
+        self.add_lines((name, value.to_string()))
+    }
+
+    pub(crate) fn add_lines(&mut self, lines: impl Lines + 'static) -> &mut Self {
+        self.0.push(Box::new(lines));
         self
     }
 
@@ -27,7 +50,7 @@ impl Fields {
     }
 
     pub(crate) fn has(&self, name: &str) -> bool {
-        self.0.iter().any(|&(it, _)| it == name)
+        self.0.iter().any(|it| it.names().contains(&name))
     }
 
     /// Adds the lines of `other`.
@@ -61,15 +84,19 @@ impl Fields {
 
 impl Display for Fields {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let width = self.0.iter().map(|(name, _)| name.len()).max().unwrap_or(0);
-        let lines: Vec<_> =
-            self.0.iter().map(|(name, value)| format!("{name:width$}  {value}")).collect();
-        f.write_str(&lines.join("\n"))
+        let width = self.0.iter().flat_map(|it| it.names()).map(str::len).max().unwrap_or(0);
+        for (at, (name, value)) in self.0.iter().flat_map(|it| it.lines()).enumerate() {
+            write!(f, "{}{name:width$}  {}", if at == 0 { "" } else { "\n" }, printable(&value))?;
+        }
+        Ok(())
     }
 }
 
 /// Text from the chain, with the characters that would drive a terminal spelt out.
 pub(crate) fn printable(text: &str) -> String {
+    if !text.contains(char::is_control) {
+        return text.into();
+    }
     let spell = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.into() };
     text.chars().map(spell).collect()
 }

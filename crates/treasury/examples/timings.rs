@@ -92,7 +92,7 @@ async fn main() -> Result<()> {
     }
     let members = sheet(&people);
     timed("import, 1% moved", async {
-        let sheet = treasury::Roster::of(&members)?;
+        let sheet = treasury::Roster::of(&members)?.into();
         let plan =
             treasury::plan_import(client, treasury, &sheet, Replaced::Refuse, |_, _| ()).await?;
         treasury::import(sender, treasury, &plan.expect("members have moved"), |_, _| {}).await

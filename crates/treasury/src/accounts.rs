@@ -36,17 +36,6 @@ pub fn give_accounts<'a>(
     sheet: &'a [Member],
     lowest: u32,
 ) -> Result<Cow<'a, [Member]>, BadMembers> {
-    give_accounts_but(guardian, register, sheet, lowest, |_| false)
-}
-
-/// The same, where `register` need not show a number that `is_taken`.
-pub(crate) fn give_accounts_but<'a>(
-    guardian: Address,
-    register: &Register,
-    sheet: &'a [Member],
-    lowest: u32,
-    is_taken: impl Fn(u32) -> bool,
-) -> Result<Cow<'a, [Member]>, BadMembers> {
     if !sheet.iter().any(lacks_address) {
         return Ok(sheet.into());
     }
@@ -65,7 +54,7 @@ pub(crate) fn give_accounts_but<'a>(
     let (members, former) = (register.members.iter().chain(&sheet), register.former.iter());
     let addresses = members.map(|it| it.address).chain(former.map(|it| it.address));
     let used: HashSet<_> = addresses.filter_map(|it| account_number(guardian, it)).collect();
-    let free = (lowest.max(1)..).filter(|number| !is_taken(*number) && !used.contains(number));
+    let free = (lowest.max(1)..).filter(|number| !used.contains(number));
     let joiners = in_order_of_joining(&|row| &sheet[row as usize].id, joiners.into_iter());
     let sponsor = Address::of_member(guardian, 0);
     for (at, number) in joiners.zip(free) {
@@ -90,19 +79,26 @@ pub(crate) fn in_order_of_joining<'a, Rows: Iterator<Item = u32>>(
     rows.into_iter().map(|(_, row)| row)
 }
 
+/// What ids share if one may be a slip for the other. A spreadsheet drops the zeros in front of a number.
+pub(crate) fn loosely(id: &str) -> String {
+    likeness(id).trim_start_matches('0').to_owned()
+}
+
+/// The two states in [`BadMembers::MayBeEarlier`].
+pub(crate) const HAS_LEFT: &str = "left the register from";
+pub(crate) const IS_LEAVING: &str = "is not in the sheet and has";
+
 /// Refuses a joiner with no address whose id is like that of someone who has left, or is leaving.
 fn refuse_namesakes(register: &Register, sheet: &[Member]) -> Result<(), BadMembers> {
     if register.members.is_empty() && register.former.is_empty() {
         return Ok(());
     }
-    // A spreadsheet drops the zeros in front of a number.
-    let loosely = |id: &str| likeness(id).trim_start_matches('0').to_owned();
     let (ids, addresses): (HashSet<_>, HashSet<_>) =
         sheet.iter().map(|it| (&it.id, it.address)).unzip();
     let left = register.former.iter().filter(|it| !it.cause.retires());
-    let left = left.map(|it| (&it.id, "left the register from", it.address));
+    let left = left.map(|it| (&it.id, HAS_LEFT, it.address));
     let leaving = register.members.iter().filter(|it| !ids.contains(&it.id));
-    let gone = left.chain(leaving.map(|it| (&it.id, "is not in the sheet and has", it.address)));
+    let gone = left.chain(leaving.map(|it| (&it.id, IS_LEAVING, it.address)));
     let gone: HashMap<_, _> =
         gone.filter(|it| !addresses.contains(&it.2)).map(|it| (loosely(it.0), it)).collect();
     let joiners = sheet.iter().filter(|it| it.address == UNSTATED && !gone.is_empty());

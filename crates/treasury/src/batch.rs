@@ -34,7 +34,7 @@ impl BatchPlan {
     /// The batch of a plan, unless that has no changes or too many. It `is_whole` if the plan is of a whole sheet.
     pub fn of(plan: &ImportPlan, is_whole: bool) -> Option<Self> {
         let (revision, changes) = plan.changes();
-        let changes = Vec::from_iter(changes.take(MAX_BATCH_CHANGES + 1).cloned());
+        let changes = Vec::from_iter(changes.take(MAX_BATCH_CHANGES + 1));
         Self::of_changes(changes, revision, is_whole)
     }
 
@@ -279,5 +279,5 @@ fn replan(register: &Register, changes: &[Change]) -> Option<ImportPlan> {
     }
     let plan =
         ImportPlan::between(register, &Vec::from_iter(rows.into_values()), Replaced::Restore);
-    plan.ok().filter(|plan| plan.changes().1.eq(changes))
+    plan.ok().filter(|plan| plan.changes().1.eq(changes.iter().cloned()))
 }

@@ -24,7 +24,7 @@ pub struct FirstImport<'a> {
 }
 
 impl<'a> FirstImport<'a> {
-    /// `members` must have been [checked](crate::plan::check). `register` matters only if one lacks an address.
+    /// `members` must have been [checked](crate::plan::check_one). `register` matters only if one lacks an address.
     pub(crate) fn new(members: &'a Roster, register: Address, first_run: Units) -> Self {
         let rows = || 0..members.len();
         let mut used =

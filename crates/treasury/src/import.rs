@@ -2,10 +2,9 @@
 //!
 //! It can be interrupted anywhere. Importing the same sheet again sends only what is missing.
 
-use std::collections::{HashMap, HashSet};
-use std::sync::Mutex;
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
 
-use borsh::BorshDeserialize;
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use marrowgate_client::api::{Level, TxStatus};
@@ -14,12 +13,13 @@ use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units};
 
 use crate::narrowing::Narrowing;
 use crate::plan::check_one;
+use crate::published::{Edits, Replanning};
 use crate::reader::ATTEMPTS;
 use crate::stranding::check_each_payable;
 use crate::{
-    BadMembers, Basis, Change, Decision, Difference, Error, FirstImport, Import, ImportPlan,
-    LoadedChunk, MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction,
-    Replaced, Roster, Summary, Totals, Treasury, approval_nonce, on,
+    BadMembers, Basis, Decision, Difference, Error, FirstImport, Import, ImportPlan, LoadedChunk,
+    MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction, Replaced, Roster,
+    Summary, Totals, Treasury, approval_nonce, on,
 };
 
 /// How many chunks are signed and sent together. The largest fill two blocks, and 40 MB.
@@ -261,7 +261,7 @@ pub async fn create(
 pub async fn plan_import(
     client: &Client,
     treasury: Treasury,
-    sheet: &Roster,
+    sheet: &Arc<Roster>,
     replaced: Replaced,
     progress: impl FnMut(u64, u64),
 ) -> Result<Option<ImportPlan>, Error> {
@@ -273,12 +273,12 @@ pub async fn plan_import(
     }
     check_each_payable(client, sheet.iter()).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
-    let begin = |register| Narrowing::new(treasury.register, register, sheet);
+    let begin = |register| Narrowing::new(treasury.register, register, sheet.clone());
     let (narrowing, _, unfinished) =
         read_register(&reader, begin, Narrowing::add, progress).await?;
     let plan = narrowing.plan(replaced)?;
     if let Some((old, new)) = plan.review().rewritten_id().filter(|_| unfinished.is_none()) {
-        return Err(BadMembers::Rewritten { old: old.clone(), new: new.clone() }.into());
+        return Err(BadMembers::Rewritten { old: old.into(), new: new.into() }.into());
     }
     let first_run = first_run(client).await?;
     Ok(match unfinished {
@@ -298,53 +298,16 @@ pub async fn proposed_import(
 ) -> Result<Option<ImportPlan>, Error> {
     let RegisterAction::Import { root, .. } = action else { return Ok(None) };
     let published = reader.published(*root).await?.concat();
-    let Some(Edits { gone, come, shares }) = Edits::decode(&published) else { return Ok(None) };
-    let Ok(coming) = Roster::of(&come) else { return Ok(None) };
-    let named: HashSet<_> =
-        gone.iter().chain(shares.keys()).chain(come.iter().map(|it| &it.id)).collect();
-    let begin = |register: Register| {
-        (Narrowing::new(reader.treasury().register, register.clone(), &coming), register)
-    };
-    let add = |(narrowing, register): &mut (Narrowing<'_>, Register), old: Member| {
-        if named.contains(&old.id) || narrowing.is_entangled(&old) {
-            register.members.push(old);
-        }
-    };
-    let ((_, register), totals, _) = read_register(reader, begin, add, |_, _| ()).await?;
-    let kept = register.members.iter().filter(|it| !gone.contains(&it.id));
-    let kept =
-        kept.map(|it| Member { shares: *shares.get(&it.id).unwrap_or(&it.shares), ..it.clone() });
-    let sheet = Vec::from_iter(kept.chain(come));
-    let plan = ImportPlan::between(&register, &sheet, Replaced::Restore).ok();
+    let Some(edits) = Edits::decode(&published) else { return Ok(None) };
+    drop(published);
+    let begin = |register| Replanning::new(reader.treasury().register, register, &edits);
+    let (replanning, totals, _) = read_register(reader, begin, Replanning::add, |_, _| ()).await?;
+    let narrowing = replanning.finish();
+    drop(edits);
+    let plan = narrowing.and_then(|it| it.plan(Replaced::Restore).ok());
     let plan = plan.map(|plan| plan.within(totals));
     let first_run = first_run(reader.client()).await?;
     Ok(plan.map(|plan| plan.fitted(first_run)).filter(|plan| plan.action() == *action))
-}
-
-/// What a proposer says that their import does to the register's rows.
-struct Edits {
-    gone: HashSet<String>,
-    come: Vec<Member>,
-    shares: HashMap<String, u64>,
-}
-
-impl Edits {
-    /// Reads what [`ImportPlan::published`] gives, or what an earlier release published.
-    fn decode(mut bytes: &[u8]) -> Option<Self> {
-        let (gone, come) = <(Vec<String>, Vec<Member>)>::deserialize(&mut bytes).ok()?;
-        let mut edits = Self { gone: HashSet::from_iter(gone), come, shares: HashMap::new() };
-        if edits.gone.is_empty() && edits.come.is_empty() {
-            for change in Vec::<Vec<Change>>::deserialize(&mut bytes).ok()?.into_iter().flatten() {
-                match change {
-                    Change::Add(new) => edits.come.push(new),
-                    Change::Remove { id } | Change::Leave { id } => _ = edits.gone.insert(id),
-                    Change::SetShares { id, shares } => _ = edits.shares.insert(id, shares),
-                    _ => {}
-                }
-            }
-        }
-        Some(edits)
-    }
 }
 
 /// An import, with the chunks that are loaded.
@@ -354,7 +317,7 @@ type Unfinished = (Import, Vec<LoadedChunk>);
 async fn read_register<T>(
     reader: &Reader,
     begin: impl Fn(Register) -> T,
-    add: impl Fn(&mut T, Member),
+    add: impl Fn(&mut T, &Member),
     mut progress: impl FnMut(u64, u64),
 ) -> Result<(T, Totals, Option<Unfinished>), Error> {
     // Chunks that an interrupted import had already sent may still be arriving.
@@ -366,7 +329,7 @@ async fn read_register<T>(
         };
         let (revision, former) = (summary.revision, reader.former().await?);
         let mut read = begin(Register { revision, members: Vec::new(), former });
-        reader.each_member(|member| add(&mut read, member), &mut progress).await?;
+        reader.each_member(|member| add(&mut read, &member), &mut progress).await?;
         if reader.summary().await? == summary {
             let totals = Totals { members: summary.members, shares: summary.total_shares };
             return Ok((read, totals, unfinished));
@@ -395,15 +358,15 @@ pub async fn import(
     let decision = begun.output.and_then(|output| borsh::from_slice(&output).ok());
     match decision.ok_or_else(|| Error::BadReply("propose".into()))? {
         pending @ Decision::Pending { .. } => {
-            let (edits, present) = (plan.published(), reader.published(plan.root()).await?);
-            // An empty piece ends the list, whatever has been published past it.
-            let missing = edits.chunks(PIECE_BYTES).chain([&[][..]]).enumerate();
-            let missing =
-                missing.filter(|&(index, piece)| present.get(index).is_none_or(|it| it != piece));
-            let calls: Vec<_> = missing
-                .map(|(index, piece)| treasury.publish(plan.root(), index as u32, piece))
-                .collect();
-            sender.send_stages(&[calls.len()], calls.into_iter(), progress).await?;
+            let present = reader.published(plan.root()).await?;
+            let missing = || {
+                // An empty piece ends the list, whatever has been published past it.
+                let pieces = plan.published(PIECE_BYTES).chain([Vec::new()]).enumerate();
+                pieces.filter(|(index, piece)| present.get(*index) != Some(piece))
+            };
+            let calls =
+                missing().map(|(index, piece)| treasury.publish(plan.root(), index as u32, &piece));
+            sender.send_stages(&[missing().count()], calls, progress).await?;
             Ok(pending)
         }
         Decision::Done(_) | Decision::AlreadyDone(_) => {

@@ -4,81 +4,182 @@
 //! address nobody has ever given up. The plan between the rest is that between the wholes, so the memory
 //! of an import follows its changes and not the register.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use marrowgate_types::Address;
 
-use crate::accounts::give_accounts_but;
+use crate::accounts::{HAS_LEFT, IS_LEAVING, in_order_of_joining, lacks_address, loosely};
+use crate::plan::{check_one, unchosen};
+use crate::retirement::Retirements;
+use crate::sides::{Sides, last_by_key};
 use crate::{
-    BadMembers, ImportPlan, Member, NEW_ACCOUNT, Register, Replaced, Roster, Totals, UNSTATED,
-    account_number,
+    BadMembers, ImportPlan, Member, Register, Replaced, Review, Roster, RowChanges, Totals,
+    UNSTATED,
 };
 
 /// Is shown each member of a register in turn.
-pub(crate) struct Narrowing<'a> {
-    guardian: Address,
-    sheet: &'a Roster,
-    register: Register,
+pub(crate) struct Narrowing {
+    revision: u64,
+    sides: Sides,
     former_ids: HashSet<String>,
     former_addresses: HashSet<Address>,
-    /// By the sheet's rows.
-    is_left_out: Vec<bool>,
-    /// The accounts of those who are left out.
-    numbers: Vec<u32>,
+    /// Rows of the sheet.
+    left_out: Numbers,
+    /// The accounts that anyone has or had.
+    used: Numbers,
     totals: Totals,
 }
 
-impl<'a> Narrowing<'a> {
+impl Narrowing {
     /// The `register` at `guardian` has all but its members so far.
-    pub(crate) fn new(guardian: Address, register: Register, sheet: &'a Roster) -> Self {
+    pub(crate) fn new(guardian: Address, register: Register, sheet: Arc<Roster>) -> Self {
         let (former_ids, former_addresses) =
             register.former.iter().map(|it| (it.id.clone(), it.address)).unzip();
-        let (is_left_out, (numbers, totals)) =
-            (vec![false; sheet.len() as usize], Default::default());
-        Self {
-            guardian,
-            sheet,
-            register,
-            former_ids,
-            former_addresses,
-            is_left_out,
-            numbers,
-            totals,
-        }
+        let (revision, sides) = (register.revision, Sides::new(guardian, register.former, sheet));
+        let (left_out, used, totals) = Default::default();
+        Self { revision, sides, former_ids, former_addresses, left_out, used, totals }
     }
 
     /// Whether another row, or a departure, has this member's address or id.
     pub(crate) fn is_entangled(&self, Member { id, address, .. }: &Member) -> bool {
-        self.sheet.with_address(*address).is_some_and(|row| self.sheet.id(row) != id)
+        let sheet = self.sides.sheet();
+        sheet.with_address(*address).is_some_and(|row| sheet.id(row) != id)
             || self.former_ids.contains(id)
             || self.former_addresses.contains(address)
     }
 
-    pub(crate) fn add(&mut self, old: Member) {
+    pub(crate) fn add(&mut self, old: &Member) {
+        let sheet = self.sides.sheet();
+        let is_same = |&row: &u32| {
+            sheet.shares(row) == old.shares
+                && (self.sides.keeps(row, old.address) || sheet.address(row) == old.address)
+        };
+        match sheet.with_id(&old.id).filter(is_same).filter(|_| !self.is_entangled(old)) {
+            Some(row) => self.left_out.extend([row]),
+            None => self.sides.push_holder(old),
+        }
+        self.count(old);
+    }
+
+    /// The same for a member whom the sheet lacks so far. It gains their row, with these `shares`.
+    pub(crate) fn add_staying(&mut self, old: &Member, shares: u64) -> Result<(), BadMembers> {
+        let id = old.id.clone();
+        if self.sides.sheet().with_id(&id).is_some() {
+            return Err(BadMembers::RepeatedId(id));
+        }
+        self.sides.push_row(&Member { id, address: UNSTATED, shares });
+        self.sides.push_holder(old);
+        self.count(old);
+        Ok(())
+    }
+
+    fn count(&mut self, old: &Member) {
         self.totals.members += 1;
         self.totals.shares += u128::from(old.shares);
-        let number = account_number(self.guardian, old.address);
-        let is_same = |&row: &u32| {
-            let Member { address, shares, .. } = self.sheet.member(row);
-            let keeps = address == UNSTATED || (address == NEW_ACCOUNT && number.is_some());
-            shares == old.shares && (keeps || address == old.address)
-        };
-        match self.sheet.with_id(&old.id).filter(is_same).filter(|_| !self.is_entangled(&old)) {
-            Some(row) => {
-                self.is_left_out[row as usize] = true;
-                self.numbers.extend(number);
-            }
-            None => self.register.members.push(old),
-        }
+        self.used.extend(self.sides.account_number(old.address));
+    }
+
+    /// The rows that are not left out.
+    fn rows(&self) -> impl Iterator<Item = u32> + Clone {
+        self.left_out.others_below(self.sides.sheet().len())
     }
 
     pub(crate) fn plan(mut self, replaced: Replaced) -> Result<ImportPlan, BadMembers> {
-        let rows = (0..self.sheet.len()).filter(|&row| !self.is_left_out[row as usize]);
-        let sheet = Vec::from_iter(rows.map(|row| self.sheet.member(row)));
-        self.numbers.sort_unstable();
-        let is_taken = |number| self.numbers.binary_search(&number).is_ok();
-        let sheet = give_accounts_but(self.guardian, &self.register, &sheet, 1, is_taken)?;
-        Ok(ImportPlan::between(&self.register, &sheet, replaced)?.within(self.totals))
+        self.sides.finish_holders();
+        self.refuse_namesakes()?;
+        self.give_accounts();
+        self.check()?;
+        let Self { revision, mut sides, left_out, totals: before, .. } = self;
+        let retirements = Retirements::of(&mut sides, replaced)?;
+        let is_back = |address| retirements.brought_back.binary_search(address).is_ok();
+        let restored = sides.former().iter().filter(|it| is_back(&it.address)).cloned().collect();
+        let (after, rows) = (sides.sheet().totals(), left_out.others_below(sides.sheet().len()));
+        let review = Review { before, after, rows: RowChanges::of(sides, rows), restored };
+        Ok(ImportPlan::new(revision, review, retirements))
+    }
+
+    /// Refuses what [`give_accounts`](crate::give_accounts) does.
+    fn refuse_namesakes(&self) -> Result<(), BadMembers> {
+        let (sides, sheet) = (&self.sides, self.sides.sheet());
+        let is_unstated = |&row: &u32| sides.is_joiner(row) && sheet.address(row) == UNSTATED;
+        let mut joiners = self.rows().filter(is_unstated).peekable();
+        // Those who have left are numbered after the holders.
+        let holders = sides.holders().end;
+        let left = (holders..).zip(sides.former());
+        let left = left.filter(|(_, it)| !it.cause.retires() && sides.row_after(it).is_none());
+        let is_leaving = |&it: &u32| sides.row_named(it).is_none() && sides.row_at(it).is_none();
+        let mut gone = left.map(|it| it.0).chain(sides.holders().filter(is_leaving)).peekable();
+        if joiners.peek().is_none() || gone.peek().is_none() {
+            return Ok(());
+        }
+        let describe = |gone: u32| match gone.checked_sub(holders) {
+            Some(at) => {
+                let former = &sides.former()[at as usize];
+                (&*former.id, HAS_LEFT, former.address)
+            }
+            None => (sides.old_id(gone), IS_LEAVING, sides.old_address(gone)),
+        };
+        let gone_like = last_by_key(gone, |it| loosely(describe(it).0));
+        let mut alike = joiners.filter_map(|row| Some((row, gone_like(&loosely(sheet.id(row)))?)));
+        let Some((row, gone)) = alike.next() else { return Ok(()) };
+        let (earlier, state, address) = describe(gone);
+        let (id, earlier, others) = (sheet.id(row).into(), earlier.into(), alike.count());
+        Err(BadMembers::MayBeEarlier { id, earlier, state, address, others })
+    }
+
+    /// Gives the numbers that [`give_accounts`](crate::give_accounts) does.
+    fn give_accounts(&mut self) {
+        let Self { sides, left_out, used, .. } = self;
+        let rows = left_out.others_below(sides.sheet().len());
+        let stated = rows.clone().map(|row| sides.sheet().address(row));
+        let addresses = stated.chain(sides.former().iter().map(|it| it.address));
+        used.extend(addresses.filter_map(|it| sides.account_number(it)));
+        let joiners = Vec::from_iter(rows.filter(|&row| sides.is_joiner(row)));
+        let joiners = in_order_of_joining(&|row| sides.sheet().id(row), joiners.into_iter());
+        for (row, number) in joiners.zip((1..).filter(|&it| !used.contains(it))) {
+            sides.give_account(row, number);
+        }
+    }
+
+    /// A row that keeps its address may have one that no sheet could state.
+    fn check(&self) -> Result<(), BadMembers> {
+        let mut lacking = None;
+        for member in self.rows().map(|row| self.sides.new_member(row)) {
+            check_one(&member)?;
+            lacking = lacking.or(Some(member).filter(lacks_address));
+        }
+        let repeated = self.sides.repeated_address().map(BadMembers::RepeatedAddress);
+        repeated.or(lacking.as_ref().map(unchosen)).map_or(Ok(()), Err)
+    }
+}
+
+/// A set of numbers, in a few bits each if they lie close together.
+#[derive(Default)]
+struct Numbers(HashMap<u32, u64>);
+
+impl Numbers {
+    fn extend(&mut self, numbers: impl IntoIterator<Item = u32>) {
+        for number in numbers {
+            *self.0.entry(number / 64).or_default() |= 1 << (number % 64);
+        }
+    }
+
+    fn word(&self, at: u32) -> u64 {
+        self.0.get(&at).copied().unwrap_or(0)
+    }
+
+    fn contains(&self, number: u32) -> bool {
+        self.word(number / 64) & (1 << (number % 64)) != 0
+    }
+
+    /// Those below `end` that it lacks, in order.
+    fn others_below(&self, end: u32) -> impl Iterator<Item = u32> + Clone {
+        let in_word = |at: u32| {
+            let word = self.word(at);
+            (0..64).filter(move |bit| word & (1 << bit) == 0).map(move |bit: u32| at * 64 + bit)
+        };
+        (0..end.div_ceil(64)).flat_map(in_word).take_while(move |&it| it < end)
     }
 }
 
@@ -88,7 +189,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Cause, Former, give_accounts};
+    use crate::{Cause, Former, NEW_ACCOUNT, give_accounts};
 
     const GUARDIAN: Address = Address([77; 32]);
 
@@ -128,8 +229,8 @@ mod tests {
             let replaced = if restores { Replaced::Restore } else { Replaced::Refuse };
             let bare = Register { revision: 3, members: Vec::new(), former: former.collect() };
             let narrowed = Roster::of(&sheet).and_then(|roster| {
-                let mut narrowing = Narrowing::new(GUARDIAN, bare.clone(), &roster);
-                members.iter().for_each(|it| narrowing.add(it.clone()));
+                let mut narrowing = Narrowing::new(GUARDIAN, bare.clone(), roster.into());
+                members.iter().for_each(|it| narrowing.add(it));
                 narrowing.plan(replaced)
             });
             let register = Register { members, ..bare };

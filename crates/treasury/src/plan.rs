@@ -5,19 +5,25 @@
 //!
 //! Changes are in a fixed order, and [cut](crate::packing) in a fixed way. So when some are loaded, the difference that is
 //! left falls into exactly the chunks that are not, and an import resumes with no local record.
+//!
+//! No change is kept. Each is made from the [`Sides`] again whenever it is hashed or sent.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
+use std::sync::OnceLock;
 
 use marrowgate_treasury_types::{Digest, leaf_of};
 use marrowgate_types::{Address, Units, encode};
 
 use crate::accounts::lacks_address;
 use crate::merkle::{PADDING, Tree};
+use crate::narrowing::Narrowing;
 use crate::packing::Packing;
+use crate::pairing::Pair;
 use crate::retirement::{Replaced, Retirements};
+use crate::sides::{PackedAddress, Sides};
 use crate::{
     BadName, Change, Chunk, Former, Import, LoadedChunk, Member, NOBODY, RegisterAction, Review,
-    Roster, RowChange, Totals, check_name,
+    Roster, Totals, check_name,
 };
 
 /// Why a list of members cannot be a register.
@@ -86,14 +92,26 @@ pub struct Register {
 pub struct ImportPlan {
     revision: u64,
     difference: Difference,
-    /// A moved member is removed and added, so that members can trade addresses.
-    removals: Vec<Vec<Change>>,
-    additions: Vec<Vec<Change>>,
     review: Review,
+    /// Holders, by id. A moved member is removed and added, so that members can trade addresses.
+    leaving: Vec<u32>,
+    restored: Vec<Address>,
+    /// Rows, by address. The register keeps members so, and a chunk then writes to one part of it.
+    coming: Vec<u32>,
+    retired: Vec<PackedAddress>,
     is_resumed: bool,
     /// Whether nobody has left an address, or will by this import.
     is_fresh: bool,
-    /// The index of each chunk of `removals` and then of `additions`.
+    packing: Packing,
+    /// Made only for the packing that is used: millions of changes in small chunks have a large tree.
+    cut: OnceLock<Cut>,
+}
+
+/// Where a plan's chunks lie in the tree of its import.
+#[derive(Debug, Clone)]
+struct Cut {
+    /// How many of them are removals, which come first.
+    removals: usize,
     indexes: Vec<u32>,
     tree: Tree,
 }
@@ -112,66 +130,93 @@ impl ImportPlan {
         sheet: &[Member],
         replaced: Replaced,
     ) -> Result<Self, BadMembers> {
-        check(sheet)?;
-        if let Some(Member { id, .. }) = sheet.iter().find(|it| lacks_address(it)) {
-            return Err(BadMembers::Strands { id: id.clone(), what: "not chosen yet" });
+        sheet.iter().try_for_each(check_one)?;
+        let roster = Roster::of(sheet)?;
+        if let Some(member) = sheet.iter().find(|it| lacks_address(it)) {
+            return Err(unchosen(member));
         }
-        let Retirements { retired, restored, brought_back } =
-            Retirements::of(register, sheet, replaced)?;
-        let review = Review::of(register, sheet, &brought_back);
-        let mut difference = Difference::default();
-        let (mut leaving, mut coming) = (Vec::new(), Vec::new());
-        for row in &review.rows {
-            let count = match row {
-                RowChange::Added { .. } => &mut difference.added,
-                RowChange::Removed(_) => &mut difference.removed,
-                RowChange::Changed { old, new } if old.id != new.id => &mut difference.renamed,
-                RowChange::Changed { .. } => &mut difference.changed,
-            };
-            *count += 1;
-            let stays = matches!(row, RowChange::Changed { old, new } if (&old.id, old.address) == (&new.id, new.address));
-            leaving.extend(row.before().filter(|_| !stays).map(|old| (old, row.after())));
-            coming.extend(row.after().map(|new| (new, stays)));
-        }
-        leaving.sort_unstable_by_key(|(old, _)| &old.id);
-        // The register keeps members by address, so a chunk then writes to one part of it.
-        coming.sort_unstable_by_key(|(new, _)| new.address);
-        let taken: HashSet<_> = coming.iter().map(|(new, _)| new.address).collect();
-        // A leaver's address may go to a corrected id, so the register must know at once that they left.
-        let removal = |(old, new): (&Member, Option<&Member>)| match old.id.clone() {
-            id if taken.contains(&old.address) && new.is_none_or(|new| new.id != id) => {
-                Change::Leave { id }
-            }
-            id => Change::Remove { id },
-        };
-        let mut removals: Vec<_> = leaving.into_iter().map(removal).collect();
-        let additions = coming.into_iter().map(|(new, stays)| match new.clone() {
-            Member { id, shares, .. } if stays => Change::SetShares { id, shares },
-            new => Change::Add(new),
-        });
-        (difference.retired, difference.restored) =
-            (retired.len() as u64, brought_back.len() as u64);
-        removals.extend(restored.into_iter().map(|address| Change::Restore { address }));
-        let retirements = retired.into_iter().map(|address| Change::Retire { address });
-        let uncut = Self {
-            revision: register.revision,
-            difference,
-            is_fresh: register.former.is_empty() && removals.is_empty(),
-            removals: vec![removals],
-            additions: vec![additions.chain(retirements).collect()],
+        let (revision, former) = (register.revision, register.former.clone());
+        let bare = Register { revision, members: Vec::new(), former };
+        // Nobody is given an account, so any guardian will do.
+        let mut narrowing = Narrowing::new(NOBODY, bare, roster.into());
+        register.members.iter().for_each(|it| narrowing.add(it));
+        narrowing.plan(replaced)
+    }
+
+    pub(crate) fn new(revision: u64, review: Review, retirements: Retirements) -> Self {
+        let Retirements { retired, restored, brought_back } = retirements;
+        let (sides, pairs) = (review.rows.sides(), review.rows.pairs());
+        let leaving = pairs.clone().filter_map(Pair::holder).filter(|&it| !stays(sides, it));
+        let mut leaving = Vec::from_iter(leaving);
+        leaving.sort_unstable_by_key(|&holder| sides.old_id(holder));
+        let mut coming = Vec::from_iter(pairs.filter_map(Pair::row));
+        coming.sort_unstable_by_key(|&row| sides.new_address(row));
+        Self {
+            revision,
+            difference: Difference {
+                retired: retired.len() as u64,
+                restored: brought_back.len() as u64,
+                ..review.rows.counts()
+            },
+            is_fresh: sides.former().is_empty() && leaving.is_empty(),
             review,
+            leaving,
+            restored,
+            coming,
+            retired,
             is_resumed: false,
-            indexes: Vec::new(),
-            tree: Tree::new(Vec::new()),
-        };
-        Ok(uncut.packed(Packing::Small))
+            packing: Packing::Small,
+            cut: OnceLock::new(),
+        }
+    }
+
+    /// The changes of each chunk of [`Self::removals`].
+    fn removing(&self) -> impl Iterator<Item = Vec<Change>> {
+        let (rows, sides) = (&self.review.rows, self.review.rows.sides());
+        // A leaver's address may go to a corrected id, so the register must know at once that they left.
+        let removals =
+            self.leaving.iter().copied().map(|holder| match sides.old_id(holder).into() {
+                id if sides.row_at(holder).is_some() && !rows.keeps_id(holder) => {
+                    Change::Leave { id }
+                }
+                id => Change::Remove { id },
+            });
+        let restored = self.restored.iter().copied().map(|address| Change::Restore { address });
+        self.packing.cut(removals.chain(restored))
+    }
+
+    /// The changes of each chunk of [`Self::additions`].
+    fn adding(&self) -> impl Iterator<Item = Vec<Change>> {
+        let sides = self.review.rows.sides();
+        let additions = self.coming.iter().copied().map(|row| {
+            let stays = sides.holder_named(row).is_some_and(|it| stays(sides, it));
+            match sides.new_member(row) {
+                Member { id, shares, .. } if stays => Change::SetShares { id, shares },
+                new => Change::Add(new),
+            }
+        });
+        let retire = |packed| Change::Retire { address: sides.unpack(packed) };
+        self.packing
+            .cut(additions)
+            .chain(self.packing.cut(self.retired.iter().copied().map(retire)))
+    }
+
+    fn cut(&self) -> &Cut {
+        self.cut.get_or_init(|| {
+            let mut leaves = Vec::from_iter(self.removing().map(|it| leaf_of(&it)));
+            let removals = leaves.len();
+            leaves.extend(self.adding().map(|it| leaf_of(&it)));
+            let tree = Tree::new(leaves);
+            Cut { removals, indexes: (0..tree.chunks).collect(), tree }
+        })
     }
 
     /// The same changes as a new import for a chain whose first runs have this many units. A large
     /// one then takes fewer calls.
     #[must_use]
     pub fn fitted(self, first_run: Units) -> Self {
-        let changes: usize = self.removals.iter().chain(&self.additions).map(Vec::len).sum();
+        let changes =
+            self.leaving.len() + self.restored.len() + self.coming.len() + self.retired.len();
         match Packing::of_new(changes, first_run, self.is_fresh) {
             Packing::Small => self,
             packing => self.packed(packing),
@@ -195,33 +240,28 @@ impl ImportPlan {
     }
 
     fn packed(self, packing: Packing) -> Self {
-        let is_retirement = |change: &Change| matches!(change, Change::Retire { .. });
-        let (retirements, others): (Vec<_>, Vec<_>) =
-            self.additions.into_iter().flatten().partition(is_retirement);
-        let removals = Vec::from_iter(packing.cut(self.removals.into_iter().flatten()));
-        let mut additions = Vec::from_iter(packing.cut(others));
-        additions.extend(packing.cut(retirements));
-        let tree = Tree::new(removals.iter().chain(&additions).map(|it| leaf_of(it)).collect());
-        Self { removals, additions, indexes: (0..tree.chunks).collect(), tree, ..self }
+        Self { packing, cut: OnceLock::new(), ..self }
     }
 
     /// Continues `import`, of which `loaded` are loaded, if this plan is exactly the rest of it.
     /// Otherwise the plan stays a new import, which replaces that one.
     #[must_use]
     pub fn resuming(self, import: &Import, loaded: &[LoadedChunk]) -> Self {
-        if loaded.len() + self.indexes.len() != import.chunks as usize {
+        if loaded.len() + self.removing().chain(self.adding()).count() != import.chunks as usize {
             return self;
         }
         let loaded: HashMap<_, _> = loaded.iter().map(|chunk| (chunk.index, chunk.leaf)).collect();
         let indexes: Vec<_> =
             (0..import.chunks).filter(|index| !loaded.contains_key(index)).collect();
-        let mut own = self.indexes.iter().map(|&index| self.tree.leaf(index));
+        let alone = self.cut();
+        let mut own = alone.indexes.iter().map(|&index| alone.tree.leaf(index));
         let leaf = |index| loaded.get(&index).copied().or_else(|| own.next()).unwrap_or(PADDING);
         let tree = Tree::new((0..import.chunks).map(leaf).collect());
         if tree.root() != import.root {
             return self;
         }
-        Self { revision: import.revision, indexes, tree, is_resumed: true, ..self }
+        let cut = Cut { removals: alone.removals, indexes, tree }.into();
+        Self { revision: import.revision, cut, is_resumed: true, ..self }
     }
 
     /// The same plan, if it was made from only some rows of a register that has these totals.
@@ -235,14 +275,19 @@ impl ImportPlan {
     }
 
     /// The revision that it was planned from, and all its changes in order.
-    pub fn changes(&self) -> (u64, impl Iterator<Item = &Change>) {
-        (self.revision, self.removals.iter().chain(&self.additions).flatten())
+    pub fn changes(&self) -> (u64, impl Iterator<Item = Change>) {
+        (self.revision, self.removing().chain(self.adding()).flatten())
     }
 
     /// What its proposer publishes: the very chunks, which a browser can check and load with no plan
     /// of its own. They follow two empty lists, in which earlier releases gave the rows.
-    pub(crate) fn published(&self) -> Vec<u8> {
-        encode(&(0u32, 0u32, Vec::from_iter(self.removals.iter().chain(&self.additions))))
+    pub(crate) fn published(&self, piece_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
+        let lengths = encode(&(0u32, 0u32, self.cut().indexes.len() as u32));
+        let chunks = self.removing().chain(self.adding()).flat_map(|changes| encode(&changes));
+        let mut bytes = lengths.into_iter().chain(chunks);
+        std::iter::from_fn(move || {
+            Some(Vec::from_iter(bytes.by_ref().take(piece_bytes))).filter(|it| !it.is_empty())
+        })
     }
 
     /// What is left to change.
@@ -261,44 +306,61 @@ impl ImportPlan {
     }
 
     pub(crate) fn root(&self) -> Digest {
-        self.tree.root()
+        self.cut().tree.root()
     }
 
     /// What the officers approve.
     pub fn action(&self) -> RegisterAction {
-        let (root, chunks) = (self.tree.root(), self.tree.chunks);
+        let (root, chunks) = (self.root(), self.cut().tree.chunks);
         RegisterAction::Import { revision: self.revision, root, chunks }
     }
 
     /// The chunks left that remove members or restore addresses. They go first, since they free ids and addresses.
     pub fn removals(&self) -> impl ExactSizeIterator<Item = Chunk> {
-        self.chunks(&self.removals, &self.indexes)
+        let Cut { removals, indexes, tree } = self.cut();
+        Chunks { changes: self.removing(), indexes: &indexes[..*removals], tree }
     }
 
     /// The chunks left that add members, set their shares or retire addresses.
     pub fn additions(&self) -> impl ExactSizeIterator<Item = Chunk> {
-        self.chunks(&self.additions, &self.indexes[self.removals.len()..])
+        let Cut { removals, indexes, tree } = self.cut();
+        Chunks { changes: self.adding(), indexes: &indexes[*removals..], tree }
+    }
+}
+
+/// Whether a holder keeps both their id and their address.
+fn stays(sides: &Sides, holder: u32) -> bool {
+    sides.row_named(holder).is_some_and(|row| sides.row_at(holder) == Some(row))
+}
+
+/// Chunks that are made as they are asked for.
+struct Chunks<'a, Changes> {
+    changes: Changes,
+    indexes: &'a [u32],
+    tree: &'a Tree,
+}
+
+impl<Changes: Iterator<Item = Vec<Change>>> Iterator for Chunks<'_, Changes> {
+    type Item = Chunk;
+
+    fn next(&mut self) -> Option<Chunk> {
+        let index = *self.indexes.split_off_first()?;
+        Some(Chunk { index, changes: self.changes.next()?, proof: self.tree.proof(index) })
     }
 
-    fn chunks(
-        &self,
-        chunks: &[Vec<Change>],
-        indexes: &[u32],
-    ) -> impl ExactSizeIterator<Item = Chunk> {
-        chunks.iter().zip(indexes).map(|(changes, &index)| Chunk {
-            index,
-            changes: changes.clone(),
-            proof: self.tree.proof(index),
-        })
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.indexes.len(), Some(self.indexes.len()))
     }
+}
+
+impl<Changes: Iterator<Item = Vec<Change>>> ExactSizeIterator for Chunks<'_, Changes> {}
+
+/// The refusal of a member who has no address.
+pub(crate) fn unchosen(member: &Member) -> BadMembers {
+    BadMembers::Strands { id: member.id.clone(), what: "not chosen yet" }
 }
 
 /// The register refuses these too, but only after it has been left half loaded.
-pub(crate) fn check(members: &[Member]) -> Result<(), BadMembers> {
-    members.iter().try_for_each(check_one)?;
-    Roster::of(members).map(drop)
-}
-
 pub(crate) fn check_one(Member { id, address, .. }: &Member) -> Result<(), BadMembers> {
     if let Err(why) = check_name(id) {
         Err(BadMembers::Id(id.clone(), why))
@@ -310,3 +372,8 @@ pub(crate) fn check_one(Member { id, address, .. }: &Member) -> Result<(), BadMe
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod plain;
+#[cfg(test)]
+mod tests;

@@ -7,11 +7,10 @@
 //! retired, since they may still vote with it. But it may be a lost key of the same person, so it is
 //! not given to that id again unasked.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-
 use marrowgate_types::Address;
 
-use crate::{BadMembers, Cause, Former, Member, Register};
+use crate::sides::{PackedAddress, Sides};
+use crate::{BadMembers, Cause, Former};
 
 /// What becomes of a sheet that holds an address which an earlier import replaced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,7 +23,7 @@ pub enum Replaced {
 
 /// Each list is in the order of the addresses.
 pub(crate) struct Retirements {
-    pub(crate) retired: Vec<Address>,
+    pub(crate) retired: Vec<PackedAddress>,
     pub(crate) restored: Vec<Address>,
     /// Those, and the leavers' that go to their ids again, which the register never held as retired.
     pub(crate) brought_back: Vec<Address>,
@@ -32,23 +31,20 @@ pub(crate) struct Retirements {
 
 impl Retirements {
     /// The register would refuse a retired address too, but only once it was half loaded.
-    pub(crate) fn of(
-        register: &Register,
-        sheet: &[Member],
-        replaced: Replaced,
-    ) -> Result<Self, BadMembers> {
-        let listed: HashMap<_, _> =
-            sheet.iter().map(|member| (member.address, &member.id)).collect();
-        let (present, taken): (HashSet<_>, HashSet<_>) =
-            register.members.iter().map(|member| (&member.id, member.address)).unzip();
-        let (mut refused, mut restored, mut unlisted) = (Vec::new(), Vec::new(), BTreeMap::new());
-        let mut regained = Vec::new();
-        for former in &register.former {
+    pub(crate) fn of(sides: &mut Sides, replaced: Replaced) -> Result<Self, BadMembers> {
+        let (mut refused, mut restored, mut unlisted) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut regained, sheet) = (Vec::new(), sides.sheet());
+        for former in sides.former() {
             let Former { address, id, cause } = former;
-            let moves_back = || present.contains(id) && !taken.contains(address);
-            match (cause, listed.get(address)) {
-                (Cause::Removed, None) => _ = unlisted.insert(*address, id),
-                (Cause::Left, Some(&to)) if to == id && moves_back() => match replaced {
+            let is_vacant = sides.holder_after(former).is_none();
+            let moves_back =
+                |row| sheet.id(row) == id && sides.holder_named(row).is_some() && is_vacant;
+            match (cause, sides.row_after(former)) {
+                // A present holder's record will replace an earlier one's, and a resumed plan must agree.
+                (Cause::Removed, None) if is_vacant && sheet.with_id(id).is_some() => {
+                    unlisted.push(*address);
+                }
+                (Cause::Left, Some(row)) if moves_back(row) => match replaced {
                     Replaced::Refuse => {
                         refused.push(Former { cause: Cause::Replaced, ..former.clone() });
                     }
@@ -65,11 +61,11 @@ impl Retirements {
         restored.sort_unstable();
         let mut brought_back = [&restored[..], &regained].concat();
         brought_back.sort_unstable();
-        // A present holder's record will replace an earlier one's, and a resumed plan must agree.
-        let held = register.members.iter().filter(|member| !listed.contains_key(&member.address));
-        unlisted.extend(held.map(|member| (member.address, &member.id)));
-        let ids: HashSet<_> = sheet.iter().map(|member| &member.id).collect();
-        unlisted.retain(|_, id| ids.contains(id));
-        Ok(Self { retired: unlisted.into_keys().collect(), restored, brought_back })
+        let gives_up = |&it: &u32| sides.row_named(it).is_some() && sides.row_at(it).is_none();
+        let mut retired =
+            Vec::from_iter(sides.holders().filter(gives_up).map(|it| sides.packed_old_address(it)));
+        retired.extend(unlisted.into_iter().map(|it| sides.pack(it)));
+        retired.sort_unstable_by_key(|&it| sides.unpack(it));
+        Ok(Self { retired, restored, brought_back })
     }
 }

@@ -1,13 +1,12 @@
 //! What an import does to the members, as its approvers should see it.
 
-use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
 use std::fmt;
 
-use marrowgate_types::Address;
-
+use crate::accounts::loosely;
+use crate::pairing::Pair;
+use crate::sides::last_by_key;
 use crate::table::number;
-use crate::{Cause, Former, Member, Register, likeness};
+use crate::{Difference, Former, Member, RowChanges};
 
 /// One member whom an import touches.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -41,15 +40,6 @@ impl RowChange {
         match self {
             Self::Added { new, .. } | Self::Changed { new, .. } => Some(new),
             Self::Removed(_) => None,
-        }
-    }
-
-    /// The shares whose dividends it sends elsewhere.
-    fn weight(&self) -> u64 {
-        let [old, new] = [self.before(), self.after()].map(|row| row.map_or(0, |it| it.shares));
-        match self {
-            Self::Changed { old: from, new: to } if from.address == to.address => old.abs_diff(new),
-            _ => old.max(new),
         }
     }
 }
@@ -91,13 +81,6 @@ pub struct Totals {
     pub shares: u128,
 }
 
-impl Totals {
-    pub(crate) fn of(members: &[Member]) -> Self {
-        let shares = members.iter().map(|member| u128::from(member.shares)).sum();
-        Self { members: members.len() as u64, shares }
-    }
-}
-
 /// The register before and after an import, and the rows between.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Review {
@@ -106,7 +89,7 @@ pub struct Review {
     /// The sheet.
     pub after: Totals,
     /// Those that send the most shares' dividends elsewhere come first.
-    pub rows: Vec<RowChange>,
+    pub rows: RowChanges,
     /// The retired addresses that it brings back, each with the member who gave it up.
     pub restored: Vec<Former>,
 }
@@ -133,41 +116,6 @@ pub enum Large {
 }
 
 impl Review {
-    /// Pairs rows as the register does: by id, and by address those that are left or renumbered.
-    ///
-    /// `restored` is in order.
-    pub(crate) fn of(register: &Register, sheet: &[Member], restored: &[Address]) -> Self {
-        let mut unmatched: HashMap<_, _> = register.members.iter().map(|it| (&it.id, it)).collect();
-        let (mut rows, mut new_ids) = (Vec::new(), Vec::new());
-        let changed =
-            |old: &Member, new: &Member| RowChange::Changed { old: old.clone(), new: new.clone() };
-        let renumbered = renumbered(register, sheet, &unmatched);
-        for new in sheet {
-            match (!renumbered.contains(&new.id)).then(|| unmatched.remove(&new.id)).flatten() {
-                Some(old) if old == new => {}
-                Some(old) => rows.push(changed(old, new)),
-                None => new_ids.push(new),
-            }
-        }
-        let mut leaving: HashMap<_, _> =
-            unmatched.into_values().map(|it| (it.address, it)).collect();
-        let left = register.former.iter().filter(|former| former.cause == Cause::Left);
-        let left_from: HashMap<_, _> = left.clone().map(|it| (it.address, it)).collect();
-        let left_as: HashMap<_, _> = left.map(|it| (&it.id, it)).collect();
-        for new in new_ids {
-            let leaver = left_from.get(&new.address).or_else(|| left_as.get(&new.id));
-            rows.push(match leaving.remove(&new.address) {
-                Some(old) => changed(old, new),
-                None => RowChange::Added { new: new.clone(), leaver: leaver.copied().cloned() },
-            });
-        }
-        rows.extend(leaving.into_values().cloned().map(RowChange::Removed));
-        rows.sort_unstable_by(|a, b| order(a).cmp(&order(b)));
-        let is_restored = |former: &&Former| restored.binary_search(&former.address).is_ok();
-        let restored = register.former.iter().filter(is_restored).cloned().collect();
-        Self { before: Totals::of(&register.members), after: Totals::of(sheet), rows, restored }
-    }
-
     /// That of a sheet which the register equals already.
     pub fn unchanged(sheet: Totals) -> Self {
         Self { before: sheet, after: sheet, ..Self::default() }
@@ -176,12 +124,8 @@ impl Review {
     /// Why it needs confirming, if it does. The first load of an empty register never does.
     pub fn large(&self) -> Option<Large> {
         let (of, before, after) = (self.before.members, self.before.shares, self.after.shares);
-        let count =
-            |counts: fn(&RowChange) -> bool| self.rows.iter().filter(|it| counts(it)).count();
-        let removed = count(|row| row.after().is_none()) as u64;
-        let renamed =
-            count(|row| matches!(row, RowChange::Changed { old, new } if old.id != new.id)) as u64;
-        let touched = count(|row| row.before().is_some()) as u64;
+        let Difference { removed, renamed, changed, .. } = self.rows.counts();
+        let touched = removed + renamed + changed;
         // In a small register, every ordinary change is a large part of it.
         let is_many = |some: u64| (some >= 10 && some * 10 > of) || (some >= 3 && some * 2 > of);
         let is_tenfold = before.max(after) / 10 >= before.min(after);
@@ -200,78 +144,36 @@ impl Review {
     }
 
     /// An id in digits that goes, and one that comes which is the same number in a format, as `1207.0` is.
-    pub(crate) fn rewritten_id(&self) -> Option<(&String, &String)> {
-        let ids =
-            self.rows.iter().map(|row| [row.before(), row.after()].map(|it| it.map(|it| &it.id)));
-        let ids = ids.filter(|[old, new]| old != new);
-        let formatted = ids.clone().filter_map(|[_, new]| new).filter(|it| !number::is_digits(it));
-        let formatted: HashMap<_, _> =
-            formatted.filter_map(|id| Some((number::parse(id, None).ok()?.value, id))).collect();
-        let mut plain = ids.filter_map(|[old, _]| old).filter(|it| number::is_digits(it));
-        plain.find_map(|old| Some((old, *formatted.get(&old.parse::<u64>().ok()?)?)))
+    pub(crate) fn rewritten_id(&self) -> Option<(&str, &str)> {
+        let (sides, sheet) = (self.rows.sides(), self.rows.sides().sheet());
+        let pairs = self.rows.pairs().filter(|pair| !pair.keeps_id(sides));
+        let value = |row| {
+            let id = Some(sheet.id(row)).filter(|it| !number::is_digits(it))?;
+            Some(number::parse(id, None).ok()?.value)
+        };
+        let formatted = pairs.clone().filter_map(Pair::row).filter(|&row| value(row).is_some());
+        let row_with = last_by_key(formatted, value);
+        let ids = pairs.filter_map(Pair::holder).map(|it| sides.old_id(it));
+        ids.filter(|it| number::is_digits(it))
+            .find_map(|old| Some((old, sheet.id(row_with(&Some(old.parse::<u64>().ok()?))?))))
     }
 
     fn passed_address(&self) -> Option<Large> {
-        let given_up: HashMap<_, _> = self
-            .rows
-            .iter()
-            .filter_map(RowChange::before)
-            .map(|old| (old.address, &old.id))
-            .collect();
-        self.rows.iter().find_map(|row| {
-            let (old, new) = row.before().zip(row.after())?;
-            let from = given_up.get(&new.address).filter(|_| old.address != new.address)?;
-            Some(Large::PassedAddress { from: (*from).clone(), to: new.id.clone() })
+        let sides = self.rows.sides();
+        self.rows.moved_pairs().find_map(|(_, row)| {
+            let from = sides.old_id(sides.holder_at(row)?).into();
+            Some(Large::PassedAddress { from, to: sides.sheet().id(row).into() })
         })
     }
 
     fn like_ids(&self) -> Option<Large> {
-        let plain = |id: &str| likeness(id).trim_start_matches('0').to_owned();
-        let removed = self.rows.iter().filter(|row| row.after().is_none());
-        let removed: HashMap<_, _> =
-            removed.filter_map(RowChange::before).map(|it| (plain(&it.id), &it.id)).collect();
-        let added = self.rows.iter().filter(|row| row.before().is_none());
-        added.filter_map(RowChange::after).find_map(|new| {
-            let old = removed.get(&plain(&new.id))?;
-            Some(Large::LikeIds { old: (*old).clone(), new: new.id.clone() })
+        let sides = Some(self.rows.sides()).filter(|_| self.rows.counts().removed > 0)?;
+        let removed = self.rows.pairs().filter(|it| it.row().is_none()).filter_map(Pair::holder);
+        let removed_like = last_by_key(removed, |holder| loosely(sides.old_id(holder)));
+        let added = self.rows.pairs().filter(|it| it.holder().is_none()).filter_map(Pair::row);
+        added.map(|row| sides.sheet().id(row)).find_map(|new| {
+            let old = sides.old_id(removed_like(&loosely(new))?);
+            Some(Large::LikeIds { old: old.into(), new: new.into() })
         })
     }
-}
-
-/// The ids that pass from one member to another, as when 1 and 2 become 2 and 3.
-///
-/// They lie on a chain that begins with a new id at a member's address, follows that member's id
-/// to its address in the sheet, and so on, and ends where a member leaves or has left.
-fn renumbered<'a>(
-    register: &'a Register,
-    sheet: &'a [Member],
-    present: &HashMap<&String, &Member>,
-) -> HashSet<&'a String> {
-    let holders: HashMap<_, _> = register.members.iter().map(|it| (it.address, &it.id)).collect();
-    let listed: HashMap<_, _> = sheet.iter().map(|it| (&it.id, it.address)).collect();
-    let vacated = |cause| {
-        register
-            .former
-            .iter()
-            .filter(move |it| it.cause == cause)
-            .filter(|it| !holders.contains_key(&it.address))
-    };
-    let left: HashSet<_> = vacated(Cause::Left).map(|it| it.address).collect();
-    // An unfinished import has taken these out to move them, so their ids are not new.
-    let moving: HashSet<_> = vacated(Cause::Removed).map(|it| &it.id).collect();
-    let chain = |first: &Member| {
-        let (mut ids, mut address) = (Vec::new(), first.address);
-        while let Some(&id) = holders.get(&address) {
-            let Some(&next) = listed.get(id) else { return ids };
-            ids.push(id);
-            address = next;
-        }
-        if left.contains(&address) { ids } else { Vec::new() }
-    };
-    let is_new = |row: &&Member| !present.contains_key(&row.id) && !moving.contains(&row.id);
-    sheet.iter().filter(is_new).flat_map(chain).collect()
-}
-
-fn order(row: &RowChange) -> (Reverse<u64>, Option<&String>) {
-    (Reverse(row.weight()), row.before().or(row.after()).map(|member| &member.id))
 }

@@ -12,7 +12,7 @@ use crate::{BadMembers, Member, NEW_ACCOUNT, Totals, UNSTATED};
 /// Members in the order of their sheet, of whom no two share an id or an address.
 ///
 /// A row takes its id and about 20 bytes, and 40 more if it has an address.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Roster {
     rows: Rows,
     by_id: HashTable<u32>,
@@ -20,27 +20,47 @@ pub struct Roster {
     hasher: RandomState,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Clone, PartialEq)]
 struct Rows {
     ids: String,
     /// Where each row's id ends, and the position of its address.
     places: Vec<(u32, u32)>,
-    /// The low half of each row's shares, and the high halves of the few rows that have one.
-    shares: Vec<u32>,
-    high_shares: BTreeMap<u32, u32>,
+    shares: Shares,
     /// The first two stand for none.
     addresses: Vec<Address>,
+}
+
+/// The low half of each row's shares, and the high halves of the few rows that have one.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub(crate) struct Shares {
+    low: Vec<u32>,
+    high: BTreeMap<u32, u32>,
+}
+
+impl Shares {
+    pub(crate) fn push(&mut self, shares: u64) {
+        self.low.push(0);
+        self.set(self.low.len() as u32 - 1, shares);
+    }
+
+    fn set(&mut self, row: u32, shares: u64) {
+        self.low[row as usize] = shares as u32;
+        match (shares >> 32) as u32 {
+            0 => self.high.remove(&row),
+            high => self.high.insert(row, high),
+        };
+    }
+
+    pub(crate) fn get(&self, row: u32) -> u64 {
+        let high = self.high.get(&row).map_or(0, |&it| u64::from(it) << 32);
+        high | u64::from(self.low[row as usize])
+    }
 }
 
 impl Rows {
     fn id(&self, row: u32) -> &str {
         let end = |row: u32| self.places[row as usize].0 as usize;
         &self.ids[row.checked_sub(1).map_or(0, end)..end(row)]
-    }
-
-    fn shares(&self, row: u32) -> u64 {
-        let high = self.high_shares.get(&row).map_or(0, |&it| u64::from(it) << 32);
-        high | u64::from(self.shares[row as usize])
     }
 
     fn address(&self, row: u32) -> Address {
@@ -50,9 +70,8 @@ impl Rows {
 
 impl Default for Roster {
     fn default() -> Self {
-        let (ids, places, shares, high_shares, by_id, by_address, hasher) = Default::default();
-        let rows =
-            Rows { ids, places, shares, high_shares, addresses: vec![UNSTATED, NEW_ACCOUNT] };
+        let (ids, places, shares, by_id, by_address, hasher) = Default::default();
+        let rows = Rows { ids, places, shares, addresses: vec![UNSTATED, NEW_ACCOUNT] };
         Self { rows, by_id, by_address, hasher }
     }
 }
@@ -67,15 +86,18 @@ impl Roster {
     /// These members, unless two share an id or an address.
     pub fn of(members: &[Member]) -> Result<Self, BadMembers> {
         let mut roster = Self::default();
-        for member in members {
-            if roster.with_id(&member.id).is_some() {
-                return Err(BadMembers::RepeatedId(member.id.clone()));
-            } else if roster.with_address(member.address).is_some() {
-                return Err(BadMembers::RepeatedAddress(member.address));
-            }
-            roster.push(member);
-        }
+        members.iter().try_for_each(|it| roster.try_push(it))?;
         Ok(roster)
+    }
+
+    pub(crate) fn try_push(&mut self, member: &Member) -> Result<(), BadMembers> {
+        if self.with_id(&member.id).is_some() {
+            return Err(BadMembers::RepeatedId(member.id.clone()));
+        } else if self.with_address(member.address).is_some() {
+            return Err(BadMembers::RepeatedAddress(member.address));
+        }
+        self.push(member);
+        Ok(())
     }
 
     /// Adds a member whose id and address are new.
@@ -83,8 +105,7 @@ impl Roster {
         let (row, Self { rows, by_id, by_address, hasher }) = (self.len(), self);
         rows.ids += &member.id;
         let end = rows.ids.len().try_into().expect("the ids of a sheet take under 4 GB");
-        rows.shares.push(member.shares as u32);
-        rows.high_shares.extend(Some((row, (member.shares >> 32) as u32)).filter(|it| it.1 > 0));
+        rows.shares.push(member.shares);
         if lacks_address(member) {
             rows.places.push((end, (member.address == NEW_ACCOUNT).into()));
         } else {
@@ -100,7 +121,7 @@ impl Roster {
     }
 
     pub(crate) fn len(&self) -> u32 {
-        self.rows.shares.len() as u32
+        self.rows.places.len() as u32
     }
 
     pub(crate) fn with_id(&self, id: &str) -> Option<u32> {
@@ -120,13 +141,25 @@ impl Roster {
         self.rows.address(row)
     }
 
+    pub(crate) fn shares(&self, row: u32) -> u64 {
+        self.rows.shares.get(row)
+    }
+
+    /// Gives an id these shares. If it is new, its row has no address.
+    pub(crate) fn set_shares(&mut self, id: String, shares: u64) {
+        match self.with_id(&id) {
+            Some(row) => self.rows.shares.set(row, shares),
+            None => self.push(&Member { id, address: UNSTATED, shares }),
+        }
+    }
+
     pub(crate) fn lacks_address(&self, row: u32) -> bool {
         self.rows.places[row as usize].1 < 2
     }
 
     /// The member in a row, counted from 0.
     pub fn member(&self, row: u32) -> Member {
-        let shares = self.rows.shares(row);
+        let shares = self.shares(row);
         Member { id: self.id(row).into(), address: self.address(row), shares }
     }
 
@@ -137,7 +170,7 @@ impl Roster {
 
     /// Their count, and the sum of their shares.
     pub fn totals(&self) -> Totals {
-        let shares = (0..self.len()).map(|row| u128::from(self.rows.shares(row))).sum();
+        let shares = (0..self.len()).map(|row| u128::from(self.shares(row))).sum();
         Totals { members: self.len().into(), shares }
     }
 }

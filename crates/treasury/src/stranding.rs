@@ -45,7 +45,8 @@ pub async fn check_payable(client: &Client, members: &[Member]) -> Result<(), Er
     check_each_payable(client, members.iter().cloned()).await
 }
 
-pub(crate) async fn check_each_payable(
+/// The same for members that need not be in memory together.
+pub async fn check_each_payable(
     client: &Client,
     members: impl Iterator<Item = Member>,
 ) -> Result<(), Error> {

@@ -33,7 +33,7 @@ fn each_row_shows_its_old_and_new_values_with_the_most_at_stake_first() {
         format!("\"bo\", shares 900 -> 903, address {b}"),
         format!("\"007\" -> \"7\", shares 1, address {a}"),
     ];
-    assert_eq!(rows.iter().map(ToString::to_string).collect::<Vec<_>>(), expected);
+    assert_eq!(rows.iter().map(|row| row.to_string()).collect::<Vec<_>>(), expected);
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn a_change_is_large_when_it_is_unlike_a_registers_ordinary_life() {
 fn renumbered_members_are_known_by_their_addresses_and_a_doubtful_renumbering_is_large() {
     let old = [member("1", "a", 90), member("2", "b", 10)];
     let new = [member("2", "a", 90), member("3", "b", 10)];
-    let rows = review(&old, &new).rows;
+    let rows = Vec::from_iter(review(&old, &new).rows.iter());
     let pairs: Vec<_> = rows.iter().map(|row| row.before().zip(row.after()).unwrap()).collect();
     assert_eq!(pairs, [(&old[0], &new[0]), (&old[1], &new[1])]);
     let passed = Large::PassedAddress { from: "2".into(), to: "1".into() };

@@ -6,6 +6,7 @@ use marrowgate_client::api::{Level, TransactionInfo};
 use marrowgate_types::TxId;
 
 use crate::Global;
+use crate::long_json::LongJson;
 use crate::send::{Note, connect_to_show, showing_stale};
 use crate::show::{self, Fields};
 
@@ -33,7 +34,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         global.clear_once_shown(note);
     }
     let text = show::transaction(&info, client.genesis().await?.params.decimals);
-    global.print_outcome(&info, text, info.status.has_ended())
+    global.print_outcome(&info, &LongJson::default(), text, info.status.has_ended())
 }
 
 /// The status of a transaction that the node must know.

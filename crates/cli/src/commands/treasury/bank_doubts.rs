@@ -102,7 +102,7 @@ async fn changing_ids(reader: &Reader) -> anyhow::Result<BTreeSet<String>> {
                     .await?
                     .iter()
                     .flat_map(|it| it.changes().1)
-                    .for_each(&mut note);
+                    .for_each(|it| note(&it));
             }
         }
     }

@@ -8,7 +8,6 @@ use marrowgate_client::api::{CallRequest, Level, TransactionInfo};
 use marrowgate_treasury::{Ahead, Attempt, Decision, Error, Order, Payment};
 use marrowgate_treasury::{Treasury, approval_nonce, next_attempt, on, paying_call, without_basis};
 use marrowgate_types::{Action, Address, Call, Height, Nonce, Transaction, TxId};
-use serde_json::Map;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -196,7 +195,7 @@ impl Desk<'_> {
         let mut notes = Notes::default();
         await_what_was_read(&self.session, self.books.client.height()).await?;
         describe(decision, &mut notes);
-        self.global.print_outcome(&notes.json, &notes.text, true)
+        self.global.print_outcome(&notes.json, &notes.long_json, &notes.text, true)
     }
 
     /// Sends `call`, which approves an order whose id was made up for it.
@@ -274,13 +273,13 @@ impl Desk<'_> {
         let plain = TransactionInfo { output: None, events: Vec::new(), ..info.clone() };
         let show = if is_verbose(self.global) { show::transaction } else { show::outcome };
         let text = show(&plain, self.books.params.decimals);
-        let mut notes = Notes { text, json: Map::new() };
+        let mut notes = Notes { text, ..Notes::default() };
         if let Some(output) = info.output.as_ref().filter(|_| info.failure.is_none()) {
             let output =
                 borsh::from_slice(output).context("the contract's reply cannot be read")?;
             describe(output, &mut notes);
         }
-        self.session.report_as(info, notes.json.into(), notes.text)
+        self.session.report_long(info, notes.json.into(), &notes.long_json, notes.text)
     }
 
     /// Stops if the call cannot succeed. If it is long, it offers a tip, and its cost is printed.

@@ -6,7 +6,7 @@ use marrowgate_client::api::Level;
 use marrowgate_treasury::{
     Ballot, BallotAction, Batch, CashOutStage, Change, Decision, FundAction, Officers, Order, Part,
     PaymentKind, Proposal, ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced,
-    RowChange, ShareTransfer, Summary, check_payable, deciding_call, proposed_batch,
+    ShareTransfer, Summary, check_each_payable, check_payable, deciding_call, proposed_batch,
     proposed_import, units,
 };
 use marrowgate_types::{Address, Call, Hash, encode};
@@ -24,6 +24,7 @@ use super::{
     amend, ballot, ballot_words, cash_out, changes, motions, pay, rescue, rows, sheet, staff,
 };
 use crate::Global;
+use crate::long_json::write_list;
 use crate::show::{self, Fields};
 
 const UNSEEN: &str = "the rows of this import are not published, or are not the ones that it loads. \
@@ -153,7 +154,7 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
             match proposed_import(&books.reader, &action).await? {
                 Some(plan) => {
                     review::describe(plan.review(), ROWS_SHOWN, &mut notes.text);
-                    review::note_import(&plan, &mut facts, global);
+                    review::note_import(&plan, &mut facts);
                 }
                 None => _ = notes.text.add("  but", UNSEEN),
             }
@@ -162,11 +163,13 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
             .add("proposal", json!(Hash(id)))
             .add("action", action)
             .add("approvers", json!(approvers));
-        list.push(facts.json);
+        list.push(facts);
     }
     motions::list(&books, &mut notes, &mut list).await?;
     notes.text.add("pending", list.len());
-    notes.json.insert("proposals".into(), list.into());
+    notes.long_json.insert("proposals", move |out| {
+        write_list(out, &list, |out, facts| facts.long_json.write(&facts.json, out))
+    });
     if !unlisted.is_empty() {
         notes.add("unlisted", why_unlisted(&unlisted));
     }
@@ -212,11 +215,11 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         Subject::Import(action) => {
             let plan = proposed_import(&desk.books.reader, &action).await?;
             let plan = plan.with_context(|| format!("nothing was sent: {UNSEEN}"))?;
-            let newcomers = plan.review().rows.iter().filter_map(RowChange::after).cloned();
-            let checked = check_payable(&desk.books.client, &Vec::from_iter(newcomers)).await;
+            let newcomers = plan.review().rows.iter().filter_map(|it| it.after().cloned());
+            let checked = check_each_payable(&desk.books.client, newcomers).await;
             checked.context("nothing was sent")?;
             if consent.dry_run {
-                review::note_import(&plan, &mut notes, global);
+                review::note_import(&plan, &mut notes);
                 review::describe(plan.review(), usize::MAX, &mut notes.text);
                 return notes.print(global);
             }

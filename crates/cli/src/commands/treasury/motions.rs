@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{MotionCount, OpenMotion, TransactionInfo};
 use marrowgate_treasury::{Decision, Who, account_number};
 use marrowgate_types::{Action, Address, Amount, Hash, Motion, Order, Timestamp};
-use serde_json::{Map, json};
+use serde_json::json;
 
 use super::books::Books;
 use super::notes::Notes;
@@ -163,13 +163,13 @@ async fn pending(books: &Books) -> anyhow::Result<Vec<OpenMotion>> {
 pub(super) async fn list(
     books: &Books,
     notes: &mut Notes,
-    list: &mut Vec<Map<String, serde_json::Value>>,
+    list: &mut Vec<Notes>,
 ) -> anyhow::Result<()> {
     for OpenMotion { id, motion, approvers, .. } in pending(books).await? {
         let (action, mut facts) = (in_words(books, &motion.order).await?, Notes::default());
         notes.text.add("proposal", id).add("  for", &action).add_each("  approved by", &approvers);
         facts.add("proposal", json!(id)).add("action", action).add("approvers", json!(approvers));
-        list.push(facts.json);
+        list.push(facts);
     }
     Ok(())
 }

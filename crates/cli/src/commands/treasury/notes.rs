@@ -5,6 +5,7 @@ use marrowgate_types::{Address, Amount, Timestamp};
 use serde_json::{Map, Value, json};
 
 use crate::Global;
+use crate::long_json::LongJson;
 use crate::show::{self, Fields};
 
 /// What a command has to say, for people and for programs.
@@ -12,6 +13,7 @@ use crate::show::{self, Fields};
 pub(super) struct Notes {
     pub(super) text: Fields,
     pub(super) json: Map<String, Value>,
+    pub(super) long_json: LongJson,
 }
 
 impl Notes {
@@ -76,10 +78,11 @@ impl Notes {
     pub(super) fn append(&mut self, more: Self) {
         self.text.append(more.text);
         self.json.extend(more.json);
+        self.long_json.append(more.long_json);
     }
 
     pub(super) fn print(&self, global: &Global) -> anyhow::Result<()> {
-        global.print(&self.json, &self.text)
+        global.print_long(&self.json, &self.long_json, &self.text)
     }
 }
 

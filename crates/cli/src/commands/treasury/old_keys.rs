@@ -5,8 +5,7 @@
 
 use anyhow::bail;
 use marrowgate_treasury::{
-    Ahead, Change, FundAction, ImportPlan, Member, PaymentKind, RowChange, RunningPayout, Who,
-    share_of,
+    Ahead, Change, FundAction, ImportPlan, Member, PaymentKind, RunningPayout, Who, share_of,
 };
 use marrowgate_types::Amount;
 
@@ -21,11 +20,8 @@ pub(super) struct Despite {
 }
 
 /// The present rows of the members to whom an import gives another address.
-fn moved_by(plan: &ImportPlan) -> impl Iterator<Item = &Member> {
-    plan.review().rows.iter().filter_map(|row| match row {
-        RowChange::Changed { old, new } if old.address != new.address => Some(old),
-        _ => None,
-    })
+fn moved_by(plan: &ImportPlan) -> impl Iterator<Item = Member> {
+    plan.review().rows.moves().map(|(old, _)| old)
 }
 
 /// A sheet shows a member who has moved just as it does a newcomer with a leaver's id. If money may follow
@@ -61,17 +57,23 @@ pub(super) async fn require_same_people(
     )
 }
 
-/// The rows of members who are about to get another address.
-pub(super) struct OldKeys(Vec<Member>);
+/// The members who are about to get another address.
+pub(super) struct OldKeys {
+    first_id: String,
+    /// Those of each.
+    shares: Vec<u64>,
+}
 
 impl OldKeys {
     /// Stops if a payout is running that will pay the addresses of `rows`.
     pub(super) async fn check(
         books: &Books,
-        rows: Vec<Member>,
+        rows: impl IntoIterator<Item = Member>,
         Despite { despite_payout }: Despite,
     ) -> anyhow::Result<Self> {
-        let old_keys = Self(if despite_payout { Vec::new() } else { rows });
+        let mut rows = rows.into_iter().take_while(|_| !despite_payout).peekable();
+        let first_id = rows.peek().map(|it| it.id.clone()).unwrap_or_default();
+        let old_keys = Self { first_id, shares: rows.map(|it| it.shares).collect() };
         if let Some(payout) = old_keys.payout(books).await? {
             bail!(
                 "nothing was sent: {}. Then run this again, and pay anew. If the old key is safe, add \
@@ -88,7 +90,7 @@ impl OldKeys {
         plan: &ImportPlan,
         despite: Despite,
     ) -> anyhow::Result<Self> {
-        Self::check(books, moved_by(plan).cloned().collect(), despite).await
+        Self::check(books, moved_by(plan), despite).await
     }
 
     /// The same for those whom an amendment moves.
@@ -117,7 +119,9 @@ impl OldKeys {
     }
 
     async fn payout(&self, books: &Books) -> anyhow::Result<Option<RunningPayout>> {
-        if self.0.is_empty() || !books.client.account(books.reader.treasury().fund).await?.locked {
+        if self.shares.is_empty()
+            || !books.client.account(books.reader.treasury().fund).await?.locked
+        {
             return Ok(None);
         }
         Ok(Ahead::read(&books.reader).await?.running)
@@ -125,23 +129,25 @@ impl OldKeys {
 
     fn warning(&self, books: &Books, payout: &RunningPayout) -> String {
         let RunningPayout { order, call, has_present_shares: is_exact, totals, .. } = payout;
-        let part = |row: &Member| match (order.kind, order.kind.terms()) {
+        let part = |&held: &u64| match (order.kind, order.kind.terms()) {
             (PaymentKind::Grant, _) => Some(order.amount),
             (_, terms) => terms.zip(*totals).map(|(terms, (_, all))| {
-                let shares = u128::from(row.shares).min(all) as u64;
+                let shares = u128::from(held).min(all) as u64;
                 terms.portion(share_of(order.amount, shares, all)).paid
             }),
         };
-        let sum =
-            self.0.iter().try_fold(0, |sum: u128, row| Some(sum.saturating_add(part(row)?.0)));
+        let sum = self
+            .shares
+            .iter()
+            .try_fold(0, |sum: u128, held| Some(sum.saturating_add(part(held)?.0)));
         let will_pay = match sum.map(|sum| books.coins(Amount(sum))) {
             Some(coins) if *is_exact => format!("will pay {coins}"),
             Some(coins) => format!("may pay about {coins}"),
             None if order.kind.terms().is_none() => "may have a row to pay".into(),
             None => "may pay an unknown amount".into(),
         };
-        let whose = match &self.0[..] {
-            [only] => format!("the old address of member {:?}", only.id),
+        let whose = match &self.shares[..] {
+            [_] => format!("the old address of member {:?}", self.first_id),
             several => format!("the old addresses of {} members", several.len()),
         };
         format!(

@@ -1,14 +1,17 @@
 //! Shows an import to whoever approves it, and has a large one confirmed.
 
+use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
 
 use anyhow::{bail, ensure};
-use marrowgate_treasury::{Difference, Former, ImportPlan, Member, Replaced, Review, RowChange};
+use marrowgate_treasury::{
+    Difference, Former, ImportPlan, Member, Replaced, Review, RowChange, RowChanges,
+};
 use serde_json::{Value, json};
 
 use super::notes::Notes;
-use crate::Global;
-use crate::show::{self, Fields};
+use crate::long_json::{write_list, write_value};
+use crate::show::{self, Fields, Lines};
 
 /// How many rows are spelt out for people, but for a dry run. JSON has them all.
 pub(super) const ROWS_SHOWN: usize = 100;
@@ -69,14 +72,30 @@ pub(super) fn describe(review: &Review, most: usize, text: &mut Fields) {
     for Former { address, id, .. } in restored.iter().take(most) {
         text.add("bring BACK", format_args!("{address}, which was retired when {id:?} gave it up"));
     }
-    for row in rows.iter().take(most) {
-        text.add(verb(row), row);
-    }
+    text.add_lines(RowLines { rows: rows.clone(), most });
     let rest = rows.len().checked_sub(most).filter(|&rest| rest > 0);
     let rest = rest.map(|rest| format!("{rest} more, of no more shares each: --dry-run shows all"));
     text.add_each("and", rest)
         .add("members", format_args!("{} -> {}", before.members, after.members))
         .add("total shares", format_args!("{} -> {}", before.shares, after.shares));
+}
+
+struct RowLines {
+    rows: RowChanges,
+    most: usize,
+}
+
+impl Lines for RowLines {
+    fn names(&self) -> Vec<&'static str> {
+        let mut verbs = BTreeSet::new();
+        // Collecting them would first list a verb for each row.
+        verbs.extend(self.rows.iter().take(self.most).map(|row| verb(&row)));
+        Vec::from_iter(verbs)
+    }
+
+    fn lines(&self) -> Box<dyn Iterator<Item = (&'static str, String)> + '_> {
+        Box::new(self.rows.iter().take(self.most).map(|row| (verb(&row), row.to_string())))
+    }
 }
 
 fn verb(row: &RowChange) -> &'static str {
@@ -95,13 +114,9 @@ pub(super) fn note(difference: Difference, review: &Review, notes: &mut Notes) {
     note_rows(review, notes);
 }
 
-/// The same for an import, which may have millions of rows. Each takes kilobytes as JSON, so that is
-/// made only if it is to be printed.
-pub(super) fn note_import(plan: &ImportPlan, notes: &mut Notes, global: &Global) {
-    note_counts(plan.difference(), plan.review(), notes);
-    if global.json {
-        note_rows(plan.review(), notes);
-    }
+/// The same for a plan.
+pub(super) fn note_import(plan: &ImportPlan, notes: &mut Notes) {
+    note(plan.difference(), plan.review(), notes);
 }
 
 fn note_counts(difference: Difference, review: &Review, notes: &mut Notes) {
@@ -115,21 +130,26 @@ fn note_counts(difference: Difference, review: &Review, notes: &mut Notes) {
 
 fn note_rows(Review { before, after, rows, restored }: &Review, notes: &mut Notes) {
     let member = |it: &Member| json!({"member": it.id, "address": it.address, "shares": it.shares.to_string()});
-    let change = |row: &RowChange| {
+    let change = move |row: RowChange| {
         let [old, new] = [row.before(), row.after()].map(|row| row.map(member));
-        json!({ "change": verb(row), "old": old, "new": new })
+        json!({ "change": verb(&row), "old": old, "new": new })
     };
-    let moved = rows.iter().filter(|row| verb(row) == "move").filter_map(RowChange::after);
-    let moved = moved.map(|it| json!({ "member": it.id, "address": it.address }));
+    let [all, moved] = [rows.clone(), rows.clone()];
+    notes
+        .long_json
+        .insert("changes", move |out| write_list(out, all.iter().map(change), write_value));
+    notes.long_json.insert("moved", move |out| {
+        let moved =
+            moved.moves().map(|(_, new)| json!({ "member": new.id, "address": new.address }));
+        write_list(out, moved, write_value)
+    });
     let restored = restored.iter().map(|it| json!({ "member": it.id, "address": it.address }));
-    let facts: [(&str, Value); 7] = [
+    let facts: [(&str, Value); 5] = [
         ("members_before", before.members.into()),
         ("members_after", after.members.into()),
         ("total_shares_before", before.shares.to_string().into()),
         ("total_shares_after", after.shares.to_string().into()),
-        ("moved", moved.collect()),
         ("brought_back", restored.collect()),
-        ("changes", rows.iter().map(change).collect()),
     ];
     notes.json.extend(facts.map(|(name, value)| (name.to_owned(), value)));
 }

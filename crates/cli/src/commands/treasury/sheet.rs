@@ -1,6 +1,7 @@
 //! `create` and `import`: from a member sheet to the register.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -109,7 +110,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         reader.each_member(|member| ids.insert(&member.id), counting("ids read")).await?;
         Ok(ids)
     };
-    let members = args.sheet.read_for_import(present).await?;
+    let members = Arc::new(args.sheet.read_for_import(present).await?);
     let client = args.wait.connect(global).await?.at(Level::Confirmed);
     let reader = Reader::open(&client, args.treasury).await?;
     if let Some(rest) = RestOfFirst::read(&reader, &members).await? {
@@ -149,7 +150,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         }
         return notes.print(global);
     };
-    review::note_import(&plan, &mut notes, global);
+    review::note_import(&plan, &mut notes);
     if args.consent.dry_run {
         review::describe(plan.review(), usize::MAX, &mut notes.text);
         return notes.print(global);
@@ -225,7 +226,7 @@ pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> a
     }
     let describe = desk.if_taken(|begun, notes| describe(loaded.unwrap_or(begun), notes));
     desk.report(&session.join(approval.id).await?, |decision, notes| {
-        review::note_import(plan, notes, desk.global);
+        review::note_import(plan, notes);
         describe(decision, notes);
     })
 }

@@ -79,7 +79,7 @@ impl Wish<'_> {
                 proposed.is_none_or(|it| it.changes.iter().any(is_undone_by))
             }
             (Self::AddressOf(whom), Import { .. }) => {
-                let unseats = |row: &RowChange| {
+                let unseats = |row: RowChange| {
                     let old = row.before().filter(|old| old.id == whom);
                     old.is_some_and(|old| row.after().is_none_or(|new| new.address != old.address))
                 };
