@@ -156,3 +156,40 @@ The rest is in the plan, which holds each row as it was, as it will be, and as a
 On four archives in the fast profile, each pinned to 2 of 6 quiet cores which the command shared, a list of 400,000 took 10.5, 10.6 and 9.3 s from the command to final. `books` took 0.4, 0.3 and 0.2 s straight after each.
 
 **A list could be overtaken.** The test of upgrades changes the register while it pays a list. Once, a change fell between the lookups and the start of the upload, and `pay` stopped. It now looks the members up again.
+
+## An import that changes every row
+
+| Option | Verdict |
+| --- | --- |
+| A packed list beside the plan, for rows in which only the shares change | Joiners, leavers and moves would stay large, and the rules would stand twice. |
+| A second packed sheet for each side of the plan | About 170 bytes a row, by estimate, which is 4 GB for 25 million. |
+| Positions in the packed sheet | Chosen, and the only one built. |
+
+**The plan keeps no row and no change.** A member of the register is 12 bytes that point into the sheet, and each order of the rows is a list of positions. A chunk is made when it is hashed, and again when it is sent.
+The tree is built only for the packing that is used. An approver decodes the published rows into the same form. Text and JSON are printed as they are made. What each of these gains by itself was not measured.
+
+The earlier planner is now a test's oracle. For 85,020 seeded registers and sheets, both give the same rows, chunks, proofs, published bytes, warnings and refusals, and the approver reaches the same plan.
+Two rows with the same id and weight, which a renumbering can give, had been left to an unstable sort. They now always follow the sheet. The test first expected an approver to see them in the proposer's order, which was wrong: an approver's sheet is in the order of addresses.
+
+These are single runs of the development build, with stated totals, against one archive in the large profile. The machine's load reached 1,000, so the times say little. There was too little disk for 25 million members and an audit of them.
+
+| Most memory, in MB: before; now | 1,562,500 members | 6,250,000 | 25 million now, on a straight line |
+| --- | --- | --- | --- |
+| a dry run, with other shares in a tenth of the rows | 283; 101 | 852; 260 | 900 |
+| in every row | 1,674; 124 | 5,818; 379 | 1,400 |
+| the same with `--json` | 5,197; 130 | | |
+| sending and loading that import, now | | 438 | at most 1,750 |
+| a dry run in which a quarter get other shares, and a sixteenth each move, leave and join | 831; 117 | | |
+| `approve --dry-run` of that import | 828; 132 | | |
+| proposing it, and approving and loading it, now | 157 and 140 | | |
+| a dry run that gives every member an address of their own, now | | 677 | **2,600** |
+| `invite` of all, which is unchanged | 94 | 216 | 700 |
+| `audit` of the loading, the invitation and a dividend, which is unchanged | 490 | 737 | 1,700 |
+
+Wherever both builds ran, they printed the same bytes. After the loading, the earlier build found the register equal to the sheet.
+A dry run with 6.25 million changes took 111 s of processor time, against 175 s.
+
+A changed row now takes about 20 bytes. The miss that is left is mostly the sheet's own, since 25 million addresses and their table take 1 GB.
+The addresses that members have given up are still held whole, so a register with millions of those takes more. That was not measured.
+
+`books` was left as it is. Both ways to end [its wait](#why-books-waits) change what a block's run or a receipt gives.
