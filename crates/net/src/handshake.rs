@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -29,6 +29,8 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// The mesh dials again if nobody has taken its connection by then. That covers one such round trip,
 /// and the head starts of a few addresses that are silent. The handler turns to another node by itself.
 const MESH_CONNECT_TIME: Duration = Duration::from_secs(3);
+/// Distance alone seldom makes a handshake take this long.
+pub(super) const SLOW_HANDSHAKE: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const NARROW_PATH: &str = "full-size packets got lost between this node and a peer, so their link now \
     uses small ones: check the MTU of any tunnel, and let ICMP through firewalls";
@@ -40,6 +42,22 @@ pub(super) enum Caller {
     Mesh,
 }
 
+/// One dial that is under way.
+struct Dial<'a> {
+    endpoint: &'a str,
+    caller: Caller,
+    /// When the handshake began. It is set only once the peer has greeted.
+    answered: OnceLock<Instant>,
+}
+
+/// How a dial ended.
+pub(super) struct DialOutcome {
+    /// The key that listens at the endpoint, if the two are now linked.
+    pub(super) found: Option<Address>,
+    /// The peer greeted, so it is alive, but the handshake was slow to succeed or to fail.
+    pub(super) was_slow: bool,
+}
+
 /// The connections that one dial of a peer, or the widening of its link, has made so far.
 struct PartialLink {
     greeting: Greeting,
@@ -48,21 +66,17 @@ struct PartialLink {
 }
 
 impl Transport {
-    /// Links to whoever listens at `endpoint`, and returns their key.
-    pub(super) async fn make_link(
-        self: &Arc<Self>,
-        endpoint: &str,
-        caller: Caller,
-    ) -> Option<Address> {
-        let began = Instant::now();
+    /// Links to whoever listens at `endpoint`.
+    pub(super) async fn make_link(self: &Arc<Self>, endpoint: &str, caller: Caller) -> DialOutcome {
+        let (began, dial) = (Instant::now(), Dial { endpoint, caller, answered: OnceLock::new() });
         let attempt = async {
             let addresses = look_up(endpoint).await?;
             let limit = if caller == Caller::Mesh { MESH_CONNECT_TIME } else { HANDSHAKE_TIME };
             let first = async { timeout(limit, connect_any(&addresses)).await? };
-            match self.dial_in_time(endpoint, first, caller).await {
+            match self.dial_in_time(&dial, first).await {
                 Err(HandshakeError::LosesLargePackets(address)) => {
                     let narrow = Path { address, is_narrow: true }.connect();
-                    let key = self.dial_in_time(endpoint, narrow, caller).await?;
+                    let key = self.dial_in_time(&dial, narrow).await?;
                     if self.may_warn() {
                         tracing::warn!(?endpoint, "{NARROW_PATH}");
                     }
@@ -79,16 +93,18 @@ impl Transport {
                 tracing::debug!(?endpoint, "cannot link to a peer: {error}");
             }
         };
-        attempt.await.inspect_err(note).inspect(|_| self.failing.lock().clear(endpoint)).ok()
+        let found =
+            attempt.await.inspect_err(note).inspect(|_| self.failing.lock().clear(endpoint));
+        let was_slow = dial.answered.get().is_some_and(|since| since.elapsed() >= SLOW_HANDSHAKE);
+        DialOutcome { found: found.ok(), was_slow }
     }
 
     async fn dial_in_time(
         self: &Arc<Self>,
-        endpoint: &str,
+        dial: &Dial<'_>,
         first: impl Future<Output = io::Result<TcpStream>>,
-        caller: Caller,
     ) -> Result<Address, HandshakeError> {
-        let dial = async { self.try_dial(endpoint, first.await?, caller).await };
+        let dial = async { self.try_dial(dial, first.await?).await };
         match timeout(HANDSHAKE_TIME + PROBE_TIME, dial).await {
             Ok(Err(HandshakeError::Io(error))) if error.kind() == io::ErrorKind::TimedOut => {
                 Err(HandshakeError::Silent)
@@ -99,20 +115,22 @@ impl Transport {
 
     async fn try_dial(
         self: &Arc<Self>,
-        endpoint: &str,
+        &Dial { endpoint, caller, ref answered }: &Dial<'_>,
         first: TcpStream,
-        caller: Caller,
     ) -> Result<Address, HandshakeError> {
         let (dial, began) = (self.dials.fetch_add(1, Ordering::Relaxed), Instant::now());
         let (path, mut first) = (Path::of(&first)?, Some(first));
         let open = |lane| {
             let made = first.take();
             async move {
-                let socket = match made {
+                let mut socket = match made {
                     Some(socket) => socket,
                     None => path.connect().await?,
                 };
-                self.tls.connect(socket, self.greeting.opening(dial, lane)).await
+                let ours = self.greeting.opening(dial, lane);
+                let theirs = ours.exchange(&mut socket).await?;
+                answered.get_or_init(|| began);
+                self.tls.connect_greeted(socket, ours, theirs).await
             }
         };
         let (mut lanes, greetings): (Vec<_>, Vec<_>) =

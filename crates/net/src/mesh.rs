@@ -4,6 +4,10 @@
 //! not led to a producer it has. Both ends dial, so one of them being reachable is enough, and a
 //! producer that starts or moves is linked at once, however long the others have come to wait.
 //!
+//! Handshakes that share too little processor time all run out of time together, and would do so again
+//! at every try. So endpoints whose last handshake was *slow* are dialled only a few at a time. Only a
+//! peer that has greeted can be slow, so dead ones keep nobody waiting. No other dial ever waits.
+//!
 //! Followers keep the producers' addresses too, and pass them to whoever dials them. So any node will
 //! do as a producer's seed, also one that has given up its seat.
 
@@ -20,7 +24,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::addresses::Record;
-use super::handshake::Caller;
+use super::handshake::{Caller, DialOutcome};
 use super::link::{Content, Link};
 use super::{LANES, Transport};
 use crate::Endpoint;
@@ -31,6 +35,8 @@ const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// After this long without a dial, an endpoint's back-off starts afresh.
 const BACKOFF_RESET: Duration = Duration::from_secs(10);
+/// The most dials of slow endpoints that are under way at once.
+pub(super) const MAX_SLOW_DIALS: usize = 8;
 const ADDRESS_LANE: usize = LANES - 1;
 
 /// The dials of one endpoint. A link that is made and soon lost counts like a failure.
@@ -38,15 +44,47 @@ struct Backoff {
     wait: Duration,
     /// `None` while a dial is under way.
     due: Option<Instant>,
+    /// Whether the last handshake was slow.
+    is_slow: bool,
 }
 
 impl Backoff {
-    fn dial_ended(&mut self) {
+    fn dial_ended(&mut self, was_slow: bool) {
+        self.is_slow = was_slow;
+        if was_slow {
+            self.wait = LONGEST_WAIT;
+        }
         // Spread out, so that producers that lost each other at once do not dial in step.
         let share = 0.5 + f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX) / 2.0;
         self.due = Some(Instant::now() + self.wait.mul_f64(share));
         self.wait = LONGEST_WAIT.min(self.wait * 2);
     }
+}
+
+/// Those of the `wanted` endpoints that are to be dialled now. They then count as under way.
+fn take_due(
+    backoffs: &mut BTreeMap<String, Backoff>,
+    wanted: &BTreeSet<String>,
+    now: Instant,
+) -> Vec<String> {
+    backoffs.retain(|endpoint, backoff| {
+        wanted.contains(endpoint) || backoff.due.is_none_or(|due| now < due + BACKOFF_RESET)
+    });
+    for endpoint in wanted {
+        let fresh = Backoff { wait: FIRST_WAIT, due: Some(now), is_slow: false };
+        backoffs.entry(endpoint.clone()).or_insert(fresh);
+    }
+    let under_way = backoffs.values().filter(|it| it.is_slow && it.due.is_none()).count();
+    let (mut slow, others): (Vec<_>, Vec<_>) = (backoffs.iter_mut())
+        .filter(|(endpoint, it)| it.due.is_some_and(|due| due <= now) && wanted.contains(*endpoint))
+        .partition(|(_, backoff)| backoff.is_slow);
+    slow.sort_by_key(|(_, backoff)| backoff.due);
+    slow.truncate(MAX_SLOW_DIALS - under_way);
+    let begin = |(endpoint, backoff): (&String, &mut Backoff)| {
+        backoff.due = None;
+        endpoint.clone()
+    };
+    others.into_iter().chain(slow).map(begin).collect()
 }
 
 impl Transport {
@@ -59,29 +97,24 @@ impl Transport {
     async fn dial_missing(self: &Arc<Self>, seeds: Vec<Endpoint>) {
         let mut seeds: BTreeMap<_, _> = seeds.iter().map(|seed| (seed.to_string(), None)).collect();
         let mut backoffs: BTreeMap<String, Backoff> = BTreeMap::new();
-        let mut dials = JoinSet::<(String, Option<Address>)>::new();
+        let mut dials = JoinSet::<(String, DialOutcome)>::new();
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let now = tokio::select! {
                 _ = ticks.tick() => Instant::now(),
-                Some(Ok((endpoint, found))) = dials.join_next() => {
+                Some(Ok((endpoint, DialOutcome { found, was_slow }))) = dials.join_next() => {
                     seeds.entry(endpoint.clone()).and_modify(|key| *key = found.or(*key));
-                    backoffs.entry(endpoint).and_modify(Backoff::dial_ended);
+                    backoffs.entry(endpoint).and_modify(|backoff| backoff.dial_ended(was_slow));
                     continue;
                 }
             };
-            backoffs.retain(|_, backoff| backoff.due.is_none_or(|due| now < due + BACKOFF_RESET));
-            for endpoint in self.wanted(&seeds) {
-                let fresh = Backoff { wait: FIRST_WAIT, due: Some(now) };
-                let backoff = backoffs.entry(endpoint.clone()).or_insert(fresh);
-                if backoff.due.take_if(|due| *due <= now).is_some() {
-                    let transport = self.clone();
-                    dials.spawn(async move {
-                        let found = transport.make_link(&endpoint, Caller::Mesh).await;
-                        (endpoint, found)
-                    });
-                }
+            for endpoint in take_due(&mut backoffs, &self.wanted(&seeds), now) {
+                let transport = self.clone();
+                dials.spawn(async move {
+                    let outcome = transport.make_link(&endpoint, Caller::Mesh).await;
+                    (endpoint, outcome)
+                });
             }
         }
     }
@@ -89,9 +122,8 @@ impl Transport {
     /// The endpoints that may lead to a missing producer. `seeds` has who last answered at each.
     fn wanted(&self, seeds: &BTreeMap<String, Option<Address>>) -> BTreeSet<String> {
         let links = self.links.lock();
-        let keys = self.producers();
-        let missing: Vec<_> =
-            keys.filter(|key| *key != self.greeting.key && !links.contains_key(key)).collect();
+        let others = self.producers().filter(|key| *key != self.greeting.key);
+        let (linked, missing): (Vec<_>, Vec<_>) = others.partition(|key| links.contains_key(key));
         drop(links);
         if missing.is_empty() || !self.is_producer(self.greeting.key) {
             return BTreeSet::new();
@@ -99,7 +131,10 @@ impl Transport {
         let book = self.addresses.lock();
         let known = missing.iter().filter_map(|&key| book.endpoint_of(key));
         let may_help = |key| missing.contains(&key) || !self.is_producer(key);
-        let seeds = seeds.iter().filter(|(_, key)| key.is_none_or(may_help));
+        // A producer that dialled first has said where it listens, which saves a handshake to find out.
+        let reached: BTreeSet<_> = linked.iter().filter_map(|&key| book.endpoint_of(key)).collect();
+        let seeds = (seeds.iter())
+            .filter(|(seed, key)| key.map_or_else(|| !reached.contains(seed.as_str()), may_help));
         known.chain(seeds.map(|(seed, _)| seed.as_str())).map(str::to_owned).collect()
     }
 

@@ -14,6 +14,7 @@ use super::link::{MAX_UNHANDLED_FRAMES, SEND_QUEUE_BYTES, STALE_TIME};
 use super::*;
 
 mod distance;
+mod overload;
 mod silence;
 
 const PATIENCE: Duration = Duration::from_secs(60);

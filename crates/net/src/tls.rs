@@ -57,6 +57,16 @@ impl Tls {
         ours: Greeting,
     ) -> Result<(Connection, Greeting), HandshakeError> {
         let theirs = ours.exchange(&mut socket).await?;
+        self.connect_greeted(socket, ours, theirs).await
+    }
+
+    /// The costly part of [`Self::connect`], which follows the exchange of greetings.
+    pub(super) async fn connect_greeted(
+        &self,
+        socket: TcpStream,
+        ours: Greeting,
+        theirs: Greeting,
+    ) -> Result<(Connection, Greeting), HandshakeError> {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
