@@ -46,7 +46,8 @@ impl Tls {
         #[allow(deprecated, reason = "ring lacks post-quantum secrecy, and links carry no secrets")]
         let mut provider = ring::default_provider();
         // The default, P-384, took most of a handshake's time, and is stronger than the keys that sign.
-        provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+        // Merely putting X25519 first does not get it chosen. Every release offers it.
+        provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
         Self { provider: Arc::new(provider), key: Arc::new(key) }
     }
 

@@ -75,3 +75,11 @@ async fn a_seed_that_has_dialled_first_is_not_dialled_back() {
     until_meshed(&[&b, &c]).await;
     assert_eq!(a.transport.accepted.get(), 0);
 }
+
+#[tokio::test]
+async fn a_handshake_uses_the_cheapest_key_exchange() {
+    let (a, b) = (End::new(0).await, End::new(1).await);
+    let connection = a.connect_as(a.transport.greeting, &b).await.unwrap();
+    let group = connection.get_ref().1.negotiated_key_exchange_group().unwrap();
+    assert_eq!(group.name(), rustls::NamedGroup::X25519);
+}
