@@ -420,3 +420,45 @@ Health is now as slow at its worst as status, so what remains is not a lock of s
 for 30 s on a quiet machine that carries about 5,000, three runs with it and three without did not differ. The drain's margin is small: its slowest two minutes ran at 82% of the peak.
 
 The original script for the ignored proxy names a node on loopback, which takes no proxy. It passes only because the error says so. The case in `known-bugs` shows a payment through a proxy.
+
+## Handshakes that time out together
+
+**Wrong guess.** Putting X25519 first changed nothing: a profile still showed P-384, and a test confirmed that it was chosen. Links now offer only X25519.
+
+A handshake is now *slow* if the peer greeted and it still took 3 s. Endpoints whose last one was slow are dialled eight at a time, the longest waiting first. A seed that has dialled in is not dialled back.
+A bound on all dials was not built, since distant or dead peers would hold its places and slow every restart. The price is that the first wave of dials can still be wasted.
+
+These are single runs of `idle` on a quiet machine of 32 cores. During the first, its virtual cores waited 209 s in all for their host, and under 2 s during the others.
+
+| | The fifth final block, s | Slots with a block | Cores used | Connections opened |
+| --- | --- | --- | --- | --- |
+| 200 on 32 cores, before | 38 | 29 of 30 | 24.7 | 399,578 |
+| after | 13 | all | 24.4 | 235,070 |
+| 100 on 8 cores, before | 20 | all | 5.8 | 65,614 |
+| after | 10 | all | 5.5 | 48,101 |
+
+To tell the changes apart, 50 producers started on one shared core, once each, and ran for 30 s.
+
+| | Connections opened | Reports of dials that timed out | The peers of three nodes | Final blocks |
+| --- | --- | --- | --- | --- |
+| before | 23,238 | 2,161 | 10; 13; 2 | 0 |
+| with the bound, and no dialling back | 13,410 | 1,890 | 25; 29; 19 | 0 |
+| with only X25519 as well | 14,545 | 272 | 48; 48; 38 | 7 |
+
+Eighty producers on two shared cores have far less than they need when idle. There the bound cut the connections of 70 s from 106,616 to 39,614, but three nodes had only 3 to 9 peers, against none. That was not run with X25519.
+
+Sixty producers on three shared cores link again no slower. A restarted one had all its peers in a median of 0.56 s against 1.97, and with 19 paused in 0.56 s against 1.11, over seven restarts each.
+When the 19 resumed, the mesh was whole in 6.1 s against 14.4. With 19 killed a restart took 0.60 s, and the run of the old code was ended before that step.
+
+## The original script for starved producers
+
+It demands that the calm producers use under 70% of three cores, and otherwise ends as a broken set-up. On nearly quiet cores they used 68%, and it passed with 22 blocks in 23 slots. So a little other load is enough to break it.
+`starved` has the same producers, cores and shortage, without that demand. It wants every slot from the 4th to the 20th, where the original wants 80% of those from the 8th to the 30th.
+
+## Where a monitor waits
+
+Two surges, of 40 and 50 s, sampled the monitoring thread's kernel stack every 10 ms. **Neither showed an answer over 92 ms**, so the 672 ms remain unexplained. In answers over 60 ms the thread ran for about 1 ms or less,
+and waited 13 to 62 ms for its core. The asker itself waited up to 40 ms for one.
+
+Only one thing was seen to block the thread: `accept` waited up to 42 ms in `expand_files`. Whenever a process with threads doubles its table of open files, Linux waits for a grace period of RCU, which depends on every core of the machine.
+That is the suspect, since it is rare, holds up all three routes, and should take longer on a busy machine. Growing the table before the first thread starts would avoid it. That was not tried.
