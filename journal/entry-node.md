@@ -136,3 +136,13 @@ On the first set, 165 s through the slowest machine gave 2,503 and 2,932. The sl
 From the slot to the commit they took 322 ms at the median, 612 at the p99 and 773 at most. That leaves 2,000 within reach, but says nothing of admission.
 
 **The targets remain out of reach,** for [the same reasons](wait-on-machines.md#the-final-code). A lone request still costs the thread for requests about 55 µs. Its profile is flat, so only a server without hyper would cut that much, and none was built.
+
+## The rows that were left open
+
+These questions need 60 machines, and were written down before the runs.
+
+1. What is the fast profile's whole wait with 19 producers silent?
+2. Does the default profile hold through the median machine, and what makes its request for a status slow?
+3. Does the fast profile hold through the slowest machine, now that a lone first try is screened from memory?
+
+The entry nodes are chosen once, before any run. Each of the 20 producers at the load's site times one loop five times, and they are ranked by their medians. S is the slowest, and M the eleventh fastest.
