@@ -1,6 +1,6 @@
 # The entry node at the peak
 
-[The last runs on separate machines](wait-on-machines.md#the-final-code) missed the required waits. This entry finds two causes, and says what was done about each. [The last section](#the-final-runs) has the figures as they stand.
+[The last runs on separate machines](wait-on-machines.md#the-final-code) missed the required waits. This entry finds two causes, and says what was done about each. [The final runs](#the-final-runs) and [those on slower machines](#the-rows-that-were-left-open) have the figures as they stand.
 
 ## The questions
 
@@ -146,3 +146,42 @@ These questions need 60 machines, and were written down before the runs.
 3. Does the fast profile hold through the slowest machine, now that a lone first try is screened from memory?
 
 The entry nodes are chosen once, before any run. Each of the 20 producers at the load's site times one loop five times, and they are ranked by their medians. S is the slowest, and M the eleventh fastest.
+
+These are a release build of `41b860d7`. **The machines were of an older kind than in the final runs:** AMD EPYC of family 25, without AVX-512. So the two tables do not compare. The loop, which is not the earlier one, took 0.51 to 1.06 s at the load's site, and 0.67 on M.
+Each line is one run of 5 minutes on a new chain. They are all the runs that were made, in their order. The first five had no violation.
+**The last had two:** two producers did not reach the final height, because their machines were lost during the run, with their logs. Why is not known. Their nodes had been seen to use at most 0.7 GB of the machines' 8.
+
+| ms | Through | The bench: p50; p99; worst 10 s | Real clients: the same | Required | Refusals | The payout |
+| --- | --- | --- | --- | --- | --- | --- |
+| default | S | 1,393; **2,408**; 2,655 | 1,355; 2,369; 2,555 | 2,400; 2,800 | 26,250 | not reached |
+| fast, 19 silent | M | 679; 1,717; 2,488 | 654; 1,591; 2,477 | a p99 of 2,000 | 92,450 | 5.8 s |
+| default, with a status from memory | S | 1,395; **2,407**; 2,770 | 1,355; 2,366; 2,589 | 2,400; 2,800 | 60,800 | not reached |
+| fast | S | 547; **8,301; 9,736** | 524; **6,917; 8,392** | 900; 1,500 | 168,184 | 3.7 s |
+| default | M | 1,378; 2,397; 2,636 | 1,347; 2,378; 2,606 | 2,400; 2,800 | 54,700 | not reached |
+| fast | M | 511; **1,939; 2,639** | 498; **1,152; 1,616** | 900; 1,500 | 138,100 | 2.5 s |
+
+The bench seeks its worst 10 s from every second, and the real clients from every tenth. In the default profile the leader was killed 66 s after the payout began, in the crowd of waiting calls.
+The silent producers were stopped 11 s before the load began. The bench was given only the other 41, so it read from those and checked those.
+
+**The default profile stands at its required p99.** It is 3 ms under through M and 8 over through S, and another run could fall on either side. The worst 10 s holds through both, and so do both figures of the real clients.
+
+**With 19 silent it holds through M.** The slowest 1% spent 1.4 s in consensus, where every voter is needed. The worst window began 5 s before the payout did, while the computations filled their heaps. It was not run through S, which misses 2,000 even with nobody silent.
+
+**The fast profile still fails through S.** For 50 s after the landing, S had 0.01 to 0.14 cores idle, and its host took about 0.3. The slowest 1% spent 3.4 s on admission and 4.6 s on a status. Half of the calm windows had a p99 over 900 too.
+So screening a first try from memory is not enough. Its own gain is still unknown, since the older build was not run on these machines.
+
+**On these machines it fails through M too.** M had 0.05 to 0.17 cores idle for 20 s after the landing, and the slowest 1% spent 1.3 s on admission. So the 715 and 1,066 of the final runs hold only for the newer processors.
+
+### A status from memory
+
+In the first run a script made two requests at each of 43 final blocks. A status, which changes threads, took 51 ms on average. A balance, which does not, took 24.
+
+`experiments/status-from-memory` therefore answers for a recent successful transfer without changing threads. **It gained nothing that one run can show:** the real clients' median stayed at 1,355 ms, and their p99 moved by 3. It was not kept.
+The script was to time such a status in that run too, but recorded nothing.
+
+The code suggests two reasons, and neither was tested:
+
+- A real client's request is held, and the task that wakes it still reads the block on a thread of low priority. That would have to move as well.
+- The bench asks about the transaction that it sent last, which no block holds yet. To say so, the node must search the index's files, so the change cannot serve that request.
+
+The 229 ms of the final runs did not come back. In the three default runs the slowest 1% spent 90, 146 and 101 ms on a status.
