@@ -141,6 +141,8 @@ impl Violations {
 
 pub(super) struct Record {
     pub(super) in_flight: HashMap<TxId, InFlight>,
+    /// Their ids, by the starts that brief outcomes give.
+    ids: HashMap<IdStart, TxId>,
     pub(super) book: Book,
     pub(super) samples: Vec<Sample>,
     pub(super) finals: BTreeMap<Height, Seen>,
@@ -192,6 +194,7 @@ impl Record {
     ) -> Self {
         Self {
             in_flight: HashMap::new(),
+            ids: HashMap::new(),
             book,
             samples: Vec::new(),
             finals: BTreeMap::new(),
@@ -231,13 +234,13 @@ impl Record {
         self.last_sent[senders] = id;
         let sent =
             InFlight { due, senders, node, acknowledged, held, effect, charged, sender_waits };
-        self.in_flight.insert(id, sent);
+        self.track(id, sent);
     }
 
     /// Notes that a transaction was refused for good. No block may hold it.
     pub(super) fn give_up(&mut self, id: TxId) {
         self.given_up.insert(BriefOutcomes::start_of(id));
-        if let Some(sent) = self.in_flight.remove(&id) {
+        if let Some(sent) = self.untrack(id) {
             self.ended(&sent);
         }
     }
@@ -281,9 +284,18 @@ impl Record {
         }
     }
 
-    /// The ids of all that is in flight, by their starts.
-    pub(super) fn ids_in_flight(&self) -> HashMap<IdStart, TxId> {
-        self.in_flight.keys().map(|&id| (BriefOutcomes::start_of(id), id)).collect()
+    fn track(&mut self, id: TxId, sent: InFlight) {
+        self.ids.insert(BriefOutcomes::start_of(id), id);
+        self.in_flight.insert(id, sent);
+    }
+
+    fn untrack(&mut self, id: TxId) -> Option<InFlight> {
+        self.in_flight.remove(&id).inspect(|_| _ = self.ids.remove(&BriefOutcomes::start_of(id)))
+    }
+
+    /// The id of the transaction in flight that begins with `start`.
+    pub(super) fn id_in_flight(&self, start: IdStart) -> Option<TxId> {
+        self.ids.get(&start).copied()
     }
 
     /// Enters the next final block, as `node` served it.
@@ -305,7 +317,7 @@ impl Record {
         }
         self.book.open(height);
         for outcome in &block.outcomes {
-            let Some(mut sent) = self.in_flight.remove(&outcome.id) else {
+            let Some(mut sent) = self.untrack(outcome.id) else {
                 if self.given_up.remove(&BriefOutcomes::start_of(outcome.id)) {
                     let id = outcome.id;
                     self.violations.add(format!("{id} was refused, and block {height} holds it"));
@@ -318,7 +330,7 @@ impl Record {
             if outcome.status.has_ended() {
                 self.ended(&sent);
             } else {
-                self.in_flight.insert(outcome.id, InFlight { held: true, ..sent });
+                self.track(outcome.id, InFlight { held: true, ..sent });
             }
         }
         self.book.close();

@@ -140,8 +140,8 @@ async fn listen(
 async fn fetch_brief(run: &Run, client: &Client, height: Height) -> Option<BlockOutcomes> {
     let brief = client.brief_outcomes(height).await.ok()?;
     // Whatever the block holds was sent before now, and stays in flight until a block is entered.
-    let ids = run.record.lock().ids_in_flight();
-    brief.expand(|start| ids.get(&start).copied())
+    let record = run.record.lock();
+    brief.expand(|start| record.id_in_flight(start))
 }
 
 /// A block's outcomes, even from a node of a release that has no brief form.
