@@ -21,8 +21,10 @@ def chain_with_treasury() -> tuple[Net, str]:
         net = Net(producers=5, block_time="500ms")
         net.kill(*down)
         made = net.json("treasury", "create", members, "--wait", "confirmed", "--timeout", "10s")["treasury"]
-        if CONTROL or http(f"{net.api(0)}/v1/contracts/{made}?at=final&max_age_ms=0")[0] == 404:
+        status, reply = http(f"{net.api(0)}/v1/contracts/{made}?at=final&max_age_ms=0")
+        if CONTROL or status == 404:
             return net, made
+        assert status == 503, reply
         say("the node is in doubt, so the set-up begins again")
         net.kill(0, 1, 2)
     raise AssertionError("no node denied the treasury")
