@@ -211,8 +211,14 @@ pub(crate) async fn read_excerpt(
         let by_id = ids.chunks(NAMES_PER_VIEW).map(|ids| (ids, &[][..]));
         let asked =
             by_id.chain(addresses.chunks(NAMES_PER_VIEW).map(|addresses| (&[][..], addresses)));
-        let parts =
+        let mut parts =
             try_join_all(asked.map(|(ids, addresses)| reader.excerpt(ids, addresses))).await?;
+        // An id brings its earlier address along, which would seem vacant without its present holder.
+        let known = BTreeSet::from_iter(addresses);
+        let earlier = parts.iter().flat_map(|part| &part.former).map(|it| it.address);
+        let earlier = Vec::from_iter(earlier.filter(|it| !known.contains(it)));
+        let holders = earlier.chunks(NAMES_PER_VIEW).map(|it| reader.excerpt(&[], it));
+        parts.extend(try_join_all(holders).await?);
         if parts.iter().all(|part| part.revision == summary.revision) {
             let (mut members, mut former) = (BTreeMap::new(), BTreeMap::new());
             for part in parts {

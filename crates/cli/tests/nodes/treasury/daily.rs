@@ -114,6 +114,21 @@ fn officers_with_the_same_changes_approve_one_proposal_though_another_member_cha
 }
 
 #[test]
+fn a_member_can_be_changed_while_another_has_their_earlier_address() {
+    let (office, mut all) = (Office::open(), members(3));
+    let treasury = office.create(&all);
+    (all[0].address, all[1].address) = (all[1].address, all[0].address);
+    office.write_sheet(&all);
+    office.run("ann", &format!("treasury import {treasury} sheet.csv --yes --same-people"));
+
+    office.write("day.csv", &format!("member,shares\n{},77\n", all[0].id));
+    let import = format!("treasury import {treasury} day.csv --changes");
+    assert_eq!(office.run("ann", &format!("{import} --dry-run"))["retired"], 0);
+    let shares = (77 + all[1].shares + all[2].shares).to_string();
+    assert_eq!(totals(&office.run("ann", &format!("{import} --yes"))), (3, &*shares));
+}
+
+#[test]
 fn a_members_number_in_another_form_makes_no_new_member() {
     let mut all = members(2);
     (all[0].id, all[1].id) = ("1207".into(), "0042".into());
