@@ -54,3 +54,6 @@ The set-up now makes a new chain until its node does deny the treasury. The verd
 
 Two cases of overload (F554) failed in a run of all the cases, and passed by themselves. Each pins 60 or 70 producers to the first cores that it may use, and the runner had started them together, so they got 1.5 to 2 of their 3 or 4 cores.
 The table now marks such cases as `alone`.
+
+The case of a long stall (F556) ran into the runner's limit of 30 minutes, although finality had returned after 18. Since outcomes came in brief, the bench had built a table of every transaction in flight for each block that it read.
+After the stall that was half a million entries for each of 20,000 blocks. Shorter stalls showed the growth: the report came 79 s after finality with 2,000 blocks, and 222 s with 4,000. The bench now keeps one table.

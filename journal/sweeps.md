@@ -278,3 +278,12 @@ Every seed was held to the bound for recovery from overload. In the median part,
 | open call cancelled | 13,097 | 15,823 |
 | duplicate or nonce conflict in a block | 92,751 | 1,608,208 |
 | large loser of a nonce paid | 1,993 | 2,032 |
+
+## The sweep again, with lingering
+
+The same 100,000 seeds passed again at `c8c395c1`, which has lingering, the door's patience, the new state sync and the fix of F936. The slowest was again 3,022,803, with 73% of the bound for recovery.
+Rival changes were reached in 6,582 seeds, a bare majority in 29,761, a liar in 14,822, a wiped disk in 17,135, and a node that slept through two changes in 18,776. Those counts include eight further seeds.
+
+Seeds 0 to 47,999 passed too. **Seed 38,409 took 97% of the bound**, and was not traced. The next slowest took 58%. The two sweeps took under a quarter of an hour on 96 cores.
+
+On that consensus code, the simulator's 22 planted bugs were caught, and the test of 3,000 nodes passed.
