@@ -81,7 +81,7 @@ impl Store {
         self.0.pruning_began_at_bytes.store(before, SeqCst);
         let Some(syncs) = self.syncs_if_idle() else { return Ok(Pruned::default()) };
         let (roots, pins) = self.write(|writer| {
-            families.extend(std::mem::take(&mut writer.families));
+            families.extend(std::mem::take(&mut writer.families), self.0.options.cache_bytes);
             self.0.packs.index.clear(MARKED | FRESH);
             let kept = self.0.kept.lock();
             Ok((kept.clone(), self.0.pins.live()))
@@ -187,7 +187,7 @@ impl Store {
                     return Err(packs.damaged(hash));
                 }
                 if is_large {
-                    families.note(parent, &ahead[first_child..]);
+                    families.note(parent, &ahead[first_child..], self.0.options.cache_bytes);
                 }
             }
         }

@@ -101,7 +101,7 @@ impl Writer {
         self.buffered.insert(hash, entry);
         if entry.flags & PARENT != 0 && self.packs.outgrow_memory() {
             let children = Vec::from_iter(Chunk::split(chunk).iter().flat_map(Chunk::children));
-            self.families.note(entry, &children);
+            self.families.note(entry, &children, self.packs.options.cache_bytes);
         }
         if size >= pack_bytes {
             self.seal()?;
