@@ -137,6 +137,9 @@ say(f"a vote that was acknowledged {ahead:.0f} s before the deadline has {voted}
 until(lambda: bench.poll() is not None or not all(map(net.alive, producers)), 1800, 1)
 lived = all(map(net.alive, producers))
 say(net.states(), "Peaks in MB:", peak, "Disks in MB:", [net.disk_megabytes(i) for i in producers])
+for i in producers:
+    if not net.alive(i):
+        say(f"the end of producer {i}'s log:", net.whole_log(i)[-1500:])
 say("the stranger got", dict(tally))
 say("the bench:", bench.poll(), (WORK / "progress").read_text()[-600:])
 report = json.loads((WORK / "report").read_text() or "{}")

@@ -63,4 +63,5 @@ say(
     f"halt at {halted}. The transfer {paid['status']} in block {paid['ended_height']},",
     f"and its cancel {undone['status']} in block {undone['ended_height']}",
 )
+assert paid["ended_height"] and undone["ended_height"], "they have not ended"
 verdict(paid["status"] == "succeeded", "the cancelled transfer was paid", "the cancel won")
