@@ -92,8 +92,12 @@ def refused_transactions_never_land(model: Model) -> Evidence:
         tries += [(each.id, each.verdict == "refused") for each in read.reply.transactions]
     always_refused = {id for id, _ in tries} - {id for id, refused in tries if not refused}
     model.reached["transactions that were only ever refused"] = len(always_refused)
+    restored = max((it.height for it in model.whole_record.all(rec.Restored)), default=0)
     for id in sorted(always_refused & model.statuses.changes.keys()):
-        yield f"every node refused {id}, but block {model.statuses.changes[id][0][0]} holds it"
+        height, status = model.statuses.changes[id][0]
+        # What had failed before a restore may be refused afterwards. Its first try is in the earlier record.
+        if height > restored or status != "failed":
+            yield f"every node refused {id}, but block {height} holds it"
 
 
 def called_pending(model: Model) -> Iterator[tuple[rec.Exchange, str]]:
