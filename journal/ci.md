@@ -57,3 +57,6 @@ The table now marks such cases as `alone`.
 
 The case of a long stall (F556) ran into the runner's limit of 30 minutes, although finality had returned after 18. Since outcomes came in brief, the bench had built a table of every transaction in flight for each block that it read.
 After the stall that was half a million entries for each of 20,000 blocks. Shorter stalls showed the growth: the report came 79 s after finality with 2,000 blocks, and 222 s with 4,000. The bench now keeps one table.
+
+The case of a long halt (F303) once passed although neither the transfer nor its cancel had ended after 200 s, on cores that eight cases shared. On five cores no block came within 120 s. With 14 it took 10 s, and the cancel won.
+The case now demands that both end, and runs alone. Why 20 producers with so little processor time take minutes over 20,000 tiny batches was not traced.

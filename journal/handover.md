@@ -130,3 +130,6 @@ Three things that the seeds seldom or never reach now have directed tests: a wip
 
 All 19 plants for the handover and the restart were caught again. All 21 searches of those two passed, the large ones included. Both ran at `6007cddf`, before producers lingered for the finalize vote.
 In one run of `lose-every-disk`, the backup had all 78 final blocks, its greatest lag was 1.0 s, and restoring it took 18 s.
+
+At `1877436a`, after lingering, the modes ran again. On cores that other tests kept full, **replacing all 7 lost 3 slots, with a worst 10 s of 17.7 s**, and the run with the stolen key had 15.3 s.
+On five cores of their own, those two lost no slot and had 2,287 and 2,315 ms. The upgrade had lost none, with 2,298 ms. The key was out after one block, the restart took 2,044 ms, and the backup had all 76 final blocks.

@@ -462,3 +462,8 @@ and waited 13 to 62 ms for its core. The asker itself waited up to 40 ms for one
 
 Only one thing was seen to block the thread: `accept` waited up to 42 ms in `expand_files`. Whenever a process with threads doubles its table of open files, Linux waits for a grace period of RCU, which depends on every core of the machine.
 That is the suspect, since it is rare, holds up all three routes, and should take longer on a busy machine. Growing the table before the first thread starts would avoid it. That was not tried.
+
+## Two more surges and stalls
+
+Two runs of `surge_collapses` on a busy machine each missed one thing. With a peak of 4,396 a second, the first drained at 3,429. With a peak of 4,642, the second drained at 4,819, but an answer of the monitoring took over 250 ms.
+In two runs of the long stall, finality was back after 45 and 173 s. The second had every balance right, and its memory rose to 325 MB during a pause and fell back to 135. The first [gave no report](ci.md#tests-that-failed-now-and-then).

@@ -290,3 +290,11 @@ Staff who overstep their powers, bad lists and wrongful orders to take money bac
 CI's short run passed eight times of eight, in 3.5 to 5.4 minutes. `failed writes` was in none of these runs.
 
 At `118850d`, under a load of up to 240, all 68 checks held in those four runs with the mistakes added, in `disasters`, and in CI's run.
+
+## The runs on the last code
+
+All five runs of `run-all` held at `a4067c5b`. At `1877436a` five shared six cores, and two failed `an_overload_ends_with_its_cause`. Their records showed every probe final within 0.8 s, but the recorder was 151 and 277 s behind.
+On cores of their own both held. The probe still learns of relief only from the recorder's own reading of blocks.
+
+After the fix of F982, four held, and `disasters` reported two transfers that every node had refused but that a block held. Both had been accepted before the disks were lost, and had failed as `not_a_key`.
+They were sent again to the restored chain, which rightly said `denied`. That chain's record lacks the first tries, so the check now passes over what had failed in a block of the backup. All 68 checks then hold on the same record.
