@@ -94,10 +94,10 @@ def refused_transactions_never_land(model: Model) -> Evidence:
     model.reached["transactions that were only ever refused"] = len(always_refused)
     restored = max((it.height for it in model.whole_record.all(rec.Restored)), default=0)
     for id in sorted(always_refused & model.statuses.changes.keys()):
-        height, status = model.statuses.changes[id][0]
         # What had failed before a restore may be refused afterwards. Its first try is in the earlier record.
-        if height > restored or status != "failed":
-            yield f"every node refused {id}, but block {height} holds it"
+        held = [at for at, status in model.statuses.changes[id] if at > restored or status != "failed"]
+        if held:
+            yield f"every node refused {id}, but block {held[0]} holds it"
 
 
 def called_pending(model: Model) -> Iterator[tuple[rec.Exchange, str]]:
