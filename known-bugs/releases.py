@@ -14,6 +14,7 @@ RELEASES = {
     "format-1": ("MARROWGATE_FORMAT_1", "7e425a6"),
     "format-2": ("MARROWGATE_FORMAT_2", "96606b1"),
     "format-3": ("MARROWGATE_FORMAT_3", "9a1b8d2"),
+    "format-4": ("MARROWGATE_FORMAT_4", "e834ca3f"),
 }
 
 

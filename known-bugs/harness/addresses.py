@@ -40,7 +40,7 @@ def crowd(count: int) -> list[tuple[str, str, int]]:
     return [(f"m{i}", encode(digest(f"m{i}")), 1) for i in range(count)]
 
 
-def sheet(rows: Iterable[tuple[str, str, int]]) -> Path:
+def sheet(rows: Iterable[tuple[str, str, int | str]]) -> Path:
     file = WORK / f"{random.getrandbits(64):x}.csv"
     file.write_text("member,address,shares\n" + "".join(f"{id},{at},{shares}\n" for id, at, shares in rows))
     return file

@@ -1,0 +1,34 @@
+"""After a mistaken import is undone, the bank's file pays one member's coins to another.
+
+An import swaps the addresses of Ada and Ben by mistake. Ada cashes out 300 coins from her own account, and
+the treasurer then undoes the import as the manual says. The request's address is Ada's again, but `bank
+export` raises no doubt, and pays Ben. With --control she asks after the undoing.
+"""
+
+from harness.case import CONTROL, WORK, say, verdict
+from harness.coop import Coop, file
+
+ADAS, BENS = "NL91ABNA0417164300", "GB29NWBK60161331926819"
+
+coop = Coop(members=2)
+coop.do("dividend", 600, "--id", "dividend-2026")
+coop.do("bank offer", "--currency", "EUR")
+(key, ada), ben = coop.join(1001), coop.account(1002)
+
+
+def load(first: str, second: str, *more: str) -> None:
+    rows = f"member,address,shares\n1001,{first},10\n1002,{second},10\n"
+    coop.do("import", file("sheet.csv", rows), "--yes", "--same-people", *more)
+
+
+load(ben, ada)
+if CONTROL:
+    load(ada, ben, "--restore")
+coop.do("cash-out", 300, "--account", ada, key=key)
+load(ada, ben, "--restore")
+details = file("details.csv", f"member,name,iban\n1001,Ada Obi,{ADAS}\n1002,Ben Roy,{BENS}\n")
+out, payer = WORK / "run.xml", ("--payer", "Valley Co-op", "--iban", "DE89370400440532013000")
+coop.run("bank export", details, "--id", "2027-05", "--out", out, *payer)
+pays_ben = out.exists() and BENS in out.read_text()
+say("Ada has", coop.coins(ada), "coins and Ben", coop.coins(ben), "; the bank's file pays Ben:", pays_ben)
+verdict(pays_ben, "the bank pays Ben for Ada's coins", "Ben is not paid")

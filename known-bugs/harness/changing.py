@@ -1,0 +1,68 @@
+"""A network whose operators change its producers and parameters, as docs/tasks/changes.md says."""
+
+import re
+from pathlib import Path
+from typing import Any
+
+from harness.case import wait_for
+from harness.operators import Operators
+
+
+class Changing(Operators):
+    def chain(self, via: int = 0) -> Any:
+        return self.get("/v1/chain", via)
+
+    def seats(self, via: int = 0) -> list[int]:
+        return [int(it["name"].removeprefix("node")) for it in self.chain(via)["producers"]]
+
+    def change(self, *words: object, via: int = 0) -> bool:
+        """Has the running producers decide a change. Says whether it is in effect, and not refused."""
+        before = self.chain(via)
+        running = [i for i in self.seats(via) if self.alive(i)]
+        first, *others = ({"key": self.home(i) / "key.json", "api": self.api(via)} for i in running)
+        if self.run("chain", "propose", *words, **first).returncode != 0:
+            return False
+        for who in others[: before["final_quorum"] - 1]:
+            self.json("chain", "approve", self.chain(via)["proposals"][0]["proposal"], **who)
+        wait_for(lambda: self.chain(via).get("epoch", 0) > before["epoch"], 60, "the change")
+        return True
+
+    def restart_without(self, stayers: list[int], *gone: int) -> str:
+        """Steps 2 to 5 of an emergency restart, but for starting the nodes. Gives its hash."""
+        without = ["--without", *(f"node{i}" for i in gone)]
+        hash = str(self.json("chain", "restart", "plan", "--home", self.home(stayers[0]), *without)["hash"])
+        pledges = [self.dir / f"{hash[:8]}-{i}.pledge" for i in stayers]
+        for i, file in zip(stayers, pledges, strict=True):
+            file.unlink(missing_ok=True)
+            self.json(
+                "chain", "restart", "sign", "--home", self.home(i), *without, "--hash", hash, "--out", file
+            )
+        for i in stayers:
+            self.json("chain", "restart", "accept", "--home", self.home(i), "--hash", hash, *pledges)
+        return hash
+
+    def lose_power_in_a_change(self, blocks_later: bool) -> None:
+        """Changes the price, and kills every producer once that is final, or once the epoch has a block."""
+        first, *others = (self.home(i) / "key.json" for i in range(self.chain()["final_quorum"]))
+        proposal = self.json("chain", "propose", "--set", "unit_price=2", key=first)["proposal"]
+        for key in others:
+            self.json("chain", "approve", proposal, "--wait", "none", key=key)
+        wait_for(
+            lambda: all("a change of the chain is final" in self.whole_log(i) for i in range(self.producers))
+        )
+        wait_for(lambda: self.chain()["epoch"] == blocks_later, 10)
+        self.kill(*range(self.producers))
+
+    def rewrite(self, i: int, name: str, line: str) -> None:
+        """Replaces the line of the settings that has this name, even as a comment."""
+        file = self.home(i) / "settings.toml"
+        text, found = re.subn(rf"(?m)^#? ?{name} = (\[[^]]*]|.*)$", line, file.read_text())
+        assert found == 1
+        file.write_text(text)
+
+    def back_up_to(self, i: int, place: Path) -> None:
+        self.rewrite(i, "to", f'to = "{place}"')
+
+    def set_seeds(self, i: int, *seeds: int) -> None:
+        addresses = ", ".join(f'"127.0.0.1:{self.port + 2 * it + 1}"' for it in seeds if it != i)
+        self.rewrite(i, "seeds", f"seeds = [{addresses}]")
