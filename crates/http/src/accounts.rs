@@ -115,9 +115,10 @@ pub(super) async fn balances(
                 format!("the state at block {height} is not held: begin again without a height");
             Refused::new(ErrorCode::HistoryUnavailable, message)
         })?;
-        let pin = || {
-            (addresses.len() >= HOLDING_ADDRESSES)
-                .then(|| api.pins.hold(snapshot.branch, at, &state))
+        let pin = || match addresses.len() >= HOLDING_ADDRESSES {
+            true if height == snapshot.height(at) => api.pins.hold(snapshot.branch, at, &state),
+            true => api.pins.renew(snapshot.branch, at, height),
+            false => {}
         };
         pin();
         let balances = state.balances(&addresses)?;

@@ -2,6 +2,8 @@
 //!
 //! A height does not name a confirmed state for good, so a pin is served only while its block is on
 //! the chain of the reader's snapshot.
+//!
+//! Anyone can ask for a pin, and for free. So one ends early if the node needs its disk or its memory.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,6 +11,7 @@ use std::time::Duration;
 use marrowgate_api::Level;
 use marrowgate_ledger::State;
 use marrowgate_replica::Branch;
+use marrowgate_state::Hold;
 use marrowgate_types::Height;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -18,6 +21,11 @@ use super::{IndexError, ReceiptIndex, Snapshot};
 /// How many old states are held, and for how long after each use.
 const PINNED_STATES: usize = 8;
 const PIN_TIME: Duration = Duration::from_secs(30);
+/// No use keeps one for longer.
+const LONGEST_PIN_TIME: Duration = Duration::from_secs(600);
+/// An old state that was never written stays in memory. With more unwritten state than this, which is
+/// the most that calls for a checkpoint by default, only one is held.
+const MOST_UNWRITTEN_BYTES: u64 = 384 << 20;
 /// A snapshot lists 256 final blocks, so a pin's is seen among them at any block time above 4 ms.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -28,6 +36,8 @@ struct Pin {
     state: State,
     /// Whether its block has been seen to be final. The node may not keep that block for long.
     is_final: bool,
+    hold: Hold,
+    began: Instant,
     used: Instant,
 }
 
@@ -67,26 +77,43 @@ impl PinnedStates {
         }
     }
 
-    /// Keeps `state` readable for a while longer, because a client has just read it.
+    /// Keeps `state`, which is the latest at its level, readable because a client has just read it.
     pub fn hold(&self, branch: Branch, level: Level, state: &State) {
-        let (mut pins, height) = (self.0.lock(), state.height());
-        let earlier = pins
-            .iter()
-            .position(|pin| pin.is(branch, level, height))
-            .and_then(|at| pins.remove(at));
-        let was_final = earlier.is_some_and(|it| it.is_final && it.state.root() == state.root());
+        let (mut pins, height, now) = (self.0.lock(), state.height(), Instant::now());
+        pins.retain(|pin| !pin.is(branch, level, height));
         if pins.len() == PINNED_STATES {
             pins.pop_front();
         }
-        let is_final = was_final || level == Level::Final || height == Height::ZERO;
-        pins.push_back(Pin { branch, level, state: state.clone(), is_final, used: Instant::now() });
+        let is_final = level == Level::Final || height == Height::ZERO;
+        let (hold, state) = (Hold::new(state.tree().clone()), state.clone());
+        pins.push_back(Pin { branch, level, state, is_final, hold, began: now, used: now });
     }
 
-    /// Runs for ever. It drops the states that nobody reads, and notes which have become final.
+    /// The same for an older state. A pin that has ended stays so, even if it was being read then.
+    pub fn renew(&self, branch: Branch, level: Level, height: Height) {
+        let mut pins = self.0.lock();
+        let at = pins.iter().position(|pin| pin.is(branch, level, height));
+        if let Some(pin) = at.and_then(|at| pins.remove(at)) {
+            pins.push_back(Pin { used: Instant::now(), ..pin });
+        }
+    }
+
+    pub(crate) fn drop_expired(&self) {
+        let mut pins = self.0.lock();
+        pins.retain(|pin| {
+            let is_wanted = pin.used.elapsed() < PIN_TIME && pin.began.elapsed() < LONGEST_PIN_TIME;
+            is_wanted && pin.hold.is_affordable()
+        });
+        while pins.len() > 1 && pins[0].state.tree().store().excess_bytes() > MOST_UNWRITTEN_BYTES {
+            pins.pop_front();
+        }
+    }
+
+    /// Runs for ever. It drops the states that have had their time, and notes which have become final.
     pub async fn expire<Never>(&self, history: &ReceiptIndex) -> Never {
         loop {
             tokio::time::sleep(EXPIRY_INTERVAL).await;
-            self.0.lock().retain(|pin| pin.used.elapsed() < PIN_TIME);
+            self.drop_expired();
             history.latest().inspect(|snapshot| self.note_final(snapshot));
         }
     }

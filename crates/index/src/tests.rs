@@ -495,6 +495,22 @@ fn a_pinned_state_outlasts_its_block_in_the_log() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_use_keeps_a_pinned_state_for_over_ten_minutes() {
+    let (mut world, pins) = (World::new(0), PinnedStates::default());
+    world.busy_block();
+    pins.hold(world.branch, Level::Confirmed, &world.tip().state);
+    world.block(&[]);
+    let snapshot = world.snapshot().unwrap();
+    for seconds in (20..700).step_by(20) {
+        tokio::time::advance(std::time::Duration::from_secs(20)).await;
+        pins.drop_expired();
+        pins.renew(world.branch, Level::Confirmed, Height(2));
+        let found = pins.find(&snapshot, Level::Confirmed, Height(2)).unwrap();
+        assert_eq!(found.is_some(), seconds < 600);
+    }
+}
+
 #[test]
 fn no_snapshot_takes_back_a_final_height_that_was_told_without_one() {
     let (mut world, history) = (World::new(0), ReceiptIndex::default());

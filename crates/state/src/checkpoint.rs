@@ -47,7 +47,7 @@ impl Store {
         let roots: Vec<_> = trees.iter().map(|tree| tree.root()).collect();
         let links: Vec<_> = trees.iter().flat_map(|tree| tree.0.links_in(self)).collect();
         self.0.running.change(1);
-        let has_room = self.wait_for_late_pruning();
+        let has_room = self.make_room();
         self.0.cache.forget_the_dead();
         let save = |writer: &mut Writer| {
             let ((waiting, chunk), released_to) = (Default::default(), writer.end());

@@ -32,6 +32,7 @@ mod chunk;
 mod estimate;
 mod fork;
 mod hashing;
+mod hold;
 mod link;
 mod memory;
 mod node;
@@ -51,6 +52,7 @@ mod tree;
 mod trie;
 mod value;
 
+pub use hold::Hold;
 use marrowgate_disk::DiskError;
 use marrowgate_types::Hash;
 pub use proof::{Proof, ProofError, Proven, Verifier};

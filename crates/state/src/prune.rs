@@ -120,7 +120,7 @@ impl Store {
     ///
     /// If the next checkpoint may not fit, it also does a pruning that is due. So a node that has filled its
     /// disk can start again.
-    pub(crate) fn wait_for_late_pruning(&self) -> Result<()> {
+    pub fn make_room(&self) -> Result<()> {
         let is_tight = self.is_tight();
         if is_tight || self.is_late(self.growth_bytes()) {
             drop(self.0.pruning.lock());

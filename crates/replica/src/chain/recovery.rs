@@ -107,6 +107,8 @@ pub(crate) fn recover(
     let replayed_bytes = replay(&mut chain, ledger, &blocks, settings)?;
     reads.follow(&chain, config);
     restore_finality(&mut chain, ledger, &log)?;
+    // Dead state may fill the disk, and the log's next write comes before any checkpoint.
+    ledger.store().make_room()?;
     let (finalized, head) = (chain.finalized().block, chain.confirmed().block.height);
     let last_logged = log.entry(*log.heights().end())?;
     let last_certificate = intact(last_logged.map(|it| log.certificate(it)).transpose())?;

@@ -1,7 +1,8 @@
 //! The states that this node keeps because peers are fetching them.
 //!
 //! A *lease* holds a state on disk after its checkpoint has been replaced, until nobody has asked
-//! for it for [`IDLE_MS`]. Each may cost as much disk as the state, so there are few.
+//! for it for [`IDLE_MS`]. Each may cost as much disk as the state, so there are few, and none
+//! outlasts the room for it.
 //!
 //! Busy nodes checkpoint at heights of their own, so few may have the very state that a peer fetches.
 //! The others lease it one of theirs as a *stand-in*, which shares nearly every chunk with it.
@@ -9,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use marrowgate_state::{Store, Tree};
+use marrowgate_state::{Hold, Store};
 use marrowgate_store::Checkpoint;
 use marrowgate_types::{Certificate, Hash, Height};
 
@@ -28,7 +29,7 @@ pub(crate) struct Lease {
     pub(crate) certificate: Arc<Certificate>,
     /// The state's size, once somebody has asked.
     pub(crate) bytes: Arc<OnceLock<u64>>,
-    _pin: Tree,
+    hold: Hold,
     since_ms: u64,
     /// Who is fetching it. A peer holds one lease at most.
     holders: BTreeMap<Peer, Holder>,
@@ -59,14 +60,14 @@ impl Leases {
             true => None,
             false => {
                 let checkpoint = finals.iter().find(|it| it.block.state_root == root)?;
-                Some((checkpoint.certificate.clone()?, store.open(root)?))
+                Some((checkpoint.certificate.clone()?, Hold::new(store.open(root)?)))
             }
         };
         self.0.retain_mut(|lease| {
             lease.holders.remove(&peer);
             is_wanted(lease) || !lease.holders.is_empty()
         });
-        if let Some((certificate, _pin)) = new {
+        if let Some((certificate, hold)) = new {
             if self.0.len() >= MAX_LEASES {
                 let gives_way = |it: &Lease| {
                     let for_producer = it.holders.keys().any(|it| it.producer().is_some());
@@ -75,7 +76,7 @@ impl Leases {
                 self.0.remove(self.0.iter().position(gives_way)?);
             }
             let (bytes, holders) = Default::default();
-            self.0.push(Lease { certificate, bytes, _pin, since_ms: now_ms, holders });
+            self.0.push(Lease { certificate, bytes, hold, since_ms: now_ms, holders });
         }
         let lease = self.0.iter_mut().find(|lease| is_wanted(lease))?;
         lease.holders.insert(peer, Holder { root, asked_ms: now_ms });
@@ -117,7 +118,9 @@ impl Leases {
     pub(crate) fn expire(&mut self, now_ms: u64) {
         self.0.retain_mut(|lease| {
             lease.holders.retain(|_, holder| now_ms < holder.asked_ms + IDLE_MS);
-            !lease.holders.is_empty() && now_ms < lease.since_ms + LONGEST_MS
+            !lease.holders.is_empty()
+                && now_ms < lease.since_ms + LONGEST_MS
+                && lease.hold.is_affordable()
         });
     }
 }

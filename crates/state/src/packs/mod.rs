@@ -58,6 +58,8 @@ pub(crate) struct Packs {
     readers: RwLock<BTreeMap<u32, RecordReader>>,
     /// The size of all packs.
     pub(crate) bytes: AtomicU64,
+    /// The size of the new chunks since the start. Those that pruning only moves do not count.
+    pub(crate) written_bytes: AtomicU64,
     /// The size at which pruning is next worth its cost.
     pub(crate) prune_at_bytes: AtomicU64,
 }

@@ -99,6 +99,9 @@ impl Writer {
         open.listing.push(entry);
         let size = open.file.size();
         self.buffered.insert(hash, entry);
+        if skipped_pack.is_none() {
+            self.packs.written_bytes.fetch_add(entry.position().stored_bytes(), Relaxed);
+        }
         if entry.flags & PARENT != 0 && self.packs.outgrow_memory() {
             let children = Vec::from_iter(Chunk::split(chunk).iter().flat_map(Chunk::children));
             self.families.note(entry, &children, self.packs.options.cache_bytes);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use marrowgate_disk::MemDisk;
-use marrowgate_state::{Options, Pruned, Store, Value};
+use marrowgate_state::{Hold, Options, Pruned, Store, Value};
 use marrowgate_types::Hash;
 
 use crate::{
@@ -262,5 +262,29 @@ fn a_lost_bucket_is_not_mistaken_for_one_whose_hash_starts_alike() {
     // The first read takes the damaged bucket out of the index, which leaves only the other.
     for _ in 0..2 {
         assert!(matches!(tree.get_many(&[[0]]), Err(marrowgate_state::StateError::Damaged(_))));
+    }
+}
+
+#[test]
+fn holds_that_end_when_they_are_not_affordable_fill_no_disk_and_last_on_a_roomy_one() {
+    for (times_the_state, do_last) in [(4, false), (200, true)] {
+        let disk = MemDisk::new();
+        let store = open(&disk);
+        let mut world = World::new(&store, 1);
+        world.advance(10_000);
+        disk.set_capacity(Some(disk.used_bytes() * times_the_state));
+        let (mut holds, mut begun) = (Vec::new(), 0);
+        for step in 0..400 {
+            if step % 20 == 0 && holds.len() < 8 {
+                holds.push(Hold::new(world.tree.clone()));
+                begun += 1;
+            }
+            world.advance(20);
+            holds.retain(Hold::is_affordable);
+            if store.prune_is_due() {
+                store.prune().unwrap();
+            }
+        }
+        assert_eq!(begun == 8, do_last);
     }
 }
