@@ -3,6 +3,7 @@
 //! While any producer is missing, it dials that one's latest known address, and each seed that has
 //! not led to a producer it has. Both ends dial, so one of them being reachable is enough, and a
 //! producer that starts or moves is linked at once, however long the others have come to wait.
+//! On an old or empty disk it cannot tell who is missing, so it dials those seeds in any case.
 //!
 //! Handshakes that share too little processor time all run out of time together, and would do so again
 //! at every try. So endpoints whose last handshake was *slow* are dialled only a few at a time. Only a
@@ -14,6 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -94,6 +96,11 @@ impl Transport {
         tokio::join!(self.dial_missing(seeds), self.gossip_addresses(file));
     }
 
+    /// Reports whether the chain may have producers that this node's disk does not know of.
+    pub fn set_old_disk(&self, is_old: bool) {
+        self.has_old_disk.store(is_old, Relaxed);
+    }
+
     async fn dial_missing(self: &Arc<Self>, seeds: Vec<Endpoint>) {
         let mut seeds: BTreeMap<_, _> = seeds.iter().map(|seed| (seed.to_string(), None)).collect();
         let mut backoffs: BTreeMap<String, Backoff> = BTreeMap::new();
@@ -125,7 +132,8 @@ impl Transport {
         let others = self.producers().filter(|key| *key != self.greeting.key);
         let (linked, missing): (Vec<_>, Vec<_>) = others.partition(|key| links.contains_key(key));
         drop(links);
-        if missing.is_empty() || !self.is_producer(self.greeting.key) {
+        let has_all = missing.is_empty() && !self.has_old_disk.load(Relaxed);
+        if has_all || !self.is_producer(self.greeting.key) {
             return BTreeSet::new();
         }
         let book = self.addresses.lock();

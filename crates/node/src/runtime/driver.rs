@@ -307,6 +307,7 @@ impl Driver {
     fn publish(&mut self, updates: &[Update]) {
         let view = Arc::new(self.replica.view());
         self.is_producer = view.producer.is_some();
+        self.transport.set_old_disk(self.replica.has_old_disk());
         self.on_seat.take_if(|_| view.producer.is_some()).into_iter().for_each(|start| start());
         self.narrator.observe(&view, updates);
         self.views.send_replace(view);
