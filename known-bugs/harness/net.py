@@ -22,6 +22,9 @@ Done = subprocess.CompletedProcess[str]
 class Net:
     """Producers, then followers. `binary` makes the homes and runs nodes and commands until it is changed."""
 
+    options: Sequence[str] = ()
+    """Further options for every node that is started."""
+
     def __init__(
         self,
         producers: int = 1,
@@ -68,7 +71,7 @@ class Net:
         file.write_text(text if found else text.replace("[chain]\n", f"[chain]\n{line}\n"))
 
     def start(self, i: int, *wrapper: object, trust_disk: bool = False, home: Path | None = None) -> None:
-        words = ["node", "--home", home or self.home(i), *["--trust-disk"] * trust_disk]
+        words = ["node", "--home", home or self.home(i), *["--trust-disk"] * trust_disk, *self.options]
         with open(self.dir / f"node{i}.log", "w") as log:
             self.nodes[i] = spawn(*wrapper, self.binary, *words, stderr=log)
 

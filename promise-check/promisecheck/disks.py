@@ -47,6 +47,8 @@ def write_back(data: Path, old: Path) -> None:
         if not (old / path.relative_to(data)).exists():
             path.unlink()
     shutil.copytree(old, data, copy_function=shutil.copyfile, dirs_exist_ok=True)
+    # Such a rollback leaves no sign, so the data must not miss the marks.
+    (data / "chain" / "marked").unlink(missing_ok=True)
 
 
 def records(data: Path) -> list[Path]:

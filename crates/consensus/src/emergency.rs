@@ -45,8 +45,9 @@ pub enum CannotPledge {
     )]
     NoMajority { left: usize, majority: usize },
     #[error(
-        "this disk is empty, restored or copied, so it may lack votes. Run the node with the other \
-         producers until it votes again, and then sign. Its log says what it waits for"
+        "this disk is empty, restored or copied, or its mark is not in this folder of marks, so it \
+         may lack votes. Give --marks the node's own folder, if it has one. Otherwise run the node with \
+         the other producers until it votes again, and then sign. Its log says what it waits for"
     )]
     Doubtful,
     #[error(

@@ -191,22 +191,26 @@ pub enum Fitness {
     Fit,
 }
 
+/// The way out of every wait for witnesses, in an order that loses nothing which some copy still holds.
+const LAST_RESORT: &str = "first `marrowgate restore` every node's latest backup, also a follower's, into a \
+    producer. Start every node that you can, followers too, and list the producers in `peers.seeds`. \
+    Only then restart the waiting producers with --trust-disk. Blocks that no running node holds are \
+    then lost, even final ones";
+
 /// What doubts about the producers' disks are holding up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Hindrance {
     #[error(
         "the chain has stopped: {restored} of {producers} producers run on restored, copied or \
-         empty disks, which leaves too few to vouch for it. Put back their own disks, or start \
-         every producer that you can and then restart the restored ones with --trust-disk. Blocks \
-         that no running node holds are then lost, even final ones"
+         empty disks, which leaves too few to vouch for it. Put back their own disks. If those are \
+         gone, {LAST_RESORT}"
     )]
     TooManyRestored { restored: usize, producers: usize },
     #[error(
         "this producer's disk is restored, copied or empty, so it does not vote until {needed} \
          producers with sound disks vouch for the chain, and {answered} have. Start the others. If \
-         they are gone for good, restart this one with --trust-disk. Blocks that only they hold \
-         are then lost, even final ones"
+         they are gone for good, {LAST_RESORT}"
     )]
     TooFewWitnesses { answered: usize, needed: usize },
     #[error(
@@ -218,16 +222,21 @@ pub enum Hindrance {
     #[error(
         "this producer's disk cannot be told from an old copy, so it does not vote until every \
          other has answered from a sound disk, and {missing} have not. Start them. If they or their \
-         disks are gone for good, restart this one with --trust-disk. Blocks that only they hold \
-         are then lost, even final ones"
+         disks are gone for good, {LAST_RESORT}"
     )]
     Unproven { missing: usize },
     #[error(
         "this producer's log has lost block {height}, which it is locked on, and no other producer \
-         has given it back. Start the others, or restore a backup that has the block. If it is gone \
-         for good, restart this one with --trust-disk. The block is then lost, even if it was final"
+         has given it back. Start the others. If none has it, {LAST_RESORT}"
     )]
     LostBlock { height: Height },
+    #[error(
+        "this producer has no blocks, and --trust-disk does not begin a chain again. Start the nodes \
+         that still have their disks, and list one in `peers.seeds`. Or `marrowgate restore` the \
+         latest backup, of any node, into a producer. Only if no disk and no backup holds a block of \
+         this chain, add --from-genesis"
+    )]
+    NoBlocks,
     #[error(
         "this producer has signed an emergency restart, and votes no more until that begins. Stop \
          the node, run `marrowgate chain restart accept` with the signers' files, and start it again"

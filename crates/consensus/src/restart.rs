@@ -198,7 +198,7 @@ impl Restart {
     pub(crate) fn hindrance(&self, record: &Record) -> Option<Hindrance> {
         if record.unproven && !record.behind {
             let missing = self.committee.size() - self.with_itself(&self.greeted);
-            return Some(Hindrance::Unproven { missing });
+            return (missing > 0).then_some(Hindrance::Unproven { missing });
         }
         let (answered, needed) = self.shortfall()?;
         let waits = matches!(self.state, State::Bounding(_) | State::Waiting(_));

@@ -64,6 +64,11 @@ pub enum HomeError {
          nodes instead, move that folder aside"
     )]
     UnfinishedRestore(PathBuf),
+    #[error(
+        "the folder of marks, {folder}, {reason}, so a rollback of this home could go unnoticed: give \
+         --marks a folder on a volume that lasts, other than the home's"
+    )]
+    FleetingMarks { folder: PathBuf, reason: &'static str },
     /// Its message already holds its cause.
     #[error("{0}")]
     Halt(Halt),

@@ -45,6 +45,13 @@ pub struct Config {
     /// blocks may be final, and are then lost. Turn it on for one start, on every restored producer,
     /// once it is clear that they cannot be had. See `journal/restore.md`.
     pub ignore_followers: bool,
+    /// Whether a producer that trusts its disk goes on even from block 0.
+    ///
+    /// It begins a chain long after its genesis, or begins it again. It is off because running nodes
+    /// with no blocks cannot know what a backup or a stopped node holds, nor who the producers have
+    /// become. Turn it on for one start, if the chain has never made a block or no copy of any is left.
+    /// See `journal/absence-proves-nothing.md`.
+    pub from_genesis: bool,
     /// The emergency restarts that the operator has signed and accepted.
     pub restarts: Restarts,
     /// Where a producer marks its votes outside its disk, to notice when that is rolled back.
@@ -141,6 +148,7 @@ impl Config {
             settings,
             trust_disk: false,
             ignore_followers: false,
+            from_genesis: false,
             restarts: Restarts::default(),
             marks: vec![],
             has_started: false,

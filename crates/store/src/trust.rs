@@ -59,6 +59,8 @@ pub enum Sign {
     LateStart,
     /// Its log has lost a locked block, and the operator's word has dropped the lock.
     LostBlock,
+    /// It is [unproven](Trust::Unproven), and its operator will not wait for the proof.
+    Unproven,
     /// An earlier start found one of these, and its recovery has not ended.
     Remembered,
 }
@@ -74,10 +76,11 @@ impl fmt::Display for Sign {
             }
             Self::LateStart => {
                 "the data has no vote though the genesis is over two hours old, and may be a copy \
-                 from before the chain began (to begin a new chain this late, start the producers \
-                 once with --trust-disk)"
+                 from before the chain began (if the chain has never made a block, start the producers \
+                 once with --trust-disk --from-genesis)"
             }
             Self::LostBlock => "the log has lost a block that this producer voted for",
+            Self::Unproven => "the data cannot be told from a copy or a snapshot",
             Self::Remembered => "an earlier start found that the data is old",
         })
     }
@@ -113,11 +116,7 @@ impl Votes {
     /// Makes `record` durable. The marks follow, so a crash never leaves one ahead of the record.
     pub fn save(&mut self, record: &Record) -> Result<(), StoreError> {
         self.file.save(record)?;
-        record
-            .progress()
-            .into_iter()
-            .for_each(|progress| self.marks.note((self.file.era, progress)));
-        Ok(())
+        record.progress().map_or(Ok(()), |progress| self.marks.note((self.file.era, progress)))
     }
 }
 
@@ -139,7 +138,8 @@ pub fn judge_producer(
     lost: impl Fn(&BlockRef) -> bool,
 ) -> Result<ProducerDisk, StoreError> {
     let (mut file, saved) = VoteFile::open(disk.clone(), start.genesis)?;
-    let marks = Marks::read(start.marks, Hash::of(&encode(&(start.genesis.hash(), start.key))));
+    let owner = Hash::of(&encode(&(start.genesis.hash(), start.key)));
+    let marks = Marks::read(disk, start.marks, owner)?;
     let Some(saved) = saved else {
         if file.is_readable() {
             remove_copy_mark(&**disk)?;
@@ -151,7 +151,7 @@ pub fn judge_producer(
     let is_rolled_back = marks.are_ahead_of(file.era, &saved.record);
     let (mut trust, mut record) = match find_sign(&**disk, start, &saved, is_rolled_back)? {
         Some(sign) => (Trust::Old(sign), saved.record.clone().copied()),
-        None if saved.is_proven || start.trust_disk => (Trust::Sound, saved.record.clone()),
+        None if saved.is_proven => (Trust::Sound, saved.record.clone()),
         None => (Trust::Unproven, saved.record.clone().unproven()),
     };
     if record.is_behind() || start.trust_disk {
@@ -162,6 +162,20 @@ pub fn judge_producer(
         file.replace(&record)?;
     }
     remove_copy_mark(&**disk)?;
+
+    // This doubt need not be saved here, since no mark is written before a record that carries it. So
+    // a command that only looks, and was given the wrong folder of marks, leaves the disk sound.
+    if trust == Trust::Sound && marks.is_lost {
+        tracing::warn!(
+            "the mark of this producer's votes is gone from its folder of marks, so its data cannot \
+             be told from a snapshot. Always give --marks the same folder, on a volume that lasts"
+        );
+        (trust, record) = (Trust::Unproven, record.unproven());
+    }
+    // The operator's word ends a wait, and proves nothing. So it first looks for later blocks.
+    if trust == Trust::Unproven && start.trust_disk {
+        (trust, record) = (Trust::Old(Sign::Unproven), record.copied());
+    }
 
     // Its locks keep it safe, and any peer that has the block can give it back. So a lost block
     // costs the producer its vote only where the operator has the lock dropped.

@@ -41,6 +41,7 @@ say(net.states(), net.log(0, 2))
 assert goes_on or not CONTROL
 if elsewhere and not goes_on:
     net.kill(0, 1, 2, 3)
+    net.options = ["--from-genesis"]
     start(trust_disk=True)
     assert net.reach(3, seconds=60), net.log(0, 3)
 verdict(goes_on and not net.balance(shop), "the final payment is gone", "no block was replaced unasked")

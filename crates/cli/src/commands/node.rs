@@ -27,8 +27,8 @@ pub(crate) struct Args {
     #[arg(default_value = "warn,marrowgate=info")]
     log: String,
     /// Let a restored producer go on where too few others can vouch for the chain. Blocks that no
-    /// running node holds are lost, even final ones. Use it for one start only. A follower that reaches
-    /// no producer then shows what its disk has, as stale
+    /// running node holds are lost, even final ones, so restore your backups first. Use it for one
+    /// start only. A follower that reaches no producer then shows what its disk has, as stale
     // It gains a chain that goes on, and is off because of that loss. `Config::trust_disk` says when
     // to turn it on, and `journal/old-disks.md` why nothing safer will do.
     #[arg(long)]
@@ -38,6 +38,11 @@ pub(crate) struct Args {
     // `Config::ignore_followers` says when to turn it on, and `journal/restore.md` why.
     #[arg(long, requires = "trust_disk")]
     ignore_followers: bool,
+    /// With --trust-disk, go on even from block 0. Any block that the chain has ever made is lost
+    // It begins a chain late, or anew, and is off because empty disks prove nothing about backups.
+    // `Config::from_genesis` says when to turn it on, and `journal/absence-proves-nothing.md` why.
+    #[arg(long, requires = "trust_disk")]
+    from_genesis: bool,
     /// Where a producer marks its votes, to notice when its home is rolled back. Choose another
     /// volume than the home's [default: ~/.local/state/marrowgate-marks]
     #[arg(long, env = "MARROWGATE_MARKS", value_name = "DIR")]
@@ -78,10 +83,13 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }));
     let home = Home::new(args.home);
     crate::memory::suit_to_node(home.chain_data())?;
-    let Args { trust_disk, ignore_followers, marks, stop_with_stdin, crash_at, .. } = args;
+    let Args {
+        trust_disk, ignore_followers, from_genesis, marks, stop_with_stdin, crash_at, ..
+    } = args;
     let options = Options {
         trust_disk,
         ignore_followers,
+        from_genesis,
         marks,
         stop_with_stdin,
         crash_at,

@@ -116,6 +116,11 @@ fn a_used_key_in_a_new_home_does_not_begin_the_chain_again() {
     home.join(&genesis, &settings).unwrap();
     node.start().unwrap();
     until_logged(node, "1 of 1 producers run on restored");
+    let log = node.log();
+    assert!(log.find("marrowgate restore").unwrap() < log.find("--trust-disk").unwrap());
+    node.kill().unwrap();
+    node.start_trusting_disk().unwrap();
+    until_logged(node, "--trust-disk does not begin a chain again");
 }
 
 #[test]

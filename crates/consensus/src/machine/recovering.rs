@@ -54,15 +54,20 @@ impl Consensus {
         self.restart.may_overrule() && self.is_stalled()
     }
 
-    /// Reports whether a follower may yet show a later block than any producer has. The operator's
-    /// word ends no recovery meanwhile.
-    pub fn set_awaiting_followers(&mut self, is_awaiting: bool) {
-        self.is_awaiting_followers = is_awaiting;
+    /// Whether the chain stands still, and this producer's unproven disk may yet pass for sound.
+    pub fn is_awaiting_proof(&self) -> bool {
+        self.record.unproven && !self.record.behind && self.is_stalled()
+    }
+
+    /// Reports whether a later block than any producer has may yet turn up. Meanwhile only witnesses
+    /// end a recovery: the operator's word does not, and nor does the lack of any sign.
+    pub fn set_awaiting_blocks(&mut self, is_awaiting: bool) {
+        self.is_awaiting_blocks = is_awaiting;
     }
 
     /// Ends the recovery when the witnesses have spoken, or in their stead the operator.
     pub(super) fn end_recovery(&mut self, tip: Holding) {
-        if self.restart.prove(&mut self.record) {
+        if !self.is_awaiting_blocks && self.restart.prove(&mut self.record) {
             self.unsaved.get_or_insert_default();
         }
         // While a majority makes blocks, the recovery ends by itself and needs nobody's word.
@@ -74,7 +79,7 @@ impl Consensus {
         } else if is_about_to_trust {
             let wait_ms = if self.committee().size() == 1 { 0 } else { LAST_CALL_MS };
             let due = *self.due.overrule.get_or_insert(self.clock.ms + wait_ms);
-            if self.reached(due) && !self.is_awaiting_followers {
+            if self.reached(due) && !self.is_awaiting_blocks {
                 self.restart.overrule(self.round(), &mut self.record);
                 self.unsaved.get_or_insert_default();
                 self.actions.push(Action::Trusted(block));

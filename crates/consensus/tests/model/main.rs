@@ -129,6 +129,13 @@ fn of_two_an_old_disk_with_no_sign_undoes_no_confirmed_block() {
 }
 
 #[test]
+fn an_unproven_disk_undoes_no_final_block_whenever_its_wait_for_blocks_ends() {
+    let bounds = Bounds { restarts: &[Disk::Unproven], rounds: &[1], late_answers: true, ..THREE };
+    search::check(bounds, &["final"]);
+    search::check(Bounds { producers: 2, rounds: &[1, 2], ..bounds }, &["final"]);
+}
+
+#[test]
 fn a_copy_votes_only_once_it_has_recovered() {
     search::check(Bounds { restarts: &[Disk::Copy], rounds: &[3], ..PACED }, &["recovery"]);
 }

@@ -29,6 +29,8 @@ pub(crate) enum Disk {
     Good,
     /// Rolled back to its backup, with no sign of that.
     Old,
+    /// The same, but its mark is gone.
+    Unproven,
     /// Rolled back to its backup, and known to be a copy.
     Copy,
     /// The same, and started on the operator's word. That word ends only the wait for votes above
@@ -221,6 +223,7 @@ impl Producer {
                     match disk {
                         Disk::Good => {}
                         Disk::Old => self.record = Some(self.backup.clone()),
+                        Disk::Unproven => self.record = Some(self.backup.clone().unproven()),
                         Disk::Copy | Disk::TrustedCopy => {
                             self.record = Some(self.backup.clone().copied())
                         }
@@ -228,13 +231,13 @@ impl Producer {
                     }
                     let trust_disk = *disk == Disk::TrustedCopy;
                     self.start(world, trust_disk);
-                    self.machine.set_awaiting_followers(trust_disk);
+                    self.machine.set_awaiting_blocks(trust_disk || *disk == Disk::Unproven);
                 }
                 Input::LastCall => {
                     self.machine.committee().ids().for_each(|peer| self.machine.lost(peer));
                     self.settle(world, &mut outputs);
                     self.now = self.now.after_ms(LONG_MS);
-                    self.machine.set_awaiting_followers(false);
+                    self.machine.set_awaiting_blocks(false);
                 }
             }
         }

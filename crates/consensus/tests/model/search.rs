@@ -215,8 +215,9 @@ impl Search {
         if self.memo.world.bounds.handovers() > 0 {
             steps.insert(self.memo.step(vec![Input::Learn(1)]));
         }
-        if self.memo.world.bounds.restarts.contains(&Disk::TrustedCopy)
-            && self.memo.has_horizon(state)
+        let restarts = self.memo.world.bounds.restarts;
+        if restarts.contains(&Disk::TrustedCopy) && self.memo.has_horizon(state)
+            || restarts.contains(&Disk::Unproven)
         {
             steps.insert(self.memo.step(vec![Input::LastCall]));
         }
@@ -275,7 +276,7 @@ fn least_overlap(world: &World, phase: Phase) -> usize {
 fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), String> {
     let bounds = world.bounds;
     let count = |kind| bounds.restarts.iter().filter(|&&disk| disk == kind).count();
-    let old_disks = count(Disk::Old) + count(Disk::TrustedCopy);
+    let old_disks = count(Disk::Old) + count(Disk::Unproven) + count(Disk::TrustedCopy);
     let stand_ins = bounds.leavers().unwrap_or_default();
     let liars = bounds.liars.iter().filter(|&&id| !stand_ins.contains(&ProducerId(id))).count();
     for phase in [Phase::Confirm, Phase::Finalize] {
@@ -298,7 +299,7 @@ fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), 
         }
         if let Output::Vote(vote) = output
             && !cast.insert((vote.voter, vote.block.round, vote.phase))
-            && count(Disk::Old) == 0
+            && count(Disk::Old) + count(Disk::Unproven) == 0
         {
             return Err(format!("a double vote: {vote:?}"));
         }

@@ -17,6 +17,7 @@ use std::{fs, io};
 use marrowgate_disk::{Disk, FsDisk, identity_of, user_state_folder};
 use marrowgate_replica::trust::MarkPlace;
 use marrowgate_types::{Address, Genesis, Hash, encode};
+use rustix::fs::statfs;
 
 use super::{Home, HomeError, at};
 use crate::DEVNET_NAME;
@@ -27,6 +28,14 @@ const DEVNET_PREFIX: &str = "devnet-";
 const DEVNET_MARK_LIFE: Duration = Duration::from_secs(24 * 3_600);
 /// A power cut can lose the marks of this long.
 const SYNC_GAP: Duration = Duration::from_secs(1);
+
+/// What `statfs` calls tmpfs, ramfs, and the overlay that is a container's own layer.
+const FLEETING_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x794c_7630];
+
+/// Whether `folder` is emptied when its machine restarts, or its container is made anew.
+fn is_fleeting(folder: &Path) -> bool {
+    statfs(folder).is_ok_and(|it| FLEETING_SYSTEMS.contains(&(it.f_type as u32)))
+}
 
 fn default_folder() -> io::Result<PathBuf> {
     let state = user_state_folder().ok_or_else(|| io::Error::other("this user has no home"))?;
@@ -43,20 +52,38 @@ impl Home {
         key: Address,
     ) -> Result<Vec<MarkPlace>, HomeError> {
         let disk = Arc::new(FsDisk::new(&self.0).map_err(at(&self.0))?);
-        let mut places = vec![MarkPlace { disk, name: NAME_IN_HOME.into(), earlier_names: vec![] }];
+        let (name, earlier_names) = (NAME_IN_HOME.into(), vec![]);
+        let mut places = vec![MarkPlace { disk, name, earlier_names, is_outside_home: false }];
         let place_in = |folder: &Path| self.mark_place_in(folder, genesis, key);
         match folder {
             Some(folder) => places.push(place_in(folder).map_err(at(folder))?),
             None => match default_folder().and_then(|folder| place_in(&folder)) {
                 Ok(place) => places.push(place),
-                Err(error) => tracing::warn!(
-                    %error,
-                    "cannot keep a mark of votes in ~/.local/state, so a rollback of the whole home \
-                     would go unnoticed: give --marks a folder on another volume"
-                ),
+                Err(error) => tracing::debug!(%error, "the default folder of marks is unusable"),
             },
         }
         Ok(places)
+    }
+
+    /// Fails if those `places` plainly have no mark that outlasts the home. Neither a devnet nor a home
+    /// that is fleeting itself needs one.
+    pub(crate) fn check_marks_last(
+        &self,
+        folder: Option<&Path>,
+        genesis: &Genesis,
+        places: &[MarkPlace],
+    ) -> Result<(), HomeError> {
+        let folder = folder.map(Path::to_owned).or_else(|| default_folder().ok());
+        let folder = folder.unwrap_or_else(|| "~/.local/state".into());
+        let reason = if !places.iter().any(|place| place.is_outside_home) {
+            "cannot be written"
+        } else if is_fleeting(&folder) {
+            "is in memory, or in a container's own layer"
+        } else {
+            return Ok(());
+        };
+        let is_needed = genesis.name != DEVNET_NAME && !is_fleeting(&self.0);
+        if is_needed { Err(HomeError::FleetingMarks { folder, reason }) } else { Ok(()) }
     }
 
     fn mark_place_in(
@@ -83,7 +110,7 @@ impl Home {
                 let _ = remove_if_unused(&folder.join(other));
             }
         }
-        Ok(MarkPlace { disk: Arc::new(disk), name, earlier_names })
+        Ok(MarkPlace { disk: Arc::new(disk), name, earlier_names, is_outside_home: true })
     }
 }
 

@@ -9,7 +9,7 @@
 //! | `bulk-lanes` | the other lanes of those links | normal |
 //! | `batch-checks` | the signatures in batches | normal, but they leave a core to a block that is being run |
 //! | `vitals` | on a producer, measuring its machine | normal |
-//! | `marks` | on a producer, syncing the marks of its votes | normal |
+//! | `marks` | syncing the marks of a producer's votes | normal |
 //! | `handshakes` | connections that come in, until they are part of a link | low |
 //! | `guests` | every lane of every guest | low on a producer, normal on a follower |
 //! | `follower-checks` | the signatures from every follower but the upstream | low |
@@ -30,6 +30,7 @@ mod log;
 mod metrics;
 mod producers;
 mod room;
+mod start;
 mod vitals;
 
 use std::io;
@@ -43,13 +44,12 @@ use marrowgate_http::{Handle, Listener};
 use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use marrowgate_process::{
-    Checker, Gather, Naps, Priority, Strain, clocks, ignore_hangups, napping_pool, pool,
+    Checker, Gather, Naps, Priority, Strain, ignore_hangups, napping_pool, pool,
 };
 use marrowgate_replica::{
     Config, Event, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS, Replica, View,
 };
 use marrowgate_state::StateError;
-use marrowgate_types::Epochs;
 use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle as PoolHandle};
@@ -64,11 +64,8 @@ use self::log::Narrator;
 use self::metrics::Gauges;
 use crate::backup::continuous::{self, Origin};
 use crate::crash::Trap;
-use crate::home::{HANDOVER_POLL, HANDOVER_TIME, keep_marks_synced};
-use crate::{
-    CrashPoint, DEVNET_NAME, Endpoint, Home, HomeError, Settings, now, raise_open_file_limit,
-    stop_signal,
-};
+use crate::home::{HANDOVER_POLL, HANDOVER_TIME};
+use crate::{CrashPoint, Home, HomeError, Settings, now, raise_open_file_limit, stop_signal};
 
 const _: () = assert!(Lane::ALL.len() == LANES && Lane::Votes as usize == 0);
 const _: () = assert!(MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES);
@@ -96,6 +93,8 @@ pub struct Options {
     pub trust_disk: bool,
     /// With that, go on though a follower proves later blocks.
     pub ignore_followers: bool,
+    /// With that, go on even from block 0.
+    pub from_genesis: bool,
     /// The folder in which a producer marks its votes, in place of the default one.
     pub marks: Option<PathBuf>,
     /// Stop when standard input ends, as it does when the process that holds its other end dies.
@@ -117,13 +116,16 @@ pub enum NodeError {
     Halt(Halt),
     #[error("cannot listen on {address}: free that port, or change `{setting}` in the settings")]
     Listen { address: SocketAddr, setting: &'static str, source: io::Error },
-    #[error("a follower needs a node to follow: list one in `peers.seeds` in the settings")]
+    #[error(
+        "a follower needs a node to follow: list one in `peers.seeds` in the settings. If this is a \
+         chain's only producer, and it has lost its data, `marrowgate restore` its latest backup"
+    )]
     NoSeeds,
     #[error("`backup.to` in the settings does not work: {0}")]
     Backup(crate::BackupError),
     #[error(
-        "--trust-disk could lose blocks that are backed up: {0}. To go on without that backup, change or \
-         remove `backup.to` in the settings"
+        "--trust-disk could lose blocks that are backed up: {0}. Only to give that backup's \
+         blocks up, remove `backup.to` from the settings for this start"
     )]
     BehindBackup(crate::BackupError),
     #[error("only a node of a devnet can be told to crash")]
@@ -159,18 +161,7 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
         let stop = stop_token(&options)?;
         let (opening, given) = (home.clone(), options.clone());
         // Nothing on this thread waits for the disk, which would hold up the stop.
-        let opened = spawn_blocking(move || {
-            let (config, settings) = configure(&opening, &given)?;
-            let replica = Replica::open(config.clone(), opening.open_disk()?, clocks());
-            let replica = replica.map_err(NodeError::Halt)?;
-            let may_lose_blocks = config.trust_disk && replica.has_old_disk();
-            if let Some(place) = settings.backup.to.as_ref().filter(|_| may_lose_blocks) {
-                let own = *replica.block_log().heights().end();
-                continuous::check_not_ahead(place, &config.genesis, own)
-                    .map_err(NodeError::BehindBackup)?;
-            }
-            Ok::<_, NodeError>((config, settings, replica))
-        });
+        let opened = spawn_blocking(move || start::open(&opening, &given));
         let life = async {
             let (config, settings, replica) = opened.await.map_err(io::Error::from)??;
             serve(Parts { home, options, config, settings }, replica, stop.clone()).await
@@ -208,37 +199,6 @@ fn stop_token(options: &Options) -> io::Result<CancellationToken> {
         });
     }
     Ok(stop)
-}
-
-fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeError> {
-    let (key, genesis, mut settings) = (home.key()?, home.genesis()?, home.settings()?);
-    home.guard_key();
-    if options.crash_at.is_some() && genesis.name != DEVNET_NAME {
-        return Err(NodeError::NotADevnet);
-    }
-    // A producer that joins after the genesis also begins as a follower.
-    let is_founder = Epochs::new(&genesis).committee().id_of(key.address()).is_some();
-    if !is_founder && settings.peers.seeds.is_empty() {
-        return Err(NodeError::NoSeeds);
-    }
-    // A network in which every pair has one end that can be dialled works all the same.
-    if let Some(Err(error)) = settings.peers.advertise.as_ref().map(Endpoint::check_advertised) {
-        tracing::error!("change `peers.advertise` in the settings: {error}");
-    }
-    home.prepare_start()?;
-    let place = settings.backup.to.as_ref().map(|to| continuous::destination(home, to));
-    settings.backup.to = place.transpose().map_err(NodeError::Backup)?;
-    let mut config = home.replica_config(&settings)?;
-    config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
-    config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
-    (config.trust_disk, config.ignore_followers) = (options.trust_disk, options.ignore_followers);
-    // Any node that can be dialled may be given a seat while it runs.
-    if is_founder || config.advertise.is_some() {
-        let folder = options.marks.as_deref();
-        config.marks = home.mark_places(folder, &config.genesis, config.key.address())?;
-        keep_marks_synced(config.marks.clone())?;
-    }
-    Ok((config, settings))
 }
 
 struct Parts<'a> {

@@ -164,14 +164,23 @@ impl Peers {
         }
     }
 
-    /// Tells the driver of every follower whose place, or whose use to this node, has changed.
-    pub(crate) fn pace_links(&mut self, io: &mut Io<'_>, is_asking: impl Fn(Peer) -> bool) {
+    /// Tells the driver of every follower whose place, or whose use to this node, has changed. A
+    /// producer that is `stalled_in` an epoch has a use for anyone who knows a later one.
+    pub(crate) fn pace_links(
+        &mut self,
+        io: &mut Io<'_>,
+        stalled_in: Option<u64>,
+        is_asking: impl Fn(Peer) -> bool,
+    ) {
         for (&peer, link) in self.links.range_mut(Peer::Follower(Address([0; _]))..) {
             let pace = match (link.gets, link.gives) {
                 (Place::Fed, _) => None,
                 (Place::Spare | Place::Visit, _) => Some(Pace::spare(io.params)),
                 _ if is_asking(peer) => Some(Pace::spare(io.params)),
                 (_, Place::Spare | Place::Fed | Place::Visit) => Some(Pace::downstream(io.params)),
+                _ if stalled_in.is_some_and(|epoch| epoch < link.status.epoch) => {
+                    Some(Pace::HANDOVERS)
+                }
                 (_, Place::None) => Some(Pace::STRANGER),
             };
             if link.pace.replace(pace) != Some(pace) {

@@ -30,7 +30,7 @@ pub struct Verifier {
     /// This node's, by which it has a seat or not.
     pub(crate) key: Address,
     /// Whether it may take blocks from followers although it is a producer.
-    pub(crate) trusts_disk: bool,
+    pub(crate) asks_followers: bool,
     pub(crate) segment_blocks: u64,
     /// What has been checked before, and is not checked again.
     pub(crate) pool: Pool,
@@ -124,7 +124,7 @@ impl Verifier {
     pub fn claims(&self, from: Peer, message: &Message) -> Claims {
         let committees = &self.epochs.committees();
         let is_producer = committees.peer(self.key).producer().is_some();
-        let asks_followers = !is_producer || self.trusts_disk;
+        let asks_followers = !is_producer || self.asks_followers;
         match message {
             Message::Consensus(message) => {
                 let allowed = is_producer && from.producer().is_some();

@@ -53,7 +53,9 @@ pub(crate) struct Producer {
     /// The verdict on the disk at the start, until its doubt has been settled.
     trust: Trust,
     /// Whether it looks for later blocks among the followers before it goes on from an old disk.
-    asks_followers: bool,
+    pub(crate) asks_followers: bool,
+    /// Whether it is to go on from what the running nodes hold, and has yet to find any block.
+    lacks_first_block: bool,
     /// The block that is to be built as soon as its continuations have run.
     turn: Option<Turn>,
     /// The hindrance at the last pass, and the uptime at which to report it if it lasts.
@@ -162,7 +164,9 @@ impl Producer {
             votes: Arc::new(Mutex::new(votes)),
             unsaved_handovers: succession.last_two(),
             trust,
-            asks_followers: config.trust_disk && !config.ignore_followers,
+            asks_followers: config.trust_disk && !config.ignore_followers
+                || trust == Trust::Unproven,
+            lacks_first_block: config.trust_disk && !config.from_genesis,
             turn: None,
             hindered: None,
         })
@@ -175,6 +179,9 @@ impl Producer {
 
     /// What doubts about the producers' disks are holding up, if anything.
     pub(crate) fn hindrance(&self) -> Option<Hindrance> {
+        if self.lacks_first_block && self.consensus.is_about_to_trust() {
+            return Some(Hindrance::NoBlocks);
+        }
         self.consensus.hindrance().or(match self.trust {
             Trust::LacksBlock(BlockRef { height, .. }) if self.consensus.is_stalled() => {
                 Some(Hindrance::LostBlock { height })

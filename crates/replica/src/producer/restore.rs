@@ -1,14 +1,16 @@
 //! The guard against going on from old or empty disks while a follower holds later blocks.
 //!
-//! A producer on `--trust-disk` *seeks* the chain until it votes, and says so in its status. A follower
-//! that hears this shows its last certificates and keeps the link. If they are of later blocks, the
-//! producer passes them to consensus, which goes on from nothing earlier.
+//! A producer on `--trust-disk` or on an unproven disk may go on with no witness. So it *seeks* the chain
+//! until it votes, and says so in its status. A follower that hears this shows its last certificates and
+//! keeps the link. If they are of later blocks, consensus gets them, and goes on from nothing earlier.
 //!
 //! The producer then catches up from that follower as from any peer, but never in a way that skips a
 //! block which nobody could fetch later. Otherwise it waits, and the follower keeps its blocks since the
 //! chain stands still, until the operator has brought them over with `backup` and `restore`.
+//!
+//! If it finds no block at all, it has learnt nothing, not even who the producers are. It then waits too.
 
-use marrowgate_types::BlockRef;
+use marrowgate_types::{BlockRef, Height};
 
 use super::{Around, Producer};
 use crate::limits::heartbeat_ms;
@@ -23,15 +25,13 @@ impl Producer {
     /// Keeps a producer that seeks the chain from going on until a follower that is running has had
     /// two turns to dial. One that no longer seeks it lets the followers go.
     pub(crate) fn await_followers(&mut self, around: &mut Around<'_>) {
-        if !self.asks_followers {
-            return;
-        }
+        self.lacks_first_block &= around.chain.confirmed().block.height == Height::ZERO;
         let patience_ms = 2 * u64::from(LONGEST_PAUSE_BEATS) * heartbeat_ms(around.io.params);
         let may_come = self.seeks_chain() && !around.io.reached(patience_ms);
-        if !self.seeks_chain() {
+        if self.asks_followers && !self.seeks_chain() {
             around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
         }
-        self.consensus.set_awaiting_followers(may_come);
+        self.consensus.set_awaiting_blocks(may_come || self.lacks_first_block);
     }
 
     /// Says whether to go on from a certified block that a follower shows, and if so keeps that follower.
@@ -39,7 +39,8 @@ impl Producer {
         let ours = around.chain.last_final();
         let is_later = theirs.height > ours.height && theirs.round > ours.round;
         // Once the others have gone on, a follower's later block may be of a branch that they gave up.
-        if !self.seeks_chain() || !self.consensus.is_about_to_trust() || !is_later {
+        let may_go_on = self.consensus.is_about_to_trust() || self.consensus.is_awaiting_proof();
+        if !self.seeks_chain() || !may_go_on || !is_later {
             return false;
         }
         if let Some(link) = around.peers.links.get_mut(&from)
@@ -49,7 +50,7 @@ impl Producer {
                 "{from} holds block {} ({}), which this disk lacks, so the chain goes on from no \
                  earlier one. If this producer does not catch up, make a `backup --partial` of that \
                  follower and `restore` it here together with your latest full backup. To give those \
-                 blocks up, start the producers with --ignore-followers",
+                 blocks up, start the producers with --trust-disk --ignore-followers",
                 theirs.height,
                 theirs.hash,
             );

@@ -43,6 +43,13 @@ impl Replica {
         }
     }
 
+    pub(super) fn pace_links(&mut self) {
+        // While the producers that it knows make blocks, they also tell it of every change.
+        let is_stalled = self.role.producer().is_some_and(|it| it.consensus.is_stalled());
+        let stalled_in = is_stalled.then(|| self.port.committees.latest().epoch());
+        self.peers.pace_links(&mut self.port.io(), stalled_in, |peer| self.role.is_asking(peer));
+    }
+
     pub(super) fn send_status(&mut self, to: Vec<Peer>) {
         let status = Message::Status(self.status());
         self.port.io().send(to, &status);

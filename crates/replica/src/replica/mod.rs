@@ -94,11 +94,13 @@ impl Replica {
             Producer::open(&config, id, &disk, manifest.genesis, &tree, &succession, now)
         });
         reads.check()?;
+        let producer = producer.transpose()?;
+        let asks_followers = producer.as_ref().is_some_and(|it| it.asks_followers);
         let height = tree.trunk.confirmed().block.height;
         let mempool = Mempool::open(&config, &epoch, me, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(epoch.clone(), me.producer(), height);
         let mut replica = Self {
-            role: match producer.transpose()? {
+            role: match producer {
                 Some(producer) => Role::Producer(Box::new(producer)),
                 None => Role::Follower(Box::default()),
             },
@@ -110,7 +112,7 @@ impl Replica {
             verifier: Verifier {
                 epochs,
                 key: config.key.address(),
-                trusts_disk: config.trust_disk,
+                asks_followers: asks_followers || config.trust_disk,
                 segment_blocks: config.segment_blocks,
                 pool: mempool.pool(),
                 checked: batches.checked(),
@@ -281,7 +283,7 @@ impl Replica {
         self.tend_changes()?;
         self.with_mempool(Mempool::ask_for_flushes);
         self.beat();
-        self.peers.pace_links(&mut self.port.io(), |peer| self.role.is_asking(peer));
+        self.pace_links();
         Ok(())
     }
 

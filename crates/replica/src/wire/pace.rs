@@ -30,6 +30,10 @@ impl Pace {
     pub const STRANGER: Self =
         Self { bytes_per_s: 16 << 10, messages_per_s: 16, largest_bytes: MAX_MESSAGE_BYTES };
 
+    /// For a stranger that knows of later changes, and may have got a seat by one. A full message of
+    /// the largest committee's handovers arrives before such a link is closed as unused.
+    pub const HANDOVERS: Self = Self { bytes_per_s: 512 << 10, ..Self::STRANGER };
+
     /// For a follower that holds a place here. Its largest message is a batch of transactions.
     pub(crate) fn downstream(params: &Params) -> Self {
         let bytes_per_s = 2 * forwarded_bytes_per_s(params);

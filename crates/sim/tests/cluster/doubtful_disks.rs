@@ -11,13 +11,18 @@ use marrowgate_types::Height;
 use crate::ALICE;
 use crate::net::Net;
 
-/// A running network whose producers each mark their votes on a second volume.
-fn with_marks(producers: usize) -> Net {
-    let mut net = Net::new(producers, 0);
+/// Gives a node an empty folder of marks on a second volume.
+fn give_new_marks(net: &mut Net, at: usize) {
+    let (disk, name) = (Arc::new(MemDisk::new()), "mark".into());
+    net.nodes[at].config.marks =
+        vec![MarkPlace { disk, name, earlier_names: vec![], is_outside_home: true }];
+}
+
+/// A running network whose producers each mark their votes.
+fn with_marks(producers: usize, followers: usize) -> Net {
+    let mut net = Net::new(producers, followers);
     for at in 0..producers {
-        let disk = Arc::new(MemDisk::new());
-        net.nodes[at].config.marks =
-            vec![MarkPlace { disk, name: "mark".into(), earlier_names: vec![] }];
+        give_new_marks(&mut net, at);
         net.kill(at);
         net.start(at);
     }
@@ -32,7 +37,7 @@ fn hindrance(net: &Net, at: usize) -> Option<Hindrance> {
 #[test]
 fn snapshots_of_a_quorum_replace_no_final_block_and_the_real_volumes_still_go_on() {
     for (producers, rolled_back) in [(1, 1), (3, 2), (4, 3), (4, 4), (7, 5)] {
-        let mut net = with_marks(producers);
+        let mut net = with_marks(producers, 0);
         let snapshots: Vec<_> = (0..rolled_back).map(|at| net.nodes[at].disk.snapshot()).collect();
         net.pay(0, ALICE, 50);
         net.until_paid(ALICE, 50);
@@ -55,7 +60,7 @@ fn snapshots_of_a_quorum_replace_no_final_block_and_the_real_volumes_still_go_on
 
 #[test]
 fn with_marks_three_of_four_go_on_by_themselves_after_a_power_cut_at_any_moment() {
-    let mut net = with_marks(4);
+    let mut net = with_marks(4, 0);
     net.kill(3);
     for wait_ms in (0..40).map(|turn| turn * 7) {
         net.run_ms(wait_ms);
@@ -63,6 +68,90 @@ fn with_marks_three_of_four_go_on_by_themselves_after_a_power_cut_at_any_moment(
         (0..3).for_each(|at| net.cut_power(at));
         (0..3).for_each(|at| net.start(at));
         net.until("they have gone on", 30_000, |net| net.final_height(0) > before + 1);
+    }
+}
+
+/// After a payment all producers stop, and the first `rolled_back` start on snapshots, with no marks.
+fn roll_back_without_marks(producers: usize, followers: usize, rolled_back: usize) -> Net {
+    let mut net = with_marks(producers, followers);
+    let snapshots: Vec<_> = (0..rolled_back).map(|at| net.nodes[at].disk.snapshot()).collect();
+    net.run_slots(4);
+    net.pay(0, ALICE, 50);
+    net.until_paid(ALICE, 50);
+    let paid = net.final_height(0);
+    (0..producers).for_each(|at| net.kill(at));
+    for (at, snapshot) in snapshots.into_iter().enumerate() {
+        net.replace_disk(at, snapshot);
+        give_new_marks(&mut net, at);
+        net.start(at);
+    }
+    net.run_slots(100);
+    assert!(net.final_height(0) <= paid + 1 && hindrance(&net, 0).is_some(), "{}", net.describe());
+    net
+}
+
+#[test]
+fn snapshots_that_have_lost_their_marks_replace_no_block_that_another_producer_holds() {
+    for (producers, rolled_back) in [(3, 2), (4, 3), (7, 5)] {
+        let mut net = roll_back_without_marks(producers, 0, rolled_back);
+        (rolled_back..producers).for_each(|at| net.start(at));
+        net.run_slots(20);
+        trust_disks(&mut net, rolled_back);
+        net.until_paid(ALICE, 50);
+    }
+}
+
+#[test]
+fn snapshots_of_all_that_have_lost_their_marks_replace_no_block_that_a_follower_holds() {
+    for producers in [1, 4] {
+        let mut net = roll_back_without_marks(producers, 1, producers);
+        trust_disks(&mut net, producers);
+        net.until_paid(ALICE, 50);
+    }
+}
+
+fn trust_disks(net: &mut Net, producers: usize) {
+    for at in 0..producers {
+        net.kill(at);
+        net.nodes[at].config.trust_disk = true;
+        net.start(at);
+    }
+}
+
+#[test]
+fn sound_disks_that_have_lost_their_marks_go_on_by_themselves() {
+    let sizes = [(1, 1, 0), (2, 1, 0), (2, 2, 0), (3, 3, 0), (4, 4, 0), (4, 1, 1), (7, 2, 1)];
+    for ((producers, restarted, down), followers) in
+        sizes.into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let mut net = with_marks(producers, followers);
+        (producers - down..producers).for_each(|at| net.kill(at));
+        for wait_ms in (0..12).map(|turn| turn * 37) {
+            net.run_ms(wait_ms);
+            let before = net.final_height(0);
+            (0..restarted).for_each(|at| net.crash(at));
+            for at in 0..restarted {
+                give_new_marks(&mut net, at);
+                net.start(at);
+            }
+            net.until("they have gone on", 30_000, |net| {
+                net.final_height(0) > before + 1 && (0..restarted).all(|at| net.view(at).voting)
+            });
+        }
+    }
+}
+
+#[test]
+fn empty_disks_begin_the_chain_again_only_on_a_word_of_its_own() {
+    for (producers, ignore_followers) in [(1, false), (1, true), (4, false)] {
+        let mut net = Net::new(producers, 0);
+        for at in 0..producers {
+            net.replace_disk(at, MemDisk::new());
+            net.nodes[at].config.ignore_followers = ignore_followers;
+        }
+        trust_disks(&mut net, producers);
+        net.run_slots(100);
+        assert_eq!((net.confirmed_height(0), hindrance(&net, 0)), (0, Some(Hindrance::NoBlocks)));
     }
 }
 

@@ -4,8 +4,11 @@
 //! can show that votes are missing. A mark is written after the record and before the vote leaves,
 //! so it is ahead of the record only if that has been rolled back.
 //!
-//! A vote does not wait for a mark's sync, and a mark that cannot be read or written stops nothing.
-//! Either way it can only lag, which costs this one sign of an old disk and never gives a false one.
+//! A vote does not wait for a mark's sync, and a mark that cannot be written stops nothing. Either way
+//! it can only lag, which costs this one sign of an old disk and never gives a false one.
+//!
+//! A mark that is gone shows nothing, least of all that the data is sound. So once a mark outside the
+//! home is durable, the data gets the file `marked`, and every later start expects to find that mark.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +18,10 @@ use marrowgate_consensus::{Progress, Record};
 use marrowgate_disk::{Disk, DiskError, Format, RecordReader, RecordWriter, Scanned, save_record};
 use marrowgate_types::{Hash, Timestamp, encode};
 
+use crate::{LogError, StoreError};
+
 const FORMAT: Format = Format { magic: *b"MGMK", version: 1 };
+const KEPT: &str = "marked";
 /// At this size the file is replaced by one that holds only the last mark.
 const COMPACT_BYTES: u64 = 64 << 10;
 
@@ -40,6 +46,8 @@ pub struct MarkPlace {
     pub name: String,
     /// Other files there that this home has written. They count too, until the first new mark.
     pub earlier_names: Vec<String>,
+    /// Whether it is meant to outlast a rollback of the whole home.
+    pub is_outside_home: bool,
 }
 
 impl MarkPlace {
@@ -80,7 +88,7 @@ impl MarkFile {
             self.writer = Some(writer);
             return Ok(());
         }
-        let MarkPlace { disk, name, earlier_names } = &mut self.place;
+        let MarkPlace { disk, name, earlier_names, .. } = &mut self.place;
         save_record(&**disk, name, FORMAT, bytes)?;
         for name in std::mem::take(earlier_names) {
             disk.remove(&name).map_err(DiskError::io(&name))?;
@@ -97,21 +105,35 @@ pub(super) struct Marks {
     owner: Hash,
     found: Vec<Mark>,
     files: Vec<MarkFile>,
+    data: Arc<dyn Disk>,
+    /// Whether the data says that it has a mark outside its home.
+    is_kept: bool,
+    /// Whether it said so at the start, and no such mark could be read.
+    pub(super) is_lost: bool,
 }
 
 impl Marks {
-    pub(super) fn read(places: &[MarkPlace], owner: Hash) -> Self {
-        let mut found = Vec::new();
+    pub(super) fn read(
+        data: &Arc<dyn Disk>,
+        places: &[MarkPlace],
+        owner: Hash,
+    ) -> Result<Self, StoreError> {
+        let is_kept = data.find(KEPT).map_err(LogError::io(KEPT))?.is_some();
+        let (mut found, mut is_lost) = (Vec::new(), is_kept);
         for place in places {
             for name in place.earlier_names.iter().chain([&place.name]) {
                 match place.read(name, owner) {
-                    Ok(mark) => found.extend(mark),
+                    Ok(mark) => {
+                        is_lost &= !(place.is_outside_home && mark.is_some());
+                        found.extend(mark);
+                    }
                     Err(error) => tracing::warn!(%error, "starting without a mark of votes"),
                 }
             }
         }
         let file = |place| MarkFile { place, writer: None, has_warned: false };
-        Self { owner, found, files: places.iter().cloned().map(file).collect() }
+        let files = places.iter().cloned().map(file).collect();
+        Ok(Self { owner, found, files, data: data.clone(), is_kept, is_lost })
     }
 
     /// Whether a mark that was there at the start is ahead of `record`, which was saved in `era`.
@@ -125,7 +147,7 @@ impl Marks {
         Era(now.0.max(latest.0.saturating_add(1)))
     }
 
-    pub(super) fn note(&mut self, mark: Mark) {
+    pub(super) fn note(&mut self, mark: Mark) -> Result<(), StoreError> {
         let bytes = encode(&(self.owner, mark));
         for file in &mut self.files {
             if let Err(error) = file.write(&bytes)
@@ -138,5 +160,11 @@ impl Marks {
                 );
             }
         }
+        let is_durable = |it: &MarkFile| it.place.is_outside_home && it.writer.is_some();
+        if !self.is_kept && self.files.iter().any(is_durable) {
+            self.data.replace(KEPT, &[]).map_err(LogError::io(KEPT))?;
+            self.is_kept = true;
+        }
+        Ok(())
     }
 }

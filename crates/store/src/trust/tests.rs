@@ -75,7 +75,12 @@ impl Machine {
             genesis: &self.genesis,
             key: KEY,
             now: self.now,
-            marks: &[MarkPlace { disk, name: "mark".into(), earlier_names: vec![] }],
+            marks: &[MarkPlace {
+                disk,
+                name: "mark".into(),
+                earlier_names: vec![],
+                is_outside_home: true,
+            }],
             has_started: self.has_started,
             trust_disk: self.trust_disk,
             recognise_copies: self.recognise_copies,
@@ -250,7 +255,7 @@ fn a_record_of_format_3_keeps_what_it_says_of_itself() {
 }
 
 #[test]
-fn a_mark_that_cannot_be_written_or_read_stops_nothing_and_is_tried_again() {
+fn a_mark_that_cannot_be_written_stops_nothing_and_is_tried_again() {
     let machine = Machine::joined();
     let mut votes = machine.start().votes;
     machine.other.fail_after(Some(0));
@@ -259,8 +264,32 @@ fn a_mark_that_cannot_be_written_or_read_stops_nothing_and_is_tried_again() {
     machine.other.fail_after(None);
     votes.save(&voted(2)).unwrap();
     assert_eq!(machine.with(snapshot).trust(), Trust::Old(Sign::RolledBack));
+}
+
+#[test]
+fn data_whose_mark_is_gone_or_unreadable_is_unproven_until_it_is_saved_as_proven() {
+    let machine = Machine::joined();
+    machine.start().votes.save(&voted(1)).unwrap();
+    let anew = Machine { other: MemDisk::new(), ..machine.clone() };
+    assert_eq!(anew.trust(), Trust::Unproven);
+    assert_eq!(Machine { trust_disk: true, ..anew.clone() }.trust(), Trust::Old(Sign::Unproven));
+    assert_eq!(machine.trust(), Trust::Sound, "a look with the wrong folder changes nothing");
     machine.other.fail_reads("mark", 0..4_096);
-    assert_eq!(machine.trust(), Trust::Sound);
+    assert_eq!(machine.trust(), Trust::Unproven);
+
+    let mut judged = anew.start();
+    judged.votes.save(&judged.record.unwrap()).unwrap();
+    assert_eq!(anew.trust(), Trust::Unproven, "its new mark proves nothing");
+    anew.start().votes.save(&voted(2)).unwrap();
+    assert_eq!(anew.trust(), Trust::Sound);
+}
+
+#[test]
+fn data_that_has_never_had_a_mark_misses_none() {
+    let machine = Machine::joined();
+    machine.other.fail_after(Some(0));
+    machine.start().votes.save(&voted(1)).unwrap();
+    assert_eq!(Machine { other: MemDisk::new(), ..machine }.trust(), Trust::Sound);
 }
 
 #[test]

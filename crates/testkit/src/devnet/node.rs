@@ -232,7 +232,7 @@ impl Node {
     }
 
     /// The same as a rollback of its whole machine, which leaves no sign: the old bytes go into the
-    /// files that are there, and the marks of later votes go.
+    /// files that are there, and it is as if it had never kept marks of its votes.
     pub fn roll_back_in_place(&self) -> Result<()> {
         let (data, saved) = (self.home.data(), self.saved_data());
         self.must_be_down()?;
@@ -240,6 +240,8 @@ impl Node {
         marrowgate_disk::if_found(fs::remove_file(self.home().join("last-vote")))
             .and_then(|_| remove_additions(&data, &saved))
             .and_then(|()| copy_folder(&saved, &data))
+            .and_then(|()| marrowgate_disk::if_found(fs::remove_file(data.join("chain/marked"))))
+            .map(drop)
             .map_err(at(&saved))
     }
 

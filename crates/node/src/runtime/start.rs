@@ -1,0 +1,64 @@
+//! Opening a home's replica, and the guards that a start must pass.
+//!
+//! The genesis does not say who is a producer today, and an empty or old disk does not either. So a
+//! node that starts as a follower may turn out to have a seat, and is guarded as if it had one.
+
+use marrowgate_process::clocks;
+use marrowgate_replica::{Config, Replica};
+use marrowgate_types::Height;
+
+use super::{NodeError, Options};
+use crate::backup::continuous;
+use crate::home::keep_marks_synced;
+use crate::{DEVNET_NAME, Endpoint, Home, Settings};
+
+pub(super) fn open(
+    home: &Home,
+    options: &Options,
+) -> Result<(Config, Settings, Replica), NodeError> {
+    let (config, settings) = configure(home, options)?;
+    let replica = Replica::open(config.clone(), home.open_disk()?, clocks());
+    let replica = replica.map_err(NodeError::Halt)?;
+    let has_seat = replica.view().producer.is_some();
+    let own = *replica.block_log().heights().end();
+    if !has_seat && config.seeds.is_empty() {
+        return Err(NodeError::NoSeeds);
+    }
+    let may_lose_blocks = config.trust_disk && (!has_seat || replica.has_old_disk());
+    if let Some(place) = settings.backup.to.as_ref().filter(|_| may_lose_blocks) {
+        continuous::check_not_ahead(place, &config.genesis, own)
+            .map_err(NodeError::BehindBackup)?;
+    }
+    // Only a node that can be dialled is given a seat.
+    if has_seat || config.advertise.is_some() {
+        match home.check_marks_last(options.marks.as_deref(), &config.genesis, &config.marks) {
+            // Refusing a home that is in use could stop its chain.
+            Err(error) if own > Height::ZERO => tracing::warn!("{error}"),
+            checked => checked?,
+        }
+    }
+    Ok((config, settings, replica))
+}
+
+fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeError> {
+    let (key, genesis, mut settings) = (home.key()?, home.genesis()?, home.settings()?);
+    home.guard_key();
+    if options.crash_at.is_some() && genesis.name != DEVNET_NAME {
+        return Err(NodeError::NotADevnet);
+    }
+    // A network in which every pair has one end that can be dialled works all the same.
+    if let Some(Err(error)) = settings.peers.advertise.as_ref().map(Endpoint::check_advertised) {
+        tracing::error!("change `peers.advertise` in the settings: {error}");
+    }
+    home.prepare_start()?;
+    let place = settings.backup.to.as_ref().map(|to| continuous::destination(home, to));
+    settings.backup.to = place.transpose().map_err(NodeError::Backup)?;
+    let mut config = home.replica_config(&settings)?;
+    config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
+    config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
+    (config.trust_disk, config.ignore_followers) = (options.trust_disk, options.ignore_followers);
+    config.from_genesis = options.from_genesis;
+    config.marks = home.mark_places(options.marks.as_deref(), &genesis, key.address())?;
+    keep_marks_synced(config.marks.clone())?;
+    Ok((config, settings))
+}
