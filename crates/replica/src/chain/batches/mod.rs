@@ -44,6 +44,16 @@ pub(crate) fn waiting_bytes_per_block(params: &Params) -> u64 {
     (WAITING_BATCHES - 1) * waiting_batch_bytes(params)
 }
 
+/// A batch's weight and its bulk.
+fn weigh(batch: &HeldBatch, params: &Params) -> (Units, Units) {
+    let weight = batch.weight(params);
+    if batch.kind() != BatchKind::Waiting {
+        return (weight, weight);
+    }
+    let size: Units = batch.transactions().iter().map(Transaction::size_units).sum();
+    (weight, weight.max(Units(WAITING_SHARE * size.0)).min(params.ordinary_units))
+}
+
 #[derive(Debug)]
 struct Entry {
     batch: HeldBatch,
@@ -105,6 +115,12 @@ impl Batches {
     }
 
     pub(crate) fn set_epoch(&mut self, epoch: Arc<Epoch>) {
+        for Entry { batch, weight, bulk, .. } in self.entries.values_mut() {
+            let backlog = self.backlogs.entry((batch.kind(), batch.author())).or_default();
+            backlog.bulk -= *bulk;
+            (*weight, *bulk) = weigh(batch, &epoch.params);
+            backlog.bulk += *bulk;
+        }
         self.epoch = epoch;
     }
 
@@ -249,14 +265,7 @@ impl Batches {
             backlog.latest.remove(&std::mem::replace(&mut entry.latest, arrival));
             return false;
         }
-        let weight = batch.weight(&self.epoch.params);
-        let bulk = match kind {
-            BatchKind::Waiting => {
-                let size: Units = batch.transactions().iter().map(Transaction::size_units).sum();
-                weight.max(Units(WAITING_SHARE * size.0)).min(self.epoch.params.ordinary_units)
-            }
-            _ => weight,
-        };
+        let (weight, bulk) = weigh(&batch, &self.epoch.params);
         self.checked.add(&[hash]);
         self.bytes += batch.size_bytes() as u64;
         backlog.hashes.insert(arrival, hash);

@@ -320,3 +320,12 @@ fn an_author_that_seals_its_cancels_again_after_each_restart_loses_none() {
     assert_eq!(cancels.iter().filter(|it| count(&held, it) == 0).count(), 0);
     assert!(weight(&held, by(1)) <= HOLD_BLOCKS * BLOCK.0);
 }
+
+#[test]
+fn a_batch_that_has_outgrown_the_blocks_by_a_change_is_still_chosen() {
+    let mut leader = Leader::new();
+    let batch = leader.receive(0, BatchKind::Waiting, BLOCK.0 / 8);
+    let smaller = Params { ordinary_units: Units(BLOCK.0 / 6), ..Params::default() };
+    leader.batches.set_epoch(crate::testing::epochs(4, smaller).current().clone());
+    assert_eq!(leader.choose(0).iter().map(|it| it.hash()).collect::<Vec<_>>(), [batch.hash()]);
+}
