@@ -121,6 +121,8 @@ where
     }
     *field = match field {
         Value::String(_) => text.trim().into(),
+        // TOML has no way to unset an option.
+        _ if text.trim() == "default" => Value::Null,
         // An option that is unset does not show its type. Of those, only an endpoint is text.
         Value::Null if text.contains(':') => text.trim().into(),
         _ => {
