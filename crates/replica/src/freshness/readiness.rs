@@ -2,8 +2,10 @@
 //!
 //! A node first needs fresh word of how far the chain has come: a producer from the answers to its
 //! challenge, and a follower from its upstream. It is ready once it has reached the confirmed and
-//! final blocks that it knew of then, is close to the latest, and has read its inbox back. It stays ready until it learns
-//! that it is far behind, but is *current* only while it has [recent word](crate::freshness).
+//! final blocks that it knew of then, is close to the latest, and has read its inbox back. A producer on an
+//! old disk must have recovered too, since operators take readiness as leave to touch the next disk.
+//! It stays ready until it learns that it is far behind, but is *current* only while it has
+//! [recent word](crate::freshness).
 //!
 //! A node that starts in a halt never gets that far. It may still show what it has, as stale, and carry
 //! cancels. But nothing on a follower's disk tells a restart from a volume that was rolled back, so a
@@ -120,6 +122,7 @@ impl Readiness {
             .is_some_and(|it| reached(confirmed, it.confirmed) && reached(finalized, it.finalized))
             && behind <= blocks_in(around.params, 500, 1)
             && around.knows_its_inbox
+            && !around.has_old_disk
     }
 
     /// Whether the node takes forwarded transactions, and sends cancels on.
