@@ -22,7 +22,7 @@ use marrowgate_types::{Address, BadGenesis, Epochs, Genesis, SecretKey};
 pub use self::emergency::{RestartError, Signing};
 pub(crate) use self::marks::keep_marks_synced;
 use crate::backup::{RESTORE_MARK, UNFINISHED_MARK};
-use crate::memory::{file_cache_bytes, most_cache_bytes};
+use crate::memory::{file_cache_bytes, most_cache_bytes, most_checkpoint_bytes};
 use crate::{DEVNET_NAME, Settings};
 
 /// The version of everything under `data`. A release that changes any layout there raises it.
@@ -127,6 +127,12 @@ impl Home {
 
     pub(crate) fn accounts_data(&self) -> PathBuf {
         self.data().join("accounts")
+    }
+
+    /// Frees the room of the index that only an archive keeps up.
+    pub(crate) fn remove_account_index(&self) -> Result<(), HomeError> {
+        let folder = self.accounts_data();
+        if_found(fs::remove_dir_all(&folder)).map(drop).map_err(at(&folder))
     }
 
     pub(crate) fn addresses_file(&self) -> PathBuf {
@@ -255,6 +261,8 @@ impl Home {
         (config.latest_rules, config.has_started) = (crate::latest_rules(), self.has_started()?);
         config.settings.archive.get_or_insert(kept_all && settings.chain.keep_blocks.is_none());
         config.settings.cache_bytes = settings.chain.cache_bytes.min(most_cache_bytes());
+        config.settings.checkpoint_bytes =
+            settings.chain.checkpoint_bytes.min(most_checkpoint_bytes());
         config.file_cache_bytes = file_cache_bytes(config.settings.cache_bytes);
         Ok(config)
     }

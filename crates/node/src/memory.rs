@@ -1,4 +1,4 @@
-//! How much of the machine's memory the state's cache may take.
+//! How much of the machine's memory the state's cache and its unwritten changes may take.
 
 use std::{fs, path::Path};
 
@@ -6,11 +6,24 @@ use std::{fs, path::Path};
 const OTHER_BYTES: u64 = 2 << 30;
 /// The cache that any machine is taken to have room for.
 const LEAST_CACHE_BYTES: u64 = 192 << 20;
+/// What any node needs, with that cache.
+const BASE_BYTES: u64 = 512 << 20;
+const LEAST_CHECKPOINT_BYTES: u64 = 16 << 20;
 
 /// The largest cache that is safe here. It leaves as much again to the system's file cache.
 pub(crate) fn most_cache_bytes() -> u64 {
+    cache_within(memory_bytes())
+}
+
+/// The largest `checkpoint_bytes` that is safe here. Eight times as much may wait for a slow disk, which
+/// is to be half of the memory beyond what any node needs.
+pub(crate) fn most_checkpoint_bytes() -> u64 {
+    (memory_bytes().saturating_sub(BASE_BYTES) / 16).max(LEAST_CHECKPOINT_BYTES)
+}
+
+fn memory_bytes() -> u64 {
     let limits = [limit_bytes(Path::new("/")), marrowgate_process::data_limit_bytes()];
-    cache_within(limits.into_iter().flatten().min().unwrap_or(u64::MAX))
+    limits.into_iter().flatten().min().unwrap_or(u64::MAX)
 }
 
 /// The most that a full cache of `cache_bytes` leaves to the system's file cache.

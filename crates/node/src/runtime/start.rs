@@ -54,6 +54,9 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
     let place = settings.backup.to.as_ref().map(|to| continuous::destination(home, to));
     settings.backup.to = place.transpose().map_err(NodeError::Backup)?;
     let mut config = home.replica_config(&settings)?;
+    if config.settings.archive == Some(false) {
+        home.remove_account_index()?;
+    }
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
     (config.trust_disk, config.ignore_followers) = (options.trust_disk, options.ignore_followers);
