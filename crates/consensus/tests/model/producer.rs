@@ -54,6 +54,8 @@ pub(crate) enum Input {
     Learn(usize),
     /// It has waited for as long as the operator's word asks it to, and nobody else can lead.
     LastCall,
+    /// An unproven producer's wait for followers is over.
+    NoFollower,
     /// Its operator stops it, pledges for the emergency restart if that is allowed, and starts it.
     Pledge,
     /// It takes the emergency restart.
@@ -233,6 +235,7 @@ impl Producer {
                     self.start(world, trust_disk);
                     self.machine.set_awaiting_blocks(trust_disk || *disk == Disk::Unproven);
                 }
+                Input::NoFollower => self.machine.set_awaiting_blocks(false),
                 Input::LastCall => {
                     self.machine.committee().ids().for_each(|peer| self.machine.lost(peer));
                     self.settle(world, &mut outputs);

@@ -216,10 +216,11 @@ impl Search {
             steps.insert(self.memo.step(vec![Input::Learn(1)]));
         }
         let restarts = self.memo.world.bounds.restarts;
-        if restarts.contains(&Disk::TrustedCopy) && self.memo.has_horizon(state)
-            || restarts.contains(&Disk::Unproven)
-        {
+        if restarts.contains(&Disk::TrustedCopy) && self.memo.has_horizon(state) {
             steps.insert(self.memo.step(vec![Input::LastCall]));
+        }
+        if restarts.contains(&Disk::Unproven) {
+            steps.insert(self.memo.step(vec![Input::NoFollower]));
         }
         steps
     }
