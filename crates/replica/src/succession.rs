@@ -6,13 +6,17 @@
 //!
 //! Once its epoch has a block, a handover is in the state. A producer acts on it before that, and so
 //! saves it ahead of its next vote record.
+//!
+//! A handover proves that a change was final, but not that its branch still stands. A producer that has
+//! *gone back* to an old disk on its operator's word may have given that change up. So it leaves that epoch
+//! only by its own blocks, or at the word of one who has a seat on either branch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Proposal, READY_MS, State};
-use marrowgate_store::load_handovers;
+use marrowgate_store::{load_going_back, load_handovers};
 use marrowgate_types::{
     Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committees, Decision, Handover,
     Hash, Height, Nonce, Round, Transaction, encode,
@@ -26,6 +30,8 @@ use crate::{Config, Endpoint, Halt, Message, Peer, Status, Tip};
 
 /// A peer is shown handovers no more often than this.
 const SHOW_GAP_MS: u64 = 100;
+/// A newcomer's word shows that it is running for this long, or for two slots.
+const ALIVE_MS: u64 = 3_000;
 
 pub(crate) struct Succession {
     committees: Committees,
@@ -38,6 +44,8 @@ pub(crate) struct Succession {
     /// For each open proposal, the height at which this node last said that it is ready.
     declared: BTreeMap<Hash, Height>,
     declarations: u64,
+    /// The epoch in which this node last went on by its operator's word.
+    pub(crate) gone_back_to: Option<u64>,
     /// Where producers were last reached, for the day on which this node changes its role.
     pub(crate) met: BTreeMap<Peer, Endpoint>,
 }
@@ -58,6 +66,7 @@ impl Succession {
             searched: Default::default(),
             declared: BTreeMap::new(),
             declarations: 0,
+            gone_back_to: load_going_back(disk)?,
             met: BTreeMap::new(),
         };
         // These go first, since a restart takes the place of a change that its signers had not seen.
@@ -105,6 +114,15 @@ impl Succession {
     /// The epoch in which this node got its seat, if that was during this run. It has then never voted.
     pub(crate) fn joined_in(&self) -> Option<u64> {
         self.handovers.iter().find(|it| it.decision.run == Some(self.run)).map(|it| it.epoch())
+    }
+
+    /// Whether only a follower vouches for these `handovers`, which may be of a branch that was given up.
+    pub(crate) fn may_be_given_up(&self, from: Peer, handovers: &[Arc<Handover>]) -> bool {
+        let Peer::Follower(key) = from else { return false };
+        let epoch = self.committees.latest().epoch();
+        self.gone_back_to == Some(epoch)
+            && handovers.iter().any(|it| it.epoch() > epoch)
+            && handovers.iter().all(|it| it.decision.change.newcomer() != Some(key))
     }
 
     /// Takes handovers that have been checked, in order. It stops the node at one whose rules it lacks,
@@ -204,7 +222,8 @@ impl Succession {
             return Ok(Vec::new());
         }
         let (condition, mut transactions) = (condition(), Vec::new());
-        let patience = blocks_in(io.params, 4_000, 4);
+        // However long blocks take, a word is repeated before it lapses.
+        let patience = blocks_in(io.params, 4_000, 4).min(blocks_in(io.params, READY_MS / 4, 1));
         for (id, proposal) in proposals {
             let is_on_its_way = self.declared.get(&id).is_some_and(|at| height.0 < at.0 + patience);
             if !is_on_its_way && self.should_declare(config, state, &proposal, condition) {
@@ -224,16 +243,24 @@ impl Succession {
     ) -> bool {
         let (committee, key) = (&state.epoch().committee, config.key.address());
         let Decision { change, run } = &proposal.decision;
-        let Some(me) = committee.after(change).id_of(key) else { return false };
-        let is_said = proposal.is_ready(me, state.time().after_ms(READY_MS / 2));
+        let next = committee.after(change);
+        let Some(me) = next.id_of(key) else { return false };
+        let (now, two_slots_ms) = (state.time(), 2 * state.epoch().params.block_time_ms);
+        let is_said = proposal.is_ready(me, now.after_ms(two_slots_ms.max(READY_MS / 2)));
+        let is_approved = proposal.approvals.len() >= committee.final_quorum();
+        // The others' words decide the change, and a dead newcomer's seat could end finality for good.
+        let newcomer = change.newcomer().and_then(|key| next.id_of(key));
+        let is_alive = newcomer.is_none_or(|id| {
+            proposal.ready.get(&id).is_some_and(|&at| now.ms_since(at) < ALIVE_MS.max(two_slots_ms))
+        });
         let is_due = match change.newcomer() == Some(key) {
             // The others must be able to dial it, and it must be able to find them.
             true => {
-                (!is_said || *run != Some(self.run))
+                (!is_said || *run != Some(self.run) || is_approved && !is_alive)
                     && config.advertise.is_some()
                     && !self.met.is_empty()
             }
-            false => !is_said && proposal.approvals.len() >= committee.final_quorum(),
+            false => !is_said && is_approved && is_alive,
         };
         let is_able = match change {
             Change::Rules { rules, .. } => *rules <= config.latest_rules,
@@ -253,7 +280,9 @@ impl Succession {
             chain: self.committees.chain(),
             sender: config.key.address(),
             nonce: Nonce(COUNTED_NONCES + (drawn >> 12) + self.declarations),
-            expires: Some(state.time().after_ms(READY_MS)),
+            expires: Some(
+                state.time().after_ms(READY_MS.max(3 * state.epoch().params.block_time_ms)),
+            ),
             key: None,
             action: Action::Change(ChangeStep::Ready { proposal, run: self.run }),
         };

@@ -76,6 +76,21 @@ impl Store {
     /// It takes a while, and may run on any thread beside anything else. Beside a
     /// [`StateSync`](crate::StateSync) it does nothing, since the sync may need any chunk.
     pub fn prune(&self) -> Result<Pruned> {
+        self.prune_for(0)
+    }
+
+    /// Makes what room it can for a sync of about `bytes`, if that may not fit. It then stops keeping the
+    /// `spare` roots, and whatever an unfinished sync has fetched.
+    pub fn make_room_for_sync(&self, bytes: u64, spare: &[Hash]) -> Result<()> {
+        if self.0.packs.free_bytes() < bytes.saturating_add(self.least_growth_bytes()) {
+            self.0.kept.lock().retain(|root| !spare.contains(root));
+            self.prune_for(bytes.saturating_mul(2))?;
+        }
+        Ok(())
+    }
+
+    /// Prunes as if the disk had `wanted_bytes` less room.
+    fn prune_for(&self, wanted_bytes: u64) -> Result<Pruned> {
         let mut families = self.0.pruning.lock();
         let before = self.0.packs.bytes.load(SeqCst);
         self.0.pruning_began_at_bytes.store(before, SeqCst);
@@ -86,9 +101,14 @@ impl Store {
             let kept = self.0.kept.lock();
             Ok((kept.clone(), self.0.pins.live()))
         })?;
-        self.mark([roots, stored_below(pins)].concat(), &mut families)?;
+        let tops = [roots, stored_below(pins)].concat();
+        if self.mark(tops.clone(), &mut families).is_err() {
+            self.0.packs.index.clear(MARKED);
+            *families = Families::default();
+            self.mark(tops, &mut families)?;
+        }
         let swept = self.write(|writer| {
-            Ok((self.syncs_if_idle() == Some(syncs)).then(|| self.sweep(writer)))
+            Ok((self.syncs_if_idle() == Some(syncs)).then(|| self.sweep(writer, wanted_bytes)))
         })?;
         let Some((slack_bytes, sparse)) = swept else { return Ok(Pruned::default()) };
 
@@ -161,7 +181,7 @@ impl Store {
     /// Chunks that share a tag are all marked and all followed, so a shared tag only keeps too much.
     ///
     /// A child of a known family has only its tag. If that leads to damage, it counts as lost even if it has
-    /// a second copy, which the next start then finds.
+    /// a second copy, which only a marking without families finds.
     fn mark(&self, mut ahead: Vec<Hash>, families: &mut Families) -> Result<()> {
         let (packs, mut known) = (&self.0.packs, std::mem::take(families));
         let is_large = packs.are_large();
@@ -180,7 +200,14 @@ impl Store {
                 } else if let Some(found) = crate::packs::unless_damaged(packs.read(parent))? {
                     let chunk = Chunk::split(&found.bytes);
                     ahead.extend(chunk.ok_or(StateError::Malformed(found.hash))?.children());
-                } else if packs.get(hash)?.is_some() {
+                } else if let Some(twin) = packs.get(hash)? {
+                    if twin.entry.position() == parent.position() && twin.entry.pack == parent.pack
+                    {
+                        // The read has worked this time, and its children are yet to be marked.
+                        parents.push((hash, parent));
+                    } else {
+                        packs.index.remove(parent);
+                    }
                     continue;
                 } else {
                     // Sweeping now would throw away good chunks below the damaged one.
@@ -196,15 +223,15 @@ impl Store {
 
     /// How many dead bytes may stay. Half as many again come before the next pruning, which leaves a
     /// quarter of the disk's room for what is written while that runs.
-    fn slack_bytes(&self, live_bytes: u64) -> u64 {
+    fn slack_bytes(&self, live_bytes: u64, wanted_bytes: u64) -> u64 {
         let dead_bytes = self.0.packs.bytes.load(SeqCst).saturating_sub(live_bytes);
         let room_bytes = self.0.packs.free_bytes().saturating_add(dead_bytes);
-        (room_bytes / 2).clamp(live_bytes / LEAST_SLACK, live_bytes)
+        (room_bytes.saturating_sub(wanted_bytes) / 2).clamp(live_bytes / LEAST_SLACK, live_bytes)
     }
 
     /// Returns the slack, and the packs to compact. The emptiest come first, so
     /// that a nearly full disk gains room before it needs any.
-    fn sweep(&self, writer: &Writer) -> (u64, Vec<Sparse>) {
+    fn sweep(&self, writer: &Writer, wanted_bytes: u64) -> (u64, Vec<Sparse>) {
         let index = &self.0.packs.index;
         let mut live_bytes = BTreeMap::<u32, u64>::new();
         index.retain(|entry| {
@@ -220,7 +247,7 @@ impl Store {
         }));
         sparse.sort_by_key(|sparse| sparse.live_bytes);
         let all_live: u64 = live_bytes.values().sum();
-        let slack_bytes = self.slack_bytes(all_live);
+        let slack_bytes = self.slack_bytes(all_live, wanted_bytes);
         let allowed = all_live + slack_bytes;
         let mut excess = writer.sealed.values().sum::<u64>().saturating_sub(allowed);
         sparse.retain(|&Sparse { size, live_bytes, .. }| {

@@ -176,6 +176,11 @@ impl Store {
         Self(self.0.clone(), Some(Arc::default()))
     }
 
+    /// The damage that any reader of a tree has met since the last call. Only the next start mends it.
+    pub fn take_damage(&self) -> Option<StateError> {
+        self.0.packs.lost.write().take().map(StateError::Damaged)
+    }
+
     /// What it holds now.
     pub fn stats(&self) -> Stats {
         Stats {
@@ -206,8 +211,7 @@ impl Store {
     }
 
     fn read(&self, cell: &Arc<Cell>, want: Want) -> Result<Node> {
-        let (packs, hash) = (&self.0.packs, cell.known_hash());
-        self.offer(cell, &packs.get(hash)?.ok_or_else(|| packs.damaged(hash))?.bytes, want)
+        self.offer(cell, &self.0.packs.needed(cell.known_hash())?.bytes, want)
     }
 
     /// `bytes` must have been found to match the cell's hash.

@@ -155,7 +155,7 @@ impl Store {
             Ok(Node::Leaf(Kind::Blob, bytes)) => Ok(bytes),
             Ok(_) | Err(Hash::ZERO) => Err(StateError::WrongLink),
             Err(hash) => {
-                let found = self.0.packs.get(hash)?.ok_or_else(|| self.0.packs.damaged(hash))?;
+                let found = self.0.packs.needed(hash)?;
                 let chunk = Chunk::split(&found.bytes).ok_or(StateError::Malformed(hash))?;
                 (chunk.kind == Kind::Blob).then(|| chunk.body.into()).ok_or(StateError::WrongLink)
             }

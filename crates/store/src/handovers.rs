@@ -2,9 +2,12 @@
 //!
 //! Its vote record may name an epoch that no block has begun yet. Without this file a power cut could
 //! leave every producer with such a record, and none with the handover that explains it.
+//!
+//! A second file names the last epoch in which the producer went on by its operator's word.
 
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use marrowgate_disk::{Disk, Format, load_record, save_record};
 use marrowgate_types::{Handover, encode};
 
@@ -12,6 +15,8 @@ use crate::{LogError, StoreError, intact};
 
 const NAME: &str = "handovers";
 const FORMAT: Format = Format { magic: *b"MGHO", version: 1 };
+const GOING_BACK: &str = "gone-back";
+const GOING_BACK_FORMAT: Format = Format { magic: *b"MGGB", version: 1 };
 
 /// Makes `handovers` durable, in place of any earlier ones.
 pub fn save_handovers(disk: &dyn Disk, handovers: &[Arc<Handover>]) -> Result<(), StoreError> {
@@ -20,6 +25,24 @@ pub fn save_handovers(disk: &dyn Disk, handovers: &[Arc<Handover>]) -> Result<()
 
 /// The saved handovers. There are none if the file is damaged or cannot be read.
 pub fn load_handovers(disk: &dyn Disk) -> Result<Vec<Arc<Handover>>, StoreError> {
-    let bytes = intact(load_record(disk, NAME, FORMAT).map_err(LogError::from))?.flatten();
-    Ok(bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default())
+    Ok(load(disk, NAME, FORMAT)?.unwrap_or_default())
+}
+
+/// Saves that this producer has gone on in `epoch` by its operator's word.
+pub fn save_going_back(disk: &dyn Disk, epoch: u64) -> Result<(), StoreError> {
+    Ok(save_record(disk, GOING_BACK, GOING_BACK_FORMAT, &encode(&epoch))?)
+}
+
+/// The last such epoch, unless the file is damaged or cannot be read.
+pub fn load_going_back(disk: &dyn Disk) -> Result<Option<u64>, StoreError> {
+    load(disk, GOING_BACK, GOING_BACK_FORMAT)
+}
+
+fn load<T: BorshDeserialize>(
+    disk: &dyn Disk,
+    name: &str,
+    format: Format,
+) -> Result<Option<T>, StoreError> {
+    let bytes = intact(load_record(disk, name, format).map_err(LogError::from))?.flatten();
+    Ok(bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()))
 }

@@ -25,6 +25,10 @@ with open(pack, "r+b") as file:
 if not CONTROL:
     replies = [net.get(f"/v1/accounts/{someone(str(i))}") for i in range(5000)]
     say(sum("balance" not in it for it in replies), "of 5,000 balances cannot be read")
+    if until(lambda: not net.alive(0), 3):
+        say("the producer has stopped, and its supervisor starts it:", net.state(0), net.log(0))
+        assert net.nodes[0].returncode == 1
+        net.up()
 follower = net.join(net.port + 1)
 until(lambda: not net.alive(0) or net.get("/v1/status", follower).get("ready"), 60)
 say("the producer:", net.state(0), net.log(0))

@@ -16,7 +16,7 @@ use marrowgate_state::{Options, StateError, Store};
 use marrowgate_store::segments::Location;
 use marrowgate_store::{Checkpoint, CheckpointList, has_vote_record};
 use marrowgate_store::{Entry, intact};
-use marrowgate_types::{Block, BlockRef, Height, ProducerId};
+use marrowgate_types::{Block, BlockRef, Certificate, Height, ProducerId};
 
 use crate::chain::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
 use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
@@ -102,9 +102,11 @@ pub(crate) fn recover(
     let log_final = manifest.final_height().max(log.finalized());
     blocks.doubt_above(log_final)?;
     let mut chain = open_chain(&mut manifest, ledger, &log)?;
+    // Damage that has been met so far is in states that are passed over.
+    ledger.store().take_damage();
     reads.follow(&chain, config);
     reads.check()?;
-    let replayed_bytes = replay(&mut chain, ledger, &blocks, settings)?;
+    let replayed_bytes = replay(&mut chain, ledger, &blocks, &manifest, settings)?;
     reads.follow(&chain, config);
     restore_finality(&mut chain, ledger, &log)?;
     // Dead state may fill the disk, and the log's next write comes before any checkpoint.
@@ -130,8 +132,8 @@ pub(crate) fn recover(
             tree.add(Candidate::new(block, Stage::Dormant, Stored::At(at)));
         }
     }
-    let last_final = log.entry(log.finalized())?.map(|it| log.final_certificate(it)).transpose()?;
-    for certificate in last_final.into_iter().chain(last_certificate.flatten()).flatten() {
+    let last_final = last_final_certificate(&log)?;
+    for certificate in last_final.into_iter().chain(last_certificate.flatten().flatten()) {
         tree.certify(&certificate)?;
     }
     Ok(Recovered { ledger: ledger.clone(), blocks, manifest, tree, log_final, replayed_bytes })
@@ -218,9 +220,12 @@ fn replay(
     chain: &mut Trunk,
     ledger: &Ledger,
     blocks: &BlockStore,
+    manifest: &CheckpointList,
     settings: &Settings,
 ) -> Result<u64, Halt> {
     let (log, mut bytes) = (blocks.log(), 0);
+    // One vote makes a block final only in a committee of one.
+    let ends_alone = last_final_certificate(log)?.is_some_and(|it| it.votes().count() == 1);
     loop {
         let Tip { block: parent, state, .. } = chain.confirmed().clone();
         if let Some(entry) = log.entry(parent.height)?.filter(|it| it.block == parent)
@@ -232,7 +237,7 @@ fn replay(
         let logged = entry.map(|entry| load_child(log, entry.body, parent)).transpose()?.flatten();
         // A lone producer has no peer to give it a state, or a block that its log has lost.
         let archived = || {
-            let alone = state.epoch().committee.size() == 1;
+            let alone = ends_alone || state.epoch().committee.size() == 1;
             let found = (alone && parent.height < log.finalized())
                 .then(|| blocks.archived(parent.height.next()))?
                 .ok()?;
@@ -244,13 +249,29 @@ fn replay(
         let state = run(ledger, &state, &block, &batches, reference)?;
         // Only a start without a checkpoint replays enough to matter.
         if ledger.store().excess_bytes() > 2 * settings.checkpoint_bytes {
-            ledger.store().checkpoint(&[state.tree()])?;
+            save_unlisted(ledger.store(), manifest, &state)?;
         }
         let certificate =
             entry.filter(|entry| entry.block == reference).map(|it| log.certificate(it));
         let certificate = intact(certificate.transpose())?.flatten().flatten();
         chain.extend([], Tip { block: reference, state, certificate });
     }
+}
+
+fn last_final_certificate(log: &BlockLog) -> Result<Option<Arc<Certificate>>, Halt> {
+    Ok(log.entry(log.finalized())?.map(|it| log.final_certificate(it)).transpose()?.flatten())
+}
+
+/// Frees the memory of a long replay, and the disk that it took for that before.
+fn save_unlisted(store: &Store, manifest: &CheckpointList, state: &State) -> Result<(), Halt> {
+    let listed = manifest.all().map(|it| it.block.state_root);
+    // This comes first, so that a tight disk can be pruned for the write.
+    store.retain(&Vec::from_iter(listed));
+    store.checkpoint(&[state.tree()])?;
+    if store.prune_is_due() {
+        store.prune()?;
+    }
+    Ok(())
 }
 
 /// Makes final again a block between the two checkpoints, which the replay has passed over.

@@ -56,6 +56,8 @@ pub(crate) struct Producer {
     pub(crate) asks_followers: bool,
     /// Whether it is to go on from what the running nodes hold, and has yet to find any block.
     lacks_first_block: bool,
+    /// Whether it began on an old disk with its operator's word, until it is known to have gone on.
+    is_going_back: bool,
     /// The block that is to be built as soon as its continuations have run.
     turn: Option<Turn>,
     /// The hindrance at the last pass, and the uptime at which to report it if it lasts.
@@ -156,6 +158,7 @@ impl Producer {
             consensus.learn(now, certificate.clone());
         }
         Ok(Self {
+            is_going_back: config.trust_disk && consensus.is_behind(),
             consensus,
             stages: Stages::default(),
             abridger: Abridger::default(),

@@ -22,6 +22,11 @@ impl Producer {
         self.asks_followers && self.has_old_disk()
     }
 
+    /// Says once that a recovery on the operator's word has ended.
+    pub(crate) fn has_just_gone_back(&mut self) -> bool {
+        !self.has_old_disk() && std::mem::take(&mut self.is_going_back)
+    }
+
     /// Keeps a producer that seeks the chain from going on until a follower that is running has had
     /// two turns to dial. One that no longer seeks it lets the followers go.
     pub(crate) fn await_followers(&mut self, around: &mut Around<'_>) {

@@ -257,6 +257,7 @@ impl Replica {
         if self.is_lingering() {
             return Ok(());
         }
+        self.check_state()?;
         self.with_mempool(Mempool::pass);
         self.with_mempool(Mempool::use_visit);
         self.with_producer(Producer::await_followers);
@@ -345,7 +346,7 @@ impl Replica {
                 self.with_mempool(|mempool, around| mempool.flush(around, from, asked_ms, &unheard))
             }
             Message::Handovers { handovers, settled } => {
-                let result = self.take_handovers(handovers, settled);
+                let result = self.take_handovers(from, handovers, settled);
                 self.check(result);
             }
             Message::Flushed(asked_ms) => link.flushes.answered(asked_ms),

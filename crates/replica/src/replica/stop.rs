@@ -21,6 +21,16 @@ impl Replica {
         }
     }
 
+    /// Fails if anyone, even a client, has met damaged state, so that the next start mends it. A lone
+    /// producer can do that only from every block. Without them it goes on for as long as it can.
+    pub(super) fn check_state(&self) -> Result<(), Halt> {
+        let Some(damage) = self.chain.ledger.store().take_damage() else { return Ok(()) };
+        let is_alone = self.role.is_producer() && self.port.committees.latest().size() == 1;
+        let held = self.archive.holdings().blocks;
+        let has_all = held.contains(1) && held.ranges().len() == 1;
+        if is_alone && !has_all { Ok(()) } else { Err(damage.into()) }
+    }
+
     fn linger(&mut self, halt: Halt) {
         if self.conflict.is_none() {
             tracing::error!("{halt}");

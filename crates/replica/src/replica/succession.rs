@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use marrowgate_store::save_going_back;
 use marrowgate_types::{Certificate, Committees, Handover};
 
 use super::{Replica, Role};
@@ -10,14 +11,18 @@ use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::Producer;
 use crate::succession::Condition;
-use crate::{Action, Activity, Halt, Peer, Update};
+use crate::{Action, Activity, Halt, JobKind, Peer, Update};
 
 impl Replica {
     pub(super) fn take_handovers(
         &mut self,
+        from: Peer,
         handovers: Vec<Arc<Handover>>,
         settled: Option<Arc<Certificate>>,
     ) -> Result<(), Halt> {
+        if !self.has_old_disk() && self.succession.may_be_given_up(from, &handovers) {
+            return Ok(());
+        }
         self.succession.take(&self.config, handovers)?;
         if let Some(certificate) = settled {
             // It goes first, so that a change which is long over gives this node no role in passing.
@@ -124,8 +129,19 @@ impl Replica {
         Ok(())
     }
 
+    /// Notes the epoch in which a recovery on the operator's word has ended.
+    fn note_going_back(&mut self) {
+        if self.role.producer_mut().is_some_and(Producer::has_just_gone_back) {
+            let (epoch, disk) = (self.port.committees.latest().epoch(), self.disk.clone());
+            self.succession.gone_back_to = Some(epoch);
+            let save = move || Ok(save_going_back(&*disk, epoch)?);
+            self.port.io().run_detached(JobKind::SaveProofs, save);
+        }
+    }
+
     /// Shows handovers to those who lack them, and says so if this node is ready for a change.
     pub(super) fn tend_changes(&mut self) -> Result<(), Halt> {
+        self.note_going_back();
         self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree);
         let is_current = self.activity() == Activity::Current
             && self.role.producer().is_none_or(|it| it.consensus.is_sure());

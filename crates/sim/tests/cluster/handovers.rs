@@ -3,7 +3,7 @@
 use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
 use marrowgate_replica::{Activity, ArchiveMessage, Message, Supply};
-use marrowgate_types::{Address, Change};
+use marrowgate_types::{Address, Change, Params};
 
 use crate::archive::recall_all;
 use crate::net::Net;
@@ -176,4 +176,19 @@ fn a_leaver_counts_towards_no_majority_that_vouches_for_being_current() {
     net.run_ms(3_100);
     [2, 3].into_iter().for_each(|at| is_never_current_below(&mut net, at, height, 2_000));
     assert_eq!(net.view(0).activity, Activity::Current);
+}
+
+#[test]
+fn a_newcomer_gets_its_seat_however_long_blocks_take() {
+    for block_time_ms in [2_000, 12_000, 20_000, 29_000, 31_000, 45_000, 60_000] {
+        let mut net = Net::set_up(2, 1, |setup| (setup.seats_change, setup.seeds) = (true, 2));
+        let params = Params { block_time_ms, ..net.final_state().epoch().params.clone() };
+        net.approve(&Change::Params(params.into()), 0);
+        net.until("slow blocks", 300_000, |net| net.final_state().epoch().number == 1);
+        let seat = net.next_seat().unwrap();
+        net.approve(&seat, 0);
+        net.run_ms(3 * block_time_ms);
+        net.approve(&seat, 0);
+        net.until("its seat", 8 * block_time_ms, |net| net.final_state().epoch().number == 2);
+    }
 }

@@ -62,6 +62,8 @@ pub(crate) struct Packs {
     pub(crate) written_bytes: AtomicU64,
     /// The size at which pruning is next worth its cost.
     pub(crate) prune_at_bytes: AtomicU64,
+    /// A chunk that some tree has been found to lack.
+    pub(crate) lost: RwLock<Option<Hash>>,
 }
 
 /// A chunk that was read and hashed.
@@ -86,6 +88,15 @@ impl Packs {
     pub(crate) fn get(&self, hash: Hash) -> Result<Option<Found>> {
         allow_disk()?;
         self.get_outside(hash, None)
+    }
+
+    /// The chunk `hash`, which a tree reaches. Its loss is noted, whoever is reading.
+    pub(crate) fn needed(&self, hash: Hash) -> Result<Found> {
+        let found = self.get(hash).and_then(|found| found.ok_or_else(|| self.damaged(hash)));
+        if matches!(found, Err(StateError::Damaged(_))) {
+            *self.lost.write() = Some(hash);
+        }
+        found
     }
 
     /// The chunk that has the tag of `hash`, without hashing it, if there is just one and it is intact.

@@ -45,6 +45,7 @@ pub(crate) fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Recovered
         readers: Default::default(),
         bytes: 0.into(),
         written_bytes: 0.into(),
+        lost: Default::default(),
         prune_at_bytes: manifest.prune_at_bytes.into(),
     });
     for &orphan in numbered(".index").difference(&present) {
