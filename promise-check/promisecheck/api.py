@@ -97,6 +97,7 @@ class Genesis(Struct):
     fee_account: str
     producers: list[Producer]
     allocations: list[Allocation]
+    rules: int | None = None
 
 
 class GenesisInfo(Struct):

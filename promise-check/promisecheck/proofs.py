@@ -91,6 +91,8 @@ def chain_id(genesis: api.Genesis) -> bytes:
         [raw_address(each.address) + u128(each.balance) for each in genesis.allocations],
     ):
         fields += [struct.pack("<I", len(items)), *items]
+    if genesis.rules is not None:
+        fields.append(struct.pack("<H", genesis.rules))
     return blake3(b"gnss" + b"".join(fields)).digest()[:16]
 
 

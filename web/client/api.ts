@@ -54,6 +54,8 @@ export interface Genesis {
   fee_account: Address;
   producers: { name: string; key: Address }[];
   allocations: { address: Address; balance: Amount }[];
+  /** The rules of the first block. A genesis of release 0.4.0 or earlier names none. */
+  rules?: number | null;
 }
 
 export interface BlockSummary {

@@ -29,6 +29,7 @@ export function genesisHash(genesis: Genesis): Hex {
     list(genesis.allocations, ({ address, balance }) =>
       concatBytes(addressBytes(address), integer("u128", balance)),
     ),
+    genesis.rules == null ? new Uint8Array() : integer("u16", genesis.rules),
   );
   return bytesToHex(hash);
 }

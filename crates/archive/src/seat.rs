@@ -100,35 +100,36 @@ mod tests {
     }
 
     proptest! {
-        #[test]
-        fn every_piece_is_kept_and_the_burden_is_even_whoever_comes_and_goes(
-            founders in 1..12usize,
-            steps in prop::collection::vec(prop::option::of(0..100usize), 0..40),
-        ) {
-            let mut committees = Committees::new(&Genesis {
-                name: "seats".into(),
-                time: Timestamp(0),
-                params: Params::default(),
-                fee_account: Address([0; 32]),
-                producers: (0..founders).map(producer).collect(),
-                allocations: Vec::new(),
-            });
-            for step in steps {
-                let last = committees.latest();
-                let change = match step.filter(|_| last.size() > 1) {
-                    Some(at @ 80..) => {
-                        Change::Restart(last.ids().skip(at % 2).step_by(2).collect())
+            #[test]
+            fn every_piece_is_kept_and_the_burden_is_even_whoever_comes_and_goes(
+                founders in 1..12usize,
+                steps in prop::collection::vec(prop::option::of(0..100usize), 0..40),
+            ) {
+                let mut committees = Committees::new(&Genesis {
+                    name: "seats".into(),
+                    time: Timestamp(0),
+                    params: Params::default(),
+                    fee_account: Address([0; 32]),
+                    producers: (0..founders).map(producer).collect(),
+                    allocations: Vec::new(),
+    rules: None,
+    });
+                for step in steps {
+                    let last = committees.latest();
+                    let change = match step.filter(|_| last.size() > 1) {
+                        Some(at @ 80..) => {
+                            Change::Restart(last.ids().skip(at % 2).step_by(2).collect())
+                        }
+                        Some(at) => Change::RemoveProducer(last.keys().nth(at % last.size()).unwrap()),
+                        None => Change::AddProducer(producer(last.roster().len())),
+                    };
+                    committees = committees.then(&change);
+                    let (seating, size) = (Seating::new(&committees, None), committees.latest().size());
+                    prop_assert_eq!(seating.keepers().len(), founders);
+                    for id in committees.latest().ids() {
+                        prop_assert!((1..=founders.div_ceil(size)).contains(&seating.duty(id).count()));
                     }
-                    Some(at) => Change::RemoveProducer(last.keys().nth(at % last.size()).unwrap()),
-                    None => Change::AddProducer(producer(last.roster().len())),
-                };
-                committees = committees.then(&change);
-                let (seating, size) = (Seating::new(&committees, None), committees.latest().size());
-                prop_assert_eq!(seating.keepers().len(), founders);
-                for id in committees.latest().ids() {
-                    prop_assert!((1..=founders.div_ceil(size)).contains(&seating.duty(id).count()));
                 }
             }
         }
-    }
 }

@@ -129,6 +129,7 @@ fn ledger(is_spent: Arc<AtomicBool>) -> (ChainId, Router) {
         fee_account: address,
         producers: Vec::new(),
         allocations: Vec::new(),
+        rules: None,
     };
     let chain = genesis.chain();
     let info = GenesisInfo { height, hash: BlockHash::ZERO, chain, genesis };

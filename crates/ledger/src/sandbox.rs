@@ -82,6 +82,18 @@ impl Sandbox {
     /// Makes the next blocks under `rules`, which are no earlier than those of the last.
     pub fn go_on_under(&mut self, rules: Rules) {
         self.rules = rules;
+        let ledger =
+            Self::ledger(self.state.ledger().genesis(), self.state.ledger().store().clone(), rules);
+        if ledger.first_epoch() != self.state.ledger().first_epoch() {
+            self.state =
+                sound(State::open(&ledger, ledger.first_epoch(), self.state.tree().clone()));
+        }
+    }
+
+    /// The ledger of a node whose chain has `rules`. The genesis names none, so that the ids of
+    /// transactions are the same under all.
+    fn ledger(genesis: &Genesis, store: Store, rules: Rules) -> Ledger {
+        Ledger::under(genesis, store, rules.max(genesis.first_rules()))
     }
 
     /// The rules of the next block.
@@ -107,10 +119,11 @@ impl Sandbox {
             fee_account: FEE_ACCOUNT,
             producers,
             allocations: vec![Allocation { address: FAUCET, balance: SUPPLY }],
+            rules: None,
         };
         genesis.check().unwrap_or_else(|error| panic!("{error}"));
         Self {
-            state: sound(Ledger::new(&genesis, store).genesis_state()),
+            state: sound(Self::ledger(&genesis, store, Rules::CURRENT).genesis_state()),
             rules: Rules::CURRENT,
             extensions: 0,
             clock: START,
@@ -125,7 +138,7 @@ impl Sandbox {
 
     /// Goes on as a node would that has just opened `store`, which holds a checkpoint of the state.
     pub fn reopen(&mut self, store: Store) {
-        let ledger = Ledger::new(self.state.ledger().genesis(), store);
+        let ledger = Self::ledger(self.state.ledger().genesis(), store, self.rules);
         self.state = sound(ledger.open_state(self.state.root()));
     }
 

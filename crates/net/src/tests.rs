@@ -72,6 +72,7 @@ fn epochs(name: &str) -> SharedEpochs {
         fee_account: key(0).address(),
         producers: (0..PRODUCERS).map(producer).collect(),
         allocations: Vec::new(),
+        rules: None,
     })
 }
 

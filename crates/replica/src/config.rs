@@ -62,7 +62,7 @@ pub struct Config {
     pub segment_blocks: u64,
     /// How many old files of history go into one bundle.
     pub bundle_files: usize,
-    /// The rules of the blocks that it proposes. Only a simulator lowers them, to play an earlier release.
+    /// The rules of the first epoch. Only a simulator lowers them, to play an earlier release.
     pub rules: Rules,
     /// The latest rules that it has. Only tests differ in this from the program that they run.
     pub latest_rules: Rules,
@@ -133,6 +133,7 @@ impl Config {
     pub fn new(genesis: Arc<Genesis>, key: SecretKey, entropy: [u8; 32]) -> Self {
         let (settings, pack_bytes) = (Settings::default(), Options::default().pack_bytes);
         Self {
+            rules: genesis.first_rules(),
             genesis,
             key,
             entropy,
@@ -148,7 +149,6 @@ impl Config {
             pack_bytes,
             segment_blocks: SEGMENT_BLOCKS,
             bundle_files: 512,
-            rules: Rules::CURRENT,
             file_cache_bytes: u64::MAX,
             latest_rules: Rules::CURRENT,
         }

@@ -1,6 +1,6 @@
 //! What the unit tests of several parts share.
 
-use marrowgate_types::{Address, Epochs, Genesis, Params, Producer, SecretKey, Timestamp};
+use marrowgate_types::{Address, Epochs, Genesis, Params, Producer, Rules, SecretKey, Timestamp};
 
 /// The epochs of a new chain with so many `producers`.
 pub(crate) fn epochs(producers: usize, params: Params) -> Epochs {
@@ -15,5 +15,6 @@ pub(crate) fn epochs(producers: usize, params: Params) -> Epochs {
         fee_account: Address([1; 32]),
         producers: (0..producers).map(producer).collect(),
         allocations: Vec::new(),
+        rules: Some(Rules::CURRENT),
     })
 }

@@ -6,7 +6,7 @@ use marrowgate_disk::MemDisk;
 use marrowgate_replica::{Config, Message, Moment, Now, Peer, Replica, Response};
 use marrowgate_types::{
     Address, BlockRef, Certificate, Change, Genesis, Hash, Params, Phase, Producer, ProducerId,
-    Round, SecretKey, Timestamp, Vote,
+    Round, Rules, SecretKey, Timestamp, Vote,
 };
 
 const OLD: &[u8] = &[1, 2, 3, 4];
@@ -30,6 +30,7 @@ fn votes_and_certificates_are_judged_by_the_epoch_of_their_round() {
         fee_account: Address([9; 32]),
         producers: producers(OLD),
         allocations: Vec::new(),
+        rules: Some(Rules::CURRENT),
     });
     let now = Now { wall: Timestamp(0), steady: Moment(0) };
     let config = Config::new(genesis.clone(), key(4), [0; 32]);

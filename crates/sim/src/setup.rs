@@ -151,6 +151,7 @@ impl Setup {
             fee_account: address("fees", 0),
             producers: (0..self.producers).map(producer).collect(),
             allocations: funded.map(|(address, balance)| Allocation { address, balance }).collect(),
+            rules: Some(self.rules).filter(|&rules| rules >= Rules::FIFTH),
         };
         genesis.check().unwrap_or_else(|error| panic!("the setup is not valid: {error}"));
         genesis

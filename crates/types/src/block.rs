@@ -44,23 +44,27 @@ impl Rules {
     pub const SECOND: Self = Self(2);
     /// Those of the third release, likewise.
     pub const THIRD: Self = Self(3);
-    /// Those of the fourth release.
+    /// Those of the fourth release. A chain of that release or an earlier one keeps them until its
+    /// producers approve later ones.
     pub const FOURTH: Self = Self(4);
+    /// Those of the fifth release, and the first that a genesis can name.
+    pub const FIFTH: Self = Self(5);
     /// A further version that only tests contain, with which they try an upgrade by approval.
     #[cfg(debug_assertions)]
-    pub const TRIAL: Self = Self(5);
+    pub const TRIAL: Self = Self::CURRENT.next();
     /// Every version that this program knows, oldest first.
     pub const ALL: &[Self] = &[
         Self::FIRST,
         Self::SECOND,
         Self::THIRD,
         Self::FOURTH,
+        Self::FIFTH,
         #[cfg(debug_assertions)]
         Self::TRIAL,
     ];
-    /// Those that a chain's new blocks name until its producers approve later ones. Code that is about
-    /// one version uses that version's own name.
-    pub const CURRENT: Self = Self::FOURTH;
+    /// Those on which a new chain begins. A running chain may still have earlier ones, so ask its
+    /// epoch. Code that is about one version uses that version's own name.
+    pub const CURRENT: Self = Self::FIFTH;
 
     /// The version after it, which this program need not know.
     #[must_use]

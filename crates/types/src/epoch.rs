@@ -76,8 +76,8 @@ pub struct Epoch {
     pub committee: Committee,
     /// Its budgets, prices and timing.
     pub params: Params,
-    /// The rules of the blocks that are proposed in it. The first epoch may also hold blocks that
-    /// earlier releases made under earlier rules.
+    /// The rules of the blocks that are proposed in it. If the genesis names none, the first epoch
+    /// may also hold blocks that earlier releases made under earlier rules.
     pub rules: Rules,
 }
 
@@ -88,7 +88,7 @@ pub struct Epochs(Arc<[Arc<Epoch>]>);
 impl Epochs {
     /// The one epoch of a chain that has just started at `genesis`.
     pub fn new(genesis: &Genesis) -> Self {
-        Self::under(genesis, Rules::CURRENT)
+        Self::under(genesis, genesis.first_rules())
     }
 
     /// The same as a release had it whose new blocks named `rules`.

@@ -3,6 +3,7 @@
 //! It holds no network addresses, so a producer can move without starting a new chain.
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use crate::committee::{final_quorum, majority, two_thirds};
 use crate::hash::digest;
 use crate::{
     Address, Amount, BYTES_PER_UNIT, BlockHash, BlockRef, ChainId, Hash, Height, MAX_DECIMALS,
-    MAX_TRANSACTION_BYTES, Round, Timestamp, Units,
+    MAX_TRANSACTION_BYTES, Round, Rules, Timestamp, Units,
 };
 
 /// The most producers that a chain can have.
@@ -91,7 +92,7 @@ pub struct Allocation {
 }
 
 /// The start of a chain. Call [`Genesis::check`] before relying on one.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// What people call the chain.
@@ -106,6 +107,15 @@ pub struct Genesis {
     pub producers: Vec<Producer>,
     /// All the money that will ever exist.
     pub allocations: Vec<Allocation>,
+    /// The rules of the first block. The genesis of a release up to the fourth names none.
+    #[borsh(serialize_with = "write_if_named")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules: Option<Rules>,
+}
+
+/// Writes no byte for a genesis without rules, which so keeps the hash that its release gave it.
+fn write_if_named<W: Write>(rules: &Option<Rules>, writer: &mut W) -> io::Result<()> {
+    rules.iter().try_for_each(|rules| BorshSerialize::serialize(rules, writer))
 }
 
 /// Why a genesis cannot start a chain.
@@ -131,6 +141,10 @@ pub enum BadGenesis {
     Repeated { list: &'static str, key: Address },
     #[error("the allocations add up to more than 128 bits can hold")]
     TooMuchMoney,
+    #[error("it names rules {0}, which this program lacks: install a later release")]
+    UnknownRules(Rules),
+    #[error("it names rules {0}, and a new chain cannot begin before rules {first}", first = Rules::FIFTH)]
+    EarlyRules(Rules),
 }
 
 fn in_range(name: &'static str, value: u128, least: u64, most: u64) -> Result<(), BadGenesis> {
@@ -203,6 +217,11 @@ impl Params {
 impl Genesis {
     /// Refuses a genesis under which the chain could not keep its promises.
     pub fn check(&self) -> Result<(), BadGenesis> {
+        match self.rules {
+            Some(rules) if rules < Rules::FIFTH => return Err(BadGenesis::EarlyRules(rules)),
+            Some(rules) if rules > Rules::CURRENT => return Err(BadGenesis::UnknownRules(rules)),
+            _ => {}
+        }
         self.params.check()?;
         let count = self.producers.len();
         check_committee(count, final_quorum(count, self.params.final_quorum))?;
@@ -218,6 +237,13 @@ impl Genesis {
     pub fn check_new(&self) -> Result<(), BadGenesis> {
         self.check()?;
         self.params.check_pace()
+    }
+
+    /// The rules of new blocks until the producers approve later ones.
+    ///
+    /// Releases up to the fourth changed them by stopping every node, so their chains are on rules 4.
+    pub fn first_rules(&self) -> Rules {
+        self.rules.unwrap_or(Rules::FOURTH)
     }
 
     /// The hash that operators compare, which is also the hash of block 0.

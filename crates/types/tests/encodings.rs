@@ -16,6 +16,7 @@ fn genesis(producers: u8) -> Genesis {
         fee_account: key(200).address(),
         producers: (0..producers).map(producer).collect(),
         allocations: vec![Allocation { address: key(201).address(), balance: Amount(5) }],
+        rules: None,
     }
 }
 
@@ -267,4 +268,15 @@ proptest! {
         let expected = if mistyped == text { Ok(Address(bytes)) } else { Err(ParseAddressError::Mistyped) };
         prop_assert_eq!(mistyped.parse(), expected);
     }
+}
+
+#[test]
+fn the_rules_of_a_genesis_are_hashed_and_written_only_if_it_names_them() {
+    let (old, with) = (genesis(4), |rules| Genesis { rules: Some(rules), ..genesis(4) });
+    assert_eq!(encode(&with(Rules::FIFTH)), [encode(&old), vec![5, 0]].concat());
+    assert!(!serde_json::to_string(&old).unwrap().contains("rules"));
+    assert_eq!(with(Rules::CURRENT).check(), Ok(()));
+    assert_eq!(with(Rules::FOURTH).check(), Err(BadGenesis::EarlyRules(Rules::FOURTH)));
+    let later = Rules::CURRENT.next();
+    assert_eq!(with(later).check(), Err(BadGenesis::UnknownRules(later)));
 }

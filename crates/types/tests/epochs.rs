@@ -23,6 +23,7 @@ fn genesis(block_time_ms: u64) -> Genesis {
         fee_account: Address([1; 32]),
         producers: producers(&[1, 2, 3, 4]),
         allocations: Vec::new(),
+        rules: None,
     }
 }
 
@@ -102,7 +103,7 @@ fn a_change_that_would_break_a_promise_or_do_nothing_is_refused() {
         (with(Params { decimals: 2, ..usual.clone() }), "`decimals` is fixed"),
         (with(Params { block_units: Units(250), ..usual.clone() }), "steps can be due"),
         (with(Params { final_quorum: Some(1), ..usual.clone() }), "`final_quorum` is 1"),
-        (Change::Rules { rules: Rules::CURRENT, release: "1".into() }, "only to the next"),
+        (Change::Rules { rules: Rules::FOURTH, release: "1".into() }, "only to the next"),
     ] {
         assert!(refusal(change.clone()).contains(words), "{}", refusal(change));
     }

@@ -34,7 +34,8 @@ net.start(1)
 assert net.ready(1) == "ready"
 until(lambda: net.get("/v1/status", 1).get("pending") == 0, 20)
 
-assert submit(net, 0, [again := member.sign(payment, 7)])
+again = member.sign(payment, 7)
+assert submit(net, 0, [again])
 paid = net.ended(again[0])["ended_height"]
 assert net.reach(paid, 1)
 say("the other key paid in block", paid)

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_node::{
     Endpoint, Home, Profile, Settings, assign, genesis_params, now, read_genesis, write_genesis,
 };
-use marrowgate_types::{Address, Allocation, Amount, BlockHash, Epochs, Genesis, Producer};
+use marrowgate_types::{Address, Allocation, Amount, BlockHash, Epochs, Genesis, Producer, Rules};
 use serde_json::json;
 
 use super::init::Card;
@@ -107,6 +107,7 @@ fn assemble(args: Assemble, global: &Global) -> anyhow::Result<()> {
         producers: cards.iter().map(producer).collect(),
         allocations: args.fund.iter().map(allocate).collect::<Result<_, _>>()?,
         params,
+        rules: Some(Rules::CURRENT),
     };
     genesis.check_new()?;
     // An old genesis may repeat a name, so this is no part of the check that every start makes.
@@ -199,6 +200,7 @@ fn describe(genesis: &Genesis) -> anyhow::Result<String> {
         )?;
     }
     writeln!(text, "quorums      {majority} confirm a block, {quorum} make it final")?;
+    writeln!(text, "rules        {}", genesis.first_rules())?;
     writeln!(text, "parameters   {}", serde_json::to_string(&genesis.params)?)?;
     write!(text, "fee account  {}", genesis.fee_account)?;
     for (id, producer) in genesis.producers.iter().enumerate() {

@@ -9,7 +9,7 @@ use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_types::{
     Action, Address, Allocation, Amount, BlockHash, BlockRef, Body, Call, Certificate, ChainId,
     Epochs, Genesis, Hash, Height, KeyChange, Motion, Nonce, Order, Params, Phase, Producer,
-    ProducerId, Round, SecretKey, Signature, Timestamp, Transaction, Units, Vote, encode,
+    ProducerId, Round, Rules, SecretKey, Signature, Timestamp, Transaction, Units, Vote, encode,
     invitation,
 };
 use serde_json::{Value, json};
@@ -42,7 +42,9 @@ pub(crate) fn amount(coins: &str, decimals: u8) -> Option<Parsed> {
 }
 
 pub(crate) fn vectors() -> Vectors {
-    let geneses = [genesis(4, None), genesis(3, None), genesis(6, None), genesis(6, Some(4))];
+    let with_rules = Genesis { rules: Some(Rules::FIFTH), ..genesis(4, None) };
+    let geneses =
+        [genesis(4, None), genesis(3, None), genesis(6, None), genesis(6, Some(4)), with_rules];
     let chain = geneses[0].chain();
     let good = key(0).address().to_string();
     let mistyped = format!("{}{}", &good[..60], if good.ends_with('q') { 'p' } else { 'q' });
@@ -93,6 +95,7 @@ fn genesis(producers: u8, final_quorum: Option<u16>) -> Genesis {
         fee_account: key(9).address(),
         producers: (0..producers).map(producer).collect(),
         allocations: vec![Allocation { address: key(0).address(), balance: Amount(u128::MAX) }],
+        rules: None,
     }
 }
 

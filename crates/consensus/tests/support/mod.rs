@@ -46,6 +46,7 @@ impl Setup {
             fee_account: Address([0; 32]),
             producers: (0..).map(ProducerId).take(producers).map(producer).collect(),
             allocations: Vec::new(),
+            rules: None,
         };
         let (epochs, first) = (Epochs::new(&genesis), Committees::new(&genesis));
         let committee = first.latest().clone();

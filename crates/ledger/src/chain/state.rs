@@ -113,7 +113,7 @@ impl State {
 
     /// The rules that any call which starts from now on runs under.
     pub(crate) fn next_rules(&self) -> Rules {
-        self.epoch().rules.max(Rules::CURRENT)
+        self.epoch().rules.max(self.ledger().genesis().first_rules())
     }
 
     /// A copy as a block that names `rules` finds it.
@@ -136,7 +136,7 @@ impl State {
         }
     }
 
-    /// The rules of its block. A chain's first block brings its genesis to the current ones.
+    /// The rules of its block. A chain's first block brings its genesis to those of the first epoch.
     pub fn rules(&self) -> Rules {
         self.0.world.charter.rules
     }

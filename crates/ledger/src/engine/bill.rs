@@ -180,6 +180,7 @@ mod tests {
             fee_account: Address([3; 32]),
             producers: Vec::new(),
             allocations: ACCOUNTS.into_iter().zip(balances).map(allocation).collect(),
+            rules: None,
         };
         World::genesis(&genesis, &Epochs::new(&genesis), &Store::in_memory()).unwrap().accounts
     }

@@ -48,7 +48,7 @@ pub struct Landing {
 impl Ledger {
     /// The ledger of a genesis that has passed [`Genesis::check`].
     pub fn new(genesis: &Genesis, store: Store) -> Self {
-        Self::under(genesis, store, Rules::CURRENT)
+        Self::under(genesis, store, genesis.first_rules())
     }
 
     /// The same as a release had it whose new blocks named `rules`.

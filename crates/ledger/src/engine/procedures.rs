@@ -34,6 +34,9 @@ pub(crate) struct Succession {
     /// Converts what a replaced module, known by its hash, has stored in a contract. That is done in
     /// the migration, and again when a call that was frozen across it lands its own copy of the storage.
     pub(crate) convert_storage: fn(&mut World, &Modules, Address, Hash) -> Result<()>,
+    /// Whether a replaced module is from before contracts could be upgraded. Its contract then becomes
+    /// upgradable, where any other stays as its deployer chose.
+    pub(crate) predates_upgrades: fn(Hash) -> bool,
 }
 
 /// The functions that one version of the rules applies a block with.

@@ -301,9 +301,10 @@ impl Block {
                 return Ok(Err(Cause::NoSuchContract { address }));
             }
         }
-        let successor = (self.procedures.succession.successor)(Hash::of(code));
-        let is_upgradable =
-            is_upgradable || successor.is_some() && self.world.rulebook.has_upgrades;
+        let (succession, hash) = (&self.procedures.succession, Hash::of(code));
+        let successor = (succession.successor)(hash);
+        let had_no_choice = successor.is_some() && (succession.predates_upgrades)(hash);
+        let is_upgradable = is_upgradable || had_no_choice && self.world.rulebook.has_upgrades;
         let code = successor.unwrap_or(code);
         let Ok(Declared { standing, types, is_callable }) = (self.procedures.accept)(
             self.ledger.modules(),

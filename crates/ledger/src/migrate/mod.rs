@@ -9,6 +9,7 @@ mod take_over;
 pub(crate) mod to_rules_2;
 pub(crate) mod to_rules_3;
 pub(crate) mod to_rules_4;
+pub(crate) mod to_rules_5;
 
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use crate::runtime::modules::Modules;
 use crate::world::World;
 use crate::world::contracts::Code;
 use crate::world::lines::LinesHeader;
-use crate::world::terms::Standing;
+use crate::world::terms::{Standing, declared_types};
 use crate::{Fault, Result};
 
 /// Brings a committed world of earlier rules to those of `to`, which run by `procedures`.
@@ -43,16 +44,23 @@ pub(crate) fn migrate(
     let (store, mut addresses, mut replaced) = (world.facts.0.store().clone(), vec![], vec![]);
     for row in world.contracts.rows(&[]) {
         let (address, mut row) = row?;
-        let (successor, mut board) = ((succession.successor)(row.code.hash), None);
+        let predates_upgrades = (succession.predates_upgrades)(row.code.hash);
+        // An earlier move has replaced all such modules, so this one is an upgrade that a board chose.
+        let is_chosen = predates_upgrades && from.has_upgrades;
+        let successor = (succession.successor)(row.code.hash).filter(|_| !is_chosen);
+        let mut board = None;
         if successor.is_none() && from.rules > Rules::FIRST {
             continue;
         }
         if let Some(successor) = successor {
             let code = Code::new(&store, successor)?;
-            board =
-                modules.board_of(&modules.of(&code, to)?).map_err(|_| Fault::Corrupt("module"))?;
+            let module = modules.of(&code, to)?;
+            board = modules.board_of(&module).map_err(|_| Fault::Corrupt("module"))?;
+            if from.has_upgrades {
+                row.list_types(declared_types(&module).map_err(|_| Fault::Corrupt("module"))?)?;
+            }
             replaced.push((Address(address), row.code.hash));
-            row.traits.is_upgradable = to.has_upgrades;
+            row.traits.is_upgradable |= predates_upgrades && to.has_upgrades;
             row.former.push(std::mem::replace(&mut row.code, code));
         }
         // The users of a contract of rules 1 were promised nobody who could end their calls.

@@ -42,3 +42,10 @@ pub(super) const THIRD: Released = Released([
     "7af2f65d3123d23f3a15b0487ee901ddba3cb4c16303c922bd7c0a94db1de45e",
     "47799b37c7d9bfc9eed3c6203adab39c6687d9b0ac4bca445f1c2dd7fd029cb1",
 ]);
+
+/// Release 0.4.0.
+pub(super) const FOURTH: Released = Released([
+    "a2ad6c820f7f46e3b238b08f29f858aa6becdf3a45c9c06d09c36500d38fdd6f",
+    "971dbef6d8db8c52391ede7f6ab77b70bd157ec9a4e6f97b34e59be0eb928a58",
+    "fd3a88fb6c9239af5adf42a39024ca160afcdbbabb15f854654cb966de9e5cc4",
+]);

@@ -4,7 +4,7 @@ use marrowgate_proof::layout::{FACTS, decision_key};
 use marrowgate_proof::proven_decision;
 use marrowgate_state::Proof;
 use marrowgate_types::{
-    Block, Certificate, Decision, FinalDecision, Handover, Hash, Rules, Warrant, encode,
+    Block, Certificate, Decision, FinalDecision, Handover, Hash, Warrant, encode,
 };
 
 use crate::world::{Link, ROOT_KEY};
@@ -47,8 +47,9 @@ impl State {
     pub fn misfit(&self, block: &Block) -> Result<Option<&'static str>> {
         let epoch = self.epoch();
         // Earlier releases changed the first epoch's rules by stopping every node.
-        let latest = epoch.rules.max(Rules::CURRENT);
-        let earliest = if epoch.number == 0 { self.rules() } else { epoch.rules };
+        let may_be_earlier = epoch.number == 0 && self.ledger().genesis().rules.is_none();
+        let earliest = if may_be_earlier { self.rules() } else { epoch.rules };
+        let latest = self.next_rules();
         Ok(match block.handover.as_deref() {
             _ if block.rules < earliest => Some("it names earlier rules than its parent"),
             _ if block.rules > latest => Some("it names rules that have not been approved"),

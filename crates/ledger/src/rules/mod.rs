@@ -121,10 +121,13 @@ const FOURTH: Rulebook = Rulebook {
     ..THIRD
 };
 
+/// Not released yet, so it may still change.
+const FIFTH: Rulebook = Rulebook { rules: Rules::FIFTH, ..FOURTH };
+
 /// It raises one price, so that a node which ran a call under other rules would find another root.
 #[cfg(debug_assertions)]
 const TRIAL: Rulebook = {
-    let mut trial = Rulebook { rules: Rules::TRIAL, ..FOURTH };
+    let mut trial = Rulebook { rules: Rules::TRIAL, ..FIFTH };
     trial.prices.transfer.base.0 += marrowgate_types::FUEL_PER_UNIT;
     trial
 };
@@ -134,12 +137,13 @@ const RULEBOOKS: &[Rulebook; Rules::ALL.len()] = &[
     SECOND,
     THIRD,
     FOURTH,
+    FIFTH,
     #[cfg(debug_assertions)]
     TRIAL,
 ];
 
 /// That of [`Rules::CURRENT`].
-pub(crate) const CURRENT: &Rulebook = &FOURTH;
+pub(crate) const CURRENT: &Rulebook = &FIFTH;
 
 impl Rulebook {
     pub(crate) fn of(rules: Rules) -> Result<&'static Self> {

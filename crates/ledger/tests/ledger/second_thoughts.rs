@@ -4,7 +4,7 @@ use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{Admission, Cause, Ledger, Outcome, Status};
 use marrowgate_state::Store;
 use marrowgate_types::{
-    Action, Allocation, Amount, Body, Genesis, Signature, Transaction, TxId, Units,
+    Action, Allocation, Amount, Body, Genesis, Rules, Signature, Transaction, TxId, Units,
 };
 
 use crate::puppet::*;
@@ -125,6 +125,7 @@ fn the_fee_account_can_reserve_all_the_money_that_there_can_be() {
     let genesis = Genesis {
         fee_account: bob(),
         allocations: vec![Allocation { address: bob(), balance }],
+        rules: Some(Rules::CURRENT),
         ..Sandbox::new().state().ledger().genesis().clone()
     };
     let mut chain = Sandbox::new();

@@ -2,8 +2,9 @@
 
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
-use marrowgate_ledger::{Cause, Status};
-use marrowgate_types::{Action, Amount, Params, Rules};
+use marrowgate_ledger::{Cause, Ledger, Status};
+use marrowgate_state::Store;
+use marrowgate_types::{Action, Amount, Block, Genesis, Height, Params, ProducerId, Round, Rules};
 
 use crate::crowd::{crowded, queue_traffic, story};
 use crate::disks::open_store;
@@ -37,9 +38,49 @@ fn rules_3_schedule_a_crowd_as_their_release_did() {
     assert_eq!(story(chain), include_str!("crowd-3.txt"));
 }
 
+/// And the fourth release this one.
+#[test]
+fn rules_4_schedule_a_crowd_as_their_release_did() {
+    let mut chain = under(Rules::FOURTH, crowded());
+    chain.extensions = 1;
+    assert_eq!(story(chain), include_str!("crowd-4.txt"));
+}
+
+#[test]
+fn a_chain_begins_on_the_rules_that_its_genesis_names_and_otherwise_on_rules_4() {
+    let sandbox = Sandbox::new();
+    for (named, earliest, rules) in
+        [(None, Rules::FIRST, Rules::FOURTH), (Some(Rules::FIFTH), Rules::FIFTH, Rules::FIFTH)]
+    {
+        let genesis = Genesis { rules: named, ..sandbox.state().ledger().genesis().clone() };
+        let ledger = Ledger::new(&genesis, Store::in_memory());
+        let start = ledger.genesis_state().unwrap();
+        let (begun, time) = (ledger.begin_block(&start).unwrap(), start.next_slot_start());
+        assert_eq!(ledger.finish_block(&begun, time, []).unwrap().0.rules(), rules);
+        for &proposed in Rules::ALL {
+            let block = Block {
+                rules: proposed,
+                round: Round::ZERO.next(),
+                height: Height(1),
+                parent: genesis.hash(),
+                time,
+                producer: ProducerId(0),
+                continuations: Vec::new(),
+                extensions: 0,
+                batches: Vec::new(),
+                handover: None,
+            };
+            let fits = start.misfit(&block).unwrap().is_none();
+            assert_eq!(fits, (earliest..=rules).contains(&proposed), "rules {proposed}");
+        }
+    }
+}
+
 #[test]
 fn every_open_call_ends_whichever_block_the_move_falls_in() {
-    [Rules::FIRST, Rules::SECOND, Rules::THIRD].into_iter().for_each(move_in_every_block);
+    [Rules::FIRST, Rules::SECOND, Rules::THIRD, Rules::FOURTH]
+        .into_iter()
+        .for_each(move_in_every_block);
 }
 
 fn move_in_every_block(from: Rules) {
@@ -116,7 +157,7 @@ fn the_rules_never_fall_and_the_first_know_no_later_import_or_action() {
     chain.upgrade();
     let id = chain.send(alice(), deploy);
     assert_eq!(chain.wait(id).status, Status::Succeeded);
-    for earlier in [Rules::FIRST, Rules::SECOND, Rules::THIRD] {
+    for earlier in [Rules::FIRST, Rules::SECOND, Rules::THIRD, Rules::FOURTH] {
         assert!(chain.state().ledger().begin_under(earlier, chain.state()).is_err());
     }
     assert_eq!(chain.state().contract(contract).unwrap().unwrap().authority, None);

@@ -343,6 +343,7 @@ mod tests {
             fee_account: Address([9; 32]),
             producers: vec![producer(0), producer(1)],
             allocations: Vec::new(),
+            rules: None,
         };
         let config = Config::new(Arc::new(genesis), key(0), [0; 32]);
         let replica = Replica::open(config, Arc::new(MemDisk::new()), clocks()).unwrap();

@@ -329,11 +329,11 @@ impl Run {
         Ok(())
     }
 
-    /// Stops every node wherever it is, and starts each on the current rules. The other faults go on.
+    /// Stops every node wherever it is, and starts each on rules 4. The other faults go on.
     pub(crate) fn upgrade(&mut self) -> Checked {
         tracing::info!(ms = self.cluster.now_ms(), "upgrade");
-        self.cluster.setup.rules = Rules::CURRENT;
-        self.cluster.nodes.iter_mut().for_each(|node| node.config.rules = Rules::CURRENT);
+        self.cluster.setup.rules = Rules::FOURTH;
+        self.cluster.nodes.iter_mut().for_each(|node| node.config.rules = Rules::FOURTH);
         self.black_out()
     }
 

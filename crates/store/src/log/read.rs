@@ -305,6 +305,7 @@ mod tests {
             fee_account: Address([0; 32]),
             producers: (0..producers).map(producer).collect(),
             allocations: Vec::new(),
+            rules: None,
         };
         let (log, _) = BlockLog::open(&(Arc::new(disk.clone()) as _), genesis.chain(), 0, 0)?;
         let sound = log.block(Height(1))?.expect("the log has it");

@@ -44,6 +44,7 @@ impl Machine {
             fee_account: Address([0; 32]),
             producers: vec![Producer { name: "only".into(), key: KEY }],
             allocations: Vec::new(),
+            rules: None,
         };
         let (data, other, now) = (MemDisk::new(), MemDisk::new(), Timestamp::ZERO);
         Self {

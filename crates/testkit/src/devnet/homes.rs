@@ -120,6 +120,7 @@ pub(super) fn write(dir: &Path, plan: &Plan, places: &[Place]) -> Result<()> {
         fee_account: Genesis::keyless_fee_account(),
         producers: (0..plan.producers).map(stand_in).collect(),
         allocations: vec![funded],
+        rules: plan.rules,
     };
     // Checked before anything is written, so that a refusal leaves the folder empty.
     genesis.check_new()?;

@@ -1,7 +1,7 @@
 //! What a new devnet is to be like.
 
 use marrowgate_node::Settings;
-use marrowgate_types::Params;
+use marrowgate_types::{Params, Rules};
 
 /// The shape of a new devnet.
 #[derive(Debug, Clone)]
@@ -12,6 +12,8 @@ pub struct Plan {
     pub followers: usize,
     /// The genesis parameters.
     pub params: Params,
+    /// The rules that the genesis names. With none it has rules 4, as a chain of release 0.4.0 does.
+    pub rules: Option<Rules>,
     /// The first node's API port. Each node takes two ports. `None` picks free ones.
     pub base_port: Option<u16>,
     /// Every node's settings. Its addresses are filled in.
@@ -27,6 +29,7 @@ impl Plan {
             producers,
             followers,
             params,
+            rules: Some(Rules::CURRENT),
             base_port: None,
             settings: Settings::default(),
             relays: false,

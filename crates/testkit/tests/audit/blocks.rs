@@ -23,6 +23,7 @@ fn genesis() -> Genesis {
         fee_account: key(8).address(),
         producers: (0..4).map(producer).collect(),
         allocations: vec![Allocation { address: key(9).address(), balance: Amount(1 << 90) }],
+        rules: Some(Rules::CURRENT),
     }
 }
 

@@ -94,11 +94,11 @@ impl Chain {
     }
 
     /// An approval on the present basis, as the commands of the release that runs send it. A view
-    /// here already runs the present module.
+    /// here already runs a module of rules 4 or later.
     pub(crate) fn bound(&self, approval: Call) -> Call {
         let basis: Basis = self.view(approval.contract, "basis", ());
         let revocations = match self.sandbox.rules() {
-            Rules::CURRENT => basis.revocations,
+            rules if rules >= Rules::FOURTH => basis.revocations,
             Rules::THIRD => (basis.revocations - Basis::FIRST.revocations).max(1),
             _ => 0,
         };
@@ -187,7 +187,7 @@ impl Chain {
     /// An approval that has no basis gets the present one, unless earlier rules still take it so.
     pub(crate) fn signable(&self, call: Call) -> Call {
         let is_bare = ["propose", "propose_titled", "approve", "enter"].contains(&&*call.method);
-        if is_bare && self.sandbox.rules() == Rules::CURRENT { self.bound(call) } else { call }
+        if is_bare && self.sandbox.rules() >= Rules::FOURTH { self.bound(call) } else { call }
     }
 
     pub(crate) fn send(&mut self, sender: Address, call: Call) -> TxId {

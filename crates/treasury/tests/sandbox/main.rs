@@ -7,6 +7,7 @@ mod chain;
 mod daily;
 mod dividends;
 mod elections;
+mod fifth_rules;
 mod full_size;
 mod guards;
 mod heritage;

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use marrowgate_api::{Change, Reason};
 use marrowgate_disk::FsDisk;
 use marrowgate_ledger::{Entry, Kind, Receipt, Status};
-use marrowgate_types::{Address, Amount, Nonce, Params, TxId, Units};
+use marrowgate_types::{Address, Amount, Nonce, Params, Rules, TxId, Units};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -35,6 +35,7 @@ fn open(folder: &tempfile::TempDir) -> Replayer {
         fee_account: account(0),
         producers: Vec::new(),
         allocations: Vec::new(),
+        rules: Some(Rules::CURRENT),
     };
     crate::accounts::open(folder.path(), &genesis, false).unwrap()
 }

@@ -15,7 +15,11 @@ use crate::world::World;
 use crate::world::schedule::Live;
 
 pub(crate) const PROCEDURES: Procedures = Procedures {
-    succession: Succession { successor: |_| None, convert_storage: |_, _, _, _| Ok(()) },
+    succession: Succession {
+        successor: |_| None,
+        convert_storage: |_, _, _, _| Ok(()),
+        predates_upgrades: |_| true,
+    },
     first_run: |params| params.step_units,
     queue,
     ahead,

@@ -20,7 +20,8 @@ const FIRST_RELEASE_UNTIL: &[u8] = b"z";
 const MODULES: [&[u8]; 3] =
     [include_bytes!("register.wasm"), include_bytes!("fund.wasm"), include_bytes!("ballots.wasm")];
 
-pub(crate) const SUCCESSION: Succession = Succession { successor, convert_storage };
+pub(crate) const SUCCESSION: Succession =
+    Succession { successor, convert_storage, predates_upgrades: |_| true };
 
 fn successor(code_hash: Hash) -> Option<&'static [u8]> {
     released::FIRST.part(code_hash).map(|part| MODULES[part as usize])

@@ -14,7 +14,8 @@ use crate::engine::procedures::Succession;
 use crate::runtime::modules::Modules;
 use crate::world::World;
 
-pub(crate) const SUCCESSION: Succession = Succession { successor, convert_storage };
+pub(crate) const SUCCESSION: Succession =
+    Succession { successor, convert_storage, predates_upgrades: |_| true };
 
 const MODULES: [&[u8]; 3] =
     [include_bytes!("register.wasm"), include_bytes!("fund.wasm"), include_bytes!("ballots.wasm")];

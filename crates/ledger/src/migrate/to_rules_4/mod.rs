@@ -6,21 +6,27 @@
 
 use marrowgate_types::{Address, Hash};
 
+use super::released::{self, Part};
 use super::take_over::take_over;
-use super::{released, to_rules_3};
+use super::to_rules_3;
 use crate::Result;
 use crate::engine::procedures::Succession;
 use crate::runtime::modules::Modules;
 use crate::world::World;
 
-pub(crate) const SUCCESSION: Succession = Succession { successor, convert_storage };
+pub(crate) const SUCCESSION: Succession =
+    Succession { successor, convert_storage, predates_upgrades: |_| true };
 
 const MODULES: [&[u8]; 3] =
     [include_bytes!("register.wasm"), include_bytes!("fund.wasm"), include_bytes!("ballots.wasm")];
 
+/// The part whose module of an earlier release has this hash.
+pub(super) fn replaced(code_hash: Hash) -> Option<Part> {
+    released::THIRD.part(code_hash).or_else(|| to_rules_3::replaced(code_hash))
+}
+
 fn successor(code_hash: Hash) -> Option<&'static [u8]> {
-    let part = released::THIRD.part(code_hash).or_else(|| to_rules_3::replaced(code_hash))?;
-    Some(MODULES[part as usize]).filter(|code| Hash::of(code) != code_hash)
+    replaced(code_hash).map(|part| MODULES[part as usize])
 }
 
 fn convert_storage(
@@ -31,7 +37,9 @@ fn convert_storage(
 ) -> Result<()> {
     // A call that began under rules 1 or 2 may land now, with storage that rules 3 never saw.
     (to_rules_3::SUCCESSION.convert_storage)(world, modules, contract, writer)?;
-    let code = world.contract(contract)?.code.clone();
+    let Some(part) = replaced(writer) else { return Ok(()) };
+    // Later rules may have replaced this module too, but the contract still has it.
+    let code = world.contract(contract)?.pinned(Hash::of(MODULES[part as usize]))?.clone();
     take_over(world, modules, &code, contract, "take_over_from_rules_3")
 }
 
@@ -41,13 +49,6 @@ mod tests {
 
     #[test]
     fn the_modules_of_rules_4_are_the_released_ones() {
-        assert_eq!(
-            MODULES.map(|code| Hash::of(code).to_string()),
-            [
-                "a2ad6c820f7f46e3b238b08f29f858aa6becdf3a45c9c06d09c36500d38fdd6f",
-                "971dbef6d8db8c52391ede7f6ab77b70bd157ec9a4e6f97b34e59be0eb928a58",
-                "fd3a88fb6c9239af5adf42a39024ca160afcdbbabb15f854654cb966de9e5cc4"
-            ]
-        );
+        assert_eq!(MODULES.map(|code| Hash::of(code).to_string()), released::FOURTH.0);
     }
 }
