@@ -20,6 +20,7 @@ mod opening;
 mod operators;
 #[path = "../program/mod.rs"]
 mod program;
+mod recordings;
 mod restores;
 mod siege;
 mod signals;

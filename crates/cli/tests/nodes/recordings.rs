@@ -1,0 +1,119 @@
+//! Chains and backups that release 0.4.0 made. They must replay to the same roots and receipts.
+//!
+//! Never remake one to make a test pass. Most show a bug of rules 4, which must stay in those rules.
+//! The key among them guards nothing. `docs/internals/old-data.md` says how they were made.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use marrowgate_client::Wait;
+use marrowgate_client::api::TxStatus;
+use marrowgate_ledger::Ledger;
+use marrowgate_state::Store;
+use marrowgate_store::LoggedBlock;
+use marrowgate_store::packing::{pack, unpack};
+use marrowgate_testkit::devnet::Ports;
+use marrowgate_types::{Address, Amount, Genesis, Height, Rules, TxId};
+use serde::Deserialize;
+
+use crate::old_data::read_json;
+use crate::support::{Running, block_on, client, json, until};
+
+const CHAINS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-4-chains");
+const YEAR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-4-year");
+
+/// What must come of the calls that were open when the year was backed up.
+#[derive(Deserialize)]
+struct Story {
+    calls: Vec<TxId>,
+    balances: BTreeMap<Address, Amount>,
+}
+
+fn packed_blocks(file: &Path) -> Vec<Vec<u8>> {
+    let bytes = fs::read(file).unwrap();
+    let (mut rest, mut blocks) = (&bytes[..], Vec::new());
+    while !rest.is_empty() {
+        blocks.push(borsh::BorshDeserialize::deserialize(&mut rest).unwrap());
+    }
+    blocks
+}
+
+fn replay(file: &Path) {
+    let genesis: Genesis = read_json(&file.with_extension("json"));
+    let (chain, ledger) = (genesis.chain(), Ledger::new(&genesis, Store::in_memory()));
+    let (mut state, mut parent) = (ledger.genesis_state().unwrap(), genesis.hash());
+    for packed in packed_blocks(file) {
+        let stored = unpack(chain, &packed).unwrap();
+        let at = format!("block {} of {}", stored.block.height, file.display());
+        assert_eq!(stored.block.parent, parent, "{at}");
+        assert_eq!(state.misfit(&stored.block).unwrap(), None, "{at}");
+        let (after, outcome) =
+            ledger.run_block(&state, &stored.block, stored.transactions()).unwrap();
+        assert_eq!(outcome.receipts, stored.outcome.receipts, "{at}");
+        assert_eq!(after.root(), stored.reference.state_root, "{at}");
+        (state, parent) = (after, stored.reference.hash);
+        // Seals hash these bytes.
+        assert!(pack(chain, &LoggedBlock { outcome: outcome.into(), ..stored }) == packed, "{at}");
+    }
+    assert_eq!((state.rules(), state.epoch().rules), (Rules::FOURTH, Rules::FOURTH));
+}
+
+#[test]
+fn every_chain_of_rules_4_replays_to_the_same_roots_and_receipts() {
+    let files = fs::read_dir(CHAINS).unwrap().map(|entry| entry.unwrap().path());
+    let chains: Vec<PathBuf> = files.filter(|it| it.extension().unwrap() == "packed").collect();
+    assert!(chains.iter().any(|it| it.ends_with("year.packed")));
+    chains.iter().for_each(|file| replay(file));
+}
+
+#[test]
+fn a_single_backup_of_format_4_restores_a_chain_that_ends_its_dividend_under_rules_5() {
+    carry_on("backup");
+}
+
+#[test]
+fn so_does_a_continuous_backup_of_format_4() {
+    carry_on("continuous");
+}
+
+fn carry_on(backup: &str) {
+    let (scratch, mut claims) = (tempfile::tempdir().unwrap(), Ports::default());
+    let (dir, ports) = (scratch.path(), claims.claim_many(None, 3).unwrap());
+    let genesis = format!("{CHAINS}/year.json");
+    let hash = read_json::<Genesis>(genesis.as_ref()).hash();
+    json(dir, "init --home home");
+    fs::copy(format!("{YEAR}/producer.json"), dir.join("home/key.json")).unwrap();
+    fs::set_permissions(dir.join("home/key.json"), fs::Permissions::from_mode(0o600)).unwrap();
+    fs::remove_file(dir.join("home/card.json")).unwrap();
+    let [api, peers, founder] = [0, 1, 2].map(|at| format!("127.0.0.1:{}", ports[at]));
+    let settings =
+        format!("--seeds {founder} --setting api.listen={api} --setting peers.listen={peers}");
+    json(dir, &format!("genesis join {genesis} --home home --hash {hash} {settings}"));
+    json(dir, &format!("backup verify {YEAR}/{backup}"));
+    json(dir, &format!("restore --home home {YEAR}/{backup}"));
+    let node = Running::start(dir, "node --home home --trust-disk");
+    let api = format!("http://{api}");
+    until("the node", || block_on(client(&api).status()).ok().filter(|it| it.ready));
+    json(dir, &format!("chain propose --rules 5 --key home/key.json --api {api}"));
+
+    let story: Story = read_json(format!("{YEAR}/story.json").as_ref());
+    block_on(async {
+        let client = client(&api);
+        for id in story.calls {
+            let call = client.wait(id, Wait::FINAL, |_| ()).await.unwrap();
+            let last = client.raw_block(call.ended_height.unwrap()).await.unwrap().block;
+            assert_eq!((call.status, last.rules), (TxStatus::Succeeded, Rules::FIFTH));
+        }
+        let (addresses, due): (Vec<_>, Vec<_>) = story.balances.into_iter().unzip();
+        assert_eq!(client.balances(&addresses).await.unwrap().balances, due);
+        // The recording went on for a moment after the backups were made.
+        let recorded = packed_blocks(format!("{CHAINS}/year.packed").as_ref());
+        for (height, packed) in (1..).map(Height).zip(&recorded[..recorded.len() - 2]) {
+            assert!(client.packed_block(height).await.unwrap() == *packed, "block {height}");
+        }
+    });
+    json(dir, &format!("audit --genesis {genesis} --api {api}"));
+    node.stop();
+}
