@@ -161,7 +161,7 @@ change(net, [1], "--set", "block_time_ms=1000")
 payee, accounts = someone("payee"), [coop.account(it) for it in (1001, 1500, 1000 + MEMBERS)]
 due = {it: str(net.balance(it) + 600 * COIN // MEMBERS) for it in accounts} | {payee: str(3 * COIN)}
 last = [("dividend", 600, "--id", "q2"), *(("withdraw", payee, it, "--id", f"w{it}") for it in (1, 2))]
-proposals = [coop.do(*it, key=ann[0])["proposal"] for it in last]
+proposals = [coop.do(str(verb), *more, key=ann[0])["proposal"] for verb, *more in last]
 states = ("running", "waiting", "waiting")
 calls = [
     net.begin(at, *coop.words("approve", it), key=bob[0]) for at, it in zip(states, proposals, strict=True)
