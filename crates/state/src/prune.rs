@@ -79,11 +79,13 @@ impl Store {
         self.prune_for(0)
     }
 
-    /// Makes what room it can for a sync of about `bytes`, if that may not fit. It then stops keeping the
-    /// `spare` roots, and whatever an unfinished sync has fetched.
-    pub fn make_room_for_sync(&self, bytes: u64, spare: &[Hash]) -> Result<()> {
+    /// Makes what room it can for a sync of about `bytes`, if that may not fit. It then stops keeping every
+    /// root but the latest, and whatever an unfinished sync has fetched.
+    pub fn make_room_for_sync(&self, bytes: u64) -> Result<()> {
         if self.0.packs.free_bytes() < bytes.saturating_add(self.least_growth_bytes()) {
-            self.0.kept.lock().retain(|root| !spare.contains(root));
+            let mut kept = self.0.kept.lock();
+            *kept = Vec::from_iter(kept.last().copied());
+            drop(kept);
             self.prune_for(bytes.saturating_mul(2))?;
         }
         Ok(())

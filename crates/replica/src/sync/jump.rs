@@ -205,11 +205,9 @@ impl Syncer {
             Progress::Fetching(Box::new(Download::new(target.clone(), around.io.uptime_ms)));
         let (disk, store) = (around.disk.clone(), around.chain.ledger.store().clone());
         let above = around.chain.confirmed().block.height;
-        let earlier = around.chain.manifest().finals.iter().rev().skip(1);
-        let earlier = Vec::from_iter(earlier.map(|it| it.block.state_root));
         let begin = move || {
             let target = target.or_unfinished(&*disk, above)?;
-            store.make_room_for_sync(target.bytes, &earlier)?;
+            store.make_room_for_sync(target.bytes)?;
             Ok((store.sync(target.certificate.block.state_root), target))
         };
         around.run(JobKind::Import, begin, |syncer, around, (state, target)| {
