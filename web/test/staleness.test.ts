@@ -105,6 +105,7 @@ test("what a hidden tab has not refreshed is marked before it is seen again", as
 test("a node that was restored from a backup is not believed by the pages that were open", async (t) => {
   const lone = await Devnet.start(1, "--block-time", "100ms");
   const [{ home }, backup] = [lone.node(0), join(lone.dir, "backup")];
+  await until(async () => (await lone.client.status()).final_height > 0);
   await lone.pausing([0], () => cp(join(home, "data"), backup, { recursive: true }));
   const early = (await lone.client.status()).final_height;
   await until(async () => (await lone.client.status()).final_height > early + 100);

@@ -194,8 +194,8 @@ pub enum Fitness {
 /// The way out of every wait for witnesses, in an order that loses nothing which some copy still holds.
 const LAST_RESORT: &str = "first `marrowgate restore` every node's latest backup, also a follower's, into a \
     producer. Start every node that you can, followers too, and list the producers in `peers.seeds`. \
-    Only then restart the waiting producers with --trust-disk. Blocks that no running node holds are \
-    then lost, even final ones";
+    Only once the producers show the same height, restart those that wait with --trust-disk. Blocks \
+    that no running node holds are then lost, even final ones";
 
 /// What doubts about the producers' disks are holding up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

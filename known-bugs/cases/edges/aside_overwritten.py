@@ -15,6 +15,7 @@ from harness.net import Net
 
 net = Net(block_time="30ms")
 chain = net.home(0) / "data/chain"
+assert net.reach(1)
 net.json("backup", "--home", net.home(0), WORK / "backup")
 
 

@@ -27,6 +27,12 @@ fn until_voting(network: &Network, index: usize) {
     until("its vote", || metrics().contains("\nmarrowgate_voting 1\n").then_some(()));
 }
 
+/// Copies a node's disk once that has a block to go on from.
+fn save_begun(network: &Network, index: usize) {
+    until("a final block", || (network.heights(index).1.0 > 0).then_some(()));
+    network.devnet.node(index).save().unwrap();
+}
+
 #[test]
 fn a_lone_producer_on_a_copy_waits_for_its_operator_and_then_goes_on() {
     let mut network = Network::launch(1, 0, |_| ());
@@ -142,7 +148,7 @@ fn a_join_that_was_cut_short_can_be_run_again() {
 /// Four producers, all down. Three have copies from before a final payment, which the first holds.
 fn three_restored_of_four() -> Network {
     let mut network = Network::launch(4, 0, |_| ());
-    (1..4).for_each(|index| network.devnet.node(index).save().unwrap());
+    (1..4).for_each(|index| save_begun(&network, index));
     network.pay_through(0, Wait::FINAL);
     network.devnet.nodes().iter().for_each(|node| node.kill().unwrap());
     (1..4).for_each(|index| network.devnet.node(index).roll_back().unwrap());
@@ -179,7 +185,7 @@ fn follower_meets_a_second_history(keep_blocks: Option<u64>, blocks: u64) {
         (plan.settings.chain.checkpoint_blocks, plan.settings.chain.sync_gap_blocks) = (4, 4);
         plan.settings.chain.keep_blocks = keep_blocks;
     });
-    network.devnet.node(0).save().unwrap();
+    save_begun(&network, 0);
     network.pay_through(1, Wait::FINAL);
     let (lost, nodes) = (network.heights(1).1, network.devnet.nodes());
     nodes.iter().for_each(|node| node.kill().unwrap());
@@ -245,7 +251,7 @@ fn follower_outlives_a_restore(keeps_hashes: bool) -> Network {
     let mut network = Network::launch(1, 1, |plan| {
         (plan.settings.chain.checkpoint_blocks, plan.settings.chain.keep_blocks) = (4, Some(1));
     });
-    network.devnet.node(0).save().unwrap();
+    save_begun(&network, 0);
     network.pay_through(1, Wait::FINAL);
     let (copied, nodes) = (network.heights(1).1, network.devnet.nodes());
     until("a long first history", || (network.heights(1).1.0 > copied.0 + 80).then_some(()));

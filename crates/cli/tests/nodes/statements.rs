@@ -130,6 +130,7 @@ fn an_index_by_account_that_a_restore_left_in_place_is_not_believed() {
         plan.settings.chain.archive = Some(true);
     });
     let (dir, sender) = (network.dir.path().to_owned(), network.devnet.key().address());
+    until("a final block", || (network.heights(0).1 > Height::ZERO).then_some(()));
     crate::support::json(&dir, "backup --home node0 copy");
     network.pay_through(0, Wait::FINAL);
     until("a save", || (network.heights(0).1 > Height(1_030)).then_some(()));
