@@ -18,7 +18,7 @@ if not CONTROL:
 net.start(0)
 is_taken = net.ready(0) == "ready"
 say(net.state(0), net.log(0))
-assert is_taken or not CONTROL and "give --marks" in net.whole_log(0)
+assert is_taken or (not CONTROL and "give --marks" in net.whole_log(0))
 for folder in (WORK / "lasting", state):
     net.stop()
     os.environ["XDG_STATE_HOME"] = str(folder)

@@ -36,4 +36,6 @@ said = net.run("balance", payee, "--genesis", net.genesis, api=net.api(1))
 until(lambda: not net.alive(0) or net.get("/v1/status").get("ready"), 90)
 say(net.states()[:4], net.log(1, 4), net.log(0, 3))
 assert said.returncode == 0
-verdict("5.000000" not in said.stdout, "the chain began again, without a final payment", "the payment is kept")
+verdict(
+    "5.000000" not in said.stdout, "the chain began again, without a final payment", "the payment is kept"
+)
