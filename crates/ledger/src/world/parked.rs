@@ -3,6 +3,7 @@
 //! Calls join at the back and leave at the front by the thousand, and a tree is cheapest to change
 //! in one pass. So both ends are kept at hand until `commit`.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use marrowgate_state::{Store, Tree, Value};
@@ -15,37 +16,61 @@ use crate::{Fault, Result};
 /// The most calls that are read before their turn. Never more are than have been taken already,
 /// so a block that visits many lines reads no more than twice what it runs.
 const READ_AHEAD: usize = 2048;
-/// From rules 3 on, a longer input lies behind a link, so that a top-up neither reads nor writes it.
+/// No effort counts those, so reading ends early once their inputs have this much for each that it may read.
+const READ_AHEAD_BYTES: usize = 128;
+/// From rules 3 on, a longer input lies behind a link, so that only a run of its call reads it.
 const MOST_INLINE_BYTES: usize = 1024;
+
+/// A waiting call's input.
+#[derive(Clone)]
+enum Input {
+    Here(Vec<u8>),
+    /// A call that moves to another lane takes the link along, and copies nothing.
+    Apart(Tree),
+}
 
 #[derive(Clone)]
 pub(crate) struct Parked {
     pub(crate) call: Prepaid,
-    pub(crate) input: Vec<u8>,
+    input: Input,
 }
 
 impl Parked {
+    pub(crate) fn new(call: Prepaid, input: &[u8]) -> Self {
+        Self { call, input: Input::Here(input.to_vec()) }
+    }
+
+    pub(crate) fn input(&self) -> Result<Cow<'_, [u8]>> {
+        Ok(match &self.input {
+            Input::Here(input) => input.into(),
+            Input::Apart(tree) => tree.get(&[])?.ok_or(Fault::Corrupt("input"))?.bytes.into(),
+        })
+    }
+
+    fn bytes_here(&self) -> usize {
+        if let Input::Here(input) = &self.input { input.len() } else { 0 }
+    }
+
     fn to_value(&self, store: &Store) -> Result<Value> {
-        if self.call.prices() <= Rules::SECOND || self.input.len() <= MOST_INLINE_BYTES {
-            return Ok(row(&self.call, &self.input));
-        }
-        let mut apart = store.tree();
-        apart.insert(&[], Value::new(self.input.clone()))?;
+        let apart = match &self.input {
+            Input::Apart(tree) => tree.clone(),
+            Input::Here(input) => {
+                if self.call.prices() <= Rules::SECOND || input.len() <= MOST_INLINE_BYTES {
+                    return Ok(row(&self.call, input));
+                }
+                let mut tree = store.tree();
+                tree.insert(&[], Value::new(input.clone()))?;
+                tree
+            }
+        };
         Ok(row(&self.call, &[]).with_tree(&apart))
     }
 
-    /// Its input is empty if that lies apart.
-    fn from_row(value: &Value) -> Result<Self> {
-        let ((call, input), added) = decode_grown::<(Prepaid, _), _>(&value.bytes)?;
-        Ok(Self { call: call.with_added(added), input })
-    }
-
     fn from_value(value: &Value) -> Result<Self> {
-        let mut parked = Self::from_row(value)?;
-        if value.link_count() > 0 {
-            parked.input = value.tree(0)?.get(&[])?.ok_or(Fault::Corrupt("input"))?.bytes.to_vec();
-        }
-        Ok(parked)
+        let ((call, input), added) = decode_grown::<(Prepaid, _), _>(&value.bytes)?;
+        let is_apart = value.link_count() > 0;
+        let input = if is_apart { Input::Apart(value.tree(0)?) } else { Input::Here(input) };
+        Ok(Self { call: call.with_added(added), input })
     }
 }
 
@@ -97,7 +122,7 @@ impl Calls {
         if let Ok(at) = self.back.binary_search_by_key(&ticket, |(ticket, _)| *ticket) {
             return Ok(self.back[at].1.call.clone());
         }
-        Ok(Parked::from_row(&self.committed(ticket)?)?.call)
+        Ok(Parked::from_value(&self.committed(ticket)?)?.call)
     }
 
     fn committed(&self, ticket: u64) -> Result<Value> {
@@ -108,12 +133,8 @@ impl Calls {
     pub(crate) fn replace(&mut self, ticket: u64, call: &Prepaid) -> Result<()> {
         self.commit()?;
         self.front.clear();
-        let old = self.committed(ticket)?;
-        let mut new = row(call, &Parked::from_row(&old)?.input);
-        if old.link_count() > 0 {
-            new = new.with_tree(&old.tree(0)?);
-        }
-        self.tree.insert(&ticket.to_be_bytes(), new)?;
+        let new = Parked { call: call.clone(), ..Parked::from_value(&self.committed(ticket)?)? };
+        self.tree.insert(&ticket.to_be_bytes(), new.to_value(self.tree.store())?)?;
         Ok(())
     }
 
@@ -121,7 +142,15 @@ impl Calls {
         if self.front.is_empty() && !self.tree.is_empty() {
             let from = self.taken.last().map_or(0, |last| last + 1);
             let count = self.taken.len().clamp(1, READ_AHEAD);
-            self.front = read(&self.tree, from).take(count).collect::<Result<_>>()?;
+            let mut bytes = 0;
+            for next in read(&self.tree, from).take(count) {
+                let (ticket, parked) = next?;
+                bytes += parked.bytes_here();
+                self.front.push_back((ticket, parked));
+                if bytes > count * READ_AHEAD_BYTES {
+                    break;
+                }
+            }
         }
         Ok(self.front.front().or(self.back.front()))
     }
@@ -170,7 +199,7 @@ mod tests {
     fn parked(ticket: u64) -> Parked {
         let mut call = Prepaid::deserialize(&mut &[0; 512][..]).unwrap();
         call.nonce = Nonce(ticket);
-        Parked { input: encode(&ticket), call }
+        Parked::new(call, &encode(&ticket))
     }
 
     proptest! {
@@ -186,7 +215,7 @@ mod tests {
                         model.push_back(ticket);
                     },
                     1 => for ticket in model.drain(..count.min(model.len())) {
-                        prop_assert_eq!(&calls.head()?.unwrap().1.input, &encode(&ticket));
+                        prop_assert_eq!(calls.head()?.unwrap().1.input()?, encode(&ticket));
                         prop_assert!(calls.remove(ticket)?);
                     },
                     2 => if let Some(ticket) = model.remove(count / 4) {

@@ -104,12 +104,7 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
             Tried::Began => return Ok(()),
             Tried::NoPlace => (Lane::Long, Wait::Place),
             Tried::Blocked(callee) => {
-                return wait_for(
-                    block,
-                    callee,
-                    Parked { call, input: input.to_vec() },
-                    Entry::Parked,
-                );
+                return wait_for(block, callee, Parked::new(call, input), Entry::Parked);
             }
         }
     } else {
@@ -122,7 +117,7 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     // A call before it runs in its place, so new calls do not slow a moving line.
     block.owed_releases += u64::from(wait == Wait::Line);
     block.report(&call, Entry::Parked, Status::Waiting(wait), Progress::default());
-    block.park(Parked { call, input: input.to_vec() }, lane, Turn::UNFILED)?;
+    block.park(Parked::new(call, input), lane, Turn::UNFILED)?;
     refile(&mut block.world, contract, 0)
 }
 
@@ -132,7 +127,7 @@ fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> 
     let (call, own) = (&parked.call, parked.call.contract);
     let tried = match own != contract && block.world.lock(own)?.is_some() {
         true => Tried::Blocked(own),
-        false => begin(block, call, &parked.input, granted)?,
+        false => begin(block, call, &parked.input()?, granted)?,
     };
     match tried {
         Tried::Began if block.world.lock(own)?.is_some() => {}

@@ -61,7 +61,7 @@ pub(super) fn hold(block: &mut Block, call: Prepaid, _: Flags, input: &[u8]) -> 
     };
     block.owed_releases += u64::from(turn == Turn::Ready);
     block.report(&call, Entry::Parked, Status::Waiting(turn.wait()), Progress::default());
-    block.park(Parked { call, input: input.to_vec() }, Lane::Plain, turn)
+    block.park(Parked::new(call, input), Lane::Plain, turn)
 }
 
 pub(super) fn grant_places(block: &mut Block) -> Result<()> {
@@ -112,11 +112,12 @@ pub(super) fn release(block: &mut Block, mut most: u64) -> Result<()> {
 }
 
 fn run_head(block: &mut Block, contract: Address, granted: bool) -> Result<()> {
-    let (ticket, Parked { call, input }) = block.head(contract, Lane::Plain)?;
+    let (ticket, parked) = block.head(contract, Lane::Plain)?;
+    let (call, input) = (&parked.call, parked.input()?);
     block.effort.spend(RELEASE + RELEASE_PER_INPUT_BYTE * input.len() as u64);
-    if !begin(block, &call, &input, granted)? {
+    if !begin(block, call, &input, granted)? {
         let turn = claim_place(&mut block.world.lines, call.tip);
-        block.report(&call, Entry::Updated, Status::Waiting(Wait::Place), Progress::default());
+        block.report(call, Entry::Updated, Status::Waiting(Wait::Place), Progress::default());
         return block.world.lines.set_turn(contract, turn);
     }
     block.world.lines.remove(contract, ticket)?;
