@@ -87,7 +87,7 @@ async fn final_index(api: &Api) -> Reply<Arc<Statements>> {
 }
 
 fn refusal(api: &Api, error: IndexError) -> Refused {
-    if !error.invalidates_accounts() {
+    if !error.is_damage() {
         return error.into();
     }
     api.accounts.rebuild();

@@ -7,7 +7,7 @@ use marrowgate_replica::Summary;
 use marrowgate_types::{BlockHash, Height};
 use parking_lot::Mutex;
 
-use super::permit::{LARGE_BYTES, heap_bytes};
+use super::permit::LARGE_BYTES;
 
 const MAX_BYTES: usize = 48 << 20;
 const MAX_BLOCKS: usize = 256;
@@ -62,7 +62,7 @@ impl BlockCache {
 
     /// The block that was added last stays, whatever its size.
     pub(super) fn insert(&self, name: Name, block: Arc<Summary>) {
-        let bytes = heap_bytes(&block.outcome) + size_of_val(&block.block.continuations[..]);
+        let bytes = block.outcome.heap_bytes() + size_of_val(&block.block.continuations[..]);
         let mut blocks = self.blocks.lock();
         blocks.retain(|entry| entry.0 != name);
         blocks.push_front((name, bytes, block));

@@ -10,7 +10,6 @@
 use std::cell::Cell;
 use std::ops::Deref;
 
-use marrowgate_ledger::{CallReceipt, Outcome, Receipt, Repeat};
 use marrowgate_types::Height;
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 
@@ -82,20 +81,4 @@ impl<T> Deref for BlockGuard<T> {
     fn deref(&self) -> &T {
         &self.block
     }
-}
-
-/// About how much memory `outcome` takes.
-pub(super) fn heap_bytes(outcome: &Outcome) -> usize {
-    let call = |call: &CallReceipt| {
-        let events = call.events.iter().map(|it| size_of_val(it) + it.name.len() + it.data.len());
-        let payees = call.payees.as_deref().map_or(0, size_of_val);
-        size_of_val(call)
-            + call.output.len()
-            + events.sum::<usize>()
-            + payees
-            + size_of_val(&call.callees[..])
-    };
-    outcome.receipts.len() * size_of::<Receipt>()
-        + outcome.receipts.iter().filter_map(Receipt::call).map(call).sum::<usize>()
-        + outcome.repeats.len() * size_of::<Repeat>()
 }

@@ -11,7 +11,7 @@ use marrowgate_replica::{BlockStore, LogError, LoggedBlock, Lookup, Need, Seal, 
 use marrowgate_types::{BlockHash, BlockRef, Height, Timestamp};
 use tokio::sync::watch;
 
-use super::permit::{BlockGuard, ReadPermit, heap_bytes};
+use super::permit::{BlockGuard, ReadPermit};
 use super::{Blocks, IndexError};
 
 /// Reads blocks by height, wherever they are kept. Clones are cheap.
@@ -42,7 +42,7 @@ impl BlockReader {
     pub fn block(&self, height: Height) -> Result<Option<BlockGuard<LoggedBlock>>, IndexError> {
         let permit = ReadPermit::wait(height)?;
         let block = self.fetched(height, self.store.block(height)?)?;
-        Ok(block.map(|block| permit.hold(heap_bytes(&block.outcome), block)))
+        Ok(block.map(|block| permit.hold(block.outcome.heap_bytes(), block)))
     }
 
     /// The same block's hash, root and time.

@@ -16,7 +16,7 @@ use parking_lot::RwLock;
 use super::cache::BlockCache;
 use super::index::{Hints, Key, Location};
 use super::indexer::nonces_used;
-use super::permit::{BlockGuard, LARGE_BYTES, ReadPermit, heap_bytes};
+use super::permit::{BlockGuard, LARGE_BYTES, ReadPermit};
 use super::recent::Recent;
 use super::{Blocks, IndexError};
 
@@ -133,13 +133,13 @@ impl Snapshot {
             return self.recall(height);
         }
         let block = block.inspect(|block| self.shared.cache.insert((height, hash), block.clone()));
-        Ok(block.map(|block| permit.hold(heap_bytes(&block.outcome), block)))
+        Ok(block.map(|block| permit.hold(block.outcome.heap_bytes(), block)))
     }
 
     fn recall(&self, height: Height) -> Result<Option<BlockGuard<Arc<Summary>>>> {
         let permit = ReadPermit::wait(height)?;
         let block = self.shared.blocks.recall(height)?;
-        Ok(block.map(|block| permit.hold(heap_bytes(&block.outcome), Arc::new(block))))
+        Ok(block.map(|block| permit.hold(block.outcome.heap_bytes(), Arc::new(block))))
     }
 
     /// The same, or else a final block that only other nodes keep.

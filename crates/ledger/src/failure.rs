@@ -1,8 +1,12 @@
 //! Why a transaction failed. A failure is the same on every node.
 
+mod stack;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Amount, MAX_MEMORY_MIB, Timestamp, TxId, Units};
 use marrowgate_vm::{StackFrame, Trap};
+
+use self::stack::Stack;
 
 /// A cause, and where in the contract it arose.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -11,7 +15,7 @@ pub struct Failure {
     /// What went wrong.
     pub cause: Cause,
     /// The innermost functions that were running, innermost first.
-    pub stack: Vec<StackFrame>,
+    pub stack: Stack,
 }
 
 /// How the names begin of the functions that only carry a panic or a `fail!` to the host.
@@ -37,7 +41,7 @@ impl Failure {
 
 impl From<Cause> for Failure {
     fn from(cause: Cause) -> Self {
-        Self { cause, stack: Vec::new() }
+        Self { cause, stack: Stack::default() }
     }
 }
 

@@ -29,6 +29,11 @@ impl Outcome {
         self.entered(Entry::Parked)
     }
 
+    /// About how much memory it takes, beside the names that failures' stacks share.
+    pub fn heap_bytes(&self) -> usize {
+        self.receipts.iter().map(Receipt::bytes).sum::<usize>() + size_of_val(&self.repeats[..])
+    }
+
     fn entered(&self, entry: Entry) -> impl Iterator<Item = TxId> {
         self.receipts.iter().filter(move |receipt| receipt.entry == entry).map(|receipt| receipt.id)
     }
@@ -103,6 +108,15 @@ impl BorshDeserialize for Receipt {
 }
 
 impl Receipt {
+    fn bytes(&self) -> usize {
+        let failure = self.failure().map_or(0, |it| {
+            let message = if let Cause::Message(text) = &it.cause { text.len() } else { 0 };
+            size_of_val(it) + size_of_val(&it.stack[..]) + message
+        });
+        let call = self.call().map_or(0, CallReceipt::bytes);
+        size_of_val(self) + failure + call + size_of_val(self.taken_back())
+    }
+
     /// The account that paid the fee, and got any refund.
     pub fn payer(&self) -> Address {
         match self.failure().map(|failure| &failure.cause) {
@@ -310,6 +324,16 @@ pub struct CallReceipt {
 }
 
 impl CallReceipt {
+    fn bytes(&self) -> usize {
+        let events = self.events.iter().map(|it| size_of_val(it) + it.name.len() + it.data.len());
+        size_of_val(self)
+            + self.method.len()
+            + self.output.len()
+            + events.sum::<usize>()
+            + self.payees.as_deref().map_or(0, size_of_val)
+            + size_of_val(&self.callees[..])
+    }
+
     /// Its own contract, and then its callees.
     pub fn contracts(&self) -> impl Iterator<Item = Address> {
         [self.contract].into_iter().chain(self.callees.iter().copied())

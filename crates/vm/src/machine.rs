@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::Fuel;
@@ -95,7 +96,7 @@ pub struct StackFrame {
     /// The function's index in the module.
     pub function: u32,
     /// Its name, if the module's name section has one.
-    pub name: Option<String>,
+    pub name: Option<Arc<str>>,
     /// The position in the binary of the instruction that it has reached.
     pub offset: u32,
 }
@@ -324,7 +325,7 @@ impl Machine {
             let site = frame.site - u32::from(is_caller && frame.site != entry);
             StackFrame {
                 function: function as u32,
-                name: parts.function_names.get(&(function as u32)).map(|name| name.to_string()),
+                name: parts.function_names.get(&(function as u32)).cloned(),
                 offset: parts.code.sites[site as usize].offset,
             }
         };

@@ -61,7 +61,7 @@ pub(crate) struct Parts {
     pub(crate) exports: BTreeMap<Box<str>, u32>,
     /// The first of each name, and whether there is another.
     pub(crate) custom_sections: BTreeMap<Box<str>, (Box<[u8]>, bool)>,
-    pub(crate) function_names: BTreeMap<u32, Box<str>>,
+    pub(crate) function_names: BTreeMap<u32, Arc<str>>,
     pub(crate) wasm_bytes: usize,
 }
 
@@ -142,7 +142,8 @@ impl Module {
     /// About how much memory the loaded module holds, for a cache to weigh it by.
     pub fn heap_bytes(&self) -> usize {
         let parts = &*self.0;
-        let names = parts.exports.keys().chain(parts.function_names.values()).map(|it| it.len());
+        let names = parts.exports.keys().map(|it| it.len());
+        let names = names.chain(parts.function_names.values().map(|it| it.len()));
         let sections = parts.custom_sections.iter().map(|(name, it)| name.len() + it.0.len());
         size_of::<Parts>()
             + vec_bytes(&parts.code.sites)

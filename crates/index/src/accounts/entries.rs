@@ -15,6 +15,7 @@ use marrowgate_ledger::{Landing, Payments, Receipt, State};
 use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount, Height, Timestamp};
 
+use super::keys::{Rows, place_of};
 use super::lines::{Effect, Line, LineReader, Recall, lines_of};
 use super::payouts::{self, LARGE_CREDITS};
 use crate::index::{Hints, Key, Location};
@@ -25,10 +26,6 @@ const PAGE_BLOCKS: usize = 64;
 
 /// A change of one balance, and who is at its other end.
 pub(super) type Moved = (Reason, Change, Option<Address>);
-
-pub(super) fn payment_key(address: Address, place: Location) -> Vec<u8> {
-    [&address.0[..], &place.pack().to_be_bytes()].concat()
-}
 
 /// What a call moved as it landed. An other end that is the contract is left out, since a payout has
 /// many, and its receipt names that. The credits of a [large payout](payouts) are left out too.
@@ -153,16 +150,14 @@ impl Statements {
         limit: usize,
     ) -> Result<Places, IndexError> {
         let mut paid = BTreeMap::<_, Vec<_>>::new();
-        for row in
-            self.payments.range(&address.0, &payment_key(address, range.start)).take(limit + 1)
-        {
+        let rows = Rows::Payments(address);
+        for row in self.payments.range(&rows.prefix(), &rows.key(range.start)).take(limit + 1) {
             let (key, value) = row?;
-            if key >= payment_key(address, range.end) {
+            if key >= rows.key(range.end) {
                 break;
             }
-            let place = key.last_chunk().map(|&place| Location::unpack(u64::from_be_bytes(place)));
-            let row = place.zip(borsh::from_slice::<Vec<Moved>>(&value.bytes).ok());
-            paid.extend([row.ok_or(IndexError::Diverged(self.height))?]);
+            let row = place_of(&key).zip(borsh::from_slice::<Vec<Moved>>(&value.bytes).ok());
+            paid.extend([row.ok_or(IndexError::Unreadable)?]);
         }
         for credit in payouts::paid_to(&self.payments, address, range.start).take(limit + 1) {
             let (place, amount) = credit?;

@@ -9,9 +9,10 @@ use std::str::FromStr;
 
 use marrowgate_ledger::{Event, EventLog, Receipt};
 use marrowgate_state::Value;
-use marrowgate_types::{Address, Hash, Height, TxId, encode};
+use marrowgate_types::{Address, Height, TxId, encode};
 
-use super::entries::{Statements, payment_key};
+use super::entries::Statements;
+use super::keys::{Rows, place_of};
 use crate::IndexError;
 use crate::index::Location;
 
@@ -23,11 +24,6 @@ const PAGE_BYTES: usize = 1 << 20;
 /// The call, the contract that it called, how many events its receipt has, and this contract's among
 /// them with their numbers.
 type Row = (TxId, Address, u64, Vec<(u64, Event)>);
-
-/// What the keys of a contract's rows begin with. No account has that address.
-fn prefix(contract: Address) -> Address {
-    Address(Hash::of(&encode(&("events", contract))).0)
-}
 
 pub(super) fn rows(
     receipt: &Receipt,
@@ -45,7 +41,7 @@ pub(super) fn rows(
             Vec::from_iter((0u64..).zip(&call.events).filter(|(_, it)| maker(it) == contract));
         let value = Value::new(encode(&(receipt.id, call.contract, call.events.len() as u64, own)));
         let value = log.iter().fold(value, |value, log| value.with_tree(&log.0));
-        (payment_key(prefix(contract), place), Some(value))
+        (Rows::Events(contract).key(place), Some(value))
     };
     makers.into_iter().map(row).collect()
 }
@@ -112,17 +108,13 @@ impl Statements {
     ) -> Result<(Vec<ListedEvent>, EventCursor, bool), IndexError> {
         let &EventQuery { contract, ref name, heights: (first, last), cursor, limit } = query;
         let start = cursor.max(EventCursor::at(first.min(self.height.next())));
-        let (end, prefix) = (EventCursor::at(last.min(self.height).next()), prefix(contract));
+        let (end, rows) = (EventCursor::at(last.min(self.height).next()), Rows::Events(contract));
         let (mut page, mut reads, mut bytes) = (Vec::new(), 0, 0);
-        for row in self.payments.range(&prefix.0, &payment_key(prefix, Location::unpack(start.0))) {
+        for row in self.payments.range(&rows.prefix(), &rows.key(Location::unpack(start.0))) {
             let (key, value) = row?;
-            let row = key
-                .last_chunk()
-                .copied()
-                .map(u64::from_be_bytes)
-                .zip(borsh::from_slice(&value.bytes).ok());
+            let row = place_of(&key).map(Location::pack).zip(borsh::from_slice(&value.bytes).ok());
             let (place, (transaction, called, in_receipt, own)): (u64, Row) =
-                row.ok_or(IndexError::Diverged(self.height))?;
+                row.ok_or(IndexError::Unreadable)?;
             if place >= end.0 {
                 break;
             }

@@ -23,6 +23,7 @@ use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Action, Address, Amount, Height, Timestamp, TxId, encode};
 
 use super::entries::Moved;
+use super::keys::Rows;
 use crate::IndexError;
 use crate::index::Location;
 
@@ -175,10 +176,9 @@ pub(super) fn lines_of(block: &LoggedBlock) -> Vec<Line> {
     block.outcome.receipts.iter().map(|it| Line::of(it, &actions)).collect()
 }
 
-/// The key, in the tree of payments, of the group that holds `place`. No account's key is so short.
+/// The key, in the tree of payments, of the group that holds `place`.
 fn group_key(place: Location) -> Vec<u8> {
-    let group = Location { ordinal: place.ordinal / GROUP_LINES, ..place };
-    [&b"lines"[..], &group.pack().to_be_bytes()].concat()
+    Rows::Lines.key(Location { ordinal: place.ordinal / GROUP_LINES, ..place })
 }
 
 /// A file is named after its first block.
@@ -294,7 +294,7 @@ impl<'a> LineReader<'a> {
     /// The group that holds `place`, if it is kept.
     fn group(&self, place: Location) -> Result<Option<Lines>, IndexError> {
         let Some(row) = self.payments.get(&group_key(place))? else { return Ok(None) };
-        let broken = |_| IndexError::Diverged(place.height);
+        let broken = |_| IndexError::Unreadable;
         let (first, at): (_, Position) = borsh::from_slice(&row.bytes).map_err(broken)?;
         let Some(file) = RecordReader::find(self.disk, &file_name(first), FORMAT)? else {
             return Ok(None);

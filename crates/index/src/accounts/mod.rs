@@ -6,6 +6,7 @@
 
 mod entries;
 mod events;
+mod keys;
 mod lines;
 mod payouts;
 mod replay;

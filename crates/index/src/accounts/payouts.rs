@@ -6,6 +6,7 @@
 use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Address, Amount, encode};
 
+use super::keys::{Rows, place_of};
 use super::lines::Short;
 use crate::IndexError;
 use crate::index::Location;
@@ -14,18 +15,8 @@ use crate::index::Location;
 pub(super) const LARGE_CREDITS: usize = 100_000;
 const GROUP_CREDITS: usize = 128;
 
-/// Begins a key for each large payout. No account's key is so short.
-const PAYOUTS: &[u8] = b"payouts";
-/// Begins a key for each group. It stands where an account's key has its address, and the byte after
-/// that is above any place's first, so these keys follow all of that account's own.
-const GROUPS: &[u8] = &[0xff; 33];
-
 /// The bytes with which all its addresses begin, the rest of each address, and each amount.
 type Group = (Vec<u8>, Vec<u8>, Vec<Short>);
-
-fn key(kind: &[u8], place: Location) -> Vec<u8> {
-    [kind, &place.pack().to_be_bytes()].concat()
-}
 
 /// The rows for `credits`, which are in the order of their addresses. A group's key ends in its last address.
 pub(super) fn rows(
@@ -40,9 +31,9 @@ pub(super) fn rows(
             credits.iter().flat_map(|(to, _)| &to.0[shared..]).copied().collect(),
             credits.iter().map(|&(_, amount)| Short(amount)).collect(),
         );
-        ([&key(GROUPS, place)[..], &last].concat(), Some(Value::new(encode(&group))))
+        ([&Rows::Credits.key(place)[..], &last].concat(), Some(Value::new(encode(&group))))
     });
-    groups.chain(credits.first().map(|_| (key(PAYOUTS, place), Some(Value::new([1])))))
+    groups.chain(credits.first().map(|_| (Rows::Payouts.key(place), Some(Value::new([1])))))
 }
 
 /// What the large payouts from a place on have paid to `address`, in order.
@@ -52,18 +43,17 @@ pub(super) fn paid_to(
     from: Location,
 ) -> impl Iterator<Item = Result<(Location, Amount), IndexError>> {
     let credit = move |listed: Vec<u8>| {
-        let broken = || IndexError::Diverged(from.height);
-        let place = Location::unpack(u64::from_be_bytes(*listed.last_chunk().ok_or_else(broken)?));
-        let groups = key(GROUPS, place);
+        let place = place_of(&listed).ok_or(IndexError::Unreadable)?;
+        let groups = Rows::Credits.key(place);
         let found = payments.range(&groups, &[&groups[..], &address.0].concat()).next();
         let Some((_, value)) = found.transpose()? else { return Ok(None) };
         let (start, ends, amounts): Group =
-            borsh::from_slice(&value.bytes).map_err(|_| broken())?;
+            borsh::from_slice(&value.bytes).map_err(|_| IndexError::Unreadable)?;
         let Some(end @ [_, ..]) = address.0.strip_prefix(&*start) else { return Ok(None) };
         let own = ends.chunks(end.len()).zip(amounts).find(|it| it.0 == end);
         Ok(own.map(|(_, amount)| (place, amount.0)).filter(|it| it.1 > Amount::ZERO))
     };
-    let listed = payments.range(PAYOUTS, &key(PAYOUTS, from));
+    let listed = payments.range(&Rows::Payouts.prefix(), &Rows::Payouts.key(from));
     listed.filter_map(move |row| {
         row.map_err(IndexError::from).and_then(|it| credit(it.0)).transpose()
     })

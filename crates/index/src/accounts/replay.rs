@@ -20,17 +20,15 @@ use marrowgate_state::{Options, Store, Tree, Value};
 use marrowgate_types::{BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode};
 use parking_lot::Mutex;
 
-use super::entries::{Statements, landed, payment_key};
+use super::entries::{Statements, landed};
 use super::events;
+use super::keys::{Rows, TIP};
 use super::lines::{Line, LineWriter, lines_of};
 use super::payouts::{self, LARGE_CREDITS};
 use crate::IndexError;
 use crate::index::{Index, Key, Location};
-use crate::permit::{ReadPermit, heap_bytes};
+use crate::permit::ReadPermit;
 
-/// The key in the tree of payments under which the last block is. No account's key is so short. It
-/// changes with what the books hold, so that an earlier release's are made again.
-const TIP: &[u8] = b"tip 5";
 const CACHE_BYTES: u64 = 64 << 20;
 /// The books are saved when this much has changed, or after this many blocks.
 const DIRTY_BYTES: u64 = 96 << 20;
@@ -57,7 +55,7 @@ struct Prepared {
 fn prepare(blocks: &BlockStore, height: Height) -> Result<Option<Prepared>, IndexError> {
     let permit = ReadPermit::wait(height)?;
     let Lookup::Found(mut logged) = blocks.block(height)? else { return Ok(None) };
-    let permit = (heap_bytes(&logged.outcome) > HUGE_BYTES).then_some(permit);
+    let permit = (logged.outcome.heap_bytes() > HUGE_BYTES).then_some(permit);
     let lines = lines_of(&logged);
     let digest = permit.is_some().then(|| digest_of(std::mem::take(&mut logged.outcome).as_ref()));
     Ok(Some(Prepared { logged, digest, keys: keys_of(&lines), lines }))
@@ -232,7 +230,7 @@ impl Replayer {
             let credits = landings.get(&receipt.id).map(|it| &it.credits[..]);
             let large = credits.filter(|it| it.len() >= LARGE_CREDITS).unwrap_or_default();
             rows.map(move |(address, moved)| {
-                (payment_key(address, place), Some(Value::new(encode(&moved))))
+                (Rows::Payments(address).key(place), Some(Value::new(encode(&moved))))
             })
             .chain(payouts::rows(place, large))
             .chain(events::rows(receipt, place, log))

@@ -7,9 +7,13 @@ use marrowgate_types::{Address, Continuation, Handover, Rules, Timestamp, Transa
 use crate::chain::versions::procedures;
 use crate::engine::block::Block;
 use crate::engine::scheduler::shares;
-use crate::rules::{self, Rulebook};
+use crate::rules::{self, Rulebook, Scale};
 use crate::world::facts::Halt;
 use crate::{BadModule, Ledger, Outcome, Receipt, Result, State};
+
+/// The rules count only a part of a receipt's bytes, so a node stops extending a block whose receipts
+/// take this much memory. That is over 150,000 plain ones, which is more than a block can park.
+const EXTENDED_RECEIPT_BYTES: u64 = 64 << 20;
 
 /// A block whose continuations and released calls have run. It can be finished with any valid time
 /// and any transactions.
@@ -20,6 +24,8 @@ pub struct Begun {
     extensions: u8,
     /// The receipts so far, which its extensions share.
     receipts: Vec<Arc<[Receipt]>>,
+    /// The memory that they take.
+    receipt_bytes: u64,
     can_extend: bool,
 }
 
@@ -27,26 +33,34 @@ impl Begun {
     /// Runs what a new `block` does ahead of its slot.
     fn ahead(mut block: Block, parent: &State) -> Result<Self> {
         (block.procedures.ahead)(&mut block)?;
-        Self::new(block, parent.clone(), 0, Vec::new())
+        Self::new(block, parent.clone(), 0, (Vec::new(), 0))
     }
 
     fn new(
         mut block: Block,
         parent: State,
         extensions: u8,
-        mut receipts: Vec<Arc<[Receipt]>>,
+        (mut receipts, mut receipt_bytes): (Vec<Arc<[Receipt]>>, u64),
     ) -> Result<Self> {
         // Hashing now takes it off the path from proposal to vote.
         block.world.commit()?.root();
+        block.code.let_go();
+        receipt_bytes += block.outcome.heap_bytes() as u64;
         receipts.push(std::mem::take(&mut block.outcome.receipts).into());
         let has_work = block.unfinished.is_some() || block.world.lines.has_ready()?;
         let can_extend = has_work && shares::has_room_to_extend(&block);
-        Ok(Self { block, parent, extensions, receipts, can_extend })
+        Ok(Self { block, parent, extensions, receipts, receipt_bytes, can_extend })
     }
 
     /// Whether an extension would run anything.
     pub fn can_extend(&self) -> bool {
         self.can_extend
+    }
+
+    /// Whether a node should run one of its own accord. This is no rule: a block may name more.
+    pub fn should_extend(&self) -> bool {
+        let most_bytes = Scale::of(self.parent.params()).up(EXTENDED_RECEIPT_BYTES);
+        self.can_extend && self.receipt_bytes < most_bytes
     }
 
     /// The same block with one more extension: a further helping of effort for its waiting calls,
@@ -55,9 +69,9 @@ impl Begun {
         if !self.can_extend {
             return Ok(self.clone());
         }
-        let Self { mut block, parent, extensions, receipts, .. } = self.clone();
+        let Self { mut block, parent, extensions, receipts, receipt_bytes, .. } = self.clone();
         shares::extend(&mut block)?;
-        Self::new(block, parent, extensions.saturating_add(1), receipts)
+        Self::new(block, parent, extensions.saturating_add(1), (receipts, receipt_bytes))
     }
 
     fn extended_by(self, extensions: u8) -> Result<Self> {

@@ -326,7 +326,7 @@ impl Execution {
         let mut bytes = 0;
         let frames = self.machine.backtrace().take(MAX_STACK_FRAMES);
         let stack = frames.take_while(|frame| {
-            bytes += FRAME_BYTES + frame.name.as_ref().map_or(0, String::len);
+            bytes += FRAME_BYTES + frame.name.as_deref().map_or(0, str::len);
             record.of_bytes(bytes) <= allowance
         });
         Failure { cause, stack: stack.collect() }

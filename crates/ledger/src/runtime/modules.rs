@@ -125,18 +125,28 @@ impl HeldCode {
         effort: &mut Effort,
     ) -> Result<Module> {
         let (code_hash, code_bytes) = (code.hash, code.bytes);
-        if let Some(held) = self.modules.get(&code_hash) {
-            let held = held.clone().filter(|(rules, _)| *rules == rulebook.rules);
-            return held.map_or_else(|| modules.of(code, rulebook), |(_, module)| Ok(module));
-        }
-        effort.spend_on_loading(code_bytes);
-        if self.code_bytes + code_bytes > MAX_HELD_CODE_BYTES {
-            *self = Self::default();
+        match self.modules.get(&code_hash) {
+            Some(Some((rules, module))) if *rules == rulebook.rules => return Ok(module.clone()),
+            Some(Some(_)) => return modules.of(code, rulebook),
+            Some(None) => {}
+            None => {
+                effort.spend_on_loading(code_bytes);
+                if self.code_bytes + code_bytes > MAX_HELD_CODE_BYTES {
+                    *self = Self::default();
+                }
+                self.code_bytes += code_bytes;
+            }
         }
         let module = modules.of(code, rulebook)?;
         let is_small = module.heap_bytes() <= HELD_BYTES_PER_BYTE * code_bytes as usize;
-        self.code_bytes += code_bytes;
         self.modules.insert(code_hash, is_small.then(|| (rulebook.rules, module.clone())));
         Ok(module)
+    }
+
+    /// Leaves the modules to the cache until they are next used. They still count as paid for.
+    ///
+    /// They can take 160 MB, and a node keeps a block as it stood after each of its extensions.
+    pub(crate) fn let_go(&mut self) {
+        self.modules.values_mut().for_each(|held| *held = None);
     }
 }

@@ -290,11 +290,8 @@ impl<'a> Nest<'a> {
 }
 
 /// Says in a callee's stack whose that is.
-fn within(mut failure: Failure, contract: Address) -> Failure {
-    failure.stack.push(StackFrame {
-        function: 0,
-        name: Some(format!("contract {contract}")),
-        offset: 0,
-    });
-    failure
+fn within(Failure { cause, stack }: Failure, contract: Address) -> Failure {
+    let name = Some(format!("contract {contract}").into());
+    let whose = StackFrame { function: 0, name, offset: 0 };
+    Failure { cause, stack: stack.iter().cloned().chain([whose]).collect() }
 }

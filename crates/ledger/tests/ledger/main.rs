@@ -15,6 +15,7 @@ mod extensions;
 mod fairness;
 mod folding;
 mod golden;
+mod heap;
 mod host;
 mod landing;
 mod large;

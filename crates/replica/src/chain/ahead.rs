@@ -118,7 +118,7 @@ impl Chain {
             && self.begun_after(around, parent, Naming::None).is_some()
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
             && let Some(ended) = ahead.ended.filter(|&ended| ended < MAX_EXTENSIONS)
-            && ahead.beginnings.get(ended).is_some_and(Begun::can_extend)
+            && ahead.beginnings.get(ended).is_some_and(Begun::should_extend)
             && ahead.is_within(RUN, around.io.uptime_ms)
             // One that ran into the slot would hold up the block's own transactions.
             && (ended == 0 || ahead.last_job_ms < ahead.slot_start.ms_since(around.io.now))

@@ -1,0 +1,49 @@
+//! The keys of the index's tree.
+//!
+//! Each begins with its kind. Anyone can pay any address and ask about it, so nothing else keeps
+//! one kind of row from being read as another.
+
+use marrowgate_types::Address;
+
+use crate::index::Location;
+
+/// A kind of row, and what its keys have before their place in the chain.
+#[derive(Clone, Copy)]
+pub(super) enum Rows {
+    /// What each call moved to or from an account.
+    Payments(Address),
+    /// The events that a contract made in each call.
+    Events(Address),
+    /// Where each group of [lines](super::lines) lies.
+    Lines,
+    /// The large [payouts](super::payouts).
+    Payouts,
+    /// Their groups of credits.
+    Credits,
+}
+
+/// The key of the last block that was saved. It changes with what the tree holds, so that the index
+/// of an earlier release is made again.
+pub(super) const TIP: &[u8] = b"\0tip 6";
+
+impl Rows {
+    /// What all their keys begin with, and no others.
+    pub(super) fn prefix(self) -> Vec<u8> {
+        match self {
+            Self::Payments(account) => [&[1], &account.0[..]].concat(),
+            Self::Events(contract) => [&[2], &contract.0[..]].concat(),
+            Self::Lines => vec![3],
+            Self::Payouts => vec![4],
+            Self::Credits => vec![5],
+        }
+    }
+
+    pub(super) fn key(self, place: Location) -> Vec<u8> {
+        [&self.prefix()[..], &place.pack().to_be_bytes()].concat()
+    }
+}
+
+/// The place with which a key ends.
+pub(super) fn place_of(key: &[u8]) -> Option<Location> {
+    key.last_chunk().map(|&place| Location::unpack(u64::from_be_bytes(place)))
+}
