@@ -6,32 +6,13 @@ sees them. A stranger deploys 50 such modules, and sends calls that each ask twe
 One producer has the default genesis and 2 GiB. --control has every call ask the same twenty.
 """
 
-import time
-
-from harness.case import CONTROL, say, verdict
+from harness.capped import Capped
+from harness.case import CONTROL, say
 from harness.contracts import addresses, deploy_all
 from harness.modules import module, section
-from harness.net import Net
 from harness.signing import COIN, Account, call, le, submit
 
-CAP = 2 << 30
-net = Net(block_time="2s", start=False)
-
-
-def start() -> None:
-    net.start(0, "prlimit", f"--data={CAP}", "--core=0")
-
-
-def watch(seconds: float) -> None:
-    deadline, peak = time.time() + seconds, 0
-    while time.time() < deadline and net.alive(0):
-        peak = max(peak, net.megabytes())
-        time.sleep(0.02)
-    say(f"peak {peak} MB.", net.states(), [it for it in net.whole_log(0).splitlines() if "alloc" in it][:1])
-
-
-start()
-assert net.ready(0) == "ready"
+net = Capped(2 << 30, block_time="2s")
 stranger = Account(net, 6 * COIN)
 padded = [module('(func (export "v"))') + section("pad", bytes([it]) * 260_000) for it in range(10)]
 DENSE = '(func (export "v")) (func (result i32) i32.const {} ' + "i32.clz " * 260_000 + ")"
@@ -47,9 +28,4 @@ asker = stranger.deploy(ASKER)
 say(f"a stranger with 6 coins has deployed the modules, and the node has {net.megabytes()} MB")
 calls = [call(asker, "ask", le(320 * (1 if CONTROL else 1 + it % 5), 4), units=1500) for it in range(1_000)]
 assert len(submit(net, 0, [stranger.sign(it) for it in calls])) == len(calls)
-watch(20)
-deaths = 0
-while not net.alive(0) and (deaths := deaths + 1) < 3:
-    start()
-    watch(20)
-verdict(deaths, f"the producer ran out of memory at {deaths} starts in a row", "the chain goes on")
+net.judge(20, 20)

@@ -7,12 +7,11 @@ behind a lock, and then lifts it.
 One producer has the default genesis and 1 GiB. --control makes the calls trap in their first function.
 """
 
-import time
 from itertools import pairwise
 
-from harness.case import CONTROL, WORK, say, sh, verdict, wait_for
+from harness.capped import Capped
+from harness.case import CONTROL, WORK, say, sh, wait_for
 from harness.modules import section
-from harness.net import Net
 from harness.signing import COIN, Account, call, cancel
 
 CALLS, CAP = 200_000, 1 << 30
@@ -21,23 +20,7 @@ chain = "".join(f"(func {name} call {callee})" for name, callee in pairwise(name
 (WORK / "m.wat").write_text(f"""(module {chain} (func {names[-1]} unreachable)
   (func (export "spin") (loop br 0)) (func (export "f") {"unreachable" * CONTROL} call {names[0]}))""")
 sh("wat2wasm", "--debug-names", WORK / "m.wat", "-o", WORK / "m.wasm")
-net = Net(block_time="2s", start=False)
-
-
-def start() -> None:
-    net.start(0, "prlimit", f"--data={CAP}", "--core=0")
-
-
-def watch(seconds: float) -> None:
-    deadline, peak = time.time() + seconds, 0
-    while time.time() < deadline and net.alive(0):
-        peak = max(peak, net.megabytes())
-        time.sleep(0.02)
-    say(f"peak {peak} MB.", net.states(), [it for it in net.whole_log(0).splitlines() if "alloc" in it][:1])
-
-
-start()
-assert net.ready(0) == "ready"
+net = Capped(CAP, block_time="2s")
 stranger = Account(net, 100 * COIN)
 contract = stranger.deploy((WORK / "m.wasm").read_bytes() + section("pad", bytes(260_800)))
 lock = stranger.sign(call(contract, "spin", units=10**7))
@@ -47,11 +30,5 @@ for _ in range(CALLS // 5_000):
     ids = stranger.send(*[call(contract, "f", units=70)] * 5_000)
 wait_for(lambda: net.status(ids[-1]) == "waiting")
 say(f"{CALLS} calls wait, and the node has {net.megabytes()} MB")
-height = net.height()
 stranger.send(cancel(lock[1]["nonce"]))
-watch(25)
-deaths = 0
-while not net.alive(0) and (deaths := deaths + 1) < 3:
-    start()
-    watch(20)
-verdict(deaths, f"the producer ran out of memory at {deaths} starts in a row", "the chain goes on")
+net.judge(25, 20)

@@ -7,32 +7,13 @@ blocks take calls to a locked contract only slowly.
 One producer has blocks of 1 s and 1 GiB. --control parks the large calls before the tiny ones.
 """
 
-import time
-
-from harness.case import CONTROL, say, verdict, wait_for
+from harness.capped import Capped
+from harness.case import CONTROL, say, wait_for
 from harness.contracts import CALLABLE, addresses, deploy_all, upgrade
 from harness.modules import SPIN, module
-from harness.net import Net
 from harness.signing import COIN, Account, call, cancel
 
-CAP = 1 << 30
-net = Net(block_time="1s", start=False)
-
-
-def start() -> None:
-    net.start(0, "prlimit", f"--data={CAP}", "--core=0")
-
-
-def watch(seconds: float) -> None:
-    deadline, peak = time.time() + seconds, 0
-    while time.time() < deadline and net.alive(0):
-        peak = max(peak, net.megabytes())
-        time.sleep(0.01)
-    say(f"peak {peak} MB.", net.states(), [it for it in net.whole_log(0).splitlines() if "alloc" in it][:1])
-
-
-start()
-assert net.ready(0) == "ready"
+net = Capped(1 << 30, block_time="1s")
 stranger = Account(net, 400 * COIN)
 CODE = module(SPIN) + CALLABLE
 contracts = deploy_all(stranger, [CODE] * 8, upgradable=True)
@@ -50,9 +31,4 @@ for contract in contracts:
 wait_for(lambda: net.status(ids[-1]) == "waiting")
 say(f"the calls wait, and the node has {net.megabytes()} MB")
 stranger.send(*(cancel(it["nonce"]) for _, it in locks))
-watch(15)
-deaths = 0
-while not net.alive(0) and (deaths := deaths + 1) < 3:
-    start()
-    watch(30)
-verdict(deaths, f"the producer ran out of memory at {deaths} starts in a row", "the chain goes on")
+net.judge(15, 30)
