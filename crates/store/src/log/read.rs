@@ -237,7 +237,10 @@ impl BlockLog {
         confirmation: &Confirmation,
     ) -> Result<Stored, LogError> {
         let segment = self.0.segments.open(entry.confirmation.segment)?;
-        let (mut kind, mut bytes) = (tag::OUTCOME, Vec::new());
+        // A list that grew by doubling would take up to three times as much meanwhile.
+        let pieces = confirmation.outcome.len();
+        let room = if pieces > 1 { pieces * super::write::OUTCOME_PIECE_BYTES } else { 0 };
+        let (mut kind, mut bytes) = (tag::OUTCOME, Vec::with_capacity(room));
         for &piece in &confirmation.outcome {
             let (tag, mut piece) = segment.read::<(u8, Vec<u8>)>(piece)?;
             kind = tag;

@@ -10,11 +10,11 @@ use marrowgate_types::{Block, BlockRef, Certificate, Height};
 use super::listing::{Listing, Mark};
 use super::{BlockLog, Body, Confirmation, Entry, Extent, LogError, LoggedBlock, tag};
 use crate::HeldBatch;
-use crate::packing::pack_outcome;
+use crate::packing::PackedOutcome;
 use crate::segments::{Appender, Location};
 
 /// An outcome has no small bound, so it is written in pieces.
-const OUTCOME_PIECE_BYTES: usize = 16 << 20;
+pub(super) const OUTCOME_PIECE_BYTES: usize = 16 << 20;
 /// A block with this many transactions takes milliseconds to decode, so its receipts can be read singly.
 const LARGE_BLOCK: u32 = 8_192;
 
@@ -57,13 +57,17 @@ impl BlockLog {
 
     /// Makes `block` the last confirmed one, in place of any other branch.
     pub fn confirm(&self, block: &LoggedBlock, body: Location) -> Result<(), LogError> {
-        let mut encoded = Vec::new();
-        pack_outcome(&block.outcome, &block.transactions().collect::<Vec<_>>(), &mut encoded);
+        let held = Vec::from_iter(block.transactions());
+        let packed = PackedOutcome::new(&block.outcome, &held);
         let Writer { appender, marks } = &mut *self.0.writer.lock();
         let kind = if block.is_unverified { tag::UNVERIFIED_OUTCOME } else { tag::OUTCOME };
-        let pieces = encoded.chunks(OUTCOME_PIECE_BYTES);
-        let outcome = pieces.map(|piece| Ok(appender.append(&(kind, piece))?.position));
-        let outcome = outcome.collect::<Result<_, LogError>>()?;
+        let mut outcome = Vec::new();
+        packed.hand_over(|part| {
+            for piece in part.chunks(OUTCOME_PIECE_BYTES) {
+                outcome.push(appender.append(&(kind, piece))?.position);
+            }
+            Ok::<_, LogError>(())
+        })?;
         let counts: Vec<_> =
             block.batches.iter().map(|it| it.transactions().len() as u32).collect();
         let is_large = counts.iter().sum::<u32>() >= LARGE_BLOCK && !block.is_unverified;

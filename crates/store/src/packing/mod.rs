@@ -25,7 +25,9 @@ use std::sync::Arc;
 use marrowgate_types::{Batch, Block, ChainId, Hash};
 
 pub(crate) use self::batch::{pack_batch, unpack_batch, unpack_sent_batch};
-pub(crate) use self::outcome::{Named, pack_outcome, unpack_outcome, unpack_receipt};
+pub(crate) use self::outcome::{
+    Named, PackedOutcome, pack_outcome, unpack_outcome, unpack_receipt,
+};
 pub use self::section::Scanner;
 use self::section::{Reader, Writer};
 use crate::{HeldBatch, LoggedBlock};

@@ -1,5 +1,6 @@
 //! A block's outcome as a section. It is read beside the block's transactions, which say the rest.
 
+use std::convert::Infallible;
 use std::io::{self, ErrorKind::InvalidData};
 
 use hashbrown::HashMap;
@@ -16,6 +17,9 @@ const EARLIER_PRICE: u8 = 1;
 const REPRICED: u8 = 2;
 const OF_THIS_BLOCK: u8 = 3;
 const OF_ANOTHER: u8 = 4;
+
+/// A little less than a piece of the log.
+const PART_BYTES: usize = 15 << 20;
 
 const USUAL_ENTRY: EntryByte = EntryByte(Entry::Included, false);
 
@@ -93,6 +97,55 @@ impl Named {
 
 /// Adds the section of `outcome` to `out`. Its block `held` these transactions.
 pub(crate) fn pack_outcome(outcome: &Outcome, held: &[&Transaction], out: &mut Vec<u8>) {
+    let Ok(()) = PackedOutcome::new(outcome, held).hand_over(|part| {
+        out.extend_from_slice(part);
+        Ok::<_, Infallible>(())
+    });
+}
+
+/// The section of an outcome, which may be too large to hold in memory beside that.
+///
+/// It begins with its length and its addresses. So a large one is packed once to learn those, and again
+/// as it is handed over.
+pub(crate) struct PackedOutcome<'a> {
+    start: Vec<u8>,
+    /// What the rest is made from, unless `start` is all of it.
+    rest: Option<(&'a Outcome, &'a [&'a Transaction])>,
+}
+
+impl<'a> PackedOutcome<'a> {
+    pub(crate) fn new(outcome: &'a Outcome, held: &'a [&'a Transaction]) -> Self {
+        let (mut start, mut taken) = (Vec::new(), 0);
+        let Ok(section) = write_receipts(outcome, held, |part| {
+            taken += part.len();
+            Ok::<_, Infallible>(())
+        });
+        if taken == 0 {
+            section.finish(&mut start)
+        } else {
+            section.begin(taken, &mut start)
+        }
+        Self { start, rest: (taken > 0).then_some((outcome, held)) }
+    }
+
+    /// Gives `take` its bytes, a part at a time.
+    pub(crate) fn hand_over<E>(
+        self,
+        mut take: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        take(&self.start)?;
+        let Some((outcome, held)) = self.rest else { return Ok(()) };
+        let last = write_receipts(outcome, held, &mut take)?;
+        take(&last.bytes)
+    }
+}
+
+/// Writes a section, and has `take` its bytes away whenever they are many.
+fn write_receipts<E>(
+    outcome: &Outcome,
+    held: &[&Transaction],
+    mut take: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<Writer, E> {
     let mut section = Writer::new(0, outcome.receipts.len() + 64);
     let (mut places, mut prices) = (Places { held, next: 0, others: None }, Prices::default());
     let mut expected = 0;
@@ -123,9 +176,13 @@ pub(crate) fn pack_outcome(outcome: &Outcome, held: &[&Transaction], out: &mut V
             }
         }
         expected = place.map_or(expected, |place| place + 1);
+        if section.bytes.len() >= PART_BYTES {
+            take(&section.bytes)?;
+            section.bytes.clear();
+        }
     }
     section.sparse(&outcome.repeats);
-    section.finish(out);
+    Ok(section)
 }
 
 fn write_price(section: &mut Writer, prices: &mut Prices, price: (Units, Amount)) {

@@ -31,11 +31,16 @@ impl Writer {
         Self { bytes: Vec::with_capacity(bytes), addresses: Vec::with_capacity(addresses), slots }
     }
 
-    pub(super) fn finish(self, out: &mut Vec<u8>) {
-        [self.addresses.len(), self.bytes.len()]
+    /// Adds what goes before the section's bytes, of which `taken` are no longer here.
+    pub(super) fn begin(&self, taken: usize, out: &mut Vec<u8>) {
+        [self.addresses.len(), taken + self.bytes.len()]
             .into_iter()
             .for_each(|it| push_number(out, it as u64));
         out.extend_from_slice(self.addresses.as_flattened());
+    }
+
+    pub(super) fn finish(self, out: &mut Vec<u8>) {
+        self.begin(0, out);
         out.extend_from_slice(&self.bytes);
     }
 

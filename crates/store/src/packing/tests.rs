@@ -1,11 +1,14 @@
 //! A block comes back exactly, whatever it holds.
 
-use marrowgate_ledger::Outcome;
+use marrowgate_ledger::{Cause, Outcome, Receipt, Status};
 use marrowgate_types::{Action, Amount, Batch, BatchKind, ChainId, ProducerId};
 use proptest::prelude::*;
 
 use super::samples::{CHAIN, address, block, receipt, transaction, varied};
-use super::{Named, pack, pack_batch, pack_outcome, unpack, unpack_batch, unpack_receipt};
+use super::{
+    Named, PackedOutcome, pack, pack_batch, pack_outcome, unpack, unpack_batch, unpack_outcome,
+    unpack_receipt,
+};
 
 proptest! {
     #[test]
@@ -46,4 +49,21 @@ fn a_transaction_with_a_reserved_flag_is_refused() {
         flagged[flags_at] |= 1 << bit;
         assert!(unpack_batch(other, &mut &flagged[..]).is_err());
     }
+}
+
+#[test]
+fn a_large_outcome_is_handed_over_in_small_parts_and_comes_back_exactly() {
+    let sent = transaction(1, 200, Action::Transfer { to: address(2), amount: Amount(1) });
+    let failed = |n: u64| Receipt {
+        sender: address(n),
+        status: Status::Failed(Box::new(Cause::Message(format!("{n:x>4000}")).into())),
+        ..receipt(&sent, 43)
+    };
+    let outcome = Outcome { receipts: (0..10_000).map(failed).collect(), repeats: Vec::new() };
+    let mut parts = Vec::new();
+    let keep = |part: &[u8]| {
+        if part.len() < 16 << 20 { Ok(_ = parts.push_mut(part.to_vec())) } else { Err(part.len()) }
+    };
+    PackedOutcome::new(&outcome, &[]).hand_over(keep).unwrap();
+    assert!(unpack_outcome(&parts.concat(), &[]).unwrap() == outcome);
 }
