@@ -339,17 +339,17 @@ impl CallReceipt {
         [self.contract].into_iter().chain(self.callees.iter().copied())
     }
 
-    /// The reference of its payments: the text with which its first event named `Memo` begins.
+    /// The reference of its own contract's payments.
     pub fn memo(&self) -> Option<&str> {
-        let (length, text) = self
-            .events
-            .iter()
-            .find(|it| it.name == "Memo" && it.callee.is_none())?
-            .data
-            .split_first_chunk()?;
-        let text = text.get(..u32::from_le_bytes(*length) as usize)?;
-        str::from_utf8(text).ok().filter(|it| it.len() <= MAX_MEMO_BYTES)
+        memo_among(&self.events)
     }
+}
+
+const MEMO: &str = "Memo";
+
+/// The reference that a contract gives to the payments of one call, by its first event named `Memo`.
+pub(crate) fn memo_among(events: &[Event]) -> Option<&str> {
+    events.iter().find(|it| it.name == MEMO && it.callee.is_none())?.memo()
 }
 
 /// Set in the byte that says whether a call has started, if a list of payees follows the events.
@@ -431,6 +431,13 @@ pub struct Event {
 const _: () = assert!(size_of::<Event>() <= 56);
 
 impl Event {
+    /// The text with which it begins, if it is named `Memo`.
+    pub fn memo(&self) -> Option<&str> {
+        let (length, text) = self.data.split_first_chunk().filter(|_| self.name == MEMO)?;
+        let text = text.get(..u32::from_le_bytes(*length) as usize)?;
+        str::from_utf8(text).ok().filter(|it| it.len() <= MAX_MEMO_BYTES)
+    }
+
     /// The contract that made it, unless that is the one that the transaction called.
     pub fn callee(&self) -> Option<Address> {
         self.callee.as_deref().copied()

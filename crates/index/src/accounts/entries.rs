@@ -27,12 +27,15 @@ const PAGE_BLOCKS: usize = 64;
 /// A change of one balance, and who is at its other end.
 pub(super) type Moved = (Reason, Change, Option<Address>);
 
+/// The same for a call, with the reference that a callee gave it.
+pub(super) type Noted = (Moved, Option<String>);
+
 /// What a call moved as it landed. An other end that is the contract is left out, since a payout has
 /// many, and its receipt names that. The credits of a [large payout](payouts) are left out too.
 pub(super) fn landed(
     landing: &Landing,
     receipt: &Receipt,
-) -> impl Iterator<Item = (Address, Vec<Moved>)> {
+) -> impl Iterator<Item = (Address, Vec<Noted>)> {
     let Landing { contract, value, ref credits, .. } = *landing;
     let paid = credits.iter().map(|&(_, amount)| amount).sum();
     let payee = credits.first().filter(|_| credits.len() == 1).map(|&(to, _)| to);
@@ -44,17 +47,20 @@ pub(super) fn landed(
     let credits = if credits.len() < LARGE_CREDITS { &credits[..] } else { &[] };
     let credits =
         credits.iter().map(|&(to, amount)| (to, (Reason::Payment, Change::In(amount), None)));
-    let between_contracts = landing.payments.iter().flat_map(|Payments { payer, credits }| {
-        credits.iter().flat_map(|&(to, amount)| {
-            let paid = (to, (Reason::Payment, Change::In(amount), Some(*payer)));
-            [(*payer, (Reason::Payment, Change::Out(amount), Some(to))), paid]
-        })
-    });
+    let between_contracts =
+        landing.payments.iter().flat_map(|Payments { payer, credits, memo }| {
+            credits.iter().flat_map(|&(to, amount)| {
+                let paid = (to, (Reason::Payment, Change::In(amount), Some(*payer)));
+                [(*payer, (Reason::Payment, Change::Out(amount), Some(to))), paid]
+                    .map(|(address, moved)| (address, (moved, memo.clone())))
+            })
+        });
     own.into_iter()
         .sorted_by_key(|it| it.0)
         .merge_by(credits, |one, other| one.0 <= other.0)
+        .map(|(address, moved)| (address, (moved, None)))
         .merge_by(between_contracts.sorted_by_key(|it| it.0), |one, other| one.0 <= other.0)
-        .filter(|(_, moved)| moved.1.size() > Amount::ZERO)
+        .filter(|(_, (moved, _))| moved.1.size() > Amount::ZERO)
         .peekable()
         .batching(|rest| {
             let address = rest.peek()?.0;
@@ -62,7 +68,7 @@ pub(super) fn landed(
         })
 }
 
-type Places = (BTreeSet<Location>, BTreeMap<Location, Vec<Moved>>);
+type Places = (BTreeSet<Location>, BTreeMap<Location, Vec<Noted>>);
 
 /// The least number in `range` that `holds`, which all greater ones then do, or else the range's end.
 fn first_of(
@@ -156,12 +162,14 @@ impl Statements {
             if key >= rows.key(range.end) {
                 break;
             }
-            let row = place_of(&key).zip(borsh::from_slice::<Vec<Moved>>(&value.bytes).ok());
+            let row = place_of(&key).zip(borsh::from_slice::<Vec<Noted>>(&value.bytes).ok());
             paid.extend([row.ok_or(IndexError::Unreadable)?]);
         }
         for credit in payouts::paid_to(&self.payments, address, range.start).take(limit + 1) {
             let (place, amount) = credit?;
-            paid.entry(place).or_default().push((Reason::Payment, Change::In(amount), None));
+            paid.entry(place)
+                .or_default()
+                .push(((Reason::Payment, Change::In(amount), None), None));
         }
         let mut places: BTreeSet<_> =
             self.hints.from(Key::Account(address), range.start, limit + 1)?;
@@ -211,20 +219,20 @@ impl Statements {
                 Line::Ended { effect: Effect::Call { contract }, .. } => Some(contract),
                 _ => None,
             };
-            let landed =
-                paid.remove(&place).into_iter().flatten().map(|(reason, change, other)| {
-                    let is_payout = matches!((reason, change), (Reason::Payment, Change::Out(_)));
-                    (reason, change, other.or(contract.filter(|_| !is_payout)))
-                });
-            let own = line.changes().into_iter().filter(|it| it.0 == address).map(|it| it.1);
-            entries.extend(own.chain(landed).map(|(reason, amount, counterparty)| AccountEntry {
-                height: place.height,
-                time,
-                transaction,
-                reason,
-                amount,
-                counterparty,
-                memo: memo.filter(|_| reason != Reason::Fee).cloned(),
+            let landed = paid.remove(&place).into_iter().flatten();
+            let landed = landed.map(|((reason, change, other), noted)| {
+                let is_payout = matches!((reason, change), (Reason::Payment, Change::Out(_)));
+                let other = other.or(contract.filter(|_| !is_payout));
+                let payer = if is_payout { Some(address) } else { other };
+                let is_of_callee = reason == Reason::Payment && payer != contract;
+                ((reason, change, other), if is_of_callee { noted } else { memo.cloned() })
+            });
+            let own = line.changes().into_iter().filter(|it| it.0 == address);
+            let own =
+                own.map(|(_, moved)| (moved, memo.filter(|_| moved.0 != Reason::Fee).cloned()));
+            let height = place.height;
+            entries.extend(own.chain(landed).map(|((reason, amount, counterparty), memo)| {
+                AccountEntry { height, time, transaction, reason, amount, counterparty, memo }
             }));
         }
         Ok((entries, rest.unwrap_or(end).pack().max(from), rest.is_some()))

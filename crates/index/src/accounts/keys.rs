@@ -47,3 +47,27 @@ impl Rows {
 pub(super) fn place_of(key: &[u8]) -> Option<Location> {
     key.last_chunk().map(|&place| Location::unpack(u64::from_be_bytes(place)))
 }
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn the_first_byte_of_a_key_tells_its_kind_whatever_the_address() {
+        let kinds = |byte| {
+            let address = Address([byte; 32]);
+            [
+                Rows::Payments(address),
+                Rows::Events(address),
+                Rows::Lines,
+                Rows::Payouts,
+                Rows::Credits,
+            ]
+            .map(|rows| rows.prefix()[0])
+        };
+        assert!((0..=u8::MAX).map(kinds).all_equal());
+        assert!(kinds(0).into_iter().chain([TIP[0]]).all_unique());
+    }
+}

@@ -12,6 +12,7 @@ use marrowgate_types::{Address, Amount, Fuel, Timestamp, Units};
 use marrowgate_vm::StackFrame;
 
 use crate::failure::BadCall;
+use crate::receipt::memo_among;
 use crate::runtime::effort::Effort;
 use crate::runtime::execution::{Ending, Execution};
 use crate::runtime::host::{Host, Role};
@@ -44,6 +45,8 @@ pub struct Payments {
     pub payer: Address,
     /// What it paid to each account.
     pub credits: Vec<(Address, Amount)>,
+    /// The reference that a callee gave them. The outermost contract's is in its receipt.
+    pub memo: Option<String>,
 }
 
 impl Payments {
@@ -214,7 +217,7 @@ impl<'a> Nest<'a> {
         if is_view {
             self.staged.payments.truncate(payments);
         } else {
-            self.stage(callee.host, caller)?;
+            self.stage(callee.host, caller, payments)?;
         }
         caller.funds = self.balance(caller.context.contract)?;
         caller.exchange = Some(Exchange::Answered { output, fuel });
@@ -249,10 +252,14 @@ impl<'a> Nest<'a> {
         Ok(Stores::new(trees))
     }
 
-    /// Stages what a callee has done, and hands its events on to its caller.
-    fn stage(&mut self, mut callee: Host, caller: &mut Host) -> Result<()> {
+    /// Stages what a callee has done, and hands its events on to its caller. Its payments are among those
+    /// from the `first` on.
+    fn stage(&mut self, mut callee: Host, caller: &mut Host, first: usize) -> Result<()> {
         self.stage_payments(&mut callee);
-        let contract = callee.context.contract;
+        let (contract, memo) = (callee.context.contract, memo_among(&callee.effects.events));
+        for own in self.staged.payments[first..].iter_mut().filter(|it| it.payer == contract) {
+            own.memo = memo.map(str::to_owned);
+        }
         let storage = self.world.contract(contract)?.storage.store().tree();
         callee.stores.land(self.staged.storages.entry(contract).or_insert(storage))?;
         for event in callee.effects.events {
@@ -267,7 +274,11 @@ impl<'a> Nest<'a> {
         let credits = std::mem::take(&mut host.effects.credits).merged().to_vec();
         host.funds -= std::mem::take(&mut host.effects.paid);
         if !credits.is_empty() {
-            self.staged.payments.push(Payments { payer: host.context.contract, credits });
+            self.staged.payments.push(Payments {
+                payer: host.context.contract,
+                credits,
+                memo: None,
+            });
         }
     }
 

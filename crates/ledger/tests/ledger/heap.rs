@@ -97,7 +97,7 @@ fn a_call_that_moves_to_another_lane_does_not_copy_its_input() {
     let long = |mark: u8| call(contracts[0], "spin", vec![mark; MAX_INPUT_BYTES]);
     let lock = park(&mut chain, (0..250).map(long).collect());
     for &contract in &contracts[1..] {
-        send(&mut chain, alice(), call(contract, "spin", Vec::new()));
+        send(&mut chain, alice(), tipped(call(contract, "spin", Vec::new()), 1));
     }
     chain.block();
     cancel(&mut chain, lock);

@@ -199,7 +199,7 @@ fn pay_out(count: u32) {
     let statements = rig.replayer.statements().unwrap();
     let [place, later, end] = [0, 1, 2].map(|ordinal| Location { height, ordinal });
     let since = |from, address| statements.places(address, from..end, 9).unwrap().1;
-    let row = |address| since(place, address).remove(&place).unwrap();
+    let row = |address| Vec::from_iter(since(place, address)[&place].iter().map(|it| it.0));
     for stranger in [account(count + 1), Address([0; 32]), Address([0xff; 32])] {
         assert!(since(place, stranger).is_empty());
     }
