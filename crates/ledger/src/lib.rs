@@ -42,7 +42,9 @@ pub use failure::{
     BadCall, BadKeyChange, BadReservation, BadUpgrade, Cause, Denial, Failure, Limit, Obstacle,
 };
 pub use fault::{Fault, Result};
-pub use marrowgate_proof::{BadHandover, BadProof, BalanceProof, follow, handover_claims};
+pub use marrowgate_proof::{
+    BadHandover, BadProof, BalanceProof, follow, handover_claims, handovers_in_block,
+};
 pub use marrowgate_state::from_memory;
 pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use query::admission::{Admission, Refusal, check_chain};

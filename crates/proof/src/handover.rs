@@ -36,6 +36,17 @@ pub fn proven_decision(certificate: &Certificate, proof: &[u8]) -> Option<Decisi
     borsh::from_slice(&row.bytes).ok()
 }
 
+/// The handovers by which a block that carries `handover` leads on from the epochs that are `known`.
+/// There are two if it is a restart of an epoch that never had a block, since no block carries the first.
+pub fn handovers_in_block(known: &Committees, handover: &Handover) -> Vec<Handover> {
+    let skipped = handover.pledges().filter(|it| it.epoch > known.latest().epoch());
+    let skipped = skipped.and_then(|it| it.previous.clone()).and_then(|it| {
+        let decision = proven_decision(&it.certificate, &it.proof)?;
+        Some(Handover { decision, warrant: Warrant::Final(it) })
+    });
+    skipped.into_iter().chain([handover.clone()]).collect()
+}
+
 /// Whether each Merkle proof in the handover shows the decision that it must.
 fn proves_decisions(known: &Committees, handover: &Handover) -> bool {
     let proven = |it: &FinalDecision| proven_decision(&it.certificate, &it.proof);
