@@ -1,4 +1,4 @@
-//! A treasury's books: every change of its money, with the balance after each.
+//! A treasury's books: every change of its money and every payment, with the balance after each.
 //!
 //! A deposit runs no code, so only an archive's history of the fund has it. The fund itself has each
 //! payment's name and approvers. The history is always summed from the genesis, and must come to the
@@ -9,12 +9,11 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::BorshDeserialize;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use marrowgate_client::api::{AccountEntry, Change, Level, Reason};
+use marrowgate_client::api::{AccountEntry, Change, LandedEvent, Level, Reason};
 use marrowgate_types::{Address, Amount, Height, Timestamp, TxId};
 
 use crate::batch::NAMES_PER_VIEW;
-use crate::{CASH_OUT_MEMO, Error, Particulars, Payment, PaymentKind, Reader};
+use crate::{CASH_OUT_MEMO, Error, Excerpt, Particulars, Payment, PaymentKind, Reader};
 
 /// The columns, as [`Line::cells`] fills them.
 pub const HEADINGS: [&str; 13] = [
@@ -38,10 +37,6 @@ pub const OPENING: &str = "opening";
 pub const CLOSING: &str = "closing";
 /// The kind of money that came in other than by a transfer, as from a contract.
 pub const RECEIVED: &str = "received";
-
-/// A payment's reference in a history is at most this much of its id.
-const MEMO_BYTES: usize = 32;
-const READS_AT_ONCE: usize = 16;
 
 /// All that the fund records of a payment.
 #[derive(Debug, Clone, BorshDeserialize)]
@@ -80,18 +75,35 @@ impl Cell {
     }
 }
 
-/// One change of the treasury's money.
+/// One change of the treasury's money, or a payment that made none.
 #[derive(Debug, Clone)]
 pub struct Line {
     /// The change, as the fund's history has it.
     pub entry: AccountEntry,
-    /// The payment that it is, if money went out.
+    /// The payment that it is, if any.
     pub booked: Option<Booked>,
     /// What the treasury held after it.
     pub balance: Amount,
 }
 
 impl Line {
+    /// The line of a payment that landed in this block and transaction, without its balance.
+    pub fn of_payment(
+        booked: Booked,
+        height: Height,
+        time: Timestamp,
+        transaction: Option<TxId>,
+    ) -> Self {
+        let amount = match booked.payment.paid {
+            // No amount is printed as -0.
+            Amount::ZERO => Change::In(Amount::ZERO),
+            paid => Change::Out(paid),
+        };
+        let (reason, counterparty, memo) = (Reason::Payment, None, None);
+        let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
+        Self { entry, booked: Some(booked), balance: Amount::ZERO }
+    }
+
     /// Whether a member handed in coins, or got them back by a cancel. The fund wrote either's reference.
     fn is_of_cash_out(&self) -> bool {
         let AccountEntry { reason, amount, memo, .. } = &self.entry;
@@ -213,7 +225,7 @@ impl Books {
         }
         let now = client.block(height).await?.time;
         books.period.to = Some(period.to.map_or(now, |to| to.min(now)));
-        books.name_payments(&reader).await?;
+        books.enter_payments(&reader).await?;
         books.name_taken_back(&reader).await?;
         Ok(books)
     }
@@ -224,38 +236,40 @@ impl Books {
         let mut entries = Vec::from_iter(entries.filter(|it| it.reason == Reason::TakenBack));
         for entries in entries.chunks_mut(NAMES_PER_VIEW) {
             let accounts = Vec::from_iter(entries.iter().filter_map(|it| it.counterparty));
-            let known = reader.excerpt(&[], &accounts).await?;
-            let former = known.former.into_iter().map(|it| (it.address, it.id));
-            let ids: HashMap<_, _> =
-                former.chain(known.members.into_iter().map(|it| (it.address, it.id))).collect();
-            for entry in entries {
-                let id = entry.counterparty.and_then(|it| ids.get(&it));
-                entry.memo =
-                    Some(id.map_or("taken back".into(), |id| format!("taken back from {id}")));
-            }
+            let name = names_of_taken_back(reader.excerpt(&[], &accounts).await?);
+            entries.iter_mut().for_each(|entry| entry.memo = entry.counterparty.map(&name));
         }
         Ok(())
     }
 
-    async fn name_payments(&mut self, reader: &Reader) -> Result<(), Error> {
-        let by_id = |booked: Booked| (booked.payment.order.id.clone(), booked);
-        let mut payments =
-            HashMap::<_, _>::from_iter(reader.payments().await?.into_iter().map(by_id));
-        let is_payment = |line: &&mut Line| {
-            let is_named = || line.entry.memo.as_ref().is_some_and(|it| payments.contains_key(it));
-            matches!(line.entry.amount, Change::Out(_)) && (!line.is_of_cash_out() || is_named())
-        };
-        let lines = Vec::from_iter(self.lines.iter_mut().filter(is_payment));
-        let asked = Vec::from_iter(
-            lines.iter().map(|line| id_of(reader, line.entry.memo.clone(), line.entry.transaction)),
-        );
-        let ids: Vec<_> = stream::iter(asked).buffered(READS_AT_ONCE).try_collect().await?;
-        for (line, id) in lines.into_iter().zip(ids) {
-            let booked =
-                payments.remove(&id).filter(|it| it.payment.paid == line.entry.amount.size());
-            line.booked = Some(booked.ok_or(Error::BooksDoNotAddUp)?);
+    /// Gives each payment of the period its line. One that kept everything back has moved no money, so
+    /// the history lacks it.
+    async fn enter_payments(&mut self, reader: &Reader) -> Result<(), Error> {
+        let is_out = |line: &Line| matches!(line.entry.amount, Change::Out(_));
+        let outgoing = self.lines.iter().enumerate().filter(|(_, line)| is_out(line));
+        let outgoing =
+            HashMap::<_, _>::from_iter(outgoing.map(|(at, it)| (it.entry.transaction, at)));
+        let mut cashless = Vec::new();
+        for (LandedEvent { height, transaction, .. }, booked) in landed_payments(reader).await? {
+            let (amount, transaction) = (Change::Out(booked.payment.paid), Some(transaction));
+            if let Some(&at) =
+                outgoing.get(&transaction).filter(|&&at| self.lines[at].entry.amount == amount)
+            {
+                self.lines[at].booked = Some(booked);
+            } else if amount.size() == Amount::ZERO && height <= self.height {
+                let time = reader.client().block(height).await?.time;
+                if self.period.range().contains(&time) {
+                    cashless.push(Line::of_payment(booked, height, time, transaction));
+                }
+            }
         }
-        Ok(())
+        for line in cashless {
+            let at = self.lines.partition_point(|it| it.entry.height <= line.entry.height);
+            let balance = self.lines[..at].last().map_or(self.opening, |it| it.balance);
+            self.lines.insert(at, Line { balance, ..line });
+        }
+        let is_explained = |it: &Line| !is_out(it) || it.booked.is_some() || it.is_of_cash_out();
+        self.lines.iter().all(is_explained).then_some(()).ok_or(Error::BooksDoNotAddUp)
     }
 
     /// What the treasury held at the end of the period.
@@ -282,19 +296,34 @@ impl Books {
     }
 }
 
-/// The id of the payment that has this reference, or else that this transaction made. Earlier releases gave
-/// no reference, and a long one may have been cut short.
-async fn id_of(
-    reader: &Reader,
-    memo: Option<String>,
-    transaction: Option<TxId>,
-) -> Result<String, Error> {
-    // A character takes up to four bytes.
-    if let Some(id) = memo.filter(|it| it.len() + 4 <= MEMO_BYTES) {
-        return Ok(id);
+/// What the books call money that was taken back from each account of an `excerpt`.
+pub fn names_of_taken_back(excerpt: Excerpt) -> impl Fn(Address) -> String {
+    let former = excerpt.former.into_iter().map(|it| (it.address, it.id));
+    let ids: HashMap<_, _> =
+        former.chain(excerpt.members.into_iter().map(|it| (it.address, it.id))).collect();
+    move |account| {
+        ids.get(&account).map_or("taken back".into(), |id| format!("taken back from {id}"))
     }
-    let info = reader.client().transaction(transaction.ok_or(Error::BooksDoNotAddUp)?).await?;
-    let paid = info.into_iter().flat_map(|it| it.events).find(|event| event.name == "Paid");
-    let payment = paid.and_then(|event| borsh::from_slice::<Payment>(&event.data).ok());
-    Ok(payment.ok_or(Error::BooksDoNotAddUp)?.order.id)
+}
+
+/// Every payment that the fund records, with the event that says where it landed, in that order.
+async fn landed_payments(reader: &Reader) -> Result<Vec<(LandedEvent, Booked)>, Error> {
+    let by_id = |booked: Booked| (booked.payment.order.id.clone(), booked);
+    let mut recorded = HashMap::<_, _>::from_iter(reader.payments().await?.into_iter().map(by_id));
+    let (fund, mut cursor, mut landed) = (reader.treasury().fund, None, Vec::new());
+    while !recorded.is_empty() {
+        let heights = Height::ZERO..=Height(u64::MAX);
+        let page =
+            reader.client().contract_events(fund, Some("Paid"), heights, cursor.as_deref()).await?;
+        for event in page.events {
+            let payment = borsh::from_slice::<Payment>(&event.data.0).ok();
+            landed
+                .extend(payment.and_then(|it| recorded.remove(&it.order.id)).map(|it| (event, it)));
+        }
+        if !page.more && !recorded.is_empty() {
+            return Err(Error::BooksDoNotAddUp);
+        }
+        cursor = Some(page.cursor);
+    }
+    Ok(landed)
 }

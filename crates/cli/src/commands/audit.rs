@@ -94,6 +94,11 @@ fn describe(report: &Report, own_genesis: bool, decimals: u8) -> Fields {
     let of_kind = |kind| {
         report.dividends.iter().filter(move |it| it.kind == kind).map(|it| dividend(it, decimals))
     };
+    let unchecked = |it| {
+        format!(
+            "what {it} has paid since it or its register first ran other code than a treasury's"
+        )
+    };
     let mut fields = Fields::default();
     fields
         .add("genesis", format_args!("{genesis} ({source})"))
@@ -107,6 +112,7 @@ fn describe(report: &Report, own_genesis: bool, decimals: u8) -> Fields {
         )
         .add_each("dividend", of_kind("dividend"))
         .add_each("list", of_kind("list"))
+        .add_each("unchecked", report.unchecked_treasuries.iter().map(unchecked))
         .add("violations", report.violations)
         .add_each("found", &report.findings);
     fields

@@ -1,7 +1,7 @@
 //! Checks the files that `treasury books` and `treasury totals` printed, against the replay.
 //!
-//! Each deposit by a transfer, cash-out and payment must be there with every detail. A contract's receipt names
-//! no recipient, so of other money that came in only the sum in each block is checked.
+//! Each deposit by a transfer, cash-out, take-back and payment must be there with every detail. A contract's
+//! receipt does not say how much it paid to whom, so of those amounts only the sum in each block is checked.
 //!
 //! The times on the first and last lines say what must be there. The closing height excuses only the rest
 //! of its own second, which is where books end that were printed before their period was over.
@@ -9,13 +9,13 @@
 use std::collections::BTreeMap;
 
 use marrowgate_client::api::{AccountEntry, Change, Reason};
-use marrowgate_ledger::{Outcome, Receipt, Result, State, Status};
+use marrowgate_ledger::{CallReceipt, Event, Outcome, Receipt, Result, State, Status};
 use marrowgate_treasury::books::{
-    Booked, CLOSING, Cell, HEADINGS, Line, OPENING, Period, RECEIVED,
+    Booked, Books, CLOSING, Cell, HEADINGS, Line, OPENING, Period, names_of_taken_back,
 };
 use marrowgate_treasury::totals::{self, MemberTotals};
 use marrowgate_treasury::{Page, Payment, Row, Traced, printed_rows};
-use marrowgate_types::{Address, Amount, Height, Timestamp, Transaction};
+use marrowgate_types::{Action, Address, Amount, Height, Timestamp, Transaction, TxId};
 use serde::Serialize;
 
 use super::Check;
@@ -37,6 +37,11 @@ pub struct Accounts {
     rows: BTreeMap<Height, Vec<(usize, i128, Vec<String>)>>,
     /// The first line whose balance does not follow from the line before.
     miscounted: Option<usize>,
+    /// Whether the first and the last line hold nothing but their times and balances, the treasury and the height.
+    has_plain_edges: bool,
+    /// The line, account and name of each take-back whose name the register has not confirmed. The
+    /// books have a member's id as it was when they were printed, which is no earlier than `height`.
+    unconfirmed: Vec<(usize, Address, String)>,
     totals: Option<String>,
     /// The fund's payments as of `height`.
     payments: Option<Vec<Booked>>,
@@ -63,6 +68,32 @@ fn cell<'a>(row: &'a [String], heading: &str) -> &'a str {
 fn signed(change: Change) -> i128 {
     let size = change.size().0.cast_signed();
     if matches!(change, Change::Out(_)) { size.wrapping_neg() } else { size }
+}
+
+/// The calls that succeeded in a block.
+type Calls<'a> = BTreeMap<TxId, (&'a Receipt, &'a CallReceipt)>;
+
+/// A line in the block of `state` that is no payment of the fund. Its `origin` is a transaction and a counterparty.
+fn line(
+    state: &State,
+    origin: Option<(TxId, Address)>,
+    reason: Reason,
+    amount: Change,
+    memo: Option<&str>,
+) -> Line {
+    let (height, time, memo) = (state.height(), state.time(), memo.map(Into::into));
+    let (transaction, counterparty) = origin.unzip();
+    let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
+    Line { entry, booked: None, balance: Amount::ZERO }
+}
+
+/// The balance, and the name of a take-back, are checked apart.
+fn is_row_of(line: &Line, row: &[String], decimals: u8) -> bool {
+    let is_apart = |heading| {
+        heading == "balance" || (heading, line.entry.reason) == ("name", Reason::TakenBack)
+    };
+    let mut cells = HEADINGS.into_iter().zip(line.cells());
+    cells.all(|(heading, right)| is_apart(heading) || cell(row, heading) == right.to_text(decimals))
 }
 
 impl Accounts {
@@ -100,10 +131,18 @@ impl Accounts {
                 rows.entry(height(row)?).or_default().push((line, amount, row.clone()));
             }
         }
+        let (fund, height) = (cell(opening, "counterparty").parse().ok()?, height(closing)?);
+        let period = Period { from: time(opening)?, to: time(closing)? };
+        let has_plain_edges = [opening, closing].into_iter().enumerate().all(|(at, row)| {
+            let empty = Books { fund, period, height, opening: stated[at], lines: Vec::new() };
+            empty.rows().nth(at).is_some_and(|right| *row == right.map(|it| it.to_text(decimals)))
+        });
         Some(Self {
-            fund: cell(opening, "counterparty").parse().ok()?,
-            period: Period { from: time(opening)?, to: time(closing)? },
-            height: height(closing)?,
+            fund,
+            period,
+            height,
+            has_plain_edges,
+            unconfirmed: Vec::new(),
             decimals,
             stated,
             replayed: [Amount::ZERO; 2],
@@ -116,6 +155,17 @@ impl Accounts {
     }
 
     pub(super) fn follow(
+        &mut self,
+        states @ [_, after]: [&State; 2],
+        transactions: &[&Transaction],
+        outcome: &Outcome,
+        found: &mut Findings,
+    ) -> Result<()> {
+        self.check_block(states, transactions, outcome, found)?;
+        if after.height() == self.height { self.confirm_names(after) } else { Ok(()) }
+    }
+
+    fn check_block(
         &mut self,
         [before, after]: [&State; 2],
         transactions: &[&Transaction],
@@ -143,36 +193,38 @@ impl Accounts {
         let mut rows = self.rows.remove(&after.height()).unwrap_or_default();
         let to_fund =
             |it: &&&Transaction| it.body().action.payment().is_some_and(|it| it.0 == self.fund);
-        let deposits =
-            BTreeMap::from_iter(transactions.iter().filter(to_fund).map(|it| (it.id(), *it)));
-        for receipt in outcome.receipts.iter().filter(|it| it.status == Status::Succeeded) {
-            let line = self.line_of(receipt, deposits.get(&receipt.id).copied(), after);
-            let Some(line) = line.or_else(|| self.line_of_cash_out(receipt, after)) else {
-                continue;
-            };
-            unexplained = unexplained.wrapping_sub(signed(line.entry.amount));
-            let cells = line.cells().map(|cell| cell.to_text(self.decimals));
-            let is_it = |row: &Vec<String>| {
-                HEADINGS.iter().all(|&it| it == "balance" || cell(row, it) == cell(&cells, it))
-            };
-            match rows.iter().position(|(.., row)| is_it(row)) {
-                Some(at) => _ = rows.remove(at),
-                None => {
+        let deposits = transactions.iter().filter(to_fund).map(|it| (it.id(), &it.body().action));
+        let deposits = BTreeMap::from_iter(deposits);
+        let succeeded = || outcome.receipts.iter().filter(|it| it.status == Status::Succeeded);
+        for receipt in succeeded() {
+            for line in self.lines_of(receipt, deposits.get(&receipt.id).copied(), after) {
+                unexplained = unexplained.wrapping_sub(signed(line.entry.amount));
+                let Some(at) =
+                    rows.iter().position(|(.., row)| is_row_of(&line, row, self.decimals))
+                else {
+                    let (cells, id) =
+                        (line.cells().map(|it| it.to_text(self.decimals)), receipt.id);
                     let [kind, amount] = ["kind", "amount"].map(|it| cell(&cells, it));
-                    let id = receipt.id;
-                    found.add(
-                        Check::Books,
-                        format_args!("the books lack or misstate the {kind} of {amount} in {id}"),
-                    );
+                    let lack =
+                        format_args!("the books lack or misstate the {kind} of {amount} in {id}");
+                    found.add(Check::Books, lack);
+                    continue;
+                };
+                let (number, _, row) = rows.remove(at);
+                if let (Reason::TakenBack, Some(account)) =
+                    (line.entry.reason, line.entry.counterparty)
+                {
+                    self.unconfirmed.push((number, account, cell(&row, "name").into()));
                 }
             }
         }
+        let calls = succeeded().take_while(|_| !rows.is_empty());
+        let calls = Calls::from_iter(calls.filter_map(|it| Some((it.id, (it, it.call()?)))));
         for (line, amount, row) in rows {
-            if found.require(
-                cell(&row, "kind") == RECEIVED && amount > 0,
-                Check::Books,
-                format_args!("line {line} is not in this block"),
-            ) {
+            let may_be = amount > 0
+                && self.may_be_received(&row, Amount(amount.unsigned_abs()), &calls, after);
+            if found.require(may_be, Check::Books, format_args!("line {line} is not in this block"))
+            {
                 unexplained = unexplained.wrapping_sub(amount);
             }
         }
@@ -180,39 +232,76 @@ impl Accounts {
         Ok(())
     }
 
-    /// The line of a payment that the fund made, or of a `deposit`, if money moved.
-    fn line_of(
+    /// The line of a payment that the fund made.
+    fn line_of_payment(&self, receipt: &Receipt, after: &State) -> Option<Line> {
+        let call = receipt.call().filter(|call| call.contract == self.fund)?;
+        let paid = call.events.iter().find(|event| event.name == "Paid")?;
+        let payment: Payment = borsh::from_slice(&paid.data).ok()?;
+        let particulars =
+            view::<Option<_>>(after, self.fund, "particulars", &payment.order.id).flatten();
+        let title = view::<Option<_>>(after, self.fund, "title", &payment.order).flatten();
+        let booked = Booked { payment, particulars, title };
+        Some(Line::of_payment(booked, after.height(), after.time(), Some(receipt.id)))
+    }
+
+    /// The lines that a transaction must have. It may be a `deposit`.
+    fn lines_of(&self, receipt: &Receipt, deposit: Option<&Action>, after: &State) -> Vec<Line> {
+        let deposit = deposit
+            .and_then(|it| Some((Reason::Transfer, it.payment()?.1, receipt.sender, it.memo())));
+        let taken_back = receipt.taken_back().iter().filter(|&&(_, to, _)| to == self.fund);
+        let taken_back =
+            taken_back.map(|&(from, _, amount)| (Reason::TakenBack, amount, from, None));
+        taken_back
+            .chain(deposit)
+            .filter(|&(_, amount, ..)| amount > Amount::ZERO)
+            .map(|(reason, amount, from, memo)| {
+                line(after, Some((receipt.id, from)), reason, Change::In(amount), memo)
+            })
+            .chain(
+                self.line_of_payment(receipt, after)
+                    .or_else(|| self.line_of_cash_out(receipt, after)),
+            )
+            .collect()
+    }
+
+    /// Whether a row is right in all but its amount, for money that no receipt counts: a contract's
+    /// payment, a call's value, or fees.
+    fn may_be_received(
         &self,
-        receipt: &Receipt,
-        deposit: Option<&Transaction>,
+        row: &[String],
+        amount: Amount,
+        calls: &Calls<'_>,
         after: &State,
-    ) -> Option<Line> {
-        let (reason, amount, memo, booked) = match deposit.map(|it| &it.body().action) {
-            Some(action) => (
-                Reason::Transfer,
-                Change::In(action.payment()?.1),
-                action.memo().map(Into::into),
-                None,
-            ),
-            None => {
-                let call = receipt.call().filter(|call| call.contract == self.fund)?;
-                let paid = call.events.iter().find(|event| event.name == "Paid")?;
-                let payment: Payment = borsh::from_slice(&paid.data).ok()?;
-                let particulars =
-                    view::<Option<_>>(after, self.fund, "particulars", &payment.order.id).flatten();
-                let title = view::<Option<_>>(after, self.fund, "title", &payment.order).flatten();
-                (
-                    Reason::Payment,
-                    Change::Out(payment.paid),
-                    None,
-                    Some(Booked { payment, particulars, title }),
-                )
-            }
+    ) -> bool {
+        let is = |origin, reason, memo| {
+            is_row_of(&line(after, origin, reason, Change::In(amount), memo), row, self.decimals)
         };
-        let (height, time, transaction, counterparty) =
-            (after.height(), after.time(), Some(receipt.id), Some(receipt.sender));
-        let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
-        (amount.size() > Amount::ZERO).then_some(Line { entry, booked, balance: Amount::ZERO })
+        let receipt = cell(row, "transaction").parse().ok().and_then(|id| calls.get(&id));
+        let Some(&(&Receipt { id, sender, .. }, call)) = receipt else {
+            return self.fund == after.ledger().genesis().fee_account
+                && is(None, Reason::Fees, None);
+        };
+        let is_of_callee = |&callee: &Address| {
+            let own = call.events.iter().filter(|it| it.callee() == Some(callee));
+            own.map(Event::memo)
+                .chain([None])
+                .any(|memo| is(Some((id, callee)), Reason::Payment, memo))
+        };
+        let is_paid = call.payees.as_ref().is_none_or(|it| it.contains(&self.fund))
+            && (is(Some((id, call.contract)), Reason::Payment, call.memo())
+                || call.callees.iter().any(is_of_callee));
+        is_paid || call.contract == self.fund && is(Some((id, sender)), Reason::Value, call.memo())
+    }
+
+    /// Forgets the take-backs whose names are those that the register gives in `state`.
+    fn confirm_names(&mut self, state: &State) -> Result<()> {
+        let register = state.contract(self.fund)?.and_then(|it| it.reads.first().copied());
+        self.unconfirmed.retain(|(_, account, name)| {
+            let input = (Vec::<String>::new(), vec![*account]);
+            let excerpt = register.and_then(|it| view(state, it, "excerpt", &input));
+            excerpt.is_none_or(|it| names_of_taken_back(it)(*account) != *name)
+        });
+        Ok(())
     }
 
     /// The line of a call that asked for a cash-out, or cancelled one.
@@ -226,18 +315,27 @@ impl Accounts {
                 (Reason::Value, Change::In(page.first()?.0.amount), receipt.sender)
             }
         };
-        let (height, time, transaction) = (after.height(), after.time(), Some(receipt.id));
-        let (counterparty, memo) = (Some(other), Some(memo));
-        let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
-        Some(Line { entry, booked: None, balance: Amount::ZERO })
+        Some(line(after, Some((receipt.id, other)), reason, amount, Some(&memo)))
     }
 
     /// Checks what is left, once the replay has reached `last`.
-    pub(super) fn finish(self, last: &State, found: &mut Findings) -> Span {
+    pub(super) fn finish(mut self, last: &State, found: &mut Findings) -> Result<Span> {
+        self.confirm_names(last)?;
+        for (line, ..) in &self.unconfirmed {
+            found.add(
+                Check::Books,
+                format_args!("line {line} misnames the money that was taken back"),
+            );
+        }
+        found.require(
+            self.has_plain_edges,
+            Check::Books,
+            "the opening or the closing line has been altered",
+        );
         self.check_balances(last, found);
         self.check_totals(last, found);
         let (from, end) = (self.period.from, last.time().min(*self.period.range().end()));
-        Span { treasury: self.fund, from, to: self.cut_at.unwrap_or(end) }
+        Ok(Span { treasury: self.fund, from, to: self.cut_at.unwrap_or(end) })
     }
 
     fn check_balances(&self, last: &State, found: &mut Findings) {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_ledger::{Kind, Outcome, Receipt, Result, State, Status};
-use marrowgate_treasury::{CASH_OUT_MEMO, Page, Part, Payment, PaymentKind, Row, share_of};
+use marrowgate_treasury::{CASH_OUT_MEMO, Page, Payment, PaymentKind, Row, share_of};
 use marrowgate_types::{Address, Amount, Height, Transaction, TxId, Units, encode};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -70,10 +70,10 @@ impl Dividends {
         [before, after]: [&State; 2],
         transactions: &[&Transaction],
         outcome: &Outcome,
+        payments: &[(Address, Payment)],
         found: &mut Findings,
     ) -> Result<()> {
         let mut moves = self.attached_values(transactions, outcome);
-        let payments = payments(outcome, after)?;
         if !payments.iter().any(|(_, it)| it.order.kind.has_rows()) {
             return Ok(());
         }
@@ -87,7 +87,7 @@ impl Dividends {
         let (first, mut untraced) = (self.list.len(), 0u128);
         // Each account that a treasury's payment concerns, with its part of the dividends and lists.
         let mut owed = Vec::new();
-        for (fund, payment) in &payments {
+        for (fund, payment) in payments {
             moves.take(*fund, payment.paid);
             match payment.order.kind {
                 PaymentKind::Withdrawal { to } => moves.give(to, payment.paid),
@@ -95,7 +95,6 @@ impl Dividends {
                     untraced = untraced.saturating_add(payment.paid.0)
                 }
                 PaymentKind::Dividend | PaymentKind::DividendWith(_) | PaymentKind::List(_) => {
-                    owed.reserve_exact(payment.members as usize + payments.len());
                     let known = owed.len();
                     let adds_up = add_parts(after, *fund, payment, &mut owed).is_some();
                     owed.truncate(if adds_up { owed.len() } else { known });
@@ -247,25 +246,6 @@ fn wealth(state: &State, account: Address, has_sent: bool) -> Result<Amount> {
         wealth += open.call().filter(|_| !open.sponsored).map_or(Amount::ZERO, |call| call.prepaid);
     }
     Ok(wealth)
-}
-
-/// What the block's treasuries say that they paid. Any other contract may say the same falsely.
-fn payments(outcome: &Outcome, after: &State) -> Result<Vec<(Address, Payment)>> {
-    let mut payments = Vec::new();
-    for call in outcome.receipts.iter().filter_map(Receipt::call) {
-        for event in call.events.iter().filter(|event| event.name == "Paid") {
-            let fund =
-                after.contract(call.contract)?.filter(|it| it.code_hash == Part::Fund.code_hash());
-            let Some(&[register]) = fund.as_ref().map(|fund| &fund.reads[..]) else { continue };
-            if after
-                .contract(register)?
-                .is_some_and(|it| it.code_hash == Part::Register.code_hash())
-            {
-                payments.extend(borsh::from_slice(&event.data).map(|it| (call.contract, it)));
-            }
-        }
-    }
-    Ok(payments)
 }
 
 /// Adds each member's part to `parts`. It fails unless the members and their parts add up to the fund's record.

@@ -1,6 +1,6 @@
 //! Checks that waiting calls run in their turn, from the receipts alone.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use marrowgate_ledger::{Entry, Receipt, Result, State, Status, Wait};
@@ -8,6 +8,7 @@ use marrowgate_types::{Address, Rules, TxId};
 
 use super::Check;
 use super::report::Findings;
+use super::upgrades::Upgrade;
 
 /// The calls of one lane run in the order in which they joined it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,39 +25,52 @@ enum Lane {
 pub(super) struct Boards<'a> {
     /// Before the block, and after it.
     states: [&'a State; 2],
-    /// For each contract, the positions of the first and the last receipt of a call that succeeded.
+    /// For each contract, the positions of the first and the last receipt of a call that succeeded
+    /// and ran in it.
     landings: BTreeMap<Address, Range<usize>>,
-    /// For some contracts, the board's members in both states, and the contract that keeps the board.
-    known: BTreeMap<Address, (Vec<Address>, Option<Address>)>,
+    upgraded: BTreeSet<Address>,
+    /// For some contracts, the board's members in both states, and the positions at which it may have had others.
+    known: BTreeMap<Address, (Vec<Address>, Range<usize>)>,
 }
 
 impl<'a> Boards<'a> {
-    pub(super) fn new(states: [&'a State; 2], receipts: &[Receipt]) -> Self {
+    pub(super) fn new(states: [&'a State; 2], receipts: &[Receipt], upgrades: &[Upgrade]) -> Self {
         let mut landings = BTreeMap::new();
         for (at, receipt) in receipts.iter().enumerate() {
             if let (Some(call), Status::Succeeded) = (receipt.call(), &receipt.status) {
-                landings.entry(call.contract).or_insert(at..at).end = at;
+                for contract in call.contracts() {
+                    landings.entry(contract).or_insert(at..at).end = at;
+                }
             }
         }
-        Self { states, landings, known: BTreeMap::new() }
+        let upgraded = upgrades.iter().map(|it| it.contract).collect();
+        Self { states, landings, upgraded, known: BTreeMap::new() }
     }
 
-    /// Between two calls that could have changed it, the board is one that neither state shows.
     fn may_go_first(&mut self, contract: Address, sender: Address, at: usize) -> Result<bool> {
-        let (members, keeper) = match self.known.entry(contract) {
-            btree_map::Entry::Occupied(known) => known.into_mut(),
-            btree_map::Entry::Vacant(new) => {
-                let mut members = Vec::new();
-                for state in self.states {
-                    let board = state.contract(contract)?.and_then(|contract| contract.board);
-                    let first = board.into_iter().filter(|it| it.goes_first);
-                    members.extend(first.flat_map(|it| it.members));
-                }
-                new.insert((members, self.states[1].keeper_of_first(contract)?))
+        if !self.known.contains_key(&contract) {
+            let mut members = Vec::new();
+            for state in self.states {
+                let board = state.contract(contract)?.and_then(|contract| contract.board);
+                let first = board.into_iter().filter(|it| it.goes_first);
+                members.extend(first.flat_map(|it| it.members));
             }
-        };
-        let unseen = keeper.and_then(|keeper| self.landings.get(&keeper));
-        Ok(members.contains(&sender) || unseen.is_some_and(|it| it.contains(&at)))
+            self.known.insert(contract, (members, self.unseen(contract)?));
+        }
+        let (members, unseen) = &self.known[&contract];
+        Ok(members.contains(&sender) || unseen.contains(&at))
+    }
+
+    /// The positions at which a contract's board may be one that neither state shows.
+    fn unseen(&self, contract: Address) -> Result<Range<usize>> {
+        // Each module says for itself where the board is kept.
+        if self.upgraded.contains(&contract) {
+            return Ok(0..usize::MAX);
+        }
+        let keeper = self.states[1].keeper_of_first(contract)?;
+        let between = keeper.and_then(|it| self.landings.get(&it)).cloned().unwrap_or_default();
+        let is_new = self.states[0].storage_root(contract)?.is_none();
+        Ok(if is_new { 0..between.end } else { between })
     }
 }
 

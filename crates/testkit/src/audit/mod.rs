@@ -12,6 +12,8 @@ mod promises;
 mod replay;
 mod report;
 mod rerun;
+mod treasuries;
+mod upgrades;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -14,6 +14,8 @@ use super::dividends::{Dividend, Dividends};
 use super::lines::{Boards, Lines};
 use super::report::Findings;
 use super::rerun::Reruns;
+use super::treasuries::Treasuries;
+use super::upgrades::Upgrades;
 use super::{Accounts, Check, Violation};
 
 /// The locks and lines that the receipts so far imply.
@@ -25,6 +27,8 @@ pub struct Promises {
     paid: HashSet<TxId>,
     lines: Lines,
     reruns: Reruns,
+    upgrades: Upgrades,
+    treasuries: Treasuries,
     dividends: Dividends,
     pub(super) accounts: Option<Accounts>,
 }
@@ -32,8 +36,8 @@ pub struct Promises {
 impl Promises {
     /// A checker for a chain that has `supply` in all, and no open call yet.
     pub fn new(supply: Amount) -> Self {
-        let (locks, paid, lines, reruns, dividends) = Default::default();
-        Self { supply, locks, paid, lines, reruns, dividends, accounts: None }
+        let (locks, paid, lines, reruns, upgrades, treasuries, dividends) = Default::default();
+        Self { supply, locks, paid, lines, reruns, upgrades, treasuries, dividends, accounts: None }
     }
 
     /// Takes the next block, whose `transactions` led from `before` to `after` with `outcome`.
@@ -47,7 +51,8 @@ impl Promises {
         let mut found = Findings::at(after.height());
         let mut contracts: BTreeSet<_> = self.locks.keys().copied().collect();
         let (mut landed, mut new) = (BTreeSet::new(), Vec::new());
-        let mut boards = Boards::new([before, after], &outcome.receipts);
+        let upgrades = self.upgrades.follow(transactions, outcome);
+        let mut boards = Boards::new([before, after], &outcome.receipts, &upgrades);
         for (at, receipt) in outcome.receipts.iter().enumerate() {
             let id = receipt.id;
             if receipt.entry != Entry::Updated && !self.lines.holds(id) {
@@ -88,7 +93,8 @@ impl Promises {
         if let Some(accounts) = &mut self.accounts {
             accounts.follow([before, after], transactions, outcome, &mut found)?;
         }
-        self.dividends.follow([before, after], transactions, outcome, &mut found)?;
+        let payments = self.treasuries.follow(&upgrades, outcome, after, &mut found)?;
+        self.dividends.follow([before, after], transactions, outcome, &payments, &mut found)?;
         Ok(found.list)
     }
 
@@ -111,6 +117,11 @@ impl Promises {
     /// The dividends that have landed, oldest first.
     pub fn dividends(&self) -> &[Dividend] {
         &self.dividends.list
+    }
+
+    /// The funds that have made a payment which is not among those, since they or their registers have run other code.
+    pub fn unchecked_treasuries(&self) -> Vec<Address> {
+        self.treasuries.unchecked.iter().copied().collect()
     }
 
     pub(super) fn held_states(&self) -> impl Iterator<Item = &State> {

@@ -9,7 +9,7 @@
 use std::ops::ControlFlow;
 
 use marrowgate_client::api::{self, BlockOutcomes, BlockSummary, RawBlock};
-use marrowgate_ledger::{Ledger, Outcome, State, follow};
+use marrowgate_ledger::{Ledger, Outcome, State, follow, handovers_in_block};
 use marrowgate_node::describe_changes;
 use marrowgate_state::Store;
 use marrowgate_types::{
@@ -122,12 +122,13 @@ impl Replay {
         }
         found.list.extend(self.promises.count_money(&self.state)?);
         if let Some(accounts) = self.promises.accounts.take() {
-            self.report.books = Some(accounts.finish(&self.state, &mut found));
+            self.report.books = Some(accounts.finish(&self.state, &mut found)?);
         }
         self.report.add(found);
         let (computations, computations_rerun) = self.promises.computations();
         let longest_step_gap = self.steps.longest_gap();
         let dividends = self.promises.dividends().to_vec();
+        self.report.unchecked_treasuries = self.promises.unchecked_treasuries();
         Ok(Report { computations, computations_rerun, longest_step_gap, dividends, ..self.report })
     }
 
@@ -161,7 +162,7 @@ impl Replay {
             return Ok(false);
         }
         if let Some(handover) = block.handover.as_deref() {
-            match follow(&self.committees, [handover]) {
+            match follow(&self.committees, &handovers_in_block(&self.committees, handover)) {
                 Ok(committees) => self.committees = committees,
                 Err(bad) => {
                     found.add(Check::Certificate, bad);

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use marrowgate_types::{BlockHash, Committee, Hash, Height};
+use marrowgate_types::{Address, BlockHash, Committee, Hash, Height};
 use serde::Serialize;
 
 use super::{Dividend, Span};
@@ -81,6 +81,9 @@ pub struct Report {
     pub computations_rerun: u64,
     /// Every dividend of every treasury, oldest first.
     pub dividends: Vec<Dividend>,
+    /// The treasuries with payments that are not checked, because they have run code that is no release's.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unchecked_treasuries: Vec<Address>,
     /// What the books were checked for, if the auditor brought any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub books: Option<Span>,
@@ -106,6 +109,7 @@ impl Report {
             computations: 0,
             computations_rerun: 0,
             dividends: Vec::new(),
+            unchecked_treasuries: Vec::new(),
             books: None,
             committees: Vec::new(),
             violations: 0,

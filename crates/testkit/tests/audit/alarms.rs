@@ -25,17 +25,17 @@ const WITNESS: &str = r#"(module
     (call $origin (i32.const 36))
     (call $output (i32.const 32) (i32.const 36))))"#;
 
-struct Audited {
-    sandbox: Sandbox,
-    promises: Promises,
+pub(crate) struct Audited {
+    pub(crate) sandbox: Sandbox,
+    pub(crate) promises: Promises,
 }
 
 impl Audited {
-    fn of(sandbox: Sandbox) -> Self {
+    pub(crate) fn of(sandbox: Sandbox) -> Self {
         Self { sandbox, promises: Promises::new(SUPPLY) }
     }
 
-    fn block(
+    pub(crate) fn block(
         &mut self,
         actions: Vec<Action>,
         plant: impl FnOnce(&mut Outcome, &mut State),
@@ -45,7 +45,7 @@ impl Audited {
         self.block_of(&sent, plant)
     }
 
-    fn block_of(
+    pub(crate) fn block_of(
         &mut self,
         sent: &[Transaction],
         plant: impl FnOnce(&mut Outcome, &mut State),
@@ -199,6 +199,56 @@ fn a_board_may_last_less_than_a_block_and_nobody_goes_first_without_one() {
         })
     });
     assert_eq!(found, [vec![], vec![Check::P3]]);
+}
+
+/// `name` hands the rest of its input to the contract with which that begins. Its board is its first
+/// named contract's, and goes first.
+const SEATED_ELSEWHERE: &str = r#"(module
+  (import "marrowgate" "input" (func $input (param i32 i32) (result i32)))
+  (import "marrowgate" "call" (func $call (param i32 i32 i32 i32 i32 i32 i32 i32) (result i32)))
+  (@custom "marrowgate.board" "\01\00\00\01\01\00\00\00b")
+  (memory (export "memory") 1) (data (i32.const 200) "name")
+  (func (export "spin") (loop (br 0)))
+  (func (export "nop"))
+  (func (export "name")
+    (drop (call $call (i32.const 0) (i32.const 200) (i32.const 4) (i32.const 32)
+      (i32.sub (call $input (i32.const 0) (i32.const 99)) (i32.const 32))
+      (i32.const 300) (i32.const 0) (i32.const 0)))))"#;
+
+#[test]
+fn a_callee_may_change_a_board_within_a_block_even_that_of_a_contract_which_is_new_in_it() {
+    for is_new in [false, true] {
+        let (mut chain, user) = (Sandbox::new(), Sandbox::user(0));
+        chain.fund(user, Amount(1 << 60));
+        let callable =
+            SEATED.replace("(module", r#"(module (@custom "marrowgate.callable" "\01")"#);
+        let keeper = chain.deploy(FAUCET, &wat::parse_str(callable).unwrap(), &[]);
+        let code = wat::parse_str(SEATED_ELSEWHERE).unwrap();
+        let [relay, mut locked] = [(); 2].map(|()| chain.deploy(FAUCET, &code, &[keeper]));
+        let name = |board: &[Address]| sandbox::call(relay, "name", encode(&(keeper, board, 1u8)));
+        let first = if is_new {
+            let nonce = chain.call(FAUCET, name(&[FAUCET])).nonce;
+            locked = Address::of_contract(FAUCET, Nonce(nonce.0 + 1));
+            Action::Deploy { code, reads: vec![keeper] }
+        } else {
+            name(&[FAUCET]).into()
+        };
+        let call = |method| sandbox::call(locked, method, Vec::new()).into();
+        let sent = [
+            (FAUCET, first),
+            (FAUCET, call("spin")),
+            (user, call("nop")),
+            (FAUCET, call("nop")),
+            (FAUCET, name(&[]).into()),
+        ]
+        .map(|(sender, action)| chain.transaction(sender, action));
+        let (mut audited, nonce) = (Audited::of(chain), sent[1].body().nonce);
+        assert_eq!(audited.block_of(&sent, |_, _| ()), []);
+        let found = audited.block(vec![Action::Cancel { nonce }], |outcome, _| {
+            assert!(Vec::from_iter(outcome.included()).ends_with(&[sent[3].id(), sent[2].id()]));
+        });
+        assert_eq!(found, [], "new: {is_new}");
+    }
 }
 
 #[test]

@@ -5,3 +5,4 @@ mod blocks;
 mod dividends;
 mod members;
 mod promises;
+mod treasuries;

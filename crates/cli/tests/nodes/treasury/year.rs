@@ -108,6 +108,34 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
 }
 
 #[test]
+fn the_books_have_a_list_that_pays_no_cash_and_an_auditor_finds_any_altered_cell() {
+    let office = Office::on(Network::launch(1, 0, |plan| plan.settings.chain.archive = Some(true)));
+    let (treasury, client) = (office.create(&members(2)), office.network.client(0));
+    office.write("list.csv", "member,amount,withheld,retained\nm00001,10,4,6\n");
+    office.run("ann", &format!("treasury pay {treasury} list.csv --id refund --rows 1 --total 10"));
+    let to = block_on(Reader::open(&client, treasury)).unwrap().treasury().register;
+    let stray = office.network.sign(Action::Transfer { to, amount: Amount(3_000_000) });
+    block_on(client.send(&stray, Wait::FINAL, |_| {})).unwrap();
+    office.run("ann", &format!("treasury recover {treasury}"));
+
+    let (books, _) = office.text(&format!("treasury books {treasury}"));
+    let rows = Vec::from_iter(marrowgate_treasury::printed_rows(&books));
+    assert_eq!(rows[3][1..7].join("|"), "list|refund|0.000000|1000.000000|4.000000|6.000000");
+    let audit = format!("audit --api {} --books books.csv", office.network.api(0));
+    let passes = |rows: &[Vec<String>]| {
+        office.write("books.csv", &String::from_iter(rows.iter().map(|it| it.join(",") + "\n")));
+        Ran::of(&mut command(office.dir(), &audit)).out.contains("agrees")
+    };
+    assert!(passes(&rows) && !passes(&[&rows[..3], &rows[4..]].concat()));
+    // The opening, the list, the money that was recovered, and the closing.
+    for (line, column) in [1, 3, 4, 5].into_iter().flat_map(|it| (0..13).map(move |at| (it, at))) {
+        let mut altered = rows.clone();
+        altered[line][column] = "7.000000".into();
+        assert!(!passes(&altered), "{} of {}", rows[0][column], rows[line][1]);
+    }
+}
+
+#[test]
 fn books_must_be_whole_up_to_their_closing_time_and_may_be_printed_early() {
     let office = Office::on(Network::launch(1, 0, |plan| plan.settings.chain.archive = Some(true)));
     let treasury = office.create(&members(4));
