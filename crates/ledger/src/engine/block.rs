@@ -76,6 +76,7 @@ impl Block {
         let params = &charter.params;
         (world.height, world.time) =
             (world.height.next(), world.epochs.current().slots.next_start(world.time));
+        world.accounts.layers.payees = ledger.payees();
         Ok(Self {
             ledger: ledger.clone(),
             procedures,

@@ -8,6 +8,7 @@ use marrowgate_types::{Address, Amount, ChainId, Epochs, Genesis, Rules, TxId};
 use crate::runtime::events::EventLog;
 use crate::runtime::modules::Modules;
 use crate::runtime::nest::Payments;
+use crate::world::layers::Payees;
 
 /// Makes states from blocks. It holds no state of its own, so it serves every fork.
 #[derive(Clone)]
@@ -22,6 +23,7 @@ struct Shared {
     modules: Modules,
     step_watcher: OnceLock<StepWatcher>,
     landing_watcher: OnceLock<LandingWatcher>,
+    payees: Payees,
 }
 
 type StepWatcher = Box<dyn Fn(TxId, u64) + Send + Sync>;
@@ -63,6 +65,7 @@ impl Ledger {
             modules,
             step_watcher,
             landing_watcher: OnceLock::new(),
+            payees: Payees::default(),
         }))
     }
 
@@ -72,7 +75,7 @@ impl Ledger {
         self.0.step_watcher.get_or_init(|| Box::new(watcher));
     }
 
-    /// Has `watcher` told of every call that succeeds. Listing a long call's credits takes as long
+    /// Has `watcher` told of every call that succeeds. Listing a long call's credits can take as long
     /// as reading all unfolded ones, so this is not for a ledger that a block waits for.
     pub fn watch_landings(&self, watcher: impl Fn(Landing) + Send + Sync + 'static) {
         self.0.landing_watcher.get_or_init(|| Box::new(watcher));
@@ -80,6 +83,11 @@ impl Ledger {
 
     pub(crate) fn landing_watcher(&self) -> Option<&LandingWatcher> {
         self.0.landing_watcher.get()
+    }
+
+    /// What helps to list the credits of landings, if those are watched.
+    pub(crate) fn payees(&self) -> Option<Payees> {
+        self.landing_watcher().map(|_| self.0.payees.clone())
     }
 
     pub(crate) fn in_step(&self, computation: TxId, step: u64) {

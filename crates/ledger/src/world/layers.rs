@@ -7,6 +7,7 @@
 //! Each credit leaves the tree exactly once, by the sweep or by `take`.
 
 mod credits;
+mod payees;
 
 use std::collections::BTreeSet;
 
@@ -16,6 +17,7 @@ use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount};
 
 pub(crate) use self::credits::Credits;
+pub(crate) use self::payees::Payees;
 use crate::world::table::{Table, decode, numbered, plain_row};
 use crate::{Fault, Result};
 
@@ -65,6 +67,8 @@ pub(crate) struct Layers {
     taken: BTreeSet<Address>,
     /// The keys that the next commit removes.
     spent: Vec<[u8; 40]>,
+    /// Only a block whose landings are watched has them.
+    pub(crate) payees: Option<Payees>,
 }
 
 /// The account and the layer that a credit's key names.
@@ -75,7 +79,14 @@ pub(crate) fn parse_key(key: &[u8]) -> Result<(Address, [u8; 8])> {
 
 impl Layers {
     pub(crate) fn new(header: LayersHeader, rows: Tree, credits: Tree) -> Self {
-        Self { header, rows: Table::new(rows), credits, taken: BTreeSet::new(), spent: Vec::new() }
+        Self {
+            header,
+            rows: Table::new(rows),
+            credits,
+            taken: BTreeSet::new(),
+            spent: Vec::new(),
+            payees: None,
+        }
     }
 
     /// Adds credits to a layer, or to a new one, and gives its number. The next sweep makes up for
@@ -87,6 +98,7 @@ impl Layers {
         is_fresh: bool,
     ) -> Result<u64> {
         let number = layer.unwrap_or(self.header.next_number);
+        self.note(number, layer.is_none(), credits.merged())?;
         self.header.next_number = self.header.next_number.max(number + 1);
         let before = self.credits.len()?;
         for slice in credits.merged().chunks(SLICE_CREDITS) {
@@ -118,18 +130,6 @@ impl Layers {
             .iter()
             .map(|&(to, _)| Ok(counted(reader.seek(&numbered(to, number))?)))
             .sum()
-    }
-
-    /// Adds the credits of a staged layer to `credits`.
-    pub(crate) fn list(&self, number: u64, credits: &mut Credits) -> Result<()> {
-        for entry in self.credits.range(&[], &[]) {
-            let (key, value) = entry?;
-            let (to, layer) = parse_key(&key)?;
-            if layer == number.to_be_bytes() {
-                credits.add(to, decode(&value.bytes)?);
-            }
-        }
-        Ok(())
     }
 
     /// Publishes or drops a staged layer.

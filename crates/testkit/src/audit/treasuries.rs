@@ -10,7 +10,6 @@ use marrowgate_treasury::{Part, Payment};
 use marrowgate_types::{Address, Hash};
 
 use super::Check;
-use super::dividends::view;
 use super::report::Findings;
 use super::upgrades::Upgrade;
 

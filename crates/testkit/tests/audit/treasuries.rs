@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_treasury::{
-    ImportPlan, Member, Officers, Order, Payment, PaymentKind, Treasury, on,
+    Basis, ImportPlan, Member, Officers, Order, Payment, PaymentKind, Treasury, on,
 };
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, Rules, encode};
 
@@ -40,9 +40,15 @@ fn treasury_of(release: usize, rules: Rules) -> (Audited, Treasury, Action) {
             &reads,
         ))
     });
-    let bound = |chain: &Sandbox, call: Call| match chain.view(call.contract, "basis", &[]) {
-        Ok(basis) if rules > Rules::FIRST => on(call, borsh::from_slice(&basis).unwrap()),
-        _ => call,
+    let bound = |chain: &Sandbox, call: Call| {
+        let basis: Basis =
+            borsh::from_slice(&chain.view(call.contract, "basis", &[]).unwrap()).unwrap();
+        match rules {
+            Rules::FIRST => call,
+            Rules::SECOND => on(call, Basis { revocations: 0, ..basis }),
+            Rules::THIRD => on(call, Basis { revocations: 1, ..basis }),
+            _ => on(call, basis),
+        }
     };
     let member = |n| Member { id: format!("m{n}"), address: Sandbox::user(n), shares: n + 1 };
     let plan = ImportPlan::first(&Vec::from_iter((0..4).map(member))).unwrap();

@@ -1,0 +1,125 @@
+//! Whom the small staged layers pay, for a ledger that lists a layer's credits when it lands.
+//!
+//! The tree of credits is ordered by account, so listing one layer means reading them all, unless its
+//! payees are known. These are only hints: a list that proves incomplete, as after a restart or a fork,
+//! is not used.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use marrowgate_types::{Address, Amount};
+
+use super::{Credits, Layers, NO_LAYER, Stage, parse_key};
+use crate::Result;
+use crate::world::table::{decode, numbered};
+
+/// A larger layer has taken so long to stage that reading all the others adds little.
+const MOST_OF_A_LAYER: usize = 1 << 16;
+/// Past this many in all, which is 32 MiB, the longest list is forgotten.
+const MOST: usize = 1 << 20;
+
+/// By the layer's number. Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct Payees(Arc<Mutex<BTreeMap<u64, Vec<Address>>>>);
+
+impl Payees {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Vec<Address>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Layers {
+    /// Notes the payees of `credits` that are about to be staged in a layer.
+    pub(super) fn note(
+        &mut self,
+        number: u64,
+        is_new: bool,
+        credits: &[(Address, Amount)],
+    ) -> Result<()> {
+        let Some(mut known) = self.payees.as_ref().map(Payees::lock) else { return Ok(()) };
+        if is_new {
+            for old in Vec::from_iter(known.keys().copied()) {
+                if self.rows.get(old.to_be_bytes())?.is_none_or(|it| it.stage != Stage::Staged) {
+                    known.remove(&old);
+                }
+            }
+            known.insert(number, Vec::new());
+        }
+        if let Some(mut payees) =
+            known.remove(&number).filter(|it| it.len() + credits.len() <= MOST_OF_A_LAYER)
+        {
+            payees.extend(credits.iter().map(|&(to, _)| to));
+            known.insert(number, payees);
+        }
+        while known.values().map(Vec::len).sum::<usize>() > MOST
+            && let Some((&longest, _)) = known.iter().max_by_key(|(_, it)| it.len())
+        {
+            known.remove(&longest);
+        }
+        Ok(())
+    }
+
+    /// Adds the credits of a staged layer to `credits`.
+    pub(crate) fn list(&mut self, number: u64, credits: &mut Credits) -> Result<()> {
+        let mut payees =
+            self.payees.as_ref().and_then(|it| it.lock().remove(&number)).unwrap_or_default();
+        payees.sort_unstable();
+        payees.dedup();
+        let keys = Vec::from_iter(payees.iter().map(|&to| numbered(to, number)));
+        let amounts = self.credits.read_many(&keys, decode::<Amount>)?;
+        let found =
+            Vec::from_iter(payees.into_iter().zip(amounts).filter_map(|(to, it)| Some((to, it?))));
+        if found.len() as u64 == self.rows.get(number.to_be_bytes())?.ok_or(NO_LAYER)?.credits {
+            for (to, amount) in found {
+                credits.add(to, amount?);
+            }
+            return Ok(());
+        }
+        for entry in self.credits.range(&[], &[]) {
+            let (key, value) = entry?;
+            let (to, layer) = parse_key(&key)?;
+            if layer == number.to_be_bytes() {
+                credits.add(to, decode(&value.bytes)?);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_state::Store;
+
+    use super::*;
+
+    /// Stages two layers by turns, with hints of the steps that are `noted`, and lists the first.
+    fn listed(noted: [bool; 2], spoil: impl FnOnce(&mut Layers)) -> Result<Vec<(u8, u128)>> {
+        let (store, mut payees) = (Store::in_memory(), Payees::default());
+        let (mut layers, mut numbers) =
+            (Layers::new(<_>::default(), store.tree(), store.tree()), [None; 2]);
+        for (step, is_noted) in (1..).zip(noted) {
+            for number in &mut numbers {
+                let mut credits = Credits::default();
+                (step..step + 2).for_each(|to| credits.add(Address([to; 32]), Amount(5)));
+                layers.payees = is_noted.then(|| payees.clone());
+                *number = Some(layers.stage(*number, credits, false)?);
+            }
+        }
+        layers.payees = Some(payees);
+        spoil(&mut layers);
+        let mut credits = Credits::default();
+        layers.list(0, &mut credits)?;
+        Ok(credits.merged().iter().map(|(to, amount)| (to.0[0], amount.0)).collect())
+    }
+
+    #[test]
+    fn a_layer_is_listed_whole_with_any_hints_and_with_all_it_reads_no_other_credit() {
+        let right = [(1, 5), (2, 10), (3, 5)];
+        for noted in [[false, false], [false, true], [true, false]] {
+            assert_eq!(listed(noted, |_| ()).unwrap(), right);
+        }
+        let spoil = |layers: &mut Layers| layers.credits.insert(b"unreadable", vec![1]).unwrap();
+        assert_eq!(listed([true; 2], spoil).unwrap(), right);
+        assert!(listed([false; 2], spoil).is_err());
+    }
+}
