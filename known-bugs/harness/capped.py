@@ -15,7 +15,9 @@ AFTER_RELEASE = "--after-0.4.0" in sys.argv
 
 class Capped(Net):
     def __init__(self, cap_bytes: int, block_time: str) -> None:
-        super().__init__(block_time=block_time, binary=fourth_release() if AFTER_RELEASE else BINARY, start=False)
+        super().__init__(
+            block_time=block_time, binary=fourth_release() if AFTER_RELEASE else BINARY, start=False
+        )
         self.cap_bytes = cap_bytes
         self.start_capped()
         assert self.ready(0) == "ready"
@@ -28,7 +30,11 @@ class Capped(Net):
         while time.time() < deadline and self.alive(0):
             peak = max(peak, self.megabytes())
             time.sleep(0.01)
-        say(f"peak {peak} MB.", self.states(), [it for it in self.whole_log(0).splitlines() if "alloc" in it][:1])
+        say(
+            f"peak {peak} MB.",
+            self.states(),
+            [it for it in self.whole_log(0).splitlines() if "alloc" in it][:1],
+        )
         return self.alive(0)
 
     def judge(self, seconds: float, seconds_after_a_start: float) -> NoReturn:
@@ -47,7 +53,9 @@ class Capped(Net):
         self.kill(0)
         self.binary = BINARY
         self.start_capped()
-        if not (self.survives(seconds) and self.reach(height := self.height() + 3, seconds=60)):
+        is_ready = self.survives(seconds) and self.ready(0) == "ready"
+        height = self.height() + 3
+        if not (is_ready and self.reach(height, seconds=60)):
             verdict(True, "the home that 0.4.0 died on does not come back")
         self.stop()
         # The index by account runs every block again, and fails unless its root and all its receipts are the same.
@@ -55,5 +63,10 @@ class Capped(Net):
         self.start(0)
         history = f"/v1/accounts/{self.address()}/history?limit=1"
         agrees = until(lambda: self.get(history).get("height", 0) >= height, 180)
-        say(f"0.4.0, with no limit, {'has' if agrees else 'has not'} run all {height} blocks again", self.log(0))
-        verdict(not agrees, "0.4.0 gets other roots or receipts", "the home is back, and 0.4.0 agrees with it")
+        say(
+            f"0.4.0, with no limit, {'has' if agrees else 'has not'} run all {height} blocks again",
+            self.log(0),
+        )
+        verdict(
+            not agrees, "0.4.0 gets other roots or receipts", "the home is back, and 0.4.0 agrees with it"
+        )

@@ -32,7 +32,9 @@ VIEW = f"""(drop (call $input (i32.const 0) (i32.const 32)))
 sh("wat2wasm", "--debug-names", WORK / "m.wat", "-o", WORK / "m.wasm")
 net = Capped(CAP, block_time="2s")
 stranger = Account(net, (200 if VIEWS else 100) * COIN)
-contract = stranger.deploy((WORK / "m.wasm").read_bytes() + section("pad", bytes(257_000 if VIEWS else 260_800)))
+contract = stranger.deploy(
+    (WORK / "m.wasm").read_bytes() + section("pad", bytes(257_000 if VIEWS else 260_800))
+)
 PADDED = module('(func (export "nop"))') + section("pad", bytes(260_000))
 asked = decode(stranger.deploy(PADDED)) if VIEWS else b""
 lock = stranger.sign(call(contract, "spin", units=10**7))

@@ -39,6 +39,13 @@ assert (net.home(0) / "data/accounts/index/catalog").exists()
 net.upgrade()
 until(lambda: history(shop).get("entries"), 60)
 after = [history(it).get("entries") for it in (user.address, shop)]
-events, paid = net.get(f"/v1/contracts/{shop}/events").get("events", []), history(encode(payee)).get("entries", [])
+events, paid = (
+    net.get(f"/v1/contracts/{shop}/events").get("events", []),
+    history(encode(payee)).get("entries", []),
+)
 say("events:", events, "paid:", paid)
-verdict(after != before or (len(events), len(paid)) != (1, 1), "the upgraded index is not whole", "the index is whole")
+verdict(
+    after != before or (len(events), len(paid)) != (1, 1),
+    "the upgraded index is not whole",
+    "the index is whole",
+)
