@@ -58,7 +58,7 @@ class Capped(Net):
         if not (is_ready and self.reach(height, seconds=60)):
             verdict(True, "the home that 0.4.0 died on does not come back")
         self.stop()
-        # The index by account runs every block again, and fails unless its root and all its receipts are the same.
+        # The index by account runs every block again, and fails unless the root and receipts are the same.
         self.binary = fourth_release()
         self.start(0)
         history = f"/v1/accounts/{self.address()}/history?limit=1"

@@ -1,7 +1,7 @@
 """An index by account that 0.4.0 has saved, with a payment among a contract's events, gives whole answers.
 
-0.4.0 kept a contract's events under an address that anyone could pay. This archive saves such an index, and is
-then upgraded. It must list the event and the payment, and give the histories that 0.4.0 gave.
+0.4.0 kept a contract's events under an address that anyone could pay. This archive saves such an index,
+and is then upgraded. It must list the event and the payment, and give the histories that 0.4.0 gave.
 
 With --control the stranger pays another unused address.
 """

@@ -1,9 +1,11 @@
 //! What a block holds in memory beside the bytes that it counts, as the allocator sees it.
+//!
+//! These run under rules 4, since a chain that a block has killed cannot vote for later ones.
 
 use allocation_counter::measure;
 use marrowgate_ledger::sandbox::{Sandbox, call};
 use marrowgate_ledger::{Begun, Outcome, Status, Wait};
-use marrowgate_types::{Call, MAX_EXTENSIONS, MAX_INPUT_BYTES, Params, TxId, encode};
+use marrowgate_types::{Call, MAX_EXTENSIONS, MAX_INPUT_BYTES, Params, Rules, TxId, encode};
 
 use crate::puppet::*;
 
@@ -12,6 +14,7 @@ const SPIN: &str = r#"(func (export "spin") (loop br 0)) (func (export "nop"))"#
 
 fn funded(params: Params) -> Sandbox {
     let mut chain = Sandbox::with_params(params);
+    chain.go_on_under(Rules::FOURTH);
     puppets(&mut chain, 0, 0);
     chain
 }

@@ -33,7 +33,7 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
         &format!("member,address,shares\nm00002,,remove\nm2,{},3\n", all[2].address),
     );
     office.both_run(&format!("treasury import {treasury} day.csv --changes --yes"));
-    office.write("list.csv", "member,amount,retained\nm00001,10,4\nm2,1,0\n");
+    office.write("list.csv", "member,amount,retained,paid\nm00001,10,4,6\nm2,1,0,1\n");
     office.both_run(&format!("treasury pay {treasury} list.csv --id refund --rows 2 --total 11"));
     let long = "tax-".repeat(12);
     office.both_run(&format!("treasury withdraw {treasury} {bob} 50 --id {long} --title Tax"));
@@ -111,7 +111,7 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
 fn the_books_have_a_list_that_pays_no_cash_and_an_auditor_finds_any_altered_cell() {
     let office = Office::on(Network::launch(1, 0, |plan| plan.settings.chain.archive = Some(true)));
     let (treasury, client) = (office.create(&members(2)), office.network.client(0));
-    office.write("list.csv", "member,amount,withheld,retained\nm00001,10,4,6\n");
+    office.write("list.csv", "member,amount,withheld,retained,paid\nm00001,10,4,6,0\n");
     office.run("ann", &format!("treasury pay {treasury} list.csv --id refund --rows 1 --total 10"));
     let to = block_on(Reader::open(&client, treasury)).unwrap().treasury().register;
     let stray = office.network.sign(Action::Transfer { to, amount: Amount(3_000_000) });

@@ -94,7 +94,7 @@ mod tests {
 
     /// Stages two layers by turns, with hints of the steps that are `noted`, and lists the first.
     fn listed(noted: [bool; 2], spoil: impl FnOnce(&mut Layers)) -> Result<Vec<(u8, u128)>> {
-        let (store, mut payees) = (Store::in_memory(), Payees::default());
+        let (store, payees) = (Store::in_memory(), Payees::default());
         let (mut layers, mut numbers) =
             (Layers::new(<_>::default(), store.tree(), store.tree()), [None; 2]);
         for (step, is_noted) in (1..).zip(noted) {
