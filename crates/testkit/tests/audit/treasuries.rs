@@ -83,8 +83,8 @@ fn pass(audited: &mut Audited, actions: Vec<Action>) {
 
 #[test]
 fn the_dividends_of_every_release_are_checked_under_its_own_rules_and_all_later_ones() {
-    let rules = [Rules::FIRST, Rules::SECOND, Rules::THIRD, Rules::FOURTH, Rules::CURRENT];
-    assert_eq!(Rules::CURRENT.0 as usize, FOLDERS.len(), "a release is missing");
+    let rules = [Rules::FIRST, Rules::SECOND, Rules::THIRD, Rules::FOURTH, Rules::FIFTH];
+    assert_eq!(rules[PRESENT], Rules::CURRENT, "a release is missing");
     for release in 0..=PRESENT {
         for &rules in &rules[release..] {
             let (mut audited, _, dividend) = treasury_of(release, rules);
