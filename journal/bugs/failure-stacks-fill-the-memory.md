@@ -9,15 +9,15 @@
 **Fix.** Receipts are rules, so a stack cannot be shortened under rules 4. Three things bound it instead.
 
 - A name is held once, and copies of a receipt share its stack. Decoding shares names through a cache of 16 MiB.
-- The log takes a large outcome 15 MiB at a time, with the same bytes.
+- The log writes and reads a large outcome a piece at a time. Its bytes are the same.
 - A node stops extending a block whose receipts take 64 MiB. That also bounds a long line of plain calls. It is no rule, so the node still follows a leader that went further.
 
 The index's caches now weigh failures too.
 
 **Test.** Two tests of `heap::` in the ledger, `a_large_outcome_is_handed_over_in_small_parts_and_comes_back_exactly` in the store, and `known-bugs/run F1073`, whose peak is now 691 MB. `--longest` makes stacks of 4 KB, and peaks at 701 MB. With `--after-0.4.0`, that release dies first, the new binary takes over its home in the same memory, and 0.4.0 with no limit then runs every block again and must get the same roots and receipts.
 
-**Wrong guesses.** Sharing alone seemed enough, and it did bring back one home. But the plain case still died twice, at allocations of 129 and 153 MB, until the log took the outcome in parts. Sharing whole stacks would cure only the script, since a contract can make every stack differ.
+**Wrong guesses.** Sharing alone seemed enough, and it did bring back one home. But the plain case still died twice, at allocations of 129 and 153 MB, until the log took the outcome in parts. Reading it whole then still killed a node of 1 GiB that also kept the index by account. Sharing whole stacks would cure only the script, since a contract can make every stack differ.
 
 **Cost.** An outcome of over 15 MiB is packed twice, the second time under the log's lock. On the default genesis, extensions end at about 175,000 plain calls in a block.
 
-**Left.** Rules 4 still let such a block write up to 4 KB for each call to disk, and a node that reads or seals it holds those packed bytes once. Only new rules can count them.
+**Left.** Rules 4 still let such a block write up to 4 KB for each call to disk, and a node that reads it from a sealed segment holds those packed bytes once. Only new rules can count them.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use marrowgate_disk::Position;
 use marrowgate_ledger::{Outcome, Receipt};
 use marrowgate_types::{Batch, Block, BlockHash, ChainId, Height};
@@ -58,7 +59,9 @@ struct Stored {
     is_plain: bool,
     /// It is of disk format 1 and a bit had to be corrected, or it was stored as unverified.
     is_unverified: bool,
+    /// All of a plain one, or else its first piece. A large outcome has `more`, which are read as needed.
     bytes: Vec<u8>,
+    more: Box<dyn Iterator<Item = Result<Vec<u8>, LogError>>>,
 }
 
 impl BlockLog {
@@ -123,7 +126,10 @@ impl BlockLog {
                 let index = counts.iter().position(is_in)?;
                 opened.named(index).ok()?.into_iter().nth(place)
             };
-            Ok(unpack_receipt(&outcome.bytes, ordinal, find).ok().map(|it| (entry.block.hash, it)))
+            let receipt = outcome
+                .more
+                .process_results(|more| unpack_receipt(&outcome.bytes, more, ordinal, find))?;
+            Ok(receipt.ok().map(|it| (entry.block.hash, it)))
         };
         Ok(intact(self.with_entry(height, read))?.flatten().flatten())
     }
@@ -160,6 +166,9 @@ impl BlockLog {
             take(&header)?;
             batches.try_for_each(|record| take(record?.get(1..).unwrap_or_default()))?;
             take(&outcome.bytes)?;
+            for piece in outcome.more {
+                take(&piece?)?;
+            }
             Ok(body.block)
         })
     }
@@ -237,22 +246,18 @@ impl BlockLog {
         confirmation: &Confirmation,
     ) -> Result<Stored, LogError> {
         let segment = self.0.segments.open(entry.confirmation.segment)?;
-        // A list that grew by doubling would take up to three times as much meanwhile.
-        let pieces = confirmation.outcome.len();
-        let room = if pieces > 1 { pieces * super::write::OUTCOME_PIECE_BYTES } else { 0 };
-        let (mut kind, mut bytes) = (tag::OUTCOME, Vec::with_capacity(room));
-        for &piece in &confirmation.outcome {
-            let (tag, mut piece) = segment.read::<(u8, Vec<u8>)>(piece)?;
-            kind = tag;
-            bytes.append(&mut piece);
-        }
+        let mut pieces = confirmation.outcome.iter().map(|&at| segment.read::<(u8, Vec<u8>)>(at));
+        let (kind, mut bytes) = pieces.next().transpose()?.unwrap_or((tag::OUTCOME, Vec::new()));
         let is_plain = kind == tag::PLAIN_OUTCOME;
         if is_plain {
+            pieces.try_for_each(|piece| piece.map(|(_, piece)| bytes.extend(piece)))?;
             // The state root and the certificate have no second check either.
             segment.read_bytes(entry.confirmation.position)?;
         }
         let is_unverified = kind == tag::UNVERIFIED_OUTCOME || is_plain && segment.has_corrected();
-        Ok(Stored { is_plain, is_unverified, bytes })
+        let unread = confirmation.outcome[confirmation.outcome.len() - pieces.len()..].to_vec();
+        let more = unread.into_iter().map(move |at| Ok(segment.read::<(u8, Vec<u8>)>(at)?.1));
+        Ok(Stored { is_plain, is_unverified, bytes, more: Box::new(more) })
     }
 
     fn outcome(
@@ -262,14 +267,15 @@ impl BlockLog {
         held: &[Named],
         takes_unverified: bool,
     ) -> Result<(Arc<Outcome>, bool), LogError> {
-        let Stored { is_plain, is_unverified, bytes } = self.stored_outcome(entry, confirmation)?;
+        let Stored { is_plain, is_unverified, bytes, more } =
+            self.stored_outcome(entry, confirmation)?;
         if is_unverified && !takes_unverified {
             return Err(LogError::Unverified(entry.block.height));
         }
         let outcome = match is_plain {
             // No hash covers it, so one that was corrected is held against its block.
             true => borsh::from_slice(&bytes).ok().filter(|it| !is_unverified || is_of(it, held)),
-            false => unpack_outcome(&bytes, held).ok(),
+            false => more.process_results(|more| unpack_outcome(&bytes, more, held))?.ok(),
         };
         let Location { segment, position } = entry.confirmation;
         let outcome = outcome.ok_or_else(|| self.0.segments.damaged(segment, position.offset))?;

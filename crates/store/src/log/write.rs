@@ -14,7 +14,7 @@ use crate::packing::PackedOutcome;
 use crate::segments::{Appender, Location};
 
 /// An outcome has no small bound, so it is written in pieces.
-pub(super) const OUTCOME_PIECE_BYTES: usize = 16 << 20;
+const OUTCOME_PIECE_BYTES: usize = 16 << 20;
 /// A block with this many transactions takes milliseconds to decode, so its receipts can be read singly.
 const LARGE_BLOCK: u32 = 8_192;
 

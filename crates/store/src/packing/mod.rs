@@ -71,7 +71,7 @@ pub fn unpack(chain: ChainId, mut bytes: &[u8]) -> io::Result<LoggedBlock> {
     })?;
     block.batches = batches.iter().map(|batch| batch.hash()).collect();
     let held: Vec<_> = batches.iter().flat_map(|it| it.transactions()).map(Named::of).collect();
-    let outcome = Arc::new(unpack_outcome(bytes, &held)?);
+    let outcome = Arc::new(unpack_outcome(bytes, std::iter::empty(), &held)?);
     let (reference, block) = (block.reference(state_root), Arc::new(block));
     Ok(LoggedBlock { reference, block, batches, outcome, certificate: None, is_unverified: false })
 }

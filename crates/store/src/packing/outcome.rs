@@ -7,6 +7,7 @@ use hashbrown::HashMap;
 use marrowgate_ledger::{Entry, EntryByte, Kind, Outcome, Receipt, Status};
 use marrowgate_types::{Address, Amount, Body, Nonce, Transaction, TxId, Units};
 
+use super::section::PartReader;
 use super::{Reader, Writer};
 
 /// A receipt's first byte. It is of a transfer that succeeded and follows the last one named, at the
@@ -207,13 +208,23 @@ enum Owner {
 }
 
 /// Reads receipts in order.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Cursor {
     next: usize,
     prices: Prices,
 }
 
 impl Cursor {
+    /// A try that fails for want of the next part does not move it.
+    fn next(&mut self, section: &mut PartReader<'_>) -> io::Result<(Owner, Effect)> {
+        let receipt;
+        (receipt, *self) = section.read(|reader| {
+            let mut cursor = *self;
+            Ok((cursor.read(reader)?, cursor))
+        })?;
+        Ok(receipt)
+    }
+
     fn read(&mut self, section: &mut Reader<'_>) -> io::Result<(Owner, Effect)> {
         let (form, Self { next, prices }) = (section.plain()?, self);
         match form {
@@ -239,28 +250,38 @@ impl Cursor {
     }
 }
 
-/// The outcome whose section is `bytes`.
-pub(crate) fn unpack_outcome(mut bytes: &[u8], held: &[Named]) -> io::Result<Outcome> {
-    let (mut section, mut cursor) = (Reader::next(&mut bytes)?, Cursor::default());
-    let receipts = section.list(|section| match cursor.read(section)? {
-        (Owner::Here(place), effect) => Ok(held.get(place).ok_or(InvalidData)?.receipt(effect)),
-        (Owner::Earlier(named), effect) => Ok(named.receipt(effect)),
-    })?;
-    Ok(Outcome { receipts, repeats: section.sparse()? })
+/// The outcome whose section is `bytes`, followed by any `more` parts.
+pub(crate) fn unpack_outcome(
+    bytes: &[u8],
+    mut more: impl Iterator<Item = Vec<u8>>,
+    held: &[Named],
+) -> io::Result<Outcome> {
+    let (mut section, mut cursor) = (PartReader::new(bytes, &mut more)?, Cursor::default());
+    let count = section.read(|it| it.number::<usize>())?;
+    let mut receipts = Vec::with_capacity(count.min(section.bytes_at_hand()));
+    for _ in 0..count {
+        receipts.push(match cursor.next(&mut section)? {
+            (Owner::Here(place), effect) => held.get(place).ok_or(InvalidData)?.receipt(effect),
+            (Owner::Earlier(named), effect) => named.receipt(effect),
+        });
+    }
+    let repeats = section.read(|it| it.sparse())?;
+    Ok(section.has_ended().then_some(Outcome { receipts, repeats }).ok_or(InvalidData)?)
 }
 
 /// One receipt of that outcome, if it has so many. `find` gives the transaction at a place.
 pub(crate) fn unpack_receipt(
-    mut bytes: &[u8],
+    bytes: &[u8],
+    mut more: impl Iterator<Item = Vec<u8>>,
     ordinal: usize,
     find: impl FnOnce(usize) -> Option<Named>,
 ) -> io::Result<Option<Receipt>> {
-    let (mut section, mut cursor) = (Reader::next(&mut bytes)?, Cursor::default());
-    if ordinal >= section.number()? {
+    let (mut section, mut cursor) = (PartReader::new(bytes, &mut more)?, Cursor::default());
+    if ordinal >= section.read(|it| it.number())? {
         return Ok(None);
     }
-    (0..ordinal).try_for_each(|_| cursor.read(&mut section).map(drop))?;
-    Ok(Some(match cursor.read(&mut section)? {
+    (0..ordinal).try_for_each(|_| cursor.next(&mut section).map(drop))?;
+    Ok(Some(match cursor.next(&mut section)? {
         (Owner::Here(place), effect) => find(place).ok_or(InvalidData)?.receipt(effect),
         (Owner::Earlier(named), effect) => named.receipt(effect),
     }))

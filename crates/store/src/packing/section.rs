@@ -1,5 +1,6 @@
 //! Writing and reading sections: numbers, addresses and values that are mostly zeros.
 
+use std::borrow::Cow;
 use std::io::{self, ErrorKind::InvalidData};
 use std::ops::Range;
 
@@ -98,11 +99,16 @@ impl<'a> Reader<'a> {
     /// Takes the first section off `bytes`.
     pub(super) fn next(bytes: &mut &'a [u8]) -> io::Result<Self> {
         let mut rest = Self { bytes, addresses: &[], named: 0 };
-        let (count, len) = (rest.number::<usize>()?, rest.number()?);
-        let addresses = rest.take(count.saturating_mul(size_of::<Address>()))?.as_chunks().0;
+        let (addresses, len) = rest.head()?;
         let section = Self { bytes: rest.take(len)?, addresses, named: 0 };
         *bytes = rest.bytes;
         Ok(section)
+    }
+
+    /// A section's addresses, and the length of its other bytes.
+    fn head(&mut self) -> io::Result<(&'a [[u8; 32]], usize)> {
+        let (count, len) = (self.number::<usize>()?, self.number()?);
+        Ok((self.take(count.saturating_mul(size_of::<Address>()))?.as_chunks().0, len))
     }
 
     fn take(&mut self, len: usize) -> io::Result<&'a [u8]> {
@@ -154,6 +160,67 @@ impl<'a> Reader<'a> {
     pub(super) fn blob(&mut self) -> io::Result<&'a [u8]> {
         let len = self.number()?;
         self.take(len)
+    }
+}
+
+/// Reads a section that comes in parts, and holds little more than one of them.
+pub(super) struct PartReader<'a> {
+    parts: &'a mut dyn Iterator<Item = Vec<u8>>,
+    held: Cow<'a, [u8]>,
+    /// How much of that has been read, and how much of the section has not.
+    at: usize,
+    left: usize,
+    addresses: Vec<[u8; 32]>,
+    named: usize,
+}
+
+impl<'a> PartReader<'a> {
+    pub(super) fn new(
+        first: &'a [u8],
+        parts: &'a mut dyn Iterator<Item = Vec<u8>>,
+    ) -> io::Result<Self> {
+        let mut reader = Self {
+            parts,
+            held: first.into(),
+            at: 0,
+            left: usize::MAX,
+            addresses: Vec::new(),
+            named: 0,
+        };
+        (reader.addresses, reader.left) =
+            reader.read(|it| it.head().map(|(addresses, len)| (addresses.to_vec(), len)))?;
+        Ok(reader)
+    }
+
+    /// Reads one `item`, which is tried again with a further part for as long as it fails.
+    pub(super) fn read<T>(
+        &mut self,
+        item: impl Fn(&mut Reader<'_>) -> io::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            let bytes = &self.held[self.at..][..self.bytes_at_hand()];
+            let mut reader = Reader { bytes, addresses: &self.addresses, named: self.named };
+            match item(&mut reader) {
+                Ok(item) => {
+                    let read = bytes.len() - reader.bytes.len();
+                    (self.at, self.left, self.named) =
+                        (self.at + read, self.left - read, reader.named);
+                    return Ok(item);
+                }
+                Err(error) => {
+                    let next = self.parts.next().ok_or(error)?;
+                    (self.held, self.at) = ([bytes, &next].concat().into(), 0);
+                }
+            }
+        }
+    }
+
+    pub(super) fn bytes_at_hand(&self) -> usize {
+        self.left.min(self.held.len() - self.at)
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.left == 0
     }
 }
 

@@ -1,5 +1,7 @@
 //! A block comes back exactly, whatever it holds.
 
+use std::iter::empty;
+
 use marrowgate_ledger::{Cause, Outcome, Receipt, Status};
 use marrowgate_types::{Action, Amount, Batch, BatchKind, ChainId, ProducerId};
 use proptest::prelude::*;
@@ -18,8 +20,11 @@ proptest! {
         prop_assert!(again.transactions().eq(block.transactions()));
         let (held, mut section) = (block.transactions().collect::<Vec<_>>(), Vec::new());
         pack_outcome(&block.outcome, &held, &mut section);
+        let named = Vec::from_iter(held.iter().map(|it| Named::of(it)));
+        let parts = section.chunks(1 + picks.len() % 50).map(<[u8]>::to_vec);
+        prop_assert_eq!(&unpack_outcome(&[], parts, &named).unwrap(), &*block.outcome);
         for ordinal in 0..=block.outcome.receipts.len() {
-            let single = unpack_receipt(&section, ordinal, |place| Some(Named::of(held[place])));
+            let single = unpack_receipt(&section, empty(), ordinal, |place| Some(Named::of(held[place])));
             prop_assert_eq!(single.unwrap(), block.outcome.receipts.get(ordinal).cloned());
         }
         prop_assert_eq!((again.reference, again.outcome), (block.reference, block.outcome));
@@ -65,5 +70,5 @@ fn a_large_outcome_is_handed_over_in_small_parts_and_comes_back_exactly() {
         if part.len() < 16 << 20 { Ok(_ = parts.push_mut(part.to_vec())) } else { Err(part.len()) }
     };
     PackedOutcome::new(&outcome, &[]).hand_over(keep).unwrap();
-    assert!(unpack_outcome(&parts.concat(), &[]).unwrap() == outcome);
+    assert!(unpack_outcome(&[], parts.into_iter(), &[]).unwrap() == outcome);
 }
