@@ -14,10 +14,10 @@
 
 The index's caches now weigh failures too.
 
-**Test.** Two tests of `heap::` in the ledger, `a_large_outcome_is_handed_over_in_small_parts_and_comes_back_exactly` in the store, and `known-bugs/run F1073`, whose peak is now 691 MB. `--longest` makes stacks of 4 KB, and peaks at 701 MB. With `--after-0.4.0`, that release dies first, the new binary takes over its home in the same memory, and 0.4.0 with no limit then runs every block again and must get the same roots and receipts.
+**Test.** Two tests of `heap::` in the ledger, `a_large_outcome_is_handed_over_in_small_parts_and_comes_back_exactly` in the store, and `known-bugs/run F1073`, whose peak is now 597 MB. `--longest` makes stacks of 4 KB, and peaks at 532 MB. With `--after-0.4.0`, that release dies first, the new binary takes over its home in the same memory, and 0.4.0 with no limit then runs every block again and must get the same roots and receipts.
 
-**Wrong guesses.** Sharing alone seemed enough, and it did bring back one home. But the plain case still died twice, at allocations of 129 and 153 MB, until the log took the outcome in parts. Reading it whole then still killed a node of 1 GiB that also kept the index by account. Sharing whole stacks would cure only the script, since a contract can make every stack differ.
+**Wrong guesses.** Sharing alone seemed enough, and it did bring back one home. But the plain case still died twice, at allocations of 129 and 153 MB, until the log took the outcome in parts. Reading it whole then still killed a node of 900 MiB. Sharing whole stacks would cure only the script, since a contract can make every stack differ.
 
 **Cost.** An outcome of over 15 MiB is packed twice, the second time under the log's lock. On the default genesis, extensions end at about 175,000 plain calls in a block.
 
-**Left.** Rules 4 still let such a block write up to 4 KB for each call to disk, and a node that reads it from a sealed segment holds those packed bytes once. Only new rules can count them.
+**Left.** Rules 4 still let such a block write up to 4 KB for each call to disk, and a node that reads it from a sealed segment holds those packed bytes once. Only new rules can count them. A node of 1 GiB that also keeps the index by account runs each block twice, and in two runs of two it died once and came back at its next start. With 2 GiB it lived.
