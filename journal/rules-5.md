@@ -13,6 +13,7 @@ Until now one constant, `Rules::CURRENT`, meant both "what new chains begin on" 
 
 So a genesis may name its `rules`. They add two bytes to its hash, and none if they are absent.
 **The cost:** a program that works out the genesis hash by the manual of 0.4.0 needs one more step on a new chain, and the commands of 0.4.0 refuse such a chain.
+Their message blames the address, and names no step. Seven older cases run earlier commands against today's node, and most went on passing only because of that refusal. They now use a chain that has moved.
 
 ## The move
 

@@ -5,9 +5,9 @@ With --control the present command is given the same sheet, and refuses it.
 
 from harness.addresses import sheet, someone
 from harness.case import BINARY, CONTROL, first_release, verdict
-from harness.net import Net
+from harness.moved import moved_net
 
-net, rows = Net(), [("a", someone("a"), 10)]
+net, rows = moved_net(), [("a", someone("a"), 10)]
 treasury, other = net.treasury(sheet(rows))["treasury"], net.treasury(sheet(rows))
 if not CONTROL:
     net.binary = first_release()

@@ -6,10 +6,10 @@ release 0.3.0 makes the first payment too.
 
 from harness.addresses import someone
 from harness.case import BINARY, CONTROL, second_release, third_release, verdict
-from harness.net import Net
+from harness.moved import moved_net
 from harness.signing import COIN
 
-net, shop, name = Net(), someone("shop"), "rent of the hall for the month of May"
+net, shop, name = moved_net(), someone("shop"), "rent of the hall for the month of May"
 net.binary = third_release() if CONTROL else second_release()
 net.json("transfer", shop, 10, "--id", name)
 net.binary = BINARY

@@ -6,10 +6,10 @@ makes the first payment too.
 
 from harness.addresses import someone
 from harness.case import BINARY, CONTROL, second_release, third_release, verdict
-from harness.net import Net
+from harness.moved import moved_net
 from harness.signing import COIN
 
-net, shop = Net(), someone("shop")
+net, shop = moved_net(), someone("shop")
 net.binary = third_release() if CONTROL else second_release()
 net.json("transfer", shop, 10, "--id", "2027 Q1")
 net.binary = BINARY

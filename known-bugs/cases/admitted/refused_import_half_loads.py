@@ -7,9 +7,9 @@ With --control the present command refuses the sheet before it sends anything.
 
 from harness.addresses import crowd, sheet, someone
 from harness.case import BINARY, CONTROL, first_release, verdict
-from harness.net import Net
+from harness.moved import moved_net
 
-net, rows = Net(), crowd(20)
+net, rows = moved_net(), crowd(20)
 treasury = net.treasury(sheet(rows))["treasury"]
 if not CONTROL:
     net.binary = first_release()

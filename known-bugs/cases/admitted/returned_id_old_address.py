@@ -8,9 +8,9 @@ that officer has the present commands.
 
 from harness.addresses import sheet, someone
 from harness.case import BINARY, CONTROL, first_release, verdict
-from harness.net import Net
+from harness.moved import moved_net
 
-net, stayer, old, new = Net(), ("8", someone("8"), 10), someone("lost key"), someone("new key")
+net, stayer, old, new = moved_net(), ("8", someone("8"), 10), someone("lost key"), someone("new key")
 first = sheet([("7", old, 90), stayer])
 treasury = net.treasury(first)["treasury"]
 for rows in ([stayer], [("7", new, 90), stayer]):

@@ -8,9 +8,9 @@ runs first.
 
 from harness.addresses import someone
 from harness.case import BINARY, CONTROL, second_release, verdict
-from harness.net import Net
+from harness.moved import moved_net
 
-net, shop = Net(), someone("shop")
+net, shop = moved_net(), someone("shop")
 order = [second_release(), BINARY] if CONTROL else [BINARY, second_release()]
 net.binary = order[0]
 assert net.run("transfer", shop, 10, "--id", "rent").returncode == 0
