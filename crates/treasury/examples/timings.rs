@@ -93,8 +93,15 @@ async fn main() -> Result<()> {
     let members = sheet(&people);
     timed("import, 1% moved", async {
         let sheet = treasury::Roster::of(&members)?.into();
-        let plan =
-            treasury::plan_import(client, treasury, &sheet, Replaced::Refuse, |_, _| ()).await?;
+        let plan = treasury::plan_import(
+            client,
+            treasury,
+            &sheet,
+            Replaced::Refuse,
+            treasury::Vouched::ALL,
+            |_, _| (),
+        )
+        .await?;
         treasury::import(sender, treasury, &plan.expect("members have moved"), |_, _| {}).await
     })
     .await?;

@@ -3,16 +3,13 @@
 //! A present member keeps theirs. Any other gets an [account](Address::of_member) of the register's, with
 //! the lowest number that it has never had. They get those in a fixed order, so the rest of an
 //! interrupted import gets the numbers that it had before.
-//!
-//! Where rows have addresses, those tell who a member is. A row without one is never guessed to be
-//! someone else: if it may be, it is refused until it gives their address or asks for a new one.
 
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
 use marrowgate_types::{Address, Hash};
 
-use crate::{BadMembers, Member, Register, likeness};
+use crate::{Member, Register, likeness};
 
 /// Stands for the address of a row that has none.
 pub const UNSTATED: Address = Address([0xff; 32]);
@@ -35,9 +32,9 @@ pub fn give_accounts<'a>(
     register: &Register,
     sheet: &'a [Member],
     lowest: u32,
-) -> Result<Cow<'a, [Member]>, BadMembers> {
+) -> Cow<'a, [Member]> {
     if !sheet.iter().any(lacks_address) {
-        return Ok(sheet.into());
+        return sheet.into();
     }
     let present: HashMap<_, _> = register.members.iter().map(|it| (&it.id, it.address)).collect();
     let (mut sheet, mut joiners) = (sheet.to_vec(), Vec::new());
@@ -50,7 +47,6 @@ pub fn give_accounts<'a>(
             None => joiners.push(at as u32),
         }
     }
-    refuse_namesakes(register, &sheet)?;
     let (members, former) = (register.members.iter().chain(&sheet), register.former.iter());
     let addresses = members.map(|it| it.address).chain(former.map(|it| it.address));
     let used: HashSet<_> = addresses.filter_map(|it| account_number(guardian, it)).collect();
@@ -60,7 +56,7 @@ pub fn give_accounts<'a>(
     for (at, number) in joiners.zip(free) {
         sheet[at as usize].address = sponsor.with_number(number);
     }
-    Ok(sheet.into())
+    sheet.into()
 }
 
 /// These `rows` of a sheet, in the order in which they get accounts. That is by the hashes of their ids,
@@ -82,28 +78,4 @@ pub(crate) fn in_order_of_joining<'a, Rows: Iterator<Item = u32>>(
 /// What ids share if one may be a slip for the other. A spreadsheet drops the zeros in front of a number.
 pub(crate) fn loosely(id: &str) -> String {
     likeness(id).trim_start_matches('0').to_owned()
-}
-
-/// The two states in [`BadMembers::MayBeEarlier`].
-pub(crate) const HAS_LEFT: &str = "left the register from";
-pub(crate) const IS_LEAVING: &str = "is not in the sheet and has";
-
-/// Refuses a joiner with no address whose id is like that of someone who has left, or is leaving.
-fn refuse_namesakes(register: &Register, sheet: &[Member]) -> Result<(), BadMembers> {
-    if register.members.is_empty() && register.former.is_empty() {
-        return Ok(());
-    }
-    let (ids, addresses): (HashSet<_>, HashSet<_>) =
-        sheet.iter().map(|it| (&it.id, it.address)).unzip();
-    let left = register.former.iter().filter(|it| !it.cause.retires());
-    let left = left.map(|it| (&it.id, HAS_LEFT, it.address));
-    let leaving = register.members.iter().filter(|it| !ids.contains(&it.id));
-    let gone = left.chain(leaving.map(|it| (&it.id, IS_LEAVING, it.address)));
-    let gone: HashMap<_, _> =
-        gone.filter(|it| !addresses.contains(&it.2)).map(|it| (loosely(it.0), it)).collect();
-    let joiners = sheet.iter().filter(|it| it.address == UNSTATED && !gone.is_empty());
-    let mut alike = joiners.filter_map(|it| Some((&it.id, *gone.get(&loosely(&it.id))?)));
-    let Some((id, (earlier, state, address))) = alike.next() else { return Ok(()) };
-    let (id, earlier, others) = (id.clone(), earlier.clone(), alike.count());
-    Err(BadMembers::MayBeEarlier { id, earlier, state, address, others })
 }

@@ -9,6 +9,7 @@ use marrowgate_treasury_types::MAX_PIECE_BYTES;
 use marrowgate_types::{Address, Call, Hash, encode};
 
 use crate::accounts::lacks_address;
+use crate::people::{People, Person, Removal, Written};
 use crate::reader::ATTEMPTS;
 use crate::sheet::changes::{RowWish, Wished};
 use crate::sheet::{BadRows, Mistake};
@@ -16,7 +17,7 @@ use crate::twins::is_number;
 use crate::{
     BadMembers, Batch, Cause, Change, Difference, Digest, Error, Former, ImportPlan,
     MAX_BATCH_CHANGES, Member, NewAccounts, Piece, Reader, Register, Replaced, Sender, Totals,
-    Treasury, UNSTATED, check_payable,
+    Treasury, UNSTATED, Vouched, check_payable,
 };
 
 /// How many ids, or addresses, one view looks up.
@@ -88,15 +89,17 @@ pub async fn plan_changes(
     reader: &Reader,
     wished: &[Wished],
     replaced: Replaced,
+    vouched: Vouched,
 ) -> Result<Option<ImportPlan>, Error> {
-    let ids = Vec::from_iter(wished.iter().map(|row| &*row.id));
+    let spellings = other_spellings(reader, wished).await?;
+    let ids = wished.iter().map(|row| &row.id).chain(spellings.values().flatten());
+    let ids = Vec::from_iter(ids.map(String::as_str));
     let addresses = Vec::from_iter(wished.iter().filter_map(Wished::address));
     let (register, totals) = read_excerpt(reader, &ids, &addresses).await?;
     let sheet = apply(&register, wished)?;
-    check_spellings(reader, &register, wished).await?;
     let fund = reader.treasury().fund;
     let sheet = match sheet.iter().any(lacks_address) {
-        true => NewAccounts::read(reader).await?.give(&register, &sheet)?,
+        true => NewAccounts::read(reader).await?.give(&register, &sheet),
         false => sheet,
     };
     check_payable(reader.client(), &sheet).await?;
@@ -105,6 +108,7 @@ pub async fn plan_changes(
     }
     match ImportPlan::between(&register, &sheet, replaced) {
         Ok(plan) => {
+            check_people(&plan, &register, wished, &spellings, vouched)?;
             Ok(Some(plan.within(totals)).filter(|it| it.difference() != Difference::default()))
         }
         Err(BadMembers::Retired(retired)) => {
@@ -122,39 +126,52 @@ pub async fn plan_changes(
     }
 }
 
-/// Refuses a row with no address that may mean another member: a joiner's whose id is a member's written
-/// another way, as `1207.0` is, and a member's whose twin has no row.
-async fn check_spellings(
+/// By the id of each row without an address, the other ids that a program may have turned into it.
+type Spellings<'a> = HashMap<&'a str, Vec<String>>;
+
+async fn other_spellings<'a>(
     reader: &Reader,
-    register: &Register,
-    wished: &[Wished],
-) -> Result<(), Error> {
-    let present = BTreeSet::from_iter(register.members.iter().map(|it| &*it.id));
-    let lines = HashMap::<_, _>::from_iter(wished.iter().map(|row| (&*row.id, row.line)));
-    let has_address = |row: &Wished| matches!(row.wish, RowWish::Set { address: Some(_), .. });
-    let rows = Vec::from_iter(wished.iter().filter(|row| !has_address(row)));
+    wished: &'a [Wished],
+) -> Result<Spellings<'a>, Error> {
+    let rows = Vec::from_iter(wished.iter().filter(|row| row.is_bare()));
     let mut pairs =
         reader.known_pairs(rows.iter().map(|row| &*row.id).collect(), |_, _| ()).await?;
-    for row in rows.iter().filter(|row| !present.contains(&*row.id) && !is_number(&row.id)) {
+    for row in rows.iter().filter(|row| !is_number(&row.id)) {
         // Text that is copied from a web page may have spaces that do not break.
         let spaced = Vec::from_iter(row.id.split_whitespace()).join(" ");
         pairs.extend(row.same_numbers().into_iter().chain([spaced]).map(|other| (&*row.id, other)));
     }
-    let joiners =
-        rows.iter().filter(|row| row.wish != RowWish::Remove && !present.contains(&*row.id));
-    let (joiners, mut bad_rows) =
-        (BTreeSet::from_iter(joiners.map(|row| row.line)), BadRows::default());
-    for pairs in pairs.chunks(NAMES_PER_VIEW) {
-        let others = Vec::from_iter(pairs.iter().map(|(_, other)| &**other));
-        let members = reader.excerpt(&others, &[]).await?.members;
-        for (id, twin) in pairs.iter().filter(|(_, other)| members.iter().any(|it| it.id == *other))
-        {
-            let (line, id, twin) = (lines[id], id.to_string(), twin.clone());
-            if joiners.contains(&line) {
-                bad_rows.add(line, Mistake::SameNumber { id, twin });
-            } else if !lines.contains_key(&*twin) {
-                bad_rows.add(line, Mistake::TwinWithoutRow { id, twin });
-            }
+    let mut spellings = Spellings::new();
+    for (id, other) in pairs.into_iter().filter(|(id, other)| id != other) {
+        spellings.entry(id).or_default().push(other);
+    }
+    Ok(spellings)
+}
+
+/// Refuses each row that may be someone else. The excerpt of the `register` has all the `spellings`.
+fn check_people(
+    plan: &ImportPlan,
+    register: &Register,
+    wished: &[Wished],
+    spellings: &Spellings<'_>,
+    vouched: Vouched,
+) -> Result<(), Error> {
+    let (rows, mut bad_rows) = (&plan.review().rows, BadRows::default());
+    let (people, sheet) = (People::of(rows, Removal::Stated, vouched), rows.sides().sheet());
+    let pairs: HashMap<_, _> =
+        rows.pairs().filter_map(|it| Some((sheet.id(it.row()?), it))).collect();
+    let present = BTreeSet::from_iter(register.members.iter().map(|it| &*it.id));
+    let listed = BTreeSet::from_iter(wished.iter().map(|it| &*it.id));
+    for row in wished {
+        let id = &*row.id;
+        let joins = row.wish != RowWish::Remove && !present.contains(id);
+        // Two members who each have a row are told apart by that.
+        let may_be_meant =
+            |other: &&str| present.contains(other) && !(!joins && listed.contains(other));
+        let twin = spellings.get(id).into_iter().flatten().map(String::as_str).find(may_be_meant);
+        let written = Written { id, is_bare: row.is_bare(), pair: pairs.get(id).copied(), twin };
+        if let Person::Doubtful(why) = people.who(&written) {
+            bad_rows.add(row.line, Mistake::Unsure(why));
         }
     }
     Ok(bad_rows.check()?)
@@ -164,13 +181,12 @@ async fn check_spellings(
 fn apply(register: &Register, wished: &[Wished]) -> Result<Vec<Member>, Error> {
     let mut rows: BTreeMap<_, _> = register.members.iter().map(|it| (&it.id, it.clone())).collect();
     let left = register.former.iter().filter(|it| matches!(it.cause, Cause::Left | Cause::Removed));
-    let (left, mut bad_rows) =
-        (HashMap::<_, _>::from_iter(left.map(|it| (&it.id, it))), BadRows::default());
+    let (left, mut bad_rows) = (BTreeSet::from_iter(left.map(|it| &it.id)), BadRows::default());
     for Wished { line, id, wish } in wished {
         let old = rows.remove(id);
         let mut refuse = |mistake| bad_rows.add(*line, mistake);
         let &RowWish::Set { address, shares } = wish else {
-            if old.is_none() && !left.contains_key(id) {
+            if old.is_none() && !left.contains(id) {
                 refuse(Mistake::UnknownMember(id.clone()));
             }
             continue;
@@ -180,9 +196,6 @@ fn apply(register: &Register, wished: &[Wished]) -> Result<Vec<Member>, Error> {
             continue;
         };
         let address = address.or(old.map(|old| old.address)).unwrap_or(UNSTATED);
-        if let Some(&former) = left.get(id).filter(|_| address == UNSTATED) {
-            refuse(Mistake::MayReturn(former.clone()));
-        }
         rows.insert(id, Member { id: id.clone(), address, shares });
     }
     let mut holders = HashMap::<_, Vec<_>>::new();

@@ -12,6 +12,7 @@ use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units};
 
 use crate::narrowing::Narrowing;
+use crate::people::{People, Removal};
 use crate::plan::check_one;
 use crate::published::{Edits, Replanning};
 use crate::reader::ATTEMPTS;
@@ -19,7 +20,7 @@ use crate::stranding::check_each_payable;
 use crate::{
     BadMembers, Basis, Decision, Difference, Error, FirstImport, Import, ImportPlan, LoadedChunk,
     MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction, Replaced, Roster,
-    Summary, Totals, Treasury, approval_nonce, on,
+    Summary, Totals, Treasury, UNSTATED, Vouched, approval_nonce, on,
 };
 
 /// How many chunks are signed and sent together. The largest fill two blocks, and 40 MB.
@@ -263,7 +264,8 @@ pub async fn plan_import(
     treasury: Treasury,
     sheet: &Arc<Roster>,
     replaced: Replaced,
-    progress: impl FnMut(u64, u64),
+    vouched: Vouched,
+    mut progress: impl FnMut(u64, u64),
 ) -> Result<Option<ImportPlan>, Error> {
     for member in sheet.iter() {
         check_one(&member)?;
@@ -273,20 +275,55 @@ pub async fn plan_import(
     }
     check_each_payable(client, sheet.iter()).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
-    let begin = |register| Narrowing::new(treasury.register, register, sheet.clone());
-    let (narrowing, _, unfinished) =
-        read_register(&reader, begin, Narrowing::add, progress).await?;
-    let plan = narrowing.plan(replaced)?;
+    let (mut plan, mut unfinished) = compare(&reader, sheet, replaced, &mut progress).await?;
+    if replaced == Replaced::Restore
+        && let Some(sheet) = with_leavers_back(&plan)?
+    {
+        (plan, unfinished) = compare(&reader, &sheet.into(), replaced, progress).await?;
+    }
     if let Some((old, new)) = plan.review().rewritten_id().filter(|_| unfinished.is_none()) {
         return Err(BadMembers::Rewritten { old: old.into(), new: new.into() }.into());
     }
     let first_run = first_run(client).await?;
-    Ok(match unfinished {
-        Some((import, loaded)) => Some(plan.resuming_or_fitted(&import, &loaded, first_run)),
-        None => {
-            Some(plan.fitted(first_run)).filter(|plan| plan.difference() != Difference::default())
-        }
-    })
+    let plan = match unfinished {
+        Some((import, loaded)) => plan.resuming_or_fitted(&import, &loaded, first_run),
+        None if plan.difference() == Difference::default() => return Ok(None),
+        None => plan.fitted(first_run),
+    };
+    // An import that is being resumed was approved as a whole.
+    if !plan.is_resumed() {
+        plan.check_people(vouched)?;
+    }
+    Ok(Some(plan))
+}
+
+async fn compare(
+    reader: &Reader,
+    sheet: &Arc<Roster>,
+    replaced: Replaced,
+    progress: impl FnMut(u64, u64),
+) -> Result<(ImportPlan, Option<Unfinished>), Error> {
+    let begin = |register| Narrowing::new(reader.treasury().register, register, sheet.clone());
+    let (narrowing, _, unfinished) = read_register(reader, begin, Narrowing::add, progress).await?;
+    Ok((narrowing.plan(replaced)?, unfinished))
+}
+
+/// The sheet of `plan` with a leaver's address in each row that has just their id, if any has.
+fn with_leavers_back(plan: &ImportPlan) -> Result<Option<Roster>, BadMembers> {
+    let (rows, sides) = (&plan.review().rows, plan.review().rows.sides());
+    let (people, sheet) = (People::of(rows, Removal::Implied, Vouched::default()), sides.sheet());
+    let left_from = |row| {
+        let is_bare_joiner = sides.is_joiner(row) && sheet.address(row) == UNSTATED;
+        people.sole_leaver(sheet.id(row)).filter(|_| is_bare_joiner)
+    };
+    if (0..sheet.len()).all(|row| left_from(row).is_none()) {
+        return Ok(None);
+    }
+    let mut filled = Roster::default();
+    for (row, member) in (0..).zip(sheet.iter()) {
+        filled.try_push(&Member { address: left_from(row).unwrap_or(member.address), ..member })?;
+    }
+    Ok(Some(filled))
 }
 
 /// The import that a pending proposal is for, if its proposer has published it.
@@ -302,12 +339,10 @@ pub async fn proposed_import(
     drop(published);
     let begin = |register| Replanning::new(reader.treasury().register, register, &edits);
     let (replanning, totals, _) = read_register(reader, begin, Replanning::add, |_, _| ()).await?;
-    let narrowing = replanning.finish();
+    let (narrowing, first_runs) = (replanning.finish(), edits.first_runs);
     drop(edits);
     let plan = narrowing.and_then(|it| it.plan(Replaced::Restore).ok());
-    let plan = plan.map(|plan| plan.within(totals));
-    let first_run = first_run(reader.client()).await?;
-    Ok(plan.map(|plan| plan.fitted(first_run)).filter(|plan| plan.action() == *action))
+    Ok(plan.and_then(|plan| plan.within(totals).cut_as(action, first_runs)))
 }
 
 /// An import, with the chunks that are loaded.

@@ -26,6 +26,7 @@ mod new_accounts;
 mod packing;
 pub mod pain001;
 mod pairing;
+mod people;
 mod plan;
 mod published;
 mod reader;
@@ -72,6 +73,7 @@ pub use marrowgate_treasury_types::{
 };
 pub use new_accounts::NewAccounts;
 pub use pairing::RowChanges;
+pub use people::{Unsure, Vouched};
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
 pub use respelling::may_respell;

@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use marrowgate_types::Address;
 
-use crate::accounts::{HAS_LEFT, IS_LEAVING, in_order_of_joining, lacks_address, loosely};
+use crate::accounts::{in_order_of_joining, lacks_address};
 use crate::plan::{check_one, unchosen};
 use crate::retirement::Retirements;
-use crate::sides::{Sides, last_by_key};
+use crate::sides::Sides;
 use crate::{
     BadMembers, ImportPlan, Member, Register, Replaced, Review, Roster, RowChanges, Totals,
     UNSTATED,
@@ -87,7 +87,6 @@ impl Narrowing {
 
     pub(crate) fn plan(mut self, replaced: Replaced) -> Result<ImportPlan, BadMembers> {
         self.sides.finish_holders();
-        self.refuse_namesakes()?;
         self.give_accounts();
         self.check()?;
         let Self { revision, mut sides, left_out, totals: before, .. } = self;
@@ -97,35 +96,6 @@ impl Narrowing {
         let (after, rows) = (sides.sheet().totals(), left_out.others_below(sides.sheet().len()));
         let review = Review { before, after, rows: RowChanges::of(sides, rows), restored };
         Ok(ImportPlan::new(revision, review, retirements))
-    }
-
-    /// Refuses what [`give_accounts`](crate::give_accounts) does.
-    fn refuse_namesakes(&self) -> Result<(), BadMembers> {
-        let (sides, sheet) = (&self.sides, self.sides.sheet());
-        let is_unstated = |&row: &u32| sides.is_joiner(row) && sheet.address(row) == UNSTATED;
-        let mut joiners = self.rows().filter(is_unstated).peekable();
-        // Those who have left are numbered after the holders.
-        let holders = sides.holders().end;
-        let left = (holders..).zip(sides.former());
-        let left = left.filter(|(_, it)| !it.cause.retires() && sides.row_after(it).is_none());
-        let is_leaving = |&it: &u32| sides.row_named(it).is_none() && sides.row_at(it).is_none();
-        let mut gone = left.map(|it| it.0).chain(sides.holders().filter(is_leaving)).peekable();
-        if joiners.peek().is_none() || gone.peek().is_none() {
-            return Ok(());
-        }
-        let describe = |gone: u32| match gone.checked_sub(holders) {
-            Some(at) => {
-                let former = &sides.former()[at as usize];
-                (&*former.id, HAS_LEFT, former.address)
-            }
-            None => (sides.old_id(gone), IS_LEAVING, sides.old_address(gone)),
-        };
-        let gone_like = last_by_key(gone, |it| loosely(describe(it).0));
-        let mut alike = joiners.filter_map(|row| Some((row, gone_like(&loosely(sheet.id(row)))?)));
-        let Some((row, gone)) = alike.next() else { return Ok(()) };
-        let (earlier, state, address) = describe(gone);
-        let (id, earlier, others) = (sheet.id(row).into(), earlier.into(), alike.count());
-        Err(BadMembers::MayBeEarlier { id, earlier, state, address, others })
     }
 
     /// Gives the numbers that [`give_accounts`](crate::give_accounts) does.
@@ -234,8 +204,8 @@ mod tests {
                 narrowing.plan(replaced)
             });
             let register = Register { members, ..bare };
-            let whole = give_accounts(GUARDIAN, &register, &sheet, 1)
-                .and_then(|sheet| ImportPlan::between(&register, &sheet, replaced));
+            let sheet = give_accounts(GUARDIAN, &register, &sheet, 1);
+            let whole = ImportPlan::between(&register, &sheet, replaced);
             let facts = |plan: ImportPlan| (plan.action(), plan.difference(), plan.review().clone());
             prop_assert_eq!(narrowed.ok().map(facts), whole.ok().map(facts));
         }

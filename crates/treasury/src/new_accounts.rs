@@ -10,8 +10,8 @@ use marrowgate_types::Address;
 use crate::accounts::lacks_address;
 use crate::batch::read_excerpt;
 use crate::{
-    BadMembers, Change, Error, MAX_BATCH_CHANGES, Member, Reader, Register, RegisterAction,
-    account_number, give_accounts,
+    Change, Error, MAX_BATCH_CHANGES, Member, Reader, Register, RegisterAction, account_number,
+    give_accounts,
 };
 
 /// The accounts that the register has never had.
@@ -67,19 +67,15 @@ impl NewAccounts {
     }
 
     /// `sheet` with an address in every row. `register` has the members whom it concerns.
-    pub(crate) fn give(
-        &self,
-        register: &Register,
-        sheet: &[Member],
-    ) -> Result<Vec<Member>, BadMembers> {
+    pub(crate) fn give(&self, register: &Register, sheet: &[Member]) -> Vec<Member> {
         let mut given =
-            give_accounts(self.guardian, register, sheet, self.lowest_free)?.into_owned();
+            give_accounts(self.guardian, register, sheet, self.lowest_free).into_owned();
         for (row, _) in given.iter_mut().zip(sheet).filter(|(_, asked)| lacks_address(asked)) {
             let is_new = account_number(self.guardian, row.address) >= Some(self.lowest_free);
             if let Some(&address) = self.proposed.get(&row.id).filter(|_| is_new) {
                 row.address = address;
             }
         }
-        Ok(given)
+        given
     }
 }

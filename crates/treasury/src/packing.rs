@@ -51,10 +51,7 @@ impl Packing {
         std::iter::from_fn(move || {
             let (mut chunk, mut units, mut bytes) = (Vec::new(), OVERHEAD, 0);
             for change in changes.by_ref() {
-                let is_cheap = matches!(change, Change::Add(_) | Change::SetShares { .. });
-                // Five additions do not quite fit the least first run.
-                let cheap = if self == Self::Small { 5 } else { 4 };
-                let mut is_full = chunk.len() + 1 >= if is_cheap { cheap } else { 3 };
+                let mut is_full = chunk.len() + 1 >= least_changes(&change, self == Self::Small);
                 if let Self::Fitted { first_run, is_fresh } = self {
                     units += most_units(&change, is_fresh);
                     bytes += borsh::object_length(&change).expect("a change has a length");
@@ -67,6 +64,37 @@ impl Packing {
             }
             Some(chunk).filter(|chunk| !chunk.is_empty())
         })
+    }
+}
+
+/// How many changes like this one a full chunk has, however small a first run is.
+fn least_changes(change: &Change, is_small: bool) -> usize {
+    match change {
+        Change::Add(_) | Change::SetShares { .. } if is_small => 5,
+        // Five additions do not quite fit the least first run.
+        Change::Add(_) | Change::SetShares { .. } => 4,
+        _ => 3,
+    }
+}
+
+/// The least first run at which none of some chunks would have ended sooner, for a register that is not
+/// fresh and for one that is. It cuts them just as the first run that they were fitted to did.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct FirstRuns([Units; 2]);
+
+impl FirstRuns {
+    pub(crate) fn allow(&mut self, chunk: &[Change]) {
+        let Some((last, earlier)) = chunk.split_last() else { return };
+        if earlier.len() >= least_changes(last, false) {
+            for (least, is_fresh) in self.0.iter_mut().zip([false, true]) {
+                let units = earlier.iter().map(|it| most_units(it, is_fresh).0).sum();
+                *least = (OVERHEAD + Units(units) + DEAREST).max(*least);
+            }
+        }
+    }
+
+    pub(crate) fn packing(self, is_fresh: bool) -> Packing {
+        Packing::Fitted { first_run: self.0[usize::from(is_fresh)], is_fresh }
     }
 }
 

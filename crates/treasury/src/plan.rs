@@ -17,13 +17,13 @@ use marrowgate_types::{Address, Units, encode};
 use crate::accounts::lacks_address;
 use crate::merkle::{PADDING, Tree};
 use crate::narrowing::Narrowing;
-use crate::packing::Packing;
+use crate::packing::{FirstRuns, Packing};
 use crate::pairing::Pair;
 use crate::retirement::{Replaced, Retirements};
 use crate::sides::{PackedAddress, Sides};
 use crate::{
     BadName, Change, Chunk, Former, Import, LoadedChunk, Member, NOBODY, RegisterAction, Review,
-    Roster, Totals, check_name,
+    Roster, Totals, Unsure, Vouched, check_name, people,
 };
 
 /// Why a list of members cannot be a register.
@@ -45,18 +45,8 @@ pub enum BadMembers {
     RepeatedAddress(Address),
     #[error("the members have {} of the addresses that are retired: give others", .0.len())]
     Retired(Vec<Former>),
-    #[error(
-        "member {id:?} has no address, and may be {earlier:?}, who {state} {address}. If they are, \
-         write that address in their row. If they are someone else, write `new` there{}",
-        if *.others > 0 { format!(". {} more rows are like that", .others) } else { String::new() }
-    )]
-    MayBeEarlier {
-        id: String,
-        earlier: String,
-        state: &'static str,
-        address: Address,
-        others: usize,
-    },
+    #[error("{first}{}", if *.others > 0 { format!(". {} more rows are in doubt", .others) } else { String::new() })]
+    Unsure { first: Unsure, others: usize },
 }
 
 /// How much an import has left to change, by kind.
@@ -237,6 +227,27 @@ impl ImportPlan {
             plan = plan.packed(packing).resuming(import, loaded);
         }
         if plan.is_resumed { plan } else { plan.packed(Packing::Small).fitted(first_run) }
+    }
+
+    /// The same changes, if some way of cutting them gives `action`. The chain's parameters may have
+    /// changed since that was proposed, so the way follows from the chunks that were published.
+    pub(crate) fn cut_as(self, action: &RegisterAction, published: FirstRuns) -> Option<Self> {
+        let (is_fresh, mut plan) = (self.is_fresh, self);
+        for packing in [published.packing(is_fresh), Packing::Small] {
+            plan = plan.packed(packing);
+            if plan.action() == *action {
+                return Some(plan);
+            }
+        }
+        None
+    }
+
+    /// Refuses the plan of a whole sheet if any row may be someone else.
+    pub(crate) fn check_people(&self, vouched: Vouched) -> Result<(), BadMembers> {
+        let mut doubts = people::doubts(&self.review.rows, vouched);
+        doubts
+            .next()
+            .map_or(Ok(()), |first| Err(BadMembers::Unsure { first, others: doubts.count() }))
     }
 
     fn packed(self, packing: Packing) -> Self {

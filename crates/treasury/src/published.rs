@@ -7,6 +7,7 @@ use marrowgate_types::Address;
 
 use crate::accounts::lacks_address;
 use crate::narrowing::Narrowing;
+use crate::packing::FirstRuns;
 use crate::plan::check_one;
 use crate::{Change, Member, Register, Roster};
 
@@ -17,6 +18,7 @@ pub(crate) struct Edits {
     come: Arc<Roster>,
     /// Only their ids and shares count.
     shares: Roster,
+    pub(crate) first_runs: FirstRuns,
 }
 
 impl Edits {
@@ -35,10 +37,14 @@ impl Edits {
         };
         let removed = read_list(&mut bytes, |id| note(Change::Remove { id }))?;
         let added = read_list(&mut bytes, |new| note(Change::Add(new)))?;
+        let mut first_runs = FirstRuns::default();
         if (removed, added) == (0, 0) {
-            read_list(&mut bytes, |chunk: Vec<Change>| chunk.into_iter().try_for_each(&mut note))?;
+            read_list(&mut bytes, |chunk: Vec<Change>| {
+                first_runs.allow(&chunk);
+                chunk.into_iter().try_for_each(&mut note)
+            })?;
         }
-        Some(Self { gone, come: come.into(), shares })
+        Some(Self { gone, come: come.into(), shares, first_runs })
     }
 }
 

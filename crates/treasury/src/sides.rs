@@ -224,6 +224,11 @@ impl Sides {
         self.row_named(holder).filter(|&row| self.keeps(row, self.old_address(holder)))
     }
 
+    /// Whether anyone has ever left this address.
+    pub(crate) fn was_given_up(&self, address: Address) -> bool {
+        self.successors.contains_key(&address)
+    }
+
     /// The holder who has an address that was given up.
     pub(crate) fn holder_after(&self, former: &Former) -> Option<u32> {
         self.successors[&former.address]

@@ -72,8 +72,8 @@ fn compare(seed: u64, size: u32) -> String {
     let (register, sheet) = draw(rng, size);
     let replaced = if rng.random() { Replaced::Restore } else { Replaced::Refuse };
     let first_run = Units(rng.random_range(300..3_000));
-    let plain = give_accounts(GUARDIAN, &register, &sheet, 1)
-        .and_then(|sheet| plain::Plan::between(&register, &sheet, replaced));
+    let plain =
+        plain::Plan::between(&register, &give_accounts(GUARDIAN, &register, &sheet, 1), replaced);
     let bare = Register { members: Vec::new(), ..register.clone() };
     let mut narrowing = Narrowing::new(GUARDIAN, bare.clone(), Roster::of(&sheet).unwrap().into());
     register.members.iter().for_each(|it| narrowing.add(it));
@@ -130,10 +130,10 @@ fn compare(seed: u64, size: u32) -> String {
     let mut replanning = Replanning::new(GUARDIAN, bare, &edits);
     register.members.iter().for_each(|it| replanning.add(it));
     let seen = replanning.finish().unwrap().plan(Replaced::Restore).unwrap();
-    let seen = seen.within(expected.before).fitted(first_run);
+    let seen = seen.within(expected.before).cut_as(&action, edits.first_runs).unwrap();
     assert_eq!(seen.action(), action, "seed {seed}");
     // Rows with the same id and weight follow the sheet, and an approver's is in the order of addresses.
-    let mut sheet = give_accounts(GUARDIAN, &register, &sheet, 1).unwrap().into_owned();
+    let mut sheet = give_accounts(GUARDIAN, &register, &sheet, 1).into_owned();
     sheet.sort_by_key(|it| it.address);
     let rows = plain::Plan::between(&register, &sheet, Replaced::Restore).unwrap().review.rows;
     assert_eq!(Vec::from_iter(seen.review().rows.iter()), rows, "seed {seed}");
@@ -153,7 +153,7 @@ fn a_packed_plan_and_its_approver_give_the_plain_plans_rows_chunks_and_refusals(
     let outcomes =
         sizes.into_iter().flat_map(|(seeds, size)| seeds.map(move |it| compare(it, size)));
     let seen = Vec::from_iter(BTreeSet::from_iter(outcomes.map(kind))).join(" ");
-    let all = "Changes LikeIds MayBeEarlier None PassedAddress Removals Renamings RepeatedAddress \
+    let all = "Changes LikeIds None PassedAddress Removals Renamings RepeatedAddress \
                Retired Rewritten Shares";
     assert_eq!(seen, all);
 }

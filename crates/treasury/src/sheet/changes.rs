@@ -47,6 +47,11 @@ impl Wished {
         widths.map(|width| format!("{:0width$}", number.value)).collect()
     }
 
+    /// Whether the row has neither an address nor `new`.
+    pub(crate) fn is_bare(&self) -> bool {
+        !matches!(self.wish, RowWish::Set { address: Some(_), .. })
+    }
+
     /// The address that the row gives them.
     pub fn address(&self) -> Option<Address> {
         if let RowWish::Set { address, .. } = self.wish {

@@ -192,21 +192,8 @@ pub enum Mistake {
     RewrittenId { cell: String, id: String },
     #[error("{} may be a row of totals: remove it, or write the candidate's whole name", quoted(.0))]
     TotalAsName(String),
-    #[error(
-        "member {:?} has left. To bring them back, give their address {}. For a new member with this id, \
-         give another, or write `new`", .0.id, .0.address
-    )]
-    MayReturn(Former),
-    #[error(
-        "member {id:?} is not in the register, but {twin:?} is: write the id as it is there. For a new \
-         member with this id, give an address, or write `new` as their address"
-    )]
-    SameNumber { id: String, twin: String },
-    #[error(
-        "{id:?} may mean {twin:?}, who is another member, since programs change zeros and case. Give \
-         each of them a row, with their present shares if those stay"
-    )]
-    TwinWithoutRow { id: String, twin: String },
+    #[error("{0}")]
+    Unsure(crate::Unsure),
     #[error("member {0:?} has this address too")]
     TakenAddress(String),
     #[error("shares {} may have a decimal mark or a separator of thousands: write them with digits only", quoted(.0))]

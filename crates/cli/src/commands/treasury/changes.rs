@@ -9,7 +9,7 @@ use marrowgate_treasury::{
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
-use super::old_keys::{OldKeys, require_same_people};
+use super::old_keys::OldKeys;
 use super::review;
 use super::sheet::{self, Import, PUBLIC, sender, with_progress};
 use super::undo::{Wish, check_own_approvals, void_earlier};
@@ -37,10 +37,11 @@ pub(super) async fn move_shares(args: MoveShares, global: &Global) -> anyhow::Re
 }
 
 pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> {
+    let vouched = args.vouched();
     let (wished, send) = (args.sheet.read_changes()?, SendArgs::plain(args.treasury, args.wait));
     let books = Books::confirmed(&send.wait.connect(global).await?, args.treasury).await?;
     let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
-    let planning = async || match plan_changes(&books.reader, &wished, replaced).await {
+    let planning = async || match plan_changes(&books.reader, &wished, replaced, vouched).await {
         Err(Error::Sheet(mistakes)) => args.sheet.named(Err(mistakes)),
         planned => planned.context("nothing was sent"),
     };
@@ -78,7 +79,6 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
              address. Split the file, or import the whole sheet"
         )
     })?;
-    require_same_people(&books, &plan, args.same_people).await?;
     let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
     args.consent.ask(&plan, replaced)?;

@@ -1,11 +1,10 @@
-//! Keeps a change of address from seeming to redirect a payout that has begun, and from redirecting
-//! other money by mistake.
+//! Keeps a change of address from seeming to redirect a payout that has begun.
 //!
 //! A payout pays the register of its start. If a member's key is lost, so is their part of it.
 
 use anyhow::bail;
 use marrowgate_treasury::{
-    Ahead, Change, FundAction, ImportPlan, Member, PaymentKind, RunningPayout, Who, share_of,
+    Ahead, Change, ImportPlan, Member, PaymentKind, RunningPayout, Who, share_of,
 };
 use marrowgate_types::Amount;
 
@@ -22,39 +21,6 @@ pub(super) struct Despite {
 /// The present rows of the members to whom an import gives another address.
 fn moved_by(plan: &ImportPlan) -> impl Iterator<Item = Member> {
     plan.review().rows.moves().map(|(old, _)| old)
-}
-
-/// A sheet shows a member who has moved just as it does a newcomer with a leaver's id. If money may follow
-/// them, this stops unless the officer `has_said` which it is.
-///
-/// A cash-out can be asked for while the import awaits approval, and credited again at any later time. So it
-/// is enough that the treasury has ever offered them.
-pub(super) async fn require_same_people(
-    Books { reader, .. }: &Books,
-    plan: &ImportPlan,
-    has_said: bool,
-) -> anyhow::Result<()> {
-    let Some(first) = moved_by(plan).next().filter(|_| !has_said && !plan.is_resumed()) else {
-        return Ok(());
-    };
-    let pending = reader.proposals_of::<FundAction>(reader.treasury().fund).await?;
-    // A running payout stays among the proposals, but its addresses are fixed.
-    let running = Ahead::read(reader).await?.running.map(|it| it.order);
-    let mut orders =
-        pending.iter().map(|it| &it.action.order).filter(|&it| Some(it) != running.as_ref());
-    let money = match orders.find(|it| !matches!(it.kind, PaymentKind::Withdrawal { .. })) {
-        Some(order) => format!("part of the pending payment {:?}", order.id),
-        None if reader.cash_out_offer().await?.1 > 0 => "cash-outs".into(),
-        None => return Ok(()),
-    };
-    let others = Some(moved_by(plan).count() - 1).filter(|&it| it > 0);
-    bail!(
-        "nothing was sent: this gives member {:?}{} another address, and their {money} would follow. \
-         If each is the same person as before, add --same-people. To give an id to someone else, \
-         remove its member in one import, and add the newcomer in the next",
-        first.id,
-        others.map(|it| format!(" and {it} more, whom --dry-run shows,")).unwrap_or_default(),
-    )
 }
 
 /// The members who are about to get another address.

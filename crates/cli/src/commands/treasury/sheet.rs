@@ -11,7 +11,7 @@ use marrowgate_treasury::{
     self as treasury, BadMembers, BatchPlan, Decision, Difference, IdSet, ImportPlan,
 };
 use marrowgate_treasury::{
-    Reader, Replaced, RestOfFirst, Review, Sender, Summary, Totals, Treasury,
+    Reader, Replaced, RestOfFirst, Review, Sender, Summary, Totals, Treasury, Vouched,
 };
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
@@ -20,7 +20,7 @@ use super::books::Books;
 use super::changes;
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
-use super::old_keys::{Despite, OldKeys, require_same_people};
+use super::old_keys::{Despite, OldKeys};
 use super::reserve::Reservation;
 use super::review::{self, Consent};
 use super::sheet_file::{Ask, Sheet};
@@ -58,11 +58,22 @@ pub(super) struct Import {
     pub(super) restore: bool,
     /// Each member who gets another address is the same person, and no newcomer who takes over the id
     #[arg(long)]
-    pub(super) same_people: bool,
+    same_people: bool,
+    /// Each new id without an address is a new person, and not the corrected id of a member who is removed
+    #[arg(long)]
+    new_people: bool,
     #[command(flatten)]
     pub(super) despite: Despite,
     #[command(flatten)]
     pub(super) wait: WaitArgs,
+}
+
+impl Import {
+    /// A dry run shows the rows that the importer is to vouch for, so it takes that as done.
+    pub(super) fn vouched(&self) -> Vouched {
+        let Self { same_people, new_people, .. } = *self;
+        if self.consent.dry_run { Vouched::ALL } else { Vouched { same_people, new_people } }
+    }
 }
 
 pub(super) async fn create(
@@ -123,6 +134,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
             reader.treasury(),
             &members,
             replaced,
+            args.vouched(),
             counting("members compared"),
         )
     };
@@ -156,7 +168,6 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         return notes.print(global);
     }
     let books = Books::open(client, args.treasury).await?;
-    require_same_people(&books, &plan, args.same_people).await?;
     let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
     args.consent.ask(&plan, replaced)?;
