@@ -68,6 +68,11 @@ impl Listed {
         self.sums[0]
     }
 
+    /// The sums of what is withheld and of what is retained.
+    pub fn deductions(&self) -> [Amount; 2] {
+        [self.sums[1], self.sums[2]]
+    }
+
     /// Their ids, in the file's order.
     pub fn ids(&self) -> impl Iterator<Item = &str> {
         self.starts.iter().map(|&start| self.id(start))

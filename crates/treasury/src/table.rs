@@ -87,7 +87,7 @@ impl<'a, const N: usize> Table<'a, N> {
             tops.push((name, top));
         }
         let [(name, header)] =
-            Header::find_all(&tops, columns)?.try_into().map_err(|all: Vec<_>| {
+            Header::find_in_each(&tops, columns)?.try_into().map_err(|all: Vec<_>| {
                 TableError::SeveralWorksheets(all.into_iter().map(|(name, _)| name).collect())
             })?;
         Ok(Self { source: Source::Worksheet { workbook, name }, header })

@@ -102,8 +102,12 @@ pub fn read(bytes: &[u8], options: &Options) -> Result<Vec<Wished>, SheetErrors>
             Err(mistake) => bad_rows.add(row.line, mistake),
         }
     })?;
-    if let Some((line, number)) = split.filter(|_| has_unlike_lengths) {
-        bad_rows.add(line, Mistake::SplitMoney(number));
+    // A row that is cut has the usual length if it also leaves out a later cell.
+    let may_lack_a_cell = (positions[2] + 1..named).any(|at| at != positions[0]);
+    let is_in_doubt =
+        has_unlike_lengths || may_lack_a_cell && options.stated.total_shares.is_none();
+    if let Some((line, number)) = split.filter(|_| is_in_doubt) {
+        bad_rows.add(line, Mistake::SplitShares(number));
     }
     let mut unread = None;
     if options.worksheet.is_none() {

@@ -39,6 +39,10 @@ pub enum Doubt {
     #[error("this row has no address, so it may be a member who gets a new account, or a total")]
     NoAddress,
     #[error(
+        "this row stands above the header, so it may be a title, which is skipped, or a member"
+    )]
+    AboveHeader,
+    #[error(
         "the shares are a formula whose saved result is 0, which may never have been computed: \
          enter the value"
     )]

@@ -42,6 +42,16 @@ pub enum SheetErrors {
     )]
     WrongListTotals { stated: String, found: String, unread: String },
     #[error(
+        "the column of what is {0} may hold rates, or formulas that were never computed: state its sum \
+         in coins, from your own records, with --total-{0}"
+    )]
+    UnstatedDeduction(&'static str),
+    #[error(
+        "you stated {stated} as {column}, but the list has {found}: look for rates in place of coins, \
+         formulas that were never computed, and numbers that a comma has cut in two"
+    )]
+    WrongDeduction { column: &'static str, stated: String, found: String },
+    #[error(
         "the list has the stated total whether a point or a comma is its decimal mark, but other amounts: \
          save them without thousands separators"
     )]
@@ -166,9 +176,10 @@ pub enum Mistake {
     #[error("the note must be one line of UTF-8, of at most {MAX_NOTE_BYTES} bytes")]
     Note,
     #[error(
-        "{0} may be one number that its comma cut in two: put quotes around it, or give every row as many cells as the header"
+        "{0} may be one number that its comma cut in two: write it without the comma. If it is two cells, \
+         give every row as many cells as the header, and state the register's new --total-shares"
     )]
-    SplitMoney(String),
+    SplitShares(String),
     #[error("member {} is not in the register, and never was", quoted(.0))]
     UnknownMember(String),
     #[error(

@@ -3,7 +3,10 @@
 //! Its count and total are always stated, and they settle what a file leaves open: which mark is the
 //! decimal one, and whether a row is a payment, a total or a remark.
 //!
-//! They cannot show a deduction that was left unread. So each column with a digit in a payment's row
+//! Each column of deductions needs a stated sum too, since a rate or an uncomputed formula looks like
+//! any other number. Only a column `paid`, as an export has, can vouch for them instead.
+//!
+//! No total shows a deduction that was left unread. So each column with a digit in a payment's row
 //! must be read, or else be named as one to ignore, whatever its heading.
 
 use std::collections::BTreeSet;
@@ -39,6 +42,8 @@ pub struct ListOptions {
     pub rows: u64,
     /// The sum of their amounts.
     pub total: Amount,
+    /// The sums of what is withheld and of what is retained, where they are stated.
+    pub deductions: [Option<Amount>; 2],
     /// How many decimal places a coin has.
     pub decimals: u8,
 }
@@ -64,8 +69,7 @@ pub fn read(bytes: &[u8], options: &ListOptions) -> Result<Listed, SheetErrors> 
             has_skipped_total: false,
             has_doubtful_mark: false,
             sound_amounts: 0,
-            has_unlike_lengths: false,
-            split: None,
+            needs_sum: [false; 2],
             settled: &settled,
             unread: BTreeSet::new(),
         };
@@ -125,10 +129,8 @@ struct Rows<'a> {
     sound_amounts: u64,
     /// Whether some cell is another sound number by the other mark.
     has_doubtful_mark: bool,
-    /// Whether some row has more or fewer cells than the header, as rows that are typed by hand do.
-    has_unlike_lengths: bool,
-    /// The first deduction that a comma may have cut in two, with its line. No total would show that.
-    split: Option<(usize, String)>,
+    /// For each kind of deduction, whether some row has one that no `paid` bears out.
+    needs_sum: [bool; 2],
     /// The columns that are read or ignored.
     settled: &'a [usize],
     /// The other columns in which a payment has a number.
@@ -142,6 +144,8 @@ impl Rows<'_> {
             return;
         } else if row.swallows_cells {
             return self.bad_rows.add(row.line, Mistake::OpenQuote);
+        } else if let Some(name) = self.column_in_percent(row) {
+            return self.bad_rows.add(row.line, Mistake::Flawed(name, Flaw::Percentage));
         }
         let is_total = self.skips_totals && id::may_label_total(member);
         let is_flawed =
@@ -157,13 +161,20 @@ impl Rows<'_> {
         }
     }
 
+    /// The column of money that a row of units says to be a percentage.
+    fn column_in_percent(&self, row: &Row) -> Option<&'static str> {
+        let is_unit = |cell: &str| cell.contains(['%', '％']) && !cell.contains(char::is_numeric);
+        (1..4)
+            .find(|&it| is_unit(row.value(self.header.positions[it])))
+            .map(|it| LIST_COLUMNS[it].0)
+    }
+
     fn add_payment(&mut self, row: &Row) -> Result<(), Mistake> {
         let (width, named) = (row.cells.len(), self.header.row.cells.len());
-        if let Some(delimiter) = self.delimiter {
-            self.has_unlike_lengths |= width != named;
-            if (named..width).any(|at| !row.value(at).is_empty()) {
-                return Err(Mistake::TooManyCells(delimiter));
-            }
+        if let Some(delimiter) = self.delimiter
+            && (named..width).any(|at| !row.value(at).is_empty())
+        {
+            return Err(Mistake::TooManyCells(delimiter));
         }
         let id = id::read(self.cell(row, 0)?)?;
         let (amount, withheld, retained) =
@@ -178,40 +189,31 @@ impl Rows<'_> {
         self.note_unread(row, payment.paid().ok_or(Mistake::HoldsBackTooMuch)?);
         let too_large = || Mistake::Money("amount", amount.to_string(), BadNumber::TooLarge);
         self.listed.total().checked_add(amount).ok_or_else(too_large)?;
-        if self.delimiter == Some(',') && self.split.is_none() {
-            self.split = self.cut_deduction(row, amount).map(|number| (row.line, number));
-        }
         self.listed.push(u32::try_from(row.line).unwrap_or(u32::MAX), &id, payment);
         Ok(())
     }
 
     /// An export's own columns hide nothing: an address, and a `paid` that is what the row pays.
     fn note_unread(&mut self, row: &Row, paid: Amount) {
+        let is_paid = |at: usize| {
+            self.header.row.value(at).eq_ignore_ascii_case("paid")
+                && !self.header.positions.contains(&at)
+                && number::parse_money(row.value(at), self.mark, self.options.decimals)
+                    == Ok(paid.0)
+        };
+        let is_borne_out = (0..row.cells.len()).any(is_paid);
+        for (needs_sum, &at) in self.needs_sum.iter_mut().zip(&self.header.positions[2..]) {
+            *needs_sum |= !is_borne_out && !row.value(at).is_empty();
+        }
         let is_unread = |&at: &usize| {
-            let cell = row.value(at);
-            let is_paid = || {
-                self.header.row.value(at).eq_ignore_ascii_case("paid")
-                    && number::parse_money(cell, self.mark, self.options.decimals) == Ok(paid.0)
-            };
             !self.settled.contains(&at)
-                && cell.contains(char::is_numeric)
-                && !is_paid()
-                && cell.parse::<Address>().is_err()
+                && row.value(at).contains(char::is_numeric)
+                && !is_paid(at)
+                && row.value(at).parse::<Address>().is_err()
         };
         let uncomputed = row.flaws.iter().filter(|it| it.1 == Flaw::Uncomputed).map(|it| it.0);
         self.unread.extend(uncomputed.filter(|at| !self.settled.contains(at)));
         self.unread.extend((0..row.cells.len()).filter(is_unread));
-    }
-
-    /// A deduction of at most `amount` that goes on in the next cell, as `1,200` does.
-    fn cut_deduction(&self, row: &Row, amount: Amount) -> Option<String> {
-        let is_whole = |&at: &usize| row.value(at).len() <= 3 && number::is_digits(row.value(at));
-        self.header.positions[2..4].iter().copied().filter(is_whole).find_map(|at| {
-            let joined = format!("{},{}", row.value(at), row.value(at + 1));
-            let is_unquoted = !row.quoted.contains(&at) && !row.quoted.contains(&(at + 1));
-            let value = number::parse_money(&joined, '.', self.options.decimals).ok();
-            value.is_some_and(|it| is_unquoted && it <= amount.0).then_some(joined)
-        })
     }
 
     /// The value of one of [`LIST_COLUMNS`], which is empty if the list lacks that.
@@ -241,20 +243,36 @@ impl Rows<'_> {
         Ok(Amount(value))
     }
 
-    fn finish(mut self) -> Result<Self, SheetErrors> {
+    fn finish(self) -> Result<Self, SheetErrors> {
         if !self.unread.is_empty() {
             let columns = self.unread.iter().map(|&at| (at + 1, self.header.row.value(at).into()));
             return Err(SheetErrors::UnreadNumbers(columns.collect()));
         }
-        if let Some((line, number)) = self.split.take().filter(|_| self.has_unlike_lengths) {
-            self.bad_rows.add(line, Mistake::SplitMoney(number));
-        }
         Ok(self)
     }
 
+    fn has_stated_total(&self) -> bool {
+        (self.listed.rows(), self.listed.total()) == (self.options.rows, self.options.total)
+    }
+
+    /// The first kind of deduction whose sum is not stated though it must be, or is another.
+    fn doubtful_deduction(&self) -> Option<SheetErrors> {
+        let coins = |sum: Amount| sum.to_coins(self.options.decimals);
+        self.listed.deductions().into_iter().enumerate().find_map(|(at, found)| {
+            let column = LIST_COLUMNS[2 + at].0;
+            match self.options.deductions[at] {
+                None => self.needs_sum[at].then_some(SheetErrors::UnstatedDeduction(column)),
+                Some(stated) => (stated != found).then(|| SheetErrors::WrongDeduction {
+                    column,
+                    stated: coins(stated),
+                    found: coins(found),
+                }),
+            }
+        })
+    }
+
     fn matches(&self) -> bool {
-        let stated = (self.options.rows, self.options.total);
-        self.bad_rows.len() == 0 && (self.listed.rows(), self.listed.total()) == stated
+        self.bad_rows.len() == 0 && self.has_stated_total() && self.doubtful_deduction().is_none()
     }
 
     /// How far it is from what was stated. The closest reading is the one whose faults are told.
@@ -267,8 +285,9 @@ impl Rows<'_> {
     }
 
     fn error(self) -> SheetErrors {
-        if let Err(mistakes) = self.bad_rows.check() {
-            return mistakes;
+        let deduction = self.doubtful_deduction().filter(|_| self.has_stated_total());
+        if let Some(error) = self.bad_rows.check().err().or(deduction) {
+            return error;
         }
         let words = |rows, total: Amount| {
             format!("{rows} rows with a total of {}", total.to_coins(self.options.decimals))

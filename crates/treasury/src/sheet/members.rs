@@ -130,10 +130,15 @@ impl Members<'_> {
         let is_uncomputed = |at| row.flaw(at) == Some(Flaw::Uncomputed);
         let [lacks_id, lacks_address, lacks_shares] = self.header.positions.map(is_uncomputed);
         let is_labelled_total = || row.filled().any(id::may_label_total);
-        let is_blank = || !row.filled().any(|cell| cell.contains(char::is_alphanumeric));
+        // A formula that is copied past the last member shows 0.
+        let is_zero =
+            |cell| id.is_empty() && number::parse(cell, None).is_ok_and(|it| it.value == 0);
+        let is_blank = || row.filled().all(|it| !it.contains(char::is_alphanumeric) || is_zero(it));
         if row.line < self.header.row.line {
             if resembles_member(row) || self.is_present(id) && !shares.is_empty() {
                 self.refuse(row.line, Mistake::AboveHeader(self.header.row.line));
+            } else if !id.is_empty() && address.is_empty() && number::parse(shares, None).is_ok() {
+                self.doubts.add(row.line, Doubt::AboveHeader);
             }
         } else if row.swallows_cells {
             self.refuse(row.line, Mistake::OpenQuote);
@@ -192,9 +197,13 @@ impl Members<'_> {
         let is_unlisted = |address: &str| !self.is_listed(address.parse().ok());
         // An address with only a label is a title's, such as the treasury's own.
         let has_number = || row.filled().any(|cell| number::parse(cell, None).is_ok());
-        if row.filled().flat_map(addresses_in).any(is_unlisted)
-            && (resembles_member(row) || has_number())
-        {
+        let has_unlisted_address = row.filled().flat_map(addresses_in).any(is_unlisted)
+            && (resembles_member(row) || has_number());
+        let is_left_out = |cell: &str| {
+            self.is_present(cell)
+                && id::read(cell).is_ok_and(|id| self.roster.with_id(&id).is_none())
+        };
+        if has_unlisted_address || row.filled().any(is_left_out) && has_number() {
             self.doubts.add(row.line, Doubt::UnreadWorksheet(worksheet.into()));
         }
     }
@@ -245,14 +254,20 @@ impl Members<'_> {
         let (line, [_, address, shares]) = (row.line, self.header.positions);
         self.doubt_notes();
         self.last_member_line = line;
-        // A cut to the left of the address would have moved the address.
-        let may_be_cut = self.delimiter == Some(',') && Some(shares) > self.anchor(row);
+        // A cut to the left of the address would have moved that, unless a cell between them is left out.
+        let is_spare = |at| !self.header.positions.contains(&at);
+        let is_anchored = self.anchor(row).is_some_and(|at| at > shares);
+        let may_be_cut =
+            self.delimiter == Some(',') && (!is_anchored || (shares..address).any(is_spare));
         let joined = may_be_cut.then(|| shape::with_number_joined(row, shares)).flatten();
         let joined = joined.filter(|joined| !joined.value(self.header.positions[0]).is_empty());
         if let Some(joined) = &joined {
             self.doubts.add(line, Doubt::SplitNumber(joined.value(shares).into()));
         }
-        let row = joined.as_ref().filter(|_| self.reading.0 == Numbers::Joined).unwrap_or(row);
+        let row = joined
+            .as_ref()
+            .filter(|_| self.reading.0 == Numbers::Joined && !is_anchored)
+            .unwrap_or(row);
         if let Some(delimiter) = self.delimiter {
             self.check_shape(row, delimiter, joined.is_some());
         }

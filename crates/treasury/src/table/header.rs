@@ -38,6 +38,22 @@ impl<const N: usize> Header<N> {
         }
     }
 
+    /// The same for worksheets, of which one with fewer optional columns is as likely to be meant.
+    pub(super) fn find_in_each<T: Clone>(
+        worksheets: &[(T, Vec<Row>)],
+        columns: &[Column<'_>; N],
+    ) -> Result<Vec<(T, Self)>, TableError> {
+        let mut found = Vec::new();
+        for worksheet in worksheets.chunks(1) {
+            match Self::find_all(worksheet, columns) {
+                Err(TableError::NoHeader { .. } | TableError::Empty) => {}
+                header => found.extend(header?),
+            }
+        }
+        // This fails with the closest row of any.
+        if found.is_empty() { Self::find_all(worksheets, columns) } else { Ok(found) }
+    }
+
     fn find_with<T: Clone>(
         tables: &[(T, Vec<Row>)],
         columns: &[Column<'_>; N],

@@ -84,7 +84,7 @@ impl<'a> Workbook<'a> {
             if cell.formula.is_none() {
                 continue;
             }
-            let saved = match &*shown(&cell.value, "").0 {
+            let saved = match &*shown(&cell.value, Some("")).0 {
                 _ if cell.value == DataRef::Empty => Saved::Nothing,
                 "" | "0" if self.awaits_calculation => Saved::Nothing,
                 "0" => Saved::Zero,
@@ -126,9 +126,12 @@ impl<'a> Workbook<'a> {
                 row.flaws.push((column, Flaw::Uncomputed));
             } else if column < MAX_COLUMNS && *cell.get_value() != DataRef::Empty {
                 let format = match cells.styles().get(style) {
-                    Some(style) => style.number_format.as_ref().map_or("", |it| &it.format_code),
-                    None if style == 0 => "",
-                    None => "unknown",
+                    Some(style) => style
+                        .number_format
+                        .as_ref()
+                        .map_or(Some(""), |it| code_of(it.format_id, &it.format_code)),
+                    None if style == 0 => Some(""),
+                    None => None,
                 };
                 let (text, flaw) = shown(cell.get_value(), format);
                 row.cells.extend(std::iter::repeat_n("", column - row.cells.len()));
@@ -165,7 +168,19 @@ fn unreadable(error: XlsxError) -> TableError {
     TableError::Workbook(error.to_string())
 }
 
-fn shown(cell: &DataRef<'_>, format: &str) -> (String, Option<Flaw>) {
+/// The code of a format, if it is known. A workbook gives a built-in one only by its `id`, and the reader
+/// calls those of Asian locales "General". Most of them are dates.
+fn code_of(id: Option<u32>, code: &str) -> Option<&str> {
+    match id.filter(|_| code == "General") {
+        Some(59) => Some("0"),
+        Some(60..=66 | 69 | 70) => Some("#,##0.00"),
+        Some(67 | 68) => Some("0%"),
+        Some(27..=36 | 50..=58 | 71..=81) => None,
+        _ => Some(code),
+    }
+}
+
+fn shown(cell: &DataRef<'_>, format: Option<&str>) -> (String, Option<Flaw>) {
     match cell {
         DataRef::String(text) => (text.clone(), None),
         DataRef::SharedString(text) => ((*text).to_owned(), None),
@@ -177,7 +192,8 @@ fn shown(cell: &DataRef<'_>, format: &str) -> (String, Option<Flaw>) {
 }
 
 /// A format of zeros is how a spreadsheet keeps those of an id such as `007`.
-fn shown_number(number: f64, format: &str) -> (String, Option<Flaw>) {
+fn shown_number(number: f64, format: Option<&str>) -> (String, Option<Flaw>) {
+    let Some(format) = format else { return (number.to_string(), Some(Flaw::OtherType)) };
     // A formula may give 2.9999999999999996, which is shown as 3.
     let number: f64 = format!("{number:.14e}").parse().unwrap_or(number);
     let width = least_digits(format);

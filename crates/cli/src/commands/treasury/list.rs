@@ -52,6 +52,12 @@ struct ListFile {
     /// The sum of its amounts in coins, before anything is withheld or retained
     #[arg(long, value_name = "AMOUNT")]
     total: String,
+    /// The sum of what is withheld, in coins. A list with that column needs it
+    #[arg(long, value_name = "AMOUNT")]
+    total_withheld: Option<String>,
+    /// The sum of what is retained, in coins. A list with that column needs it
+    #[arg(long, value_name = "AMOUNT")]
+    total_retained: Option<String>,
     /// The heading of the column of ids, if it is not "member"
     #[arg(long, value_name = "HEADING")]
     member_column: Option<String>,
@@ -93,12 +99,15 @@ impl ListFile {
             &self.retained_column,
             &self.note_column,
         ];
+        let [withheld, retained] = [&self.total_withheld, &self.total_retained]
+            .map(|sum| sum.as_ref().map(|it| parse_coins(it, &books.params)).transpose());
         let options = ListOptions {
             columns: columns.map(Clone::clone),
             ignored: self.ignore_column.clone(),
             worksheet: self.worksheet.clone(),
             rows: self.rows,
             total: parse_coins(&self.total, &books.params)?,
+            deductions: [withheld?, retained?],
             decimals: books.params.decimals,
         };
         ensure!(options.total.0 > 0, "nothing was sent: the total is zero");
