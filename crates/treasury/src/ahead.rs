@@ -66,6 +66,11 @@ struct InLine {
 }
 
 impl Ahead {
+    /// The orders that will still await approval once the line has run.
+    pub fn pending(&self) -> impl Iterator<Item = &Order> {
+        self.proposals.values().map(|(order, _)| order)
+    }
+
     /// Goes through the fund's line as the fund will, if nothing is cancelled.
     pub async fn read(reader: &Reader) -> Result<Self, Error> {
         let (client, fund) = (&reader.client().at(Level::Confirmed), reader.treasury().fund);

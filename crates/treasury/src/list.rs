@@ -5,7 +5,7 @@
 //!
 //! A row takes about 45 bytes here, and 28 more if its member has no account, and nothing is read of the register but the listed ids.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use futures_util::{StreamExt, stream};
@@ -17,8 +17,8 @@ use crate::batch::NAMES_PER_VIEW;
 use crate::merkle::Tree;
 use crate::sheet::{BadRows, Mistake, SheetErrors};
 use crate::{
-    Cause, Error, List, ListChunk, ListRow, NOBODY, Order, Payee, PaymentKind, Reader, Sender,
-    Treasury, units,
+    Cause, Error, FundAction, List, ListChunk, ListRow, NOBODY, Order, Payee, PaymentKind, Reader,
+    Sender, Treasury, units,
 };
 
 /// How many ids one view looks up. The longest still fit its input.
@@ -124,7 +124,7 @@ impl<'a> ListPlan<'a> {
     ) -> Result<Self, SheetErrors> {
         let mut placing = Placing::of(listed);
         placing.add((0..).zip(payees));
-        placing.finish(id, revision, first_run)
+        placing.finish(id, revision, &Cut::Fitted(first_run))
     }
 
     /// Looks up the members. If an upload of these very rows has been begun or paid as `id`, it is that
@@ -161,7 +161,11 @@ impl<'a> ListPlan<'a> {
             )
             .await
             {
-                Ok(plan) if plan.order == *order => return Ok(plan),
+                Ok(plan) if plan.order == *order => {
+                    if paid.is_some() || plan.still_stands(reader, &mut progress).await? {
+                        return Ok(plan);
+                    }
+                }
                 Ok(_) | Err(Error::Sheet(_)) => {}
                 Err(error) => return Err(error),
             }
@@ -169,7 +173,7 @@ impl<'a> ListPlan<'a> {
         if paid.is_some() {
             return Err(Error::PaidOtherwise(id.into()));
         }
-        refuse_twins(reader, listed, &mut progress).await?;
+        refuse_doubtful_ids(reader, listed, shared, &mut progress).await?;
         for _ in 1..ATTEMPTS {
             match Self::look_up(reader, id, listed, shared, None, &mut progress).await {
                 Err(Error::KeepsChanging) => {}
@@ -177,6 +181,23 @@ impl<'a> ListPlan<'a> {
             }
         }
         Self::look_up(reader, id, listed, shared, None, &mut progress).await
+    }
+
+    /// Whether this unpaid upload is before the board, or else no id in it has been two members'.
+    async fn still_stands(
+        &self,
+        reader: &Reader,
+        progress: &mut impl FnMut(u64, u64),
+    ) -> Result<bool, Error> {
+        let (id, fund) = (&self.order.id, reader.treasury().fund);
+        let pending = reader.proposals_of::<FundAction>(fund).await?;
+        if pending.iter().any(|it| it.action.order == self.order) {
+            return Ok(true);
+        }
+        match Self::look_up(reader, id, self.listed, SharedIds::Refuse, None, progress).await {
+            Err(Error::Sheet(_) | Error::KeepsChanging) => Ok(false),
+            today => today.map(|_| true),
+        }
     }
 
     async fn look_up(
@@ -206,8 +227,7 @@ impl<'a> ListPlan<'a> {
             placing.add(asked.into_iter().zip(payees));
             progress(placing.placed as u64, listed.rows());
         }
-        let first_run = reader.client().params().await?.first_run_units();
-        Ok(placing.finish(id, first_revision.unwrap_or(0), first_run)?)
+        Ok(placing.finish(id, first_revision.unwrap_or(0), &Cut::read(reader, upload).await?)?)
     }
 
     /// What the officers approve.
@@ -249,16 +269,24 @@ impl<'a> ListPlan<'a> {
     }
 }
 
-/// Refuses each row whose id has a twin, unless that has a row of its own.
-async fn refuse_twins(
+/// Refuses each row whose id has a twin, unless that has a row of its own, and each that may mean a leaver.
+async fn refuse_doubtful_ids(
     reader: &Reader,
     listed: &Listed,
+    shared: SharedIds,
     progress: impl FnMut(u64, u64),
 ) -> Result<(), Error> {
     let (twins, mut bad_rows) = (reader.twins(listed.ids(), progress).await?, BadRows::default());
     let have_rows = BTreeSet::from_iter(listed.ids().filter(|&id| twins.contains_key(id)));
+    let reused = match shared {
+        SharedIds::Refuse => reader.reused_ids(listed.ids()).await?,
+        SharedIds::PayLatest => HashMap::new(),
+    };
     for &start in &listed.starts {
         let id = listed.id(start);
+        if let Some(&latest) = reused.get(id) {
+            bad_rows.add(listed.line(start), Mistake::SharedId(id.into(), latest));
+        }
         if let Some(twin) =
             twins.get(id).into_iter().flatten().find(|it| !have_rows.contains(it.as_str()))
         {
@@ -335,6 +363,41 @@ impl Addressed {
     }
 }
 
+/// Where a list's chunks end.
+enum Cut {
+    /// After as many rows as a first run of this many units can load.
+    Fitted(Units),
+    /// At these addresses.
+    Stored(Vec<Address>),
+}
+
+impl Cut {
+    /// A whole `upload` keeps its cut, and so its hash, when the chain's parameters change.
+    async fn read(reader: &Reader, upload: Option<&Order>) -> Result<Self, Error> {
+        if let Some(order @ Order { kind: PaymentKind::List(list), .. }) = upload {
+            let ends = reader.uploaded(order).await?;
+            if ends.len() == list.chunks as usize {
+                return Ok(Self::Stored(ends));
+            }
+        }
+        Ok(Self::Fitted(reader.client().params().await?.first_run_units()))
+    }
+
+    fn most_rows(&self, rows: &Addressed, start: usize) -> usize {
+        match self {
+            Self::Fitted(first_run) => {
+                (first_run.saturating_sub(units::LIST_CHUNK).0 / units::PER_UPLOADED_ROW) as usize
+            }
+            Self::Stored(ends) => {
+                let end = ends.get(ends.partition_point(|end| *end < rows.get(start).0));
+                (start..rows.len())
+                    .take_while(|&at| end.is_none_or(|end| rows.get(at).0 <= *end))
+                    .count()
+            }
+        }
+    }
+}
+
 /// A list whose rows are being given their addresses.
 struct Placing<'a> {
     listed: &'a Listed,
@@ -368,12 +431,7 @@ impl<'a> Placing<'a> {
         }
     }
 
-    fn finish(
-        self,
-        id: &str,
-        revision: u64,
-        first_run: Units,
-    ) -> Result<ListPlan<'a>, SheetErrors> {
+    fn finish(self, id: &str, revision: u64, cut: &Cut) -> Result<ListPlan<'a>, SheetErrors> {
         let Self { listed, mut rows, mut bad_rows, .. } = self;
         rows.sort();
         let mut first = None;
@@ -388,10 +446,9 @@ impl<'a> Placing<'a> {
             }
         }
         bad_rows.check()?;
-        let most_rows = first_run.saturating_sub(units::LIST_CHUNK).0 / units::PER_UPLOADED_ROW;
         let (mut chunks, mut leaves, mut start) = (Vec::new(), Vec::new(), 0);
         while start < rows.len() {
-            let end = rows.len().min(start + most_rows.max(1) as usize);
+            let end = rows.len().min(start + cut.most_rows(&rows, start).max(1));
             let (bytes, count) = fill_chunk(listed, &rows, start..end);
             leaves.push(Hash::of(&bytes).0);
             chunks.push(start..start + count);

@@ -9,10 +9,11 @@ use std::hash::{BuildHasher, RandomState};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hashbrown::HashTable;
+use marrowgate_types::Address;
 
 use crate::list::{IDS_PER_VIEW, VIEWS_AT_ONCE};
 use crate::sheet::changes::MAX_PADDED_DIGITS;
-use crate::{Error, Payee, Reader};
+use crate::{Cause, Error, Payee, Reader};
 
 /// About so many members are read in the time that it takes to look one up.
 const READS_PER_LOOK_UP: u64 = 100;
@@ -89,6 +90,26 @@ impl Reader {
             }
         }
         Ok(twins)
+    }
+
+    /// Those of these ids with which someone has left who is not their latest holder, each with the
+    /// latter's address. The register marks such ids too, but not if a release up to 0.3.0 reused them.
+    pub async fn reused_ids(
+        &self,
+        ids: impl Iterator<Item = &str>,
+    ) -> Result<HashMap<String, Address>, Error> {
+        let mut left_from = HashMap::<_, Vec<_>>::new();
+        for former in self.former().await?.into_iter().filter(|it| it.cause == Cause::Left) {
+            left_from.entry(former.id).or_default().push(former.address);
+        }
+        let ids = Vec::from_iter(ids.filter(|&id| left_from.contains_key(id)));
+        let reused = |(&id, payee): (&&str, Payee)| match payee {
+            Payee::At(latest) if left_from[id].iter().any(|&it| it != latest) => {
+                Some((id.into(), latest))
+            }
+            _ => None,
+        };
+        Ok(ids.iter().zip(self.each_payee(&ids).await?).filter_map(reused).collect())
     }
 
     /// The pairs whose other spelling some member has or had.

@@ -1,10 +1,15 @@
 //! Payments that the fund allows, and that are more likely a slip than meant.
 
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use anyhow::bail;
 use marrowgate_treasury::{Ahead, List, Order, PaymentKind, check_new_name, may_respell};
-use marrowgate_types::Amount;
+use marrowgate_types::{Address, Amount, Hash, encode};
 
 use super::books::Books;
+
+/// For so long after a withdrawal, an officer who runs its command may only mean to approve it.
+const LATE_APPROVAL: Duration = Duration::from_hours(7 * 24);
 
 /// What whoever proposes or approves `order` should know first.
 pub(super) async fn warning(
@@ -48,6 +53,39 @@ pub(super) async fn refuse_respelt(
         ),
         _ => Ok(()),
     }
+}
+
+/// The name of a withdrawal that was given none, unless its sender may mean a like one.
+///
+/// It follows from the terms and from what has been paid, so officers who run one command at the same
+/// moment approve one proposal.
+pub(super) async fn name_withdrawal(
+    Books { reader, .. }: &Books,
+    to: Address,
+    amount: Amount,
+) -> anyhow::Result<String> {
+    let is_alike = |it: &Order| (it.kind, it.amount) == (PaymentKind::Withdrawal { to }, amount);
+    // Read first, so that a withdrawal which is paid meanwhile is not missed.
+    let ahead = Ahead::read(reader).await?;
+    let paid = reader.payments().await?.into_iter().map(|it| it.payment);
+    let paid = Vec::from_iter(paid.filter(|it| is_alike(&it.order)));
+    let has_board = reader.officers().await?.threshold > 1;
+    let recent = paid.iter().filter(|it| {
+        has_board
+            && UNIX_EPOCH + Duration::from_millis(it.time_ms) + LATE_APPROVAL > SystemTime::now()
+    });
+    let open = ahead.pending().chain(ahead.payments.iter().map(|(order, _)| order));
+    let open = open.filter(|it| is_alike(it)).map(|it| (it, "has been proposed"));
+    if let Some((Order { id, .. }, state)) =
+        open.chain(recent.map(|it| (&it.order, "was paid in the last 7 days"))).next()
+    {
+        bail!(
+            "nothing was sent: the same withdrawal {state}, as {id:?}. If you mean that one, give that \
+             name as --id. If you mean another, give --id and a new name"
+        );
+    }
+    let terms = Hash::of(&encode(&(to, amount, paid.len() as u64)));
+    Ok(format!("withdrawal-{:.24}", terms.to_string()))
 }
 
 /// Whether `order` is a dividend whose rounding or minimum leaves nothing for anyone.
