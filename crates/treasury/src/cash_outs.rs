@@ -1,12 +1,21 @@
 //! The calls and views of cash-outs, and the references by which a bank knows them.
 
+use std::collections::HashMap;
+
+use borsh::BorshDeserialize;
 use marrowgate_types::{Amount, Call, Hash, encode};
 
+use crate::batch::NAMES_PER_VIEW;
 use crate::calls::call;
 use crate::reader::view;
 use crate::{
-    BankRun, CashOut, CashOutTerms, Digest, Error, Order, PaymentKind, Reader, Treasury, Who, units,
+    BankRun, CashOut, CashOutStage, CashOutTerms, Digest, Error, Order, PaymentKind, Reader,
+    Treasury, Who, units,
 };
+
+/// What comes before a number in the keys of the fund's cash-outs. Their values begin with the cash-out
+/// and its member's number.
+const CASH_OUTS: &[u8] = b"C";
 
 /// A cash-out, with its member's id if that can mean nobody else: it has not changed since they asked, and
 /// no other member has had it.
@@ -22,7 +31,9 @@ pub fn returns_order(id: &str, returned: &[CashOut]) -> Order {
 
 /// How many decimal places a bank pays in a currency, if ISO 4217 has it in use under this code.
 pub fn currency_decimals(code: &str) -> Option<u8> {
-    let currency = iso_currency::Currency::from_code(code).filter(|it| it.flags().is_empty())?;
+    // The library calls VES superseded by VED, but both are in use.
+    let currency = iso_currency::Currency::from_code(code)
+        .filter(|it| it.flags().is_empty() || code == "VES")?;
     currency.exponent()?.try_into().ok()
 }
 
@@ -99,6 +110,50 @@ impl Reader {
             all.extend(page.into_iter().take(room));
         }
         Ok(all)
+    }
+
+    /// The first number that no run covers, and up to `most` cash-outs that wait from there on.
+    pub async fn waiting_cash_outs(&self, most: usize) -> Result<(u64, Vec<Traced>), Error> {
+        let (mut page, mut waiting) = (self.cash_outs(None).await?, Vec::new());
+        let first = page.first().map_or(0, |it| it.0.number);
+        while let Some(last) = page.last().map(|it| it.0.number).filter(|_| waiting.len() < most) {
+            waiting.extend(page.into_iter().filter(|it| it.0.stage != CashOutStage::Cancelled));
+            page = self.cash_outs(Some(last)).await?;
+        }
+        waiting.truncate(most);
+        Ok((first, waiting))
+    }
+
+    /// By the number of each cash-out, that of the member whose it is.
+    pub async fn cash_out_owners(&self) -> Result<HashMap<u64, u64>, Error> {
+        let (mut owners, mut next) = (HashMap::new(), Some(Vec::new()));
+        while let Some(from) = next {
+            let mut page = self.client().storage(self.treasury().fund, CASH_OUTS, &from).await?;
+            next = page.next.take();
+            let read = page.each(|_, mut value| {
+                let (cash_out, owner) = <(CashOut, u64)>::deserialize(&mut value).ok()?;
+                owners.insert(cash_out.number, owner);
+                Some(())
+            });
+            read.ok_or_else(|| Error::BadReply("storage".into()))?;
+        }
+        Ok(owners)
+    }
+
+    /// By the number of each of these cash-outs whose address has passed to another member, that one's id.
+    pub async fn later_holders(
+        &self,
+        cash_outs: &[&CashOut],
+    ) -> Result<HashMap<u64, String>, Error> {
+        let addresses = Vec::from_iter(cash_outs.iter().map(|it| it.address));
+        let mut holders = HashMap::new();
+        for some in addresses.chunks(NAMES_PER_VIEW) {
+            let known = self.excerpt(&[], some).await?;
+            holders.extend(known.former.into_iter().map(|it| (it.address, it.id)));
+            holders.extend(known.members.into_iter().map(|it| (it.address, it.id)));
+        }
+        let other = |it: &CashOut| holders.get(&it.address).filter(|&id| *id != it.member).cloned();
+        Ok(cash_outs.iter().filter_map(|it| Some((it.number, other(it)?))).collect())
     }
 
     /// A member's cash-outs, oldest first.

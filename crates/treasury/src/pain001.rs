@@ -3,13 +3,15 @@
 //! Every identifier in a file follows from the run. So a run that is written again has the same ones,
 //! by which a bank can tell that it is a duplicate.
 
+mod scheme;
+
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
-use iban::{Iban, IbanLike};
+use iban::{BaseIban, Iban, IbanLike, ParseIbanError};
 use marrowgate_types::Amount;
 use quick_xml::Writer;
-use quick_xml::events::{BytesDecl, BytesText, Event};
+use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
 
 use crate::{BankRun, CashOut, Treasury};
 
@@ -18,11 +20,14 @@ const MAX_NAME_CHARS: usize = 70;
 /// The most digits that the schema allows in an amount or a sum.
 const MAX_DIGITS: usize = 18;
 
+/// The countries that `iban_validate` lacks, with the length of their IBANs.
+const MORE_IBANS: [(&str, usize); 2] = [("HN", 28), ("PK", 24)];
+
 /// Whose an account is, and where.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct BankAccount {
     name: String,
-    iban: Iban,
+    iban: BaseIban,
     bic: Option<String>,
 }
 
@@ -57,7 +62,16 @@ impl BankAccount {
         if bic.as_ref().is_some_and(|bic| !is_bic(bic.as_bytes())) {
             return Err(BadAccount::Bic);
         }
-        Ok(Self { name: name.into(), iban: code(iban).parse().map_err(|_| BadAccount::Iban)?, bic })
+        let iban = match code(iban).parse::<Iban>() {
+            Ok(iban) => iban.into(),
+            Err(ParseIbanError::UnknownCountry(it))
+                if MORE_IBANS.contains(&(it.country_code(), it.electronic_str().len())) =>
+            {
+                it
+            }
+            Err(_) => return Err(BadAccount::Iban),
+        };
+        Ok(Self { name: name.into(), iban, bic })
     }
 
     /// The name, the IBAN and the BIC, as [`Self::new`] takes them.
@@ -75,16 +89,46 @@ pub enum Version {
     Ninth,
 }
 
+/// The elements of a postal address, and the most characters of each: the street, the postcode, the
+/// town and the country's code.
+const ADDRESS: [(&str, usize); 4] = [("StrtNm", 70), ("PstCd", 16), ("TwnNm", 35), ("Ctry", 2)];
+
+/// Why a bank would refuse a file.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Unfit {
+    #[error("--payer is blank")]
+    BlankPayer,
+    #[error(
+        "a SEPA payment from or to a country outside the EEA, as {0} is, needs the cooperative's postal \
+         address: give --street, --postcode, --town and --country"
+    )]
+    NoAddress(String),
+    #[error(
+        "a street is one line of up to 70 characters, a postcode of 16 and a town of 35, and a country \
+         is two capitals, such as DE"
+    )]
+    BadAddress,
+    #[error("{0} is more than SEPA pays at once: cancel it, and have its member ask in parts")]
+    TooLarge(String),
+    #[error("the account of {0} is a QR-IBAN, which is only for QR-bills: give the ordinary IBAN")]
+    QrIban(String),
+}
+
 /// All that goes into a file.
 #[allow(missing_docs, reason = "the types say it")]
 pub struct BankFile<'a> {
     pub version: Version,
     pub treasury: Treasury,
     pub run: &'a BankRun,
+    /// What tells the run from the treasury's others in the file's message id, in up to 20 characters.
+    pub key: String,
     /// The day on which the bank should pay, as YYYY-MM-DD, if not that of the run.
     pub day: Option<&'a str>,
     /// The cooperative's own account.
     pub payer: &'a BankAccount,
+    /// Its street, postcode, town and country's code.
+    pub address: Option<[&'a str; 4]>,
     pub payments: &'a [(CashOut, BankAccount)],
     /// How many decimal places a coin has.
     pub decimals: u8,
@@ -94,6 +138,44 @@ impl BankFile<'_> {
     /// The sum of the payments.
     pub fn total(&self) -> Amount {
         self.payments.iter().map(|(cash_out, _)| cash_out.amount).sum()
+    }
+
+    /// Fails if the file breaks a rule of its payments' scheme. Ask before its run is closed.
+    pub fn check(&self) -> Result<(), Unfit> {
+        let fits = |(part, (_, most)): (&&str, (_, usize))| {
+            !part.trim().is_empty()
+                && part.chars().count() <= most
+                && !part.contains(char::is_control)
+        };
+        let is_sound = |parts: [&str; 4]| {
+            parts.iter().zip(ADDRESS).all(fits)
+                && matches!(parts[3].as_bytes(), [b'A'..=b'Z', b'A'..=b'Z'])
+        };
+        if self.payer.name.trim().is_empty() {
+            return Err(Unfit::BlankPayer);
+        } else if self.payer.is_qr_iban() {
+            return Err(Unfit::QrIban("--iban".into()));
+        } else if !self.address.is_none_or(is_sound) {
+            return Err(Unfit::BadAddress);
+        }
+        for payment @ (cash_out, to) in self.payments {
+            let reference = || self.treasury.bank_reference(cash_out.number);
+            let coins = cash_out.amount.to_coins(self.decimals);
+            let needs_address = !(self.payer.is_in_eea() && to.is_in_eea());
+            if to.is_qr_iban() {
+                return Err(Unfit::QrIban(reference()));
+            } else if !self.is_sepa(payment) {
+            } else if needs_address && self.address.is_none() {
+                return Err(Unfit::NoAddress(reference()));
+            } else if coins.find('.').unwrap_or(coins.len()) > scheme::SEPA_WHOLE_DIGITS {
+                return Err(Unfit::TooLarge(reference()));
+            }
+        }
+        Ok(())
+    }
+
+    fn is_sepa(&self, (cash_out, to): &(CashOut, BankAccount)) -> bool {
+        cash_out.currency == "EUR" && self.payer.is_in_sepa() && to.is_in_sepa()
     }
 
     /// Writes the XML. A file has one currency, or its sums would mean nothing.
@@ -111,7 +193,7 @@ impl BankFile<'_> {
     }
 
     fn body<W: Write>(&self, xml: &mut Writer<W>) -> io::Result<()> {
-        let id = self.treasury.bank_reference(format_args!("RUN-{}", self.run.first));
+        let id = self.treasury.bank_reference(format_args!("RUN-{}", self.key));
         let closed = UNIX_EPOCH + Duration::from_millis(self.run.time_ms);
         let closed = humantime::format_rfc3339_seconds(closed).to_string();
         let (count, total) = (self.payments.len().to_string(), self.money(self.total())?);
@@ -122,26 +204,49 @@ impl BankFile<'_> {
             text(xml, "CtrlSum", &total)?;
             text(xml, "InitgPty/Nm", &self.payer.name)
         })?;
+        let (sepa, others): (Vec<_>, _) = self.payments.iter().partition(|it| self.is_sepa(it));
+        let batches = [sepa, others].into_iter().filter(|it| !it.is_empty());
+        for (payments, id) in batches.zip([id.clone(), format!("{id}-2")]) {
+            self.batch(xml, &id, self.day.unwrap_or(&closed[..10]), &payments)?;
+        }
+        Ok(())
+    }
+
+    /// Either all of these `payments` go by SEPA, or none does.
+    fn batch<W: Write>(
+        &self,
+        xml: &mut Writer<W>,
+        id: &str,
+        day: &str,
+        payments: &[&(CashOut, BankAccount)],
+    ) -> io::Result<()> {
+        let total = self.money(payments.iter().map(|it| it.0.amount).sum())?;
+        let count = payments.len().to_string();
         group(xml, "PmtInf", |xml| {
-            text(xml, "PmtInfId", &id)?;
+            text(xml, "PmtInfId", id)?;
             text(xml, "PmtMtd", "TRF")?;
             text(xml, "NbOfTxs", &count)?;
             text(xml, "CtrlSum", &total)?;
-            let is_sepa = self.payments.iter().all(|(cash_out, _)| cash_out.currency == "EUR");
+            let is_sepa = payments.iter().all(|it| self.is_sepa(it));
             if is_sepa {
                 text(xml, "PmtTpInf/SvcLvl/Cd", "SEPA")?;
             }
-            let day = if self.version == Version::Third { "ReqdExctnDt" } else { "ReqdExctnDt/Dt" };
-            text(xml, day, self.day.unwrap_or(&closed[..10]))?;
-            self.party(xml, "Dbtr", self.payer)?;
-            match &self.payer.bic {
-                Some(bic) => self.agent(xml, "Dbtr", bic)?,
-                None => text(xml, "DbtrAgt/FinInstnId/Othr/Id", "NOTPROVIDED")?,
+            let when =
+                if self.version == Version::Third { "ReqdExctnDt" } else { "ReqdExctnDt/Dt" };
+            text(xml, when, day)?;
+            Self::party(xml, "Dbtr", self.payer, self.address)?;
+            match (&self.payer.bic, self.payer.swiss_bank()) {
+                (Some(bic), _) => self.agent(xml, "Dbtr", bic)?,
+                (None, Some(bank)) => group(xml, "DbtrAgt/FinInstnId/ClrSysMmbId", |xml| {
+                    text(xml, "ClrSysId/Cd", "CHBCC")?;
+                    text(xml, "MmbId", bank)
+                })?,
+                (None, None) => text(xml, "DbtrAgt/FinInstnId/Othr/Id", "NOTPROVIDED")?,
             }
             if is_sepa {
                 text(xml, "ChrgBr", "SLEV")?;
             }
-            let mut payments = self.payments.iter();
+            let mut payments = payments.iter();
             payments.try_for_each(|it| group(xml, "CdtTrfTxInf", |xml| self.payment(xml, it)))
         })
     }
@@ -161,12 +266,23 @@ impl BankFile<'_> {
         if let Some(bic) = &account.bic {
             self.agent(xml, "Cdtr", bic)?;
         }
-        self.party(xml, "Cdtr", account)?;
+        Self::party(xml, "Cdtr", account, None)?;
         text(xml, "RmtInf/Ustrd", &format!("Cash-out {reference}"))
     }
 
-    fn party<W: Write>(&self, xml: &mut Writer<W>, role: &str, of: &BankAccount) -> io::Result<()> {
-        text(xml, &format!("{role}/Nm"), &of.name)?;
+    fn party<W: Write>(
+        xml: &mut Writer<W>,
+        role: &str,
+        of: &BankAccount,
+        address: Option<[&str; 4]>,
+    ) -> io::Result<()> {
+        group(xml, role, |xml| {
+            text(xml, "Nm", &of.name)?;
+            let Some(parts) = address else { return Ok(()) };
+            group(xml, "PstlAdr", |xml| {
+                ADDRESS.iter().zip(parts).try_for_each(|((name, _), part)| text(xml, name, part))
+            })
+        })?;
         text(xml, &format!("{role}Acct/Id/IBAN"), of.iban.electronic_str())
     }
 
@@ -189,18 +305,17 @@ impl BankFile<'_> {
     }
 }
 
+/// Writes `content` inside the nested elements of `path`.
 fn group<W: Write>(
     xml: &mut Writer<W>,
-    name: &str,
+    path: &str,
     content: impl FnOnce(&mut Writer<W>) -> io::Result<()>,
 ) -> io::Result<()> {
-    xml.create_element(name).write_inner_content(content).map(drop)
+    path.split('/').try_for_each(|name| xml.write_event(Event::Start(BytesStart::new(name))))?;
+    content(xml)?;
+    path.rsplit('/').try_for_each(|name| xml.write_event(Event::End(BytesEnd::new(name))))
 }
 
-/// Writes `value` inside the nested elements of `path`.
 fn text<W: Write>(xml: &mut Writer<W>, path: &str, value: &str) -> io::Result<()> {
-    match path.split_once('/') {
-        Some((outer, rest)) => group(xml, outer, |xml| text(xml, rest, value)),
-        None => xml.create_element(path).write_text_content(BytesText::new(value)).map(drop),
-    }
+    group(xml, path, |xml| xml.write_event(Event::Text(BytesText::new(value))))
 }

@@ -12,6 +12,7 @@ use marrowgate_treasury::{
     proposed_import,
 };
 
+use super::bank_payees::NewPayees;
 use super::bank_record::Record;
 
 /// What is known, apart from the file, of whom each id means.
@@ -20,10 +21,18 @@ pub(super) struct Evidence {
     changing: BTreeSet<String>,
     /// The payments of the runs whose records lie beside the file, oldest first, each with its run's name.
     paid: Vec<(String, CashOut, BankAccount)>,
+    /// By a cash-out's number, its member's.
+    owners: HashMap<u64, u64>,
+    /// By the number of a cash-out whose address is now another member's, that one's id.
+    later_holders: HashMap<u64, String>,
 }
 
 impl Evidence {
-    pub(super) async fn read(reader: &Reader, details: &Path) -> anyhow::Result<Self> {
+    pub(super) async fn read(
+        reader: &Reader,
+        details: &Path,
+        waiting: &[&CashOut],
+    ) -> anyhow::Result<Self> {
         if reader.summary().await?.unfinished_import().is_some() {
             return Err(Error::HalfLoaded.into());
         }
@@ -39,7 +48,23 @@ impl Evidence {
                 paid.push((run.id.clone(), it, account));
             }
         }
-        Ok(Self { changing: changing_ids(reader).await?, paid })
+        Ok(Self {
+            changing: changing_ids(reader).await?,
+            paid,
+            owners: reader.cash_out_owners().await?,
+            later_holders: reader.later_holders(waiting).await?,
+        })
+    }
+
+    fn owner(&self, cash_out: &CashOut) -> Option<u64> {
+        self.owners.get(&cash_out.number).copied()
+    }
+
+    /// Those of the `payments` whose member no earlier run is known to have paid.
+    pub(super) fn new_payees(&self, payments: &[&(CashOut, BankAccount)]) -> NewPayees {
+        let known = HashSet::<_>::from_iter(self.paid.iter().filter_map(|it| self.owner(&it.1)));
+        let is_new = |it: &CashOut| self.owner(it).is_none_or(|it| !known.contains(&it));
+        NewPayees(payments.iter().filter(|it| is_new(&it.0)).map(|&it| it.clone()).collect())
     }
 
     /// Each of the `payments` whose account may be someone else's, and why. `accounts_of` reads the
@@ -49,19 +74,31 @@ impl Evidence {
         payments: &[&'a (CashOut, BankAccount)],
         accounts_of: impl FnOnce(&HashSet<&str>) -> anyhow::Result<HashMap<String, BankAccount>>,
     ) -> anyhow::Result<Vec<(&'a CashOut, String)>> {
-        let by_id = HashMap::<_, _>::from_iter(self.paid.iter().map(|it| (&it.1.member, it)));
+        let by_owner =
+            HashMap::<_, _>::from_iter(self.paid.iter().map(|it| (self.owner(&it.1), it)));
+        let by_address = HashMap::<_, _>::from_iter(self.paid.iter().map(|it| (it.1.address, it)));
         let by_iban = HashMap::<_, _>::from_iter(self.paid.iter().map(|it| (iban(&it.2), it)));
         let paid_for_another = |(own, account): &(CashOut, BankAccount)| {
             let last = by_iban.get(iban(account)).copied();
-            last.filter(|it| it.1.member != own.member && it.1.address != own.address)
+            last.filter(|it| self.owner(&it.1) != self.owner(own))
         };
         let others = payments.iter().filter_map(|it| paid_for_another(it)).map(|it| &*it.1.member);
         let others = accounts_of(&others.collect())?;
         let doubt = |payment @ (own, account): &(CashOut, BankAccount)| {
             if self.changing.contains(&own.member) {
                 return Some("a pending proposal changes who has this id".into());
+            } else if let Some(other) = self.later_holders.get(&own.number) {
+                return Some(format!("this address has since been given to member {other:?}"));
+            } else if let Some((run, earlier, last)) = by_address.get(&own.address)
+                && self.owner(earlier) != self.owner(own)
+                && iban(last) != iban(account)
+            {
+                return Some(format!(
+                    "in run {run:?} this address was that of member {:?}",
+                    earlier.member
+                ));
             }
-            if let Some((run, _, last)) = by_id.get(&own.member) {
+            if let Some((run, _, last)) = by_owner.get(&self.owner(own)) {
                 if iban(last) == iban(account) {
                     return None;
                 } else if likeness(last.parts()[0]) != likeness(account.parts()[0]) {
@@ -69,7 +106,8 @@ impl Evidence {
                 }
             }
             let (run, CashOut { member, .. }, _) = paid_for_another(payment)?;
-            let is_joint = others.get(member).is_some_and(|it| iban(it) == iban(account));
+            let is_joint = *member != own.member
+                && others.get(member).is_some_and(|it| iban(it) == iban(account));
             (!is_joint).then(|| format!("in run {run:?} this IBAN was that of member {member:?}"))
         };
         Ok(payments.iter().filter_map(|&it| Some((&it.0, doubt(it)?))).collect())

@@ -17,6 +17,8 @@ use marrowgate_treasury::{BankRun, CashOut, CashOutStage, IdSet, Payee, Reader, 
 use marrowgate_types::{Call, Timestamp};
 
 use super::bank_doubts::Evidence;
+use super::bank_lost::{LostRun, Reclosing};
+use super::bank_payees::{Code, NewPayees};
 use super::bank_record::{Instruction, Record, folder_of};
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
@@ -24,9 +26,11 @@ use super::{cash_out, table_file};
 use crate::{Global, show};
 
 /// Banks limit the size of a file. The rest wait for the next run.
-const MOST_PER_RUN: u64 = 100_000;
+const MOST_PER_RUN: usize = 100_000;
 /// No time zone is further behind.
 const MOST_BEHIND_UTC: Duration = Duration::from_hours(12);
+/// Banks take no order further ahead.
+const MOST_AHEAD: Duration = Duration::from_hours(366 * 24);
 const NAMED_IN_ERRORS: usize = 20;
 const CANCELS_AT_ONCE: usize = 32;
 
@@ -52,6 +56,21 @@ pub(super) struct Export {
     /// The code of its bank
     #[arg(long)]
     bic: Option<String>,
+    /// The cooperative's street and number. SEPA needs its address for an account outside the EEA
+    #[arg(long, requires_all = ["postcode", "town", "country"])]
+    street: Option<String>,
+    /// Its postcode
+    #[arg(long, requires = "street")]
+    postcode: Option<String>,
+    /// Its town
+    #[arg(long, requires = "street")]
+    town: Option<String>,
+    /// Its country, such as DE
+    #[arg(long, requires = "street", value_name = "CODE")]
+    country: Option<String>,
+    /// You have checked the members who are paid for the first time. --dry-run lists them, with the code
+    #[arg(long, value_name = "CODE")]
+    new_payees: Option<Code>,
     /// The day on which the bank should pay, such as 2027-05-31 [default: that of the run]
     #[arg(long, value_name = "DAY", value_parser = parse_day)]
     date: Option<String>,
@@ -104,8 +123,17 @@ impl Export {
             .context("nothing was sent, because of --payer, --iban or --bic")
     }
 
+    fn address(&self) -> Option<[&str; 4]> {
+        let parts = [&self.street, &self.postcode, &self.town, &self.country];
+        self.street.as_ref().map(|_| parts.map(|it| it.as_deref().unwrap_or_default()))
+    }
+
     fn instruction(&self) -> anyhow::Result<Instruction> {
-        Ok(Instruction { payer: self.payer()?.parts().map(String::from), day: self.date.clone() })
+        Ok(Instruction {
+            payer: self.payer()?.parts().map(String::from),
+            day: self.date.clone(),
+            address: self.address().map(|it| it.map(String::from)),
+        })
     }
 
     fn headings(&self) -> [Option<&str>; 4] {
@@ -120,16 +148,21 @@ impl Export {
     }
 
     /// Fails if the details may number the members otherwise than the register does.
-    async fn check_numbering(&self, desk: &Desk<'_>, matched: &Matched) -> anyhow::Result<()> {
+    async fn check_numbering(
+        &self,
+        desk: &Desk<'_>,
+        matched: &Matched,
+    ) -> anyhow::Result<NewPayees> {
         let by_id = Vec::from_iter(
             matched.payments.iter().filter(|it| !matched.named.contains(&it.0.number)),
         );
         if by_id.is_empty() {
-            return Ok(());
+            return Ok(NewPayees::default());
         }
-        let evidence = Evidence::read(&desk.books.reader, &self.details).await;
-        let doubts =
-            evidence.context("nothing was sent")?.doubts(&by_id, |ids| self.accounts_of(ids))?;
+        let waiting = Vec::from_iter(by_id.iter().map(|it| &it.0));
+        let evidence = Evidence::read(&desk.books.reader, &self.details, &waiting).await;
+        let evidence = evidence.context("nothing was sent")?;
+        let doubts = evidence.doubts(&by_id, |ids| self.accounts_of(ids))?;
         let shown = doubts.iter().take(NAMED_IN_ERRORS).map(|(it, why)| {
             format!(
                 "\n  member {:?} at {} ({}): {why}",
@@ -146,7 +179,10 @@ impl Export {
             doubts.len(),
             String::from_iter(shown)
         );
-        if self.ignore_unknown_ids { Ok(()) } else { self.check_ids(&desk.books.reader).await }
+        if !self.ignore_unknown_ids {
+            self.check_ids(&desk.books.reader).await?;
+        }
+        Ok(evidence.new_payees(&by_id))
     }
 
     /// Fails if the details have new ids and lack present ones, as they do once the numbers have shifted.
@@ -221,12 +257,22 @@ impl Export {
     fn file<'a>(
         &'a self,
         desk: &Desk<'_>,
-        (run, payer): (&'a BankRun, &'a BankAccount),
+        (run, key, payer): (&'a BankRun, String, &'a BankAccount),
         payments: &'a [(CashOut, BankAccount)],
     ) -> BankFile<'a> {
         let version = if self.version_3 { Version::Third } else { Version::Ninth };
         let (treasury, decimals) = (desk.treasury, desk.books.params.decimals);
-        BankFile { version, treasury, run, day: self.date.as_deref(), payer, payments, decimals }
+        BankFile {
+            version,
+            treasury,
+            run,
+            key,
+            day: self.date.as_deref(),
+            payer,
+            address: self.address(),
+            payments,
+            decimals,
+        }
     }
 
     /// The run with this name and its cash-outs, if it has been closed.
@@ -238,6 +284,10 @@ impl Export {
         let all = reader.many_cash_outs(Some(run.first - 1), run.last - run.first + 1).await?;
         let (record, mut matched) = (Record::load(&self.details, &run)?, Matched::default());
         record.require(&self.instruction()?)?;
+        ensure!(
+            record.paid_numbers().all(|number| number <= run.last),
+            "the chain has lost some of this run's cash-outs, so its file cannot be written again"
+        );
         for (cash_out, _) in all.into_iter().filter(|it| it.0.stage != CashOutStage::Cancelled) {
             let payee = record.payee(cash_out.number)?;
             matched.payments.push((cash_out, payee));
@@ -245,18 +295,26 @@ impl Export {
         Ok(Some((run, matched)))
     }
 
-    /// The run that these `waiting` cash-outs would make.
-    fn next(&self, desk: &Desk<'_>, waiting: Vec<Traced>) -> anyhow::Result<(BankRun, Matched)> {
+    /// The run that these `waiting` cash-outs would make, from the number `first` on.
+    fn next(
+        &self,
+        desk: &Desk<'_>,
+        first: u64,
+        waiting: Vec<Traced>,
+    ) -> anyhow::Result<(BankRun, Matched)> {
         if let Some(day) = &self.date {
             let earliest = humantime::format_rfc3339(SystemTime::now() - MOST_BEHIND_UTC);
             ensure!(
                 **day >= earliest.to_string()[..day.len()],
                 "nothing was sent: {day} has passed"
             );
+            let latest = humantime::format_rfc3339(SystemTime::now() + MOST_AHEAD);
+            ensure!(*day <= latest.to_string(), "nothing was sent: {day} is over a year ahead");
         }
-        let [first, last] =
-            [waiting.first(), waiting.last()].map(|it| it.map_or(0, |it| it.0.number));
+        let last = waiting.last().map_or(0, |it| it.0.number);
         let matched = self.with_details(desk, waiting)?;
+        let doubtful = Vec::from_iter(matched.missing.iter().filter(|it| it.1.is_none()).cloned());
+        ensure!(doubtful.is_empty(), "nothing was sent: {}", self.lacks(desk, &doubtful));
         // If nobody has details, the file is more likely the wrong one.
         ensure!(
             matched.missing.is_empty() || (self.cancel_missing && !matched.payments.is_empty()),
@@ -271,10 +329,7 @@ impl Export {
 
 /// Ends the cash-outs before the first that is in another currency, and returns that currency.
 fn keep_one_currency(waiting: &mut Vec<Traced>) -> Option<String> {
-    let all = waiting.iter().map(|(it, _)| it).enumerate();
-    let mut live = all.filter(|(_, it)| it.stage != CashOutStage::Cancelled);
-    let (_, first) = live.next()?;
-    let (end, _) = live.find(|(_, it)| it.currency != first.currency)?;
+    let end = waiting.iter().position(|(it, _)| it.currency != waiting[0].0.currency)?;
     waiting.drain(end..).next().map(|(it, _)| it.currency)
 }
 
@@ -284,39 +339,50 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let awaits_final = !desk.session.is_hasty() && desk.session.wait().level == Level::Final;
     ensure!(awaits_final, "nothing was sent: a bank's file must be final, so leave out --wait");
     // Read first, so that a run of this name which is closed meanwhile makes this one fail.
-    let mut waiting = desk.books.reader.many_cash_outs(None, MOST_PER_RUN).await?;
+    let (first, mut waiting) = desk.books.reader.waiting_cash_outs(MOST_PER_RUN).await?;
+    let seen = args.new_payees.as_ref().map_or(u64::MAX, |code| code.last);
+    let unseen = waiting.extract_if(.., |it| it.0.number > seen).count();
     let next_currency = keep_one_currency(&mut waiting);
     let earlier = args.closed(&desk.books.reader).await?;
-    let is_new = earlier.is_none();
-    let ids = waiting.iter().filter_map(|(_, id)| id.as_deref());
-    let twins = desk.books.reader.twins(ids, |_, _| ()).await?;
+    let mut is_new = earlier.is_none();
+    if is_new && let Some(lost) = LostRun::find(&desk.books.reader, &args.details).await? {
+        return put_back(&args, &desk, &lost).await;
+    }
+    ensure!(
+        !is_new || unseen == 0 || !waiting.is_empty(),
+        "nothing was sent: the code of --new-payees is older than every cash-out that waits"
+    );
+    let ids = || waiting.iter().filter_map(|(_, id)| id.as_deref());
+    let twins = desk.books.reader.twins(ids(), |_, _| ()).await?;
+    let reused = desk.books.reader.reused_ids(ids()).await?;
     for (_, id) in &mut waiting {
-        id.take_if(|id| twins.contains_key(id));
+        id.take_if(|id| twins.contains_key(id) || reused.contains_key(id));
     }
-    let (mut run, matched) = earlier.map_or_else(|| args.next(&desk, waiting), Ok)?;
+    let (mut run, matched) = earlier.map_or_else(|| args.next(&desk, first, waiting), Ok)?;
+    let (file, mut new_payees) =
+        (args.file(&desk, (&run, String::new(), &payer), &matched.payments), NewPayees::default());
     if is_new {
-        args.check_numbering(&desk, &matched).await?;
+        new_payees = args.check_numbering(&desk, &matched).await?;
+        file.check().context("nothing was sent")?;
     }
-    let file = args.file(&desk, (&run, &payer), &matched.payments);
+    let seen = args.new_payees.as_ref().map_or(run.last, |code| code.last);
     file.write(io::sink()).context("nothing was sent")?;
     let mut notes = Notes::default();
     notes.add("run", &*run.id).add("without_details", matched.missing.len());
-    let cancels =
-        Vec::from_iter(matched.missing.iter().map(|(it, _)| {
-            format!("{} of {:?}", desk.treasury.bank_reference(it.number), it.member)
-        }));
-    notes.text.add_each(if args.dry_run { "would cancel" } else { "cancelled" }, &cancels);
-    notes.json.insert("cancels".into(), cancels.into());
+    add_cancels(&args, &desk, matched.missing.iter().map(|it| &it.0), &mut notes);
     if let Some(currency) = next_currency.filter(|_| is_new) {
         notes.add(
             "still_waiting",
             format!("cash-outs in {currency}: export them with another --id"),
         );
+    } else if is_new && unseen > 0 {
+        notes.add("still_waiting", format!("{unseen} cash-outs that are newer than your code"));
     }
     let Some(path) = args.out.as_ref().filter(|_| !args.dry_run) else {
         let all = Vec::from_iter(matched.payments.iter().map(|(it, _)| it.clone()));
         cash_out::describe(&desk.books, &all, &mut notes);
         add_payees(&file, &mut notes);
+        new_payees.describe(desk.treasury, seen, &mut notes);
         return add_sums(&file, &mut notes).print(global);
     };
     ensure!(!path.try_exists()?, "nothing was sent: {} exists already", path.display());
@@ -324,11 +390,29 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     // Tries the folder while nothing has been sent.
     tempfile::tempfile_in(folder_of(path)).with_context(cannot_write)?;
     if is_new {
-        close(&args, &desk, &mut run, &matched).await?;
+        let closing = async {
+            check_closing(&desk, &run).await?;
+            new_payees.require_confirmed(seen, args.new_payees.as_ref())?;
+            Record::save(
+                &args.details,
+                desk.treasury.fund,
+                &mut run,
+                args.instruction()?,
+                &matched.payments,
+            )?;
+            close(&desk, &run, matched.missing.iter().map(|it| &it.0)).await
+        };
+        if let Err(error) = closing.await {
+            // An earlier command with this name may have got there first.
+            let Ok(Some(_)) = args.closed(&desk.books.reader).await else { return Err(error) };
+            is_new = false;
+        }
     }
     let written = async {
         let (run, payments) = read_final(&args, &desk).await?;
-        let file = args.file(&desk, (&run, &payer), &payments);
+        Record::keep(&args.details, &run)?;
+        let key = Record::load(&args.details, &run)?.key(&run);
+        let file = args.file(&desk, (&run, key, &payer), &payments);
         save(&file, path).with_context(cannot_write)?;
         add_sums(&file, &mut notes).add("file", path.to_string_lossy());
         anyhow::Ok(show::time(Timestamp(run.time_ms)))
@@ -371,25 +455,68 @@ fn add_payees(file: &BankFile<'_>, notes: &mut Notes) {
     notes.json.insert("payees".into(), in_json.into());
 }
 
-async fn close(
+fn add_cancels<'a>(
     args: &Export,
     desk: &Desk<'_>,
-    run: &mut BankRun,
-    Matched { payments, missing, .. }: &Matched,
+    all: impl Iterator<Item = &'a CashOut>,
+    notes: &mut Notes,
+) {
+    let name =
+        |it: &CashOut| format!("{} of {:?}", desk.treasury.bank_reference(it.number), it.member);
+    let cancels = Vec::from_iter(all.map(name));
+    notes.text.add_each(if args.dry_run { "would cancel" } else { "cancelled" }, &cancels);
+    notes.json.insert("cancels".into(), cancels.into());
+}
+
+/// Closes a run again that the chain has lost. It writes no file, since the bank has had that.
+async fn put_back(args: &Export, desk: &Desk<'_>, lost: &LostRun) -> anyhow::Result<()> {
+    lost.require_named(&args.id)?;
+    let waiting = lost.waiting(&desk.books.reader).await?;
+    let accounts = args.accounts_of(&waiting.1.iter().map(|it| &*it.member).collect())?;
+    let Reclosing { run, paid, to_cancel, unmatched } =
+        lost.reclosing(waiting, |it| lost.record.pays(it, accounts.get(&it.member)))?;
+    if !args.dry_run {
+        check_closing(desk, &run).await?;
+        close(desk, &run, to_cancel.iter()).await?;
+        await_what_was_read(&desk.session, desk.books.client.height()).await?;
+    }
+    let mut notes = Notes::default();
+    notes.add("run", &*run.id).add("put_back", !args.dry_run);
+    cash_out::describe(&desk.books, &paid, &mut notes);
+    add_cancels(args, desk, to_cancel.iter(), &mut notes);
+    let unmatched = Vec::from_iter(unmatched.iter().map(|it| desk.treasury.bank_reference(it)));
+    let owed = unmatched
+        .iter()
+        .map(|it| format!("{it} was in the file, but its member still has the coins"));
+    notes
+        .text
+        .add_each("lost request", owed)
+        .add("file", "none was written, since the bank has had it");
+    notes.json.insert("lost_requests".into(), unmatched.into());
+    notes.print(desk.global)
+}
+
+fn closing(desk: &Desk<'_>, run: &BankRun) -> Call {
+    desk.treasury.close_bank_run(&run.id, run.first, run.last, run.seal)
+}
+
+async fn check_closing(desk: &Desk<'_>, run: &BankRun) -> anyhow::Result<()> {
+    let refusal = desk.refusal_of(closing(desk, run)).await?;
+    refusal.map_or(Ok(()), |why| bail!("nothing was sent: {}", show::printable(&why)))
+}
+
+async fn close(
+    desk: &Desk<'_>,
+    run: &BankRun,
+    to_cancel: impl Iterator<Item = &CashOut>,
 ) -> anyhow::Result<()> {
     let confirm = async |call: Call| match desk.confirm(call).await?.failure {
         Some(failure) => bail!("no file was written: {}", show::printable(&failure.to_string())),
         None => Ok(()),
     };
-    let closing =
-        |run: &BankRun| desk.treasury.close_bank_run(&run.id, run.first, run.last, run.seal);
-    if let Some(why) = desk.refusal_of(closing(run)).await? {
-        bail!("nothing was sent: {}", show::printable(&why));
-    }
-    Record::save(&args.details, run, args.instruction()?, payments)?;
-    let cancels = missing.iter().map(|(it, _)| confirm(desk.treasury.cancel_cash_out(it.number)));
+    let cancels = to_cancel.map(|it| confirm(desk.treasury.cancel_cash_out(it.number)));
     stream::iter(cancels).buffer_unordered(CANCELS_AT_ONCE).try_collect::<()>().await?;
-    confirm(closing(run)).await
+    confirm(closing(desk, run)).await
 }
 
 async fn read_final(

@@ -7,6 +7,8 @@ mod ballot_words;
 mod bank;
 mod bank_doubts;
 mod bank_export;
+mod bank_lost;
+mod bank_payees;
 mod bank_record;
 mod books;
 mod cash_out;
