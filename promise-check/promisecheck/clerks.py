@@ -120,15 +120,16 @@ class Clerks:
         members += [*kept[25:], *(self.newcomer() for _ in range(10))]
         self.addresses |= {member.address for member in members}
         first, second = (self.commands.sheet(f"clerk{n}", rng.sample(members, MEMBERS)) for n in range(2))
-        await self.insist("import", "--yes", self.fund, first, key=self.keys[0])
+        load = "import", "--yes", "--same-people", self.fund
+        await self.insist(*load, first, key=self.keys[0])
         await self.look()
-        await self.crash_and_repeat("import", "--yes", self.fund, second)
+        await self.crash_and_repeat(*load, second)
         self.client.add(rec.Imported(members))
         # The last sheet holds addresses that this one has retired, so it must change nothing.
         outdated, self.members = self.commands.sheet("outdated", self.members), members
         for key in self.keys:
             await self.commands.run(
-                await self.informed_node(), "import", "--yes", self.fund, outdated, key=key
+                await self.informed_node(), *load, outdated, key=key
             )
 
         amount, name = rng.randint(10**9, 10**10), os.urandom(6).hex()

@@ -6,6 +6,7 @@ Its members have accounts. As with the clerks, the record has what was ordered a
 import asyncio
 import csv
 import json
+import json
 from pathlib import Path
 
 from . import api
@@ -90,7 +91,9 @@ class Cooperative(Clerks):
             it: [rng.randint(*span) * self.cent for span in ((900, 9999), (0, 99), (0, 99))] for it in members
         }
         lines = "".join(",".join([it, *map(self.coins, row)]) + "\n" for it, row in rows.items())
-        totals = "--rows", str(len(rows)), "--total", self.coins(sum(row[0] for row in rows.values()))
+        total, withheld, retained = (self.coins(sum(it)) for it in zip(*rows.values(), strict=True))
+        totals = ["--rows", str(len(rows)), "--total", total]
+        totals += ["--total-withheld", withheld, "--total-retained", retained]
         sheet = self.file(f"member,amount,withheld,retained\n{lines}")
         await self.enact("pay", self.fund, sheet, "--id", id, *totals, "--tip", self.coins(self.tip))
         self.client.add(rec.Listed(self.fund, id, rows))
@@ -148,10 +151,12 @@ class Cooperative(Clerks):
         run = new_name()
         details = self.file("member,name,iban\n" + "".join(f"{it},Ada,{IBAN}\n" for it in self.claimants))
         words = "bank", "export", self.fund, details, "--id", run, "--payer", "Co-op", "--iban", IBAN
+        code = json.loads((await self.insist(*words, "--dry-run", "--json"))[1])["new_payees"]["code"]
+        confirmed = ["--new-payees", code] if code else []
 
         async def export(key: Path) -> rec.Printed | None:
             node, out = await self.informed_node(), self.commands.folder / f"{new_name()}.xml"
-            if await self.commands.run(node, *words, "--out", out, key=key) is None:
+            if await self.commands.run(node, *words, *confirmed, "--out", out, key=key) is None:
                 return None
             return rec.Printed(node, self.fund, "bank export", run, out.read_text())
 

@@ -46,7 +46,7 @@ test("an address is looked up as it was in the dividend, though it has changed h
   const sheet = join(net.dir, "later.csv");
   for (const address of [b, a]) {
     await writeFile(sheet, `member,address,shares\nbob,${address},9\n`);
-    await net.run("treasury", "import", fund, sheet, "--yes");
+    await net.run("treasury", "import", fund, sheet, "--yes", "--same-people");
   }
   const { page, open, press } = await visit(t, browser, net.api);
   await open("dividend", fund, "q1");

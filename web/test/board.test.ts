@@ -60,6 +60,8 @@ test("two officers read a clerk's list with its rows, and their approvals pay it
     "600",
     "--total",
     "1500",
+    "--total-withheld",
+    "300",
     "--title",
     "Refunds for 2027",
   );
@@ -117,7 +119,7 @@ test("an officer revokes an approval of a dividend, and rejects what nobody appr
 test("the board approves a whole sheet, whose new addresses come first", async (t) => {
   const sheet = [["m0", clerk.address, 1], ...members.slice(2), ["new", ann.address, 50]];
   const path = await file("sheet.csv", ["member,address,shares", ...sheet].join("\n"));
-  const proposal = await propose("import", path);
+  const proposal = await propose("import", path, "--same-people");
   const tab = await open(t, ann, proposal);
   await tab.see("Joining: 1. Leaving: 1. New addresses: 1.");
   assert.match((await tab.page.locator("tbody tr").first().textContent()) ?? "", /^m0new address/);

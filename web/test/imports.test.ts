@@ -37,7 +37,8 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
   ];
   const [sheet, path] = [[...edits, ...all.slice(4)].map(String), join(net.dir, "sheet.csv")];
   await writeFile(path, ["member,address,shares", ...sheet].join("\n"));
-  const propose = () => net.run("treasury", "import", fund, path, "--yes", "--key", clerk);
+  const propose = () =>
+    net.run("treasury", "import", fund, path, "--yes", "--same-people", "--key", clerk);
   const { proposal = "" } = await propose();
 
   // An officer then shows 2 shares where the import gives 500.

@@ -21,7 +21,7 @@ details = file("details.csv", "member,name,iban\n1001,Ada,NL91ABNA0417164300\n10
 
 def export(name: str) -> list[str]:
     out, payer = WORK / f"{name}.xml", ("--payer", "Valley Co-op", "--iban", "DE89370400440532013000")
-    coop.run("bank export", details, "--id", name, "--out", out, *payer)
+    coop.export(details, "--id", name, "--out", out, *payer)
     text = out.read_text() if out.exists() else ""
     say(name, "has", re.findall(r"<(?:MsgId|EndToEndId|InstdAmt).*?>(.*?)<", text))
     return re.findall(r"<Cdtr>\s*<Nm>(.*?)<", text)
@@ -36,5 +36,11 @@ net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
 
 coop.do("cash-out", 50, "--account", bens, key=ben)
-paid += export("2027-06")
+june = export("2027-06")
+if not june:
+    # The refusal says to put May's run back first, which must write no second file.
+    (WORK / "2027-05.xml").unlink()
+    june = export("2027-05") + export("2027-06")
+paid += june
+assert set(paid) == {"Ada", "Ben"}
 verdict(paid.count("Ada") > 1, "one request is in two files for the bank, unremarked", "it is in one file")

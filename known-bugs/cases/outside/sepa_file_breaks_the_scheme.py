@@ -25,7 +25,7 @@ def is_unfit(iban: str, name: str) -> bool:
     rows = f"1001,Ada,NL91ABNA0417164300\n1002,Ben,AT611904300234573201\n1003,Cy,{iban}\n"
     details, out = file("details.csv", "member,name,iban\n" + rows), WORK / name
     payer = ("--payer", "Valley Co-op", "--iban", "DE89370400440532013000")
-    coop.run("bank export", details, "--id", "2027-05", "--out", out, *payer)
+    coop.export(details, "--id", "2027-05", "--out", out, *payer)
     batches = re.findall(r"(?s)<PmtInf>.*?</PmtInf>", out.read_text() if out.exists() else "")
     marked = [it for it in batches if "<Cd>SEPA</Cd>" in it]
     return any(TURKISH in it or (BRITISH in it and "<PstlAdr>" not in it) for it in marked)

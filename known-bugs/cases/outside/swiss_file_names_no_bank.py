@@ -16,7 +16,7 @@ details = file("details.csv", "member,name,iban\n1001,Ada,CH9300762011623852957\
 
 def export(name: str, *more: str) -> str:
     out, payer = WORK / name, ("--payer", "Valley Co-op", "--iban", "CH5604835012345678009")
-    coop.run("bank export", details, "--id", "2027-05", "--out", out, *payer, *more)
+    coop.export(details, "--id", "2027-05", "--out", out, *payer, *more)
     return out.read_text() if out.exists() else ""
 
 

@@ -9,6 +9,7 @@ from openpyxl import Workbook
 
 from harness.case import CONTROL, WORK, verdict
 from harness.coop import Coop
+from harness.statements import deductions
 
 book = Workbook()
 book.worksheets[0].append(["member", "amount", "withheld"])
@@ -21,5 +22,7 @@ with ZipFile(WORK / "usual.xlsx") as usual, ZipFile(WORK / "list.xlsx", "w") as 
             name, usual.read(name).replace(b'numFmtId="9"', b'numFmtId="%d"' % (9 if CONTROL else 67))
         )
 
-done = Coop().run("pay", WORK / "list.xlsx", "--id", "refund", "--rows", 1, "--total", 100)
+coop = Coop()
+sums = deductions(coop.net, withheld=0.25)
+done = coop.run("pay", WORK / "list.xlsx", "--id", "refund", "--rows", 1, "--total", 100, *sums)
 verdict(done.returncode == 0, "a percentage was taken for coins", "it was refused")

@@ -10,11 +10,13 @@ from decimal import Decimal
 
 from harness.case import CONTROL, say, verdict
 from harness.coop import Coop, file
+from harness.statements import deductions
 
 coop = Coop(settings=["chain.archive=true"])
 net, retained = coop.net, "299.99" if CONTROL else "300.00"
 rows = f"member,amount,withheld,retained\n1001,400.00,100.00,{retained}\n1002,600.00,150.00,450.00\n"
-coop.run("pay", file("refund.csv", rows), "--id", "refund-2027", "--rows", 2, "--total", 1000)
+sums = deductions(net, withheld=250, retained=Decimal(retained) + 450)
+coop.do("pay", file("refund.csv", rows), "--id", "refund-2027", "--rows", 2, "--total", 1000, *sums)
 books, totals = (file(f"{it}.csv", coop.run(it).stdout) for it in ("books", "totals"))
 net.run("audit", "--genesis", net.dir / "genesis.json", "--books", books, "--totals", totals)
 booked, slips = (sum(Decimal(row["withheld"]) for row in coop.table(it)) for it in ("books", "totals"))

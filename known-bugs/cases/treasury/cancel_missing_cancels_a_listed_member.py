@@ -19,6 +19,6 @@ for member in 1002, 1001:
 coop.do("import", file("today.csv", f"member,address,shares\n1001,,remove\n5001,{account},10\n"), "--changes")
 rows = "member,name,iban\n5001,Ada Obi,NL91ABNA0417164300\n1002,Ben Roy,GB29NWBK60161331926819\n"
 options = ("--id", "may", "--out", WORK / "may.xml", *PAYER, *["--cancel-missing"] * (not CONTROL))
-coop.run("bank export", file("details.csv", rows), *options)
+coop.export(file("details.csv", rows), *options)
 stage = coop.do("statement", 5001)["cash_outs"][0]["stage"]
 verdict(stage == "cancelled", "a member who has a row was cancelled as missing", "her request stands")

@@ -26,16 +26,5 @@ coop.do("cash-out", 300, "--account", account, key=key)
 details, out = file("details.csv", "member,name,iban\n1001,Ada Obi,NL91ABNA0417164300\n"), WORK / "run.xml"
 for id in "2027-05", "2027-06":
     if not out.exists():
-        coop.run(
-            "bank export",
-            details,
-            "--id",
-            id,
-            "--out",
-            out,
-            "--payer",
-            "Co-op",
-            "--iban",
-            "DE89370400440532013000",
-        )
+        coop.export(details, "--id", id, "--out", out, "--payer", "Co-op", "--iban", "DE89370400440532013000")
 verdict(not out.exists(), "a waiting cash-out cannot be exported", "the cash-out was exported")

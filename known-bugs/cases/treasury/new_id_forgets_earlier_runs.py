@@ -17,13 +17,13 @@ coop.do("bank offer", "--currency", "EUR")
 key, account = coop.join(1001)
 coop.do("cash-out", 100, "--account", account, key=key)
 details = file("details.csv", "member,name,iban\n1001,Ada Obi,NL91ABNA0417164300\n")
-coop.do("bank export", details, "--id", "may", "--out", WORK / "may.xml", *PAYER)
+assert coop.export(details, "--id", "may", "--out", WORK / "may.xml", *PAYER).returncode == 0
 if not CONTROL:
     rows = f"member,address,shares\n1001,,remove\n5001,{account},10\n"
     coop.do("import", file("today.csv", rows), "--changes")
 coop.do("cash-out", 200, "--account", account, key=key)
 details.write_text(f"member,name,iban\n{id},Ben Roy,{STRANGERS}\n")
-coop.run("bank export", details, "--id", "june", "--out", out, *PAYER)
+coop.export(details, "--id", "june", "--out", out, *PAYER)
 verdict(
     out.exists() and STRANGERS in out.read_text(),
     "a member was paid under another name and IBAN than in the last run",

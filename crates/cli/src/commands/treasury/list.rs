@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::sheet::list::{self, ListOptions};
-use marrowgate_treasury::{Ahead, Error, ListPlan, Listed, Order, SharedIds, check_new_name};
-use serde_json::json;
+use marrowgate_treasury::{
+    Ahead, Error, ListPlan, Listed, Order, SharedIds, check_new_name, units,
+};
+use marrowgate_types::Call;
 
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
@@ -13,6 +15,7 @@ use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::sheet::{sender, with_progress};
 use super::slips;
+use super::trial::DryRun;
 use crate::Global;
 use crate::progress::Progress;
 use crate::send::parse_coins;
@@ -145,12 +148,8 @@ pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
     if dry_run {
         let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
         let listed = file.read(&books)?;
-        return report_dry_run(
-            &books,
-            file.plan(&books, &id, &listed, shared).await?.order(),
-            global,
-        )
-        .await;
+        let plan = file.plan(&books, &id, &listed, shared).await?;
+        return report_dry_run(&books, plan.order(), &send, global).await;
     }
     let desk = send.open(global).await?;
     let listed = file.read(&desk.books)?;
@@ -201,9 +200,18 @@ async fn upload(desk: &Desk<'_>, plan: &ListPlan<'_>) -> anyhow::Result<()> {
     uploaded.context("nobody has been paid, and the upload stopped: the same command resumes it")
 }
 
-async fn report_dry_run(books: &Books, order: &Order, global: &Global) -> anyhow::Result<()> {
+async fn report_dry_run(
+    books: &Books,
+    order: &Order,
+    send: &SendArgs,
+    global: &Global,
+) -> anyhow::Result<()> {
     let (ahead, decimals) = (Ahead::read(&books.reader).await?, books.params.decimals);
-    let mut notes = Notes::default();
+    // No approval can be tried before the upload, whose first call checks the sender and the id too.
+    let begin = books.reader.treasury().begin_list(order);
+    let max_units = units::paying(order, &books.reader.prospect(order).await?);
+    let mut run = DryRun::of(books, Call { max_units, ..begin }, &send.call, global).await?;
+    let notes = &mut run.notes;
     notes.add("order", pay::summarise(order, decimals));
     notes.add_money("paid", ahead.cost(order), decimals);
     if let Some(warning) = slips::warning(books, order).await? {
@@ -216,9 +224,8 @@ async fn report_dry_run(books: &Books, order: &Order, global: &Global) -> anyhow
         }
         None => pay::shortfall(books, &ahead, order).map(|(_, words)| words),
     };
-    notes.json.insert("obstacles".into(), json!(Vec::from_iter(&obstacle)));
-    notes.print(global)?;
-    obstacle.map_or(Ok(()), |obstacle| bail!("it would not happen: {obstacle}"))
+    run.obstacles.extend(obstacle);
+    run.report(|notes| notes.print(global))
 }
 
 pub(super) async fn discard(Discard { send, id }: Discard, global: &Global) -> anyhow::Result<()> {
