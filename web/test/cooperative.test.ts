@@ -130,10 +130,9 @@ test("members elect 3 of 2,000 candidates with one vote each, and one abstains",
       assert.equal(await balance(), "0");
       const details = await file("bank.csv", ["member,name,iban", "ada,Ada,NL91ABNA0417164300"]);
       const out = join(net.dir, "may.xml");
-      await run(
-        "bank export",
-        `${details} --id may --out ${out} --payer Coop --iban DE89370400440532013000`,
-      );
+      const terms = `${details} --id may --out ${out} --payer Coop --iban DE89370400440532013000`;
+      const planned = JSON.stringify(await run("bank export", `${terms} --dry-run`));
+      await run("bank export", `${terms} --new-payees ${/"code":"(.*?)"/.exec(planned)?.[1]}`);
       await ada.see("In a bank run");
       await ada.miss("Cancel it");
       const reference = /<EndToEndId>(.*?)</.exec(await readFile(out, "utf8"))?.[1];

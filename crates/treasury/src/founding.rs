@@ -93,7 +93,7 @@ mod tests {
                 Member { id: format!("m{number}"), address, shares: random[1].into() }
             };
             let members = Vec::from_iter((0..count).map(member));
-            let addressed = give_accounts(register, &Register::default(), &members, 1).unwrap();
+            let addressed = give_accounts(register, &Register::default(), &members, 1);
             let plan = ImportPlan::first(&addressed).unwrap().fitted(first_run);
             let roster = Roster::of(&members).unwrap();
             let first = FirstImport::new(&roster, register, first_run);

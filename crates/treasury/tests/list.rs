@@ -12,6 +12,10 @@ fn stated(rows: u64, cents: u128) -> ListOptions {
     ListOptions { rows, total: Amount(cents), decimals: 2, ..ListOptions::default() }
 }
 
+fn deducting(sums: [u128; 2], options: ListOptions) -> ListOptions {
+    ListOptions { deductions: sums.map(|it| Some(Amount(it))), ..options }
+}
+
 /// Two rows from this line on.
 fn clean(line: u32) -> Listed {
     let mut listed = Listed::default();
@@ -65,7 +69,10 @@ fn every_locale_gives_the_same_rows() {
             "Refunds\n\nmember;amount;withheld;retained;note\n007;1 234,5;300;0;fuel, 2027\nZoë;5;0;1\nTotal;1 239,50;300;1\n;1239,5\nPrinted today\n",
         ),
     ] {
-        let options = ListOptions { ignored: vec!["Purchases".into()], ..stated(2, 123_950) };
+        let options = ListOptions {
+            ignored: vec!["Purchases".into()],
+            ..deducting([30_000, 100], stated(2, 123_950))
+        };
         assert_eq!(read(text.as_bytes(), &options), Ok(clean(first_line)), "{text}");
     }
 }
@@ -79,7 +86,10 @@ fn so_does_a_workbook() {
     sheet.write_row_with_format(1, 1, [1234.5, 300.0], &money).unwrap();
     sheet.write(1, 4, "fuel, 2027").unwrap().write(2, 0, "Zoë").unwrap();
     sheet.write_row(2, 1, [5, 0, 1]).unwrap();
-    assert_eq!(read(&workbook.save_to_buffer().unwrap(), &stated(2, 123_950)), Ok(clean(2)));
+    assert_eq!(
+        read(&workbook.save_to_buffer().unwrap(), &deducting([30_000, 100], stated(2, 123_950))),
+        Ok(clean(2))
+    );
 }
 
 #[test]
@@ -103,7 +113,7 @@ fn the_stated_totals_settle_a_mark_and_a_member_called_total() {
     assert_eq!(total("member;amount\na;1.200\n", stated(1, 120_000)), Ok(120_000));
     assert_eq!(total("member,amount\na,1\nTotal,1\n", stated(1, 100)), Ok(100));
     assert_eq!(total("member,amount\na,1\nTotal,1\n", stated(2, 200)), Ok(200));
-    let undecided = total("member;amount;withheld\na;5000;1.200\n", stated(1, 500_000));
+    let undecided = total("member;amount\na;1,200\nb;1.200\n", stated(2, 120_120));
     assert_eq!(undecided, Err(SheetErrors::UndecidedMark));
 }
 
@@ -121,7 +131,6 @@ fn each_mistake_is_named_with_its_line() {
         ("b,#N/A,0,", "line 3: the amount cell holds a spreadsheet's error"),
         ("b,5,6,", "line 3: more is withheld and retained than the amount"),
         ("b,1,200.50,0,x", "line 3: the row has more cells"),
-        ("b,5000,1,200\nc,1", "line 3: 1,200 may be one number"),
         ("b,5,0,\"two\nlines\"", "line 3: the note must be one line"),
         (
             "b,5,0,\nc,,0,",
@@ -139,7 +148,7 @@ fn a_column_that_may_be_a_deduction_is_not_ignored() {
     for heading in ["Tax", "witheld", "Retained 2027", "Withheld (25%)", "Steuer", "税"] {
         let text = format!("member,amount,{heading}\na,5,1\n");
         assert!(refusal(&text, &stated(1, 500)).contains("is not read"), "{heading}");
-        let mut options = stated(1, 500);
+        let mut options = deducting([100, 0], stated(1, 500));
         options.columns[2] = Some(heading.into());
         assert!(read(text.as_bytes(), &options).is_ok());
     }
@@ -158,7 +167,7 @@ fn numbers_are_left_unread_only_when_that_is_asked_for() {
     assert!(refusal("member,amount,paid\na,5,4\n", &stated(1, 500)).contains(": \"paid\". "));
     let ignoring = |all: &[&str]| ListOptions {
         ignored: all.iter().map(|&it| it.into()).collect(),
-        ..stated(2, 1_000)
+        ..deducting([0, 0], stated(2, 1_000))
     };
     assert!(refusal(text, &ignoring(&["tax"])).contains(": \"KESt\". "));
     assert!(refusal(text, &ignoring(&["withheld"])).contains("cannot be ignored"));
@@ -195,4 +204,25 @@ fn a_note_is_the_same_however_its_accents_and_spaces_are_stored() {
         read(format!("member,amount,note\n7,1,{note}\n").as_bytes(), &stated(1, 100)).unwrap()
     };
     assert_eq!(with("Ka\u{308}se\u{a0}1"), with("Käse 1"));
+}
+
+#[test]
+fn a_deduction_counts_only_if_a_stated_sum_or_the_rows_own_paid_bears_it_out() {
+    let tax = deducting([120_000, 0], stated(1, 480_000));
+    let list = |rows| format!("member,amount,withheld,note\n{rows}\n");
+    for rows in ["a,4800,1200,", "a,4800,\"1,200\",", "a,4800,1.200,"] {
+        assert_eq!(read(list(rows).as_bytes(), &tax).unwrap().deductions()[0], Amount(120_000));
+    }
+    for rows in ["a,4800,25,", "a,4800,0,", "a,4800,0.25,", "a,4800,1,200"] {
+        assert!(refusal(&list(rows), &tax).contains("you stated 1200.00 as withheld"));
+        assert!(refusal(&list(rows), &stated(1, 480_000)).contains("--total-withheld"));
+    }
+    let summed_rates = deducting([2_500, 0], stated(1, 480_000));
+    for rows in [",€,%\na,4800,25,", ",EUR,in %\na,4800,25,"] {
+        assert!(
+            refusal(&list(rows), &summed_rates)
+                .contains("line 2: the withheld cell holds a percentage")
+        );
+    }
+    assert!(read(b"member,amount,withheld,paid\na,4800,1200,3600\n", &stated(1, 480_000)).is_ok());
 }

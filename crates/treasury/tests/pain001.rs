@@ -3,10 +3,13 @@
 use std::path::Path;
 use std::process::Command;
 
-use marrowgate_treasury::pain001::{BadAccount, BankAccount, BankFile, Version};
+use marrowgate_treasury::pain001::{BadAccount, BankAccount, BankFile, Unfit, Version};
 use marrowgate_treasury::{BankRun, CashOut, CashOutStage, NOBODY, Treasury};
 use marrowgate_types::Amount;
 
+const ADDRESS: [&str; 4] = ["Mill Lane 1", "50667", "Cologne", "DE"];
+const SWISS: &str = "CH9300762011623852957";
+const TURKISH: &str = "TR330006100519786457841326";
 const IBAN: &str = "de89 3704 0044 0532 0130 00";
 
 #[test]
@@ -40,8 +43,12 @@ fn each_version_is_valid_by_its_schema() {
             .unwrap()
             .success()
     };
-    let accounts = [("<Zoë> & \"Søn\"", ""), (&"語".repeat(70), "cobadeff xxx")]
-        .map(|(name, bic)| BankAccount::new(name, IBAN, bic).unwrap());
+    let accounts = [
+        ("<Zoë> & \"Søn\"", IBAN, ""),
+        (&"語".repeat(70), TURKISH, "cobadeff xxx"),
+        ("Ueli", SWISS, ""),
+    ]
+    .map(|(name, iban, bic)| BankAccount::new(name, iban, bic).unwrap());
     let treasury = Treasury { fund: NOBODY, register: NOBODY, ballots: NOBODY };
     let run = BankRun {
         id: "r".into(),
@@ -51,25 +58,87 @@ fn each_version_is_valid_by_its_schema() {
         time_ms: 1 << 41,
     };
     for (version, number) in [(Version::Third, "03"), (Version::Ninth, "09")] {
-        for (payer, currency) in accounts.iter().zip(["EUR", "CHF"]) {
+        for (payer, currency) in accounts.iter().zip(["EUR", "CHF", "CHF"]) {
             let amounts = (run.first..=run.last).zip([10_000, 7_000_000, 999_999_999_500_000]);
-            let cash_outs = amounts.map(|(number, amount)| CashOut {
-                number,
-                member: "m".into(),
-                address: NOBODY,
-                amount: Amount(amount),
-                currency: currency.into(),
-                time_ms: 0,
-                stage: CashOutStage::Exported,
-            });
+            let cash_outs = amounts.map(|(number, amount)| cash_out(number, amount, currency));
             let payments = &Vec::from_iter(cash_outs.zip(accounts.iter().cloned().cycle()));
             let mut xml = Vec::new();
-            let file =
-                BankFile { version, treasury, run: &run, day: None, payer, payments, decimals: 6 };
+            let file = BankFile {
+                version,
+                treasury,
+                run: &run,
+                key: "F".repeat(20),
+                day: None,
+                payer,
+                address: Some(ADDRESS),
+                payments,
+                decimals: 6,
+            };
             file.write(&mut xml).unwrap();
             let xml = String::from_utf8(xml).unwrap();
             assert!(xml.contains("<CtrlSum>1000000006.51<") && is_valid(number, &xml), "{xml}");
             assert!(!is_valid(number, &xml.replace(">TRF<", ">TRX<")));
         }
     }
+}
+
+fn cash_out(number: u64, amount: u128, currency: &str) -> CashOut {
+    let (member, amount, currency) = ("m".into(), Amount(amount), currency.into());
+    CashOut {
+        number,
+        member,
+        address: NOBODY,
+        amount,
+        currency,
+        time_ms: 0,
+        stage: CashOutStage::Exported,
+    }
+}
+
+/// The file that pays so many euros to each of the `payees`.
+fn checked(
+    payer: &str,
+    address: Option<[&str; 4]>,
+    euros: u128,
+    payees: &[&str],
+) -> Result<String, Unfit> {
+    let account = |iban| BankAccount::new("A", iban, "").unwrap();
+    let payments =
+        (1..).zip(payees).map(|(number, &to)| (cash_out(number, euros, "EUR"), account(to)));
+    let file = BankFile {
+        version: Version::Ninth,
+        treasury: Treasury { fund: NOBODY, register: NOBODY, ballots: NOBODY },
+        run: &BankRun { id: "r".into(), first: 1, last: 9, seal: [0; 32], time_ms: 0 },
+        key: "1".into(),
+        day: None,
+        payer: &account(payer),
+        address,
+        payments: &Vec::from_iter(payments),
+        decimals: 0,
+    };
+    let mut xml = Vec::new();
+    file.write(&mut xml).unwrap();
+    file.check().map(|()| String::from_utf8(xml).unwrap())
+}
+
+#[test]
+fn only_payments_within_sepa_are_marked_so() {
+    let xml = checked(IBAN, None, 5, &[TURKISH, IBAN, "PK36SCBL0000001123456702"]).unwrap();
+    let [_, sepa, other] = Vec::from_iter(xml.split("<PmtInf>"))[..] else { panic!("{xml}") };
+    assert!(sepa.contains(">SEPA<") && sepa.contains("<CtrlSum>5<") && !sepa.contains(TURKISH));
+    assert!(!other.contains(">SEPA<") && other.contains("<CtrlSum>10<"));
+}
+
+#[test]
+fn a_file_keeps_its_schemes_rules_or_is_refused() {
+    assert!(matches!(checked(IBAN, None, 5, &[SWISS]), Err(Unfit::NoAddress(_))));
+    assert_eq!(
+        checked(IBAN, Some(["a", "1", "b", "Germany"]), 5, &[SWISS]),
+        Err(Unfit::BadAddress)
+    );
+    assert!(matches!(checked(IBAN, None, 1_000_000_000, &[IBAN]), Err(Unfit::TooLarge(_))));
+    assert!(checked(IBAN, None, 999_999_999, &[IBAN]).is_ok());
+    assert!(matches!(checked(IBAN, None, 5, &["CH4431999123000889012"]), Err(Unfit::QrIban(_))));
+    let swiss = checked(SWISS, Some(ADDRESS), 5, &[IBAN]).unwrap();
+    assert!(swiss.contains("<MmbId>00762<") && swiss.contains("<TwnNm>Cologne<"), "{swiss}");
 }

@@ -815,3 +815,30 @@ fn a_ruled_line_among_changes_is_no_member_but_a_dash_with_shares_may_be() {
     assert_eq!(rows("-,\n---,---"), Ok(1));
     assert!(rows("-,5").is_err() && rows("###,###").is_err());
 }
+
+#[test]
+fn a_cut_number_is_in_doubt_even_if_its_row_leaves_out_a_later_cell() {
+    let text = "member,shares,note,address\nann,1,200,@1\n";
+    assert_eq!(shares_of(text), Err(vec![2]));
+    assert_eq!([1, 1_200].map(|sum| shares_stating(text, 1, sum)), [Some(vec![1]), None]);
+    let changes = |total_shares| {
+        let options =
+            Options { stated: Stated { members: None, total_shares }, ..Options::default() };
+        marrowgate_treasury::sheet::changes::read(b"member,shares,note\nann,1,200\n", &options)
+    };
+    assert!(changes(None).is_err() && changes(Some(50)).is_ok());
+}
+
+#[test]
+fn a_keyless_row_above_the_header_is_in_doubt_and_a_spare_zero_is_not() {
+    assert_eq!(shares_of("b,,5\nmember,address,shares\na,@1,2\n"), Err(vec![1]));
+    assert_eq!(shares_of("member,address,shares\na,@1,2\n,,0\n,,0.00\n"), Ok(vec![2]));
+}
+
+#[test]
+fn an_optional_column_does_not_choose_the_worksheet() {
+    let mut keyless = Worksheet::new();
+    keyless.set_name("Now").unwrap().write_row(0, 0, ["member", "shares"]).unwrap();
+    let several = TableError::SeveralWorksheets(vec!["Now".into(), "Then".into()]);
+    assert_eq!(read(&workbook([keyless, worksheet("Then")])), Err(several.into()));
+}

@@ -222,8 +222,11 @@ fn use_the_new_features(
         let [first, second] = [0, 1].map(|at| asked[at]["reference"].as_str().unwrap());
         assert_eq!(run("m2", "cash-out", &format!("--cancel {second}"))["credited"], "250000");
         let payer = "--payer Us --iban DE89370400440532013000";
+        let export =
+            |rest: &str| run("bob", "bank export", &format!("one.csv --id r {payer} {rest}"));
+        let code = export("--dry-run")["new_payees"]["code"].take();
         assert_eq!(
-            run("bob", "bank export", &format!("one.csv --id r --out r.xml {payer}"))["total"],
+            export(&format!("--out r.xml --new-payees {}", code.as_str().unwrap()))["total"],
             "500000"
         );
         scope.spawn(|| assert_eq!(decide("bank stop", "")["decision"], "done"));

@@ -1,7 +1,7 @@
 //! `cash-out`: a member's request, and how one is shown.
 
 use anyhow::{Context, ensure};
-use marrowgate_treasury::{CashOut, CashOutStage, CashOutTerms, Cause, Treasury, Who};
+use marrowgate_treasury::{CashOut, CashOutStage, CashOutTerms, Cause, Treasury, Who, sent};
 use marrowgate_types::{Action, Address, Amount, Call, Timestamp};
 use serde_json::json;
 
@@ -88,6 +88,29 @@ pub(super) fn stage_name(stage: CashOutStage) -> &'static str {
         CashOutStage::Exported => "exported",
         CashOutStage::Returned => "returned",
     }
+}
+
+/// Notes the requests from `address` that have taken their coins, and still wait for a payout to end.
+pub(super) async fn describe_in_line(
+    books: &Books,
+    address: Address,
+    notes: &mut Notes,
+) -> anyhow::Result<()> {
+    let (fund, mut in_json) = (books.reader.treasury().fund, Vec::new());
+    let open = books.client.open_calls(address).await?.calls;
+    for id in
+        open.iter().filter(|it| it.contract == fund && it.method == "cash_out").map(|it| it.id)
+    {
+        let amount = sent(&books.client, id).await?.map(|(_, call)| call.value);
+        let coins = amount.map_or("some coins".into(), |it| books.coins(it));
+        notes.text.add(
+            "cash-out",
+            format_args!("{coins} in transaction {id}; waits for a payout to end"),
+        );
+        in_json.push(json!({ "transaction": id, "amount": amount }));
+    }
+    notes.json.insert("cash_outs_in_line".into(), in_json.into());
+    Ok(())
 }
 
 pub(super) fn describe(books: &Books, all: &[CashOut], notes: &mut Notes) {

@@ -252,7 +252,8 @@ pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<
     }
     // This comes first, since an earlier payment may have left too little for a trial of this one.
     let mut unnamed = desk.session.unnamed("withdrawal", words, None).await?;
-    unnamed.name = slips::name_withdrawal(&desk.books, to, amount).await?;
+    unnamed.name =
+        slips::name_withdrawal(&desk.books, desk.session.signer.address(), to, amount).await?;
     let order = Order { id: unnamed.name.clone(), kind, amount };
     desk.pay_unnamed(unnamed, &order, approval(&desk.books, &order, Asked::Anew(&title)).await?)
         .await

@@ -148,6 +148,10 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         add_taken_back(&books, member.address, &mut notes).await?;
     }
     let (ballots, unknown_ballots) = add_ballots(&books, &who, &mut notes).await?;
+    let named = if let Who::Address(address) = who { Some(address) } else { None };
+    if let Some(address) = member.map(|it| it.address).or(named) {
+        cash_out::describe_in_line(&books, address, &mut notes).await?;
+    }
     cash_out::describe(&books, &books.reader.cash_outs_of(&who).await?, &mut notes);
     let unknown = unknown_dividends.len() + unknown_ballots.len();
     if unknown > 0 {

@@ -8,7 +8,7 @@ use marrowgate_types::{Address, Amount, Hash, encode};
 
 use super::books::Books;
 
-/// For so long after a withdrawal, an officer who runs its command may only mean to approve it.
+/// For so long after a withdrawal, another officer who runs its command may only mean to approve it.
 const LATE_APPROVAL: Duration = Duration::from_hours(7 * 24);
 
 /// What whoever proposes or approves `order` should know first.
@@ -61,23 +61,28 @@ pub(super) async fn refuse_respelt(
 /// moment approve one proposal.
 pub(super) async fn name_withdrawal(
     Books { reader, .. }: &Books,
+    sender: Address,
     to: Address,
     amount: Amount,
 ) -> anyhow::Result<String> {
     let is_alike = |it: &Order| (it.kind, it.amount) == (PaymentKind::Withdrawal { to }, amount);
     // Read first, so that a withdrawal which is paid meanwhile is not missed.
     let ahead = Ahead::read(reader).await?;
-    let paid = reader.payments().await?.into_iter().map(|it| it.payment);
-    let paid = Vec::from_iter(paid.filter(|it| is_alike(&it.order)));
-    let has_board = reader.officers().await?.threshold > 1;
+    let mut paid = reader.payments().await?;
+    paid.retain(|it| is_alike(&it.payment.order));
+    let is_officer = reader.officers().await?.addresses.contains(&sender);
     let recent = paid.iter().filter(|it| {
-        has_board
-            && UNIX_EPOCH + Duration::from_millis(it.time_ms) + LATE_APPROVAL > SystemTime::now()
+        let time = UNIX_EPOCH + Duration::from_millis(it.payment.time_ms);
+        let has_approved = it.particulars.as_ref().is_some_and(|it| it.approvers.contains(&sender));
+        is_officer && !has_approved && time + LATE_APPROVAL > SystemTime::now()
     });
     let open = ahead.pending().chain(ahead.payments.iter().map(|(order, _)| order));
     let open = open.filter(|it| is_alike(it)).map(|it| (it, "has been proposed"));
-    if let Some((Order { id, .. }, state)) =
-        open.chain(recent.map(|it| (&it.order, "was paid in the last 7 days"))).next()
+    if let Some((Order { id, .. }, state)) = open
+        .chain(
+            recent.map(|it| (&it.payment.order, "was paid by other officers in the last 7 days")),
+        )
+        .next()
     {
         bail!(
             "nothing was sent: the same withdrawal {state}, as {id:?}. If you mean that one, give that \

@@ -240,10 +240,10 @@ fn a_blank_keeps_its_members_address_and_a_return_or_a_changed_id_must_be_stated
     office.refuses(
         "ann",
         &import("001,,1\n002,,1\n9,,1\n"),
-        &format!("left the register from {second}"),
+        &format!("write their address {second}"),
     );
-    office.refuses("ann", &import("1,,1\n003,,1\n9,,1\n"), "may be \"001\"");
-    let stated = import(&format!("1,{first},1\n002,{second},1\n9,new,1\n"));
+    office.refuses("ann", &import("1,,1\n003,,1\n9,,1\n"), "member \"001\" has left or is leaving");
+    let stated = import(&format!("1,{first},1\n002,{second},1\n9,new,1\n")) + " --same-people";
     office.run("ann", &stated);
     assert_eq!(office.run("ann", &stated)["decision"], "already_done");
     assert_eq!(["1", "002"].map(|it| coop.account(it)), [first, second]);

@@ -1,6 +1,21 @@
 //! Cash-outs, from a member's request to the bank's file and the books.
 
+use std::time::{Duration, SystemTime};
+
 use super::*;
+
+impl Office {
+    /// A `bank export` with the code that confirms its new payees, if it has any.
+    fn confirmed(&self, export: &str) -> String {
+        let planned = self.run("ann", &format!("{export} --dry-run"));
+        let code = planned["new_payees"]["code"].as_str();
+        code.map_or(export.into(), |code| format!("{export} --new-payees {code}"))
+    }
+
+    fn export(&self, words: &str) -> Value {
+        self.run("ann", &self.confirmed(words))
+    }
+}
 
 #[test]
 fn a_cash_out_reaches_one_file_and_is_credited_again_at_most_once() {
@@ -40,7 +55,7 @@ fn a_cash_out_reaches_one_file_and_is_credited_again_at_most_once() {
     let (planned, _) = office.text(&export("may --dry-run --cancel-missing"));
     assert!(planned.contains("-4 of \"m00001\"") && planned.contains("NL91ABNA"), "{planned}");
     office.refuses("member", &export("may --out a.xml --cancel-missing"), "only an officer");
-    assert_eq!(office.run("ann", &export("may --out a.xml --cancel-missing"))["total"], "19500000");
+    assert_eq!(office.export(&export("may --out a.xml --cancel-missing"))["total"], "19500000");
     office.refuses("ann", &export("june --out b.xml"), "no cash-out is waiting");
     office.run("member", &ask("4"));
     assert_eq!(office.run("bob", &export("MAY --out b.xml"))["closed_before"], true);
@@ -84,7 +99,7 @@ fn a_cash_out_reaches_one_file_and_is_credited_again_at_most_once() {
 }
 
 const DETAILS: &str =
-    "member,name,iban\nm00000,Ada,NL91ABNA0417164300\nm00001,Ben,GB29NWBK60161331926819\n";
+    "member,name,iban\nm00000,Ada,NL91ABNA0417164300\nm00001,Ben,BE68539007547034\n";
 
 /// A treasury whose first member has asked for 5 euros, and the start of a command that exports.
 fn with_a_request() -> (Office, Address, Vec<Member>, String) {
@@ -102,7 +117,7 @@ fn with_a_request() -> (Office, Address, Vec<Member>, String) {
 fn no_change_of_ids_or_details_gives_a_cash_out_another_payee() {
     let (office, treasury, all, export) = with_a_request();
     let read = |name: &str| std::fs::read_to_string(office.dir().join(name)).unwrap();
-    office.run("ann", &format!("{export} may --out a.xml"));
+    office.export(&format!("{export} may --out a.xml"));
     office.run("ann", &format!("treasury cash-out {treasury} 6"));
     let june = format!("{export} june --out c.xml");
     let asked = office.run("ann", &format!("{june} --dry-run"));
@@ -150,7 +165,7 @@ fn only_the_board_changes_the_currency_and_a_file_has_one() {
     assert!(office.text(&ask("7")).1.contains("JPY from the bank"));
     assert_eq!(office.run("ann", &format!("treasury show {treasury}"))["set_aside"], "18000000");
     for (currency, total) in [("EUR", "11000000"), ("JPY", "7000000")] {
-        let run = office.run("ann", &format!("{export} {currency} --out {currency}.xml"));
+        let run = office.export(&format!("{export} {currency} --out {currency}.xml"));
         assert_eq!([&run["currency"], &run["total"]], [currency, total]);
     }
     office.both_run(&format!("treasury bank stop {treasury}"));
@@ -160,14 +175,18 @@ fn only_the_board_changes_the_currency_and_a_file_has_one() {
 #[test]
 fn a_run_keeps_its_payer_and_its_date() {
     let (office, _, _, export) = with_a_request();
-    office.run("ann", &format!("{export} may --out a.xml --date 2999-01-31"));
-    let again = format!("{export} may --out b.xml --date 2999-01-31");
+    let [date, later] = [30, 60].map(|days| {
+        let time = humantime::format_rfc3339(SystemTime::now() + Duration::from_hours(24 * days));
+        format!(" --date {:.10}", time.to_string())
+    });
+    office.export(&format!("{export} may --out a.xml{date}"));
+    let again = format!("{export} may --out b.xml{date}");
     for (first, other) in [
         ("Co-op", "Other"),
-        ("DE89370400440532013000", "GB29NWBK60161331926819"),
+        ("DE89370400440532013000", "BE68539007547034"),
         ("--payer", "--bic COBADEFF --payer"),
-        ("01-31", "02-28"),
-        (" --date 2999-01-31", ""),
+        (&date, &later),
+        (&date, ""),
     ] {
         office.refuses("ann", &again.replace(first, other), "was closed with --payer \"Co-op\"");
     }
@@ -175,6 +194,7 @@ fn a_run_keeps_its_payer_and_its_date() {
     let [one, other] = ["a.xml", "b.xml"].map(|it| std::fs::read(office.dir().join(it)).unwrap());
     assert_eq!(one, other);
     office.refuses("ann", &format!("{export} june --out c.xml --date 2020-01-31"), "has passed");
+    office.refuses("ann", &format!("{export} june --out c.xml --date 2999-01-31"), "a year ahead");
 }
 
 #[test]
@@ -202,7 +222,7 @@ fn a_number_that_a_spreadsheet_has_rewritten_cancels_no_cash_out() {
     let export = format!("{export} may --out a.xml --cancel-missing");
     office.refuses("ann", &export, "line 3: \"2.0\" may be member \"2\"");
     office.write("details.csv", &(DETAILS.replace("m00001", "2.0") + "2,Bob,\n"));
-    assert_eq!(office.run("ann", &export)["without_details"], 1);
+    assert_eq!(office.export(&export)["without_details"], 1);
 }
 
 #[test]
@@ -277,7 +297,7 @@ fn details_that_were_renumbered_before_the_register_pay_nobody() {
     let shifted = DETAILS.replace("m00001", "m00003");
     office.write("details.csv", &shifted);
     office.refuses("ann", &may, "never had, such as \"m00003\"");
-    office.run("ann", &format!("{may} --ignore-unknown-ids"));
+    office.export(&format!("{may} --ignore-unknown-ids"));
 
     office.write("day.csv", &format!("member,shares,address\nbob,1,{}\n", office.address("bob")));
     let import = format!("treasury import {treasury} day.csv --changes --yes");
@@ -286,8 +306,7 @@ fn details_that_were_renumbered_before_the_register_pay_nobody() {
         office.run(key, &format!("treasury cash-out {treasury} 6"));
     }
     let details = |rows: &str| {
-        let rows =
-            rows.replace("OLD", "NL91ABNA0417164300").replace("NEW", "GB29NWBK60161331926819");
+        let rows = rows.replace("OLD", "NL91ABNA0417164300").replace("NEW", "BE68539007547034");
         office.write("details.csv", &format!("member,name,iban\n{rows}\n"));
     };
     details("m00000,Bob,NEW\nbob,Ada,OLD");
@@ -308,4 +327,41 @@ fn details_that_were_renumbered_before_the_register_pay_nobody() {
     office.refuses("ann", &june, "a pending proposal changes who has this id");
     details(&format!("m00000,Ada,OLD\nbob,Bob,OLD\n{reference},Ada,OLD"));
     office.run("ann", &june);
+}
+
+#[test]
+fn a_code_confirms_only_the_payees_that_were_seen_and_each_only_once() {
+    let (office, treasury, _, export) = with_a_request();
+    let may = format!("{export} may --out a.xml");
+    office.refuses("ann", &may, "--new-payees");
+    let confirmed = office.confirmed(&may);
+    office.write("details.csv", &DETAILS.replace("Ada", "Dan"));
+    office.refuses("ann", &confirmed, "not those of your code");
+    office.write("details.csv", DETAILS);
+    office.run("ann", &format!("treasury cash-out {treasury} 6"));
+    assert_eq!(office.run("ann", &confirmed)["total"], "5000000");
+    assert_eq!(office.run("ann", &confirmed.replace("a.xml", "b.xml"))["closed_before"], true);
+    assert_eq!(office.run("ann", &format!("{export} june --out c.xml"))["total"], "6000000");
+}
+
+#[test]
+fn a_lost_run_of_the_fourth_release_is_put_back_and_keeps_its_message_id() {
+    let (office, _, _, export) = with_a_request();
+    let record = json!({
+        "secret": Hash([7; 32]),
+        "instruction": { "payer": ["Co-op", "DE89370400440532013000", ""], "day": null },
+        "payees": { "1": ["Ada", "NL91ABNA0417164300", ""] },
+    })
+    .to_string();
+    let seal = Hash::of(record.as_bytes()).to_string();
+    office.write(&format!("bank-run-may-{seal:.8}.json"), &record);
+    let [may, june] = ["may", "june"].map(|id| format!("{export} {id} --out {id}.xml"));
+    office.refuses("ann", &june, "a run that this chain lacks");
+    assert_eq!(office.run("ann", &may)["put_back"], true);
+    assert!(!office.dir().join("may.xml").exists());
+    office.refuses("ann", &june, "no cash-out is waiting");
+    assert_eq!(office.run("ann", &may)["closed_before"], true);
+    assert!(
+        std::fs::read_to_string(office.dir().join("may.xml")).unwrap().contains("-RUN-1</MsgId>")
+    );
 }

@@ -157,3 +157,14 @@ fn nor_does_it_replace_a_member_in_a_whole_sheet() {
     office.write_sheet(&all);
     assert_eq!(office.run("ann", &import)["renamed"], 1);
 }
+
+#[test]
+fn a_joiner_who_may_be_a_corrected_id_gets_an_account_only_if_that_is_denied() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let import = format!("treasury import {} day.csv --changes", office.create(&members(5)));
+    office.write("day.csv", "member,shares\nm00003,remove\nnew1,1\n");
+    assert_eq!(office.run("ann", &import)["added"], 1);
+    office.write("day.csv", "member,shares\nm00004,remove\nm00040,5\n");
+    office.refuses("ann", &import, "line 3: \"m00040\" would get a new account");
+    assert_eq!(office.run("ann", &format!("{import} --new-people"))["added"], 1);
+}

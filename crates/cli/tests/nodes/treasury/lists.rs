@@ -42,7 +42,7 @@ fn a_board_pays_a_list_once_to_members_and_a_leaver_and_follows_a_move() {
     office.run("ann", &format!("treasury import {treasury} sheet.csv"));
     office.share_with_bob(treasury);
     let pay = |rest: &str| format!("treasury pay {treasury} list.csv --id refund {rest}");
-    let right = pay("--rows 1000 --total 500.5 --title Refunds");
+    let right = pay("--rows 1000 --total 500.5 --total-withheld 50.05 --title Refunds");
 
     office.write("list.csv", &(refunds(&all[1..]) + "nobody,0.001,0,\n"));
     office.refuses("ann", &right, "line 1001: member \"nobody\" is not in the register");
@@ -107,8 +107,13 @@ fn an_upload_resumes_after_the_register_has_changed_and_another_is_discarded() {
     let (treasury, text) = (office.create(&all), refunds(&all));
     let client = office.network.client(0);
     let reader = block_on(Reader::open(&client, treasury)).unwrap();
-    let options =
-        ListOptions { rows: 1_000, total: Amount(500_500_000), decimals: 6, ..Default::default() };
+    let options = ListOptions {
+        rows: 1_000,
+        total: Amount(500_500_000),
+        deductions: [Some(Amount(50_050_000)), None],
+        decimals: 6,
+        ..Default::default()
+    };
     let listed = list::read(text.as_bytes(), &options).unwrap();
     let signer = block_on(client.signer(office.network.devnet.key().clone())).unwrap();
     let send = |call| {
@@ -127,7 +132,7 @@ fn an_upload_resumes_after_the_register_has_changed_and_another_is_discarded() {
     office.write("list.csv", &text);
     office.run(
         "ann",
-        &format!("treasury pay {treasury} list.csv --id kept --rows 1000 --total 500.5"),
+        &format!("treasury pay {treasury} list.csv --id kept --rows 1000 --total 500.5 --total-withheld 50.05"),
     );
     assert_eq!(block_on(reader.payment("kept")).unwrap().unwrap().order, order);
     assert_eq!(office.balance(office.address("member")), Amount(1_800));
@@ -182,7 +187,11 @@ fn a_treasurers_likely_slips_are_named() {
     office.refuses("ann", &format!("treasury import {treasury} day.csv --changes"), "missing id");
 
     office.share_with_bob(treasury);
-    let pay = |id: &str| format!("treasury pay {treasury} list.csv --rows 1 --total 4.2 --id {id}");
+    let pay = |id: &str| {
+        format!(
+            "treasury pay {treasury} list.csv --rows 1 --total 4.2 --total-withheld 0 --id {id}"
+        )
+    };
     std::fs::write(office.dir().join("list.csv"), b"member;amount;note\nm00001;4,20;R\xfcck\n")
         .unwrap();
     office.refuses("ann", &pay("a"), "the note is not in UTF-8: save the file as");
@@ -243,4 +252,21 @@ fn an_import_does_not_guess_that_a_pending_payment_follows_an_id() {
     office.both_run(&format!("{import} --same-people"));
     office.run("bob", &dividend);
     assert_eq!(office.balance(all[0].address), Amount(1_000_000));
+}
+
+#[test]
+fn officers_who_run_one_nameless_withdrawal_pay_it_once_whenever_they_do() {
+    let office = Office::open();
+    let (treasury, roofer) = (office.create(&members(2)), members(3)[2].address);
+    let [ann, bob, third] = ["ann", "bob", "member"].map(|key| office.address(key));
+    office.run("ann", &format!("transfer {third} 10"));
+    office.run("ann", &format!("treasury officers {treasury} {ann} {bob} {third} --threshold 2"));
+    let withdraw = format!("treasury withdraw {treasury} {roofer} 7");
+    let client = office.network.client(0);
+    let [first, second] = ["ann", "bob"].map(|key| office.intercept(key, &withdraw));
+    block_on(client.send(&first, Wait::FINAL, |_| {})).unwrap();
+    office.refuses("member", &withdraw, "has been proposed");
+    block_on(client.send(&second, Wait::FINAL, |_| {})).unwrap();
+    office.refuses("member", &withdraw, "was paid by other officers");
+    assert_eq!(office.balance(roofer), Amount(7_000_000));
 }

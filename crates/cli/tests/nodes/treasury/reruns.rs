@@ -113,7 +113,7 @@ fn an_approval_is_sent_while_another_officers_first_one_runs() {
 fn an_approver_must_confirm_the_return_of_a_retired_address() {
     let (office, mut members) = (Office::open(), members(5));
     let treasury = office.create(&members);
-    let import = format!("treasury import {treasury} sheet.csv");
+    let import = format!("treasury import {treasury} sheet.csv --same-people");
     let lost = std::mem::replace(&mut members[0].address, office.address("member"));
     office.write_sheet(&members);
     office.run("ann", &import);
@@ -150,7 +150,7 @@ fn no_sheet_gives_a_member_another_treasurys_register_or_ballots() {
     let (office, mut members) = (Office::open(), members(3));
     let (treasury, other) = (office.create(&members), office.create(&members));
     let other = block_on(Reader::open(&office.network.client(0), other)).unwrap().treasury();
-    let import = format!("treasury import {treasury} sheet.csv");
+    let import = format!("treasury import {treasury} sheet.csv --same-people");
     for address in [other.register, other.ballots] {
         members[1].address = address;
         office.write_sheet(&members);
@@ -393,7 +393,8 @@ fn no_address_is_changed_unasked_while_a_payout_runs_that_will_pay_the_old_one()
     office.until(payout, "running");
     members[0].address = new;
     office.write_sheet(&members);
-    for words in [&moving, &approve, &format!("treasury import {treasury} sheet.csv")] {
+    for words in [&moving, &approve, &format!("treasury import {treasury} sheet.csv --same-people")]
+    {
         office.refuses("bob", words, "will pay 0.002000 to the old address of member");
         office.refuses("bob", words, &format!("treasury stop {treasury} {payout}"));
     }
