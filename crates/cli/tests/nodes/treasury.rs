@@ -210,7 +210,8 @@ fn a_treasurer_pays_a_dividend_once_and_exports_it_after_the_register_has_change
     members[1].shares = 9;
     (members[2].address, members[3].address) = (members[3].address, members[2].address);
     office.write_sheet(&members);
-    let update = office.run("ann", &format!("treasury import {treasury} sheet.csv --yes"));
+    let update =
+        office.run("ann", &format!("treasury import {treasury} sheet.csv --same-people --yes"));
     assert_eq!(
         ["added", "changed", "removed", "members"].map(|name| &update[name]),
         [0, 3, 500, 4_000]
@@ -397,7 +398,7 @@ fn an_older_sheet_cannot_undo_a_move_but_another_move_can() {
     let (office, mut members) = (Office::open(), members(4));
     let (treasury, lost, new) =
         (office.create(&members), members[2].address, office.address("member"));
-    let import = format!("treasury import {treasury} sheet.csv");
+    let import = format!("treasury import {treasury} sheet.csv --same-people");
     let move_to =
         |address| office.run("ann", &format!("treasury move {treasury} m00002 {address}"));
     move_to(new);
@@ -424,7 +425,7 @@ fn an_older_sheet_cannot_undo_a_move_but_another_move_can() {
 fn an_older_sheet_cannot_undo_an_imports_change_of_address_unless_it_restores() {
     let (office, older) = (Office::open(), members(4));
     let (treasury, lost, mut newer) = (office.create(&older), older[2].address, older.clone());
-    let import = format!("treasury import {treasury} sheet.csv");
+    let import = format!("treasury import {treasury} sheet.csv --same-people");
     newer[2].address = Address([9; 32]);
     office.write_sheet(&newer);
     assert_eq!(office.run("ann", &import)["retired"], 1);

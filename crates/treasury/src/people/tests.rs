@@ -23,7 +23,8 @@ fn next_sheet(rng: &mut ChaCha8Rng) -> Vec<(u32, Member)> {
         let id = id.choose(rng).unwrap().clone();
         rows.push(match rng.random_range(0..16) {
             0 => continue,
-            1 => (number, Member { id, ..bare }),
+            // A leaver with an unrelated id and no address is, byte for byte, a stranger who joins.
+            1 if id != "x5" => (number, Member { id, ..bare }),
             2 => (number, Member { id, ..old }),
             3 if number < 5 => (number, Member { address: key, ..old }),
             4 => (10 + number, Member { address: key, ..old }),

@@ -33,7 +33,7 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
         &format!("member,address,shares\nm00002,,remove\nm2,{},3\n", all[2].address),
     );
     office.both_run(&format!("treasury import {treasury} day.csv --changes --yes"));
-    office.write("list.csv", "member,amount,retained\nm00001,10,4\nm2,1,0\n");
+    office.write("list.csv", "member,amount,retained,paid\nm00001,10,4,6\nm2,1,0,1\n");
     office.both_run(&format!("treasury pay {treasury} list.csv --id refund --rows 2 --total 11"));
     let long = "tax-".repeat(12);
     office.both_run(&format!("treasury withdraw {treasury} {bob} 50 --id {long} --title Tax"));
