@@ -210,7 +210,8 @@ fn a_note_is_the_same_however_its_accents_and_spaces_are_stored() {
 fn a_deduction_counts_only_if_a_stated_sum_or_the_rows_own_paid_bears_it_out() {
     let tax = deducting([120_000, 0], stated(1, 480_000));
     let list = |rows| format!("member,amount,withheld,note\n{rows}\n");
-    for rows in ["a,4800,1200,", "a,4800,\"1,200\",", "a,4800,1.200,"] {
+    for rows in ["a,4800,1200,", "a,4800,\"1,200\",", "a,4800,1.200,", "a,4800,1199.9999999999998,"]
+    {
         assert_eq!(read(list(rows).as_bytes(), &tax).unwrap().deductions()[0], Amount(120_000));
     }
     for rows in ["a,4800,25,", "a,4800,0,", "a,4800,0.25,", "a,4800,1,200"] {

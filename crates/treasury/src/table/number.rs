@@ -123,9 +123,29 @@ pub(crate) fn parse_money(cell: &str, mark: char, decimals: u8) -> Result<u128, 
     };
     let fraction = fraction.trim_end_matches('0');
     let zeros = usize::from(decimals).checked_sub(fraction.len());
+    if zeros.is_none()
+        && let Some(shown) = without_binary_noise(&whole, fraction)
+    {
+        return parse_money(&shown, '.', decimals);
+    }
     let zeros = std::iter::repeat_n(b'0', zeros.ok_or(BadNumber::TooPrecise(decimals))?);
     let shift = |sum: u128, digit: u8| sum.checked_mul(10)?.checked_add((digit - b'0').into());
     whole.bytes().chain(fraction.bytes()).chain(zeros).try_fold(0, shift).ok_or(BadNumber::TooLarge)
+}
+
+/// A number such as `74.40000000000001` as a spreadsheet shows it, if that is far shorter.
+fn without_binary_noise(whole: &str, fraction: &str) -> Option<String> {
+    const LEAST_DIGITS_LOST: usize = 5;
+    let written = format!("{whole}.{fraction}");
+    let digits = written.replace('.', "").trim_start_matches('0').len();
+    let shown = to_15_digits(written.parse().ok()?).to_string();
+    ((16..=17).contains(&digits) && shown.len() + LEAST_DIGITS_LOST <= written.len())
+        .then_some(shown)
+}
+
+/// A formula may give 2.9999999999999996, which a spreadsheet shows as 3.
+pub(super) fn to_15_digits(number: f64) -> f64 {
+    format!("{number:.14e}").parse().unwrap_or(number)
 }
 
 /// Whether only a spreadsheet's format for numbers writes such text: `1.2E+11`, or `1 005` with a

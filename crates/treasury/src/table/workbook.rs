@@ -194,8 +194,7 @@ fn shown(cell: &DataRef<'_>, format: Option<&str>) -> (String, Option<Flaw>) {
 /// A format of zeros is how a spreadsheet keeps those of an id such as `007`.
 fn shown_number(number: f64, format: Option<&str>) -> (String, Option<Flaw>) {
     let Some(format) = format else { return (number.to_string(), Some(Flaw::OtherType)) };
-    // A formula may give 2.9999999999999996, which is shown as 3.
-    let number: f64 = format!("{number:.14e}").parse().unwrap_or(number);
+    let number = super::number::to_15_digits(number);
     let width = least_digits(format);
     let flaw = if number.abs() >= EXACT_BELOW {
         Some(Flaw::Rounded)
