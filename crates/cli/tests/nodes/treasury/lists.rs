@@ -44,9 +44,9 @@ fn a_board_pays_a_list_once_to_members_and_a_leaver_and_follows_a_move() {
     let pay = |rest: &str| format!("treasury pay {treasury} list.csv --id refund {rest}");
     let right = pay("--rows 1000 --total 500.5 --total-withheld 50.05 --title Refunds");
 
-    office.write("list.csv", &(refunds(&all[1..]) + "nobody,0.001,0,\n"));
+    office.write("list.csv", &(refunds(&all[1..]) + "nobody,0.001,0.0001,\n"));
     office.refuses("ann", &right, "line 1001: member \"nobody\" is not in the register");
-    office.write("list.csv", &(refunds(&all[1..]) + "m00007,0.001,0,\n"));
+    office.write("list.csv", &(refunds(&all[1..]) + "m00007,0.001,0.0001,\n"));
     office.refuses("ann", &right, "line 1001: member \"m00007\" is already on line 8");
     office.write("list.csv", &refunds(&all));
     office.refuses("ann", &pay("--rows 1000 --total 500"), "with a total of 500.500000");
