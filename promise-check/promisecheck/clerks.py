@@ -128,9 +128,7 @@ class Clerks:
         # The last sheet holds addresses that this one has retired, so it must change nothing.
         outdated, self.members = self.commands.sheet("outdated", self.members), members
         for key in self.keys:
-            await self.commands.run(
-                await self.informed_node(), *load, outdated, key=key
-            )
+            await self.commands.run(await self.informed_node(), *load, outdated, key=key)
 
         amount, name = rng.randint(10**9, 10**10), os.urandom(6).hex()
         words = ("dividend", self.fund, self.coins(amount), "--id", name, "--tip", self.coins(self.tip))

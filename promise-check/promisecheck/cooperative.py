@@ -6,7 +6,6 @@ Its members have accounts. As with the clerks, the record has what was ordered a
 import asyncio
 import csv
 import json
-import json
 from pathlib import Path
 
 from . import api

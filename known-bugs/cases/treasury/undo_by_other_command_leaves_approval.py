@@ -23,7 +23,14 @@ def pays_the_wrong_address(is_by_move: bool) -> bool:
     def change(by_move: bool, to: str) -> tuple[object, ...]:
         if by_move:
             return ("treasury", "move", treasury, member, to)
-        return ("treasury", "import", treasury, sheet([(member, to, shares), *rows[1:]]), "--yes", "--same-people")
+        return (
+            "treasury",
+            "import",
+            treasury,
+            sheet([(member, to, shares), *rows[1:]]),
+            "--yes",
+            "--same-people",
+        )
 
     net.json(*change(is_by_move, wrong), key=ann)
     undo = net.run(*change(is_by_move == CONTROL, address), key=ann)
