@@ -7,8 +7,8 @@ from harness.net import Net
 
 def confirmed(net: Net, *export: object) -> tuple[object, ...]:
     """The words of a `bank export`, with the code that confirms its new payees if a dry run gives one."""
-    planned = json.loads(net.attempt("--json", *export, "--dry-run").stdout)
-    code = planned.get("new_payees", {}).get("code")
+    planned = net.attempt("--json", *export, "--dry-run")
+    code = planned.returncode == 0 and json.loads(planned.stdout).get("new_payees", {}).get("code")
     return (*export, "--new-payees", code) if code else export
 
 

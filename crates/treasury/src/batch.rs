@@ -167,7 +167,7 @@ fn check_people(
         let joins = row.wish != RowWish::Remove && !present.contains(id);
         // Two members who each have a row are told apart by that.
         let may_be_meant =
-            |other: &&str| present.contains(other) && !(!joins && listed.contains(other));
+            |other: &&str| present.contains(other) && (joins || !listed.contains(other));
         let twin = spellings.get(id).into_iter().flatten().map(String::as_str).find(may_be_meant);
         let written = Written { id, is_bare: row.is_bare(), pair: pairs.get(id).copied(), twin };
         if let Person::Doubtful(why) = people.who(&written) {

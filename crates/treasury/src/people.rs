@@ -90,6 +90,8 @@ pub(crate) enum Removal {
     Stated,
 }
 
+type FindById<'a> = dyn Fn(&str) -> Option<u32> + 'a;
+
 /// Those whom the rows of one import may be taken for.
 pub(crate) struct People<'a> {
     sides: &'a Sides,
@@ -98,7 +100,7 @@ pub(crate) struct People<'a> {
     removed: Vec<u32>,
     removal: Removal,
     /// Finds one of those or, numbered after the holders, someone who left earlier.
-    gone_like: Box<dyn Fn(&str) -> Option<u32> + 'a>,
+    gone_like: Box<FindById<'a>>,
     removed_with_shares: Box<dyn Fn(u64) -> Option<u32> + 'a>,
     /// By their ids, the addresses of those whom an unfinished import has taken out.
     awaited: HashMap<&'a str, Address>,

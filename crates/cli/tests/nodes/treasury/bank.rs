@@ -358,7 +358,7 @@ fn a_lost_run_of_the_fourth_release_is_put_back_and_keeps_its_message_id() {
     let [may, june] = ["may", "june"].map(|id| format!("{export} {id} --out {id}.xml"));
     office.refuses("ann", &june, "a run that this chain lacks");
     assert_eq!(office.run("ann", &may)["put_back"], true);
-    assert!(!office.dir().join("may.xml").exists());
+    assert!(!office.dir().join("may.xml").try_exists().unwrap());
     office.refuses("ann", &june, "no cash-out is waiting");
     assert_eq!(office.run("ann", &may)["closed_before"], true);
     assert!(
