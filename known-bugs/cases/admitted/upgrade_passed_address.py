@@ -20,7 +20,13 @@ if CONTROL:
     net.upgrade()
 anns_key, anns_address = net.user()
 dan = ("dan", address, 1)
-net.json("treasury", "import", treasury, sheet([("ann", anns_address, 90), dan, bob]), *["--yes"] * CONTROL)
+net.json(
+    "treasury",
+    "import",
+    treasury,
+    sheet([("ann", anns_address, 90), dan, bob]),
+    *["--yes", "--same-people"] * CONTROL,
+)
 net.json(*ballot(treasury, "vote", "agm", "yes"), key=anns_key)
 net.json("treasury", "import", treasury, sheet([dan, bob]), *["--yes"] * CONTROL)
 if not CONTROL:

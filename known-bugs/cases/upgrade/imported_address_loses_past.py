@@ -18,7 +18,7 @@ if CONTROL:
     net.upgrade()
 rows = [("ann", address, 90), bob]
 for members in (rows, [*rows, ("cy", someone("cy"), 1)]):
-    net.json("treasury", "import", treasury, sheet(members), *["--yes"] * CONTROL)
+    net.json("treasury", "import", treasury, sheet(members), *["--yes", "--same-people"] * CONTROL)
 if not CONTROL:
     net.upgrade()
 net.link_if_unknown(treasury, "ann", "ann", someone("ann"))
