@@ -65,6 +65,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
 | [books](books.md) | Where do a treasury's books come from? |
 | [ids-with-two-readings](ids-with-two-readings.md) | What does a command do when an id may mean two people? |
+| [who-a-row-is](who-a-row-is.md) | How does one function say which member a row of an import is? |
+| [checks-before-money-moves](checks-before-money-moves.md) | What is checked before a list is paid, or a bank run is closed? |
 | [treasury-at-size](treasury-at-size.md) | What do its commands cost with 25 million members? |
 | [treasury-model](treasury-model.md) | How are the treasury's features tested together? |
 | [treasury-trial](treasury-trial.md) | What went wrong when it was first used from the docs alone? |
