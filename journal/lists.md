@@ -66,4 +66,4 @@ Guessing from headings was the wrong design, since no list of words covers every
 Books that were printed early used to close with the day that was asked for, and so looked just like books with their last rows cut off. No audit could pass one and fail the other.
 So `books` now closes at the time of the latest final block, and the audit holds every file to its closing time.
 
-The smaller finds are among the [known issues](../docs/known-issues.md). The trial did not cover the console, ballots, node failures or files saved by Excel itself.
+The smaller finds are among the [known issues](../README.md#known-issues). The trial did not cover the console, ballots, node failures or files saved by Excel itself.

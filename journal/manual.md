@@ -125,4 +125,4 @@ It used a built binary, so `cargo install` was not tried. It met no wrong amount
 One backup of 353 blocks was restored into one, two and four of four producers. With one, the other three marked blocks 257 to 353. With two or four, none marked any.
 In the first trial, the mark also came back after the second loss, although two producers were restored that time.
 
-The smaller finds are among [the known issues](../docs/known-issues.md). The docs offer no QR code for an invitation, so none was tried.
+The smaller finds are among [the known issues](../README.md#known-issues). The docs offer no QR code for an invitation, so none was tried.
