@@ -10,6 +10,7 @@ use marrowgate_store::packing::unpack;
 use marrowgate_store::{LoggedBlock, SegmentHash, intact};
 use marrowgate_types::{BlockHash, Certificate, Hash, Height, Ranges, encode};
 
+use super::succession::Succession;
 use super::{Flaw, Source};
 use crate::Seal;
 use crate::blocks::Packed;
@@ -29,6 +30,8 @@ pub(super) struct Found {
     /// Which source it is from.
     source: usize,
 }
+
+type Logged<'a> = (&'a Source, Option<Arc<Certificate>>);
 
 /// What some sources hold between them. Each set is of heights.
 #[derive(Default)]
@@ -69,6 +72,34 @@ impl StripeHashes {
 impl Merged {
     pub(super) fn new(sources: Vec<Source>, tip: Option<Arc<Certificate>>) -> Self {
         Self { sources, tip }
+    }
+
+    /// All of `sources`, up to the last block that any proves final. One whose own state is lost may
+    /// not know who signed its certificates, and learns that from the blocks and states of all.
+    pub(super) fn whole(sources: Vec<Source>) -> Result<Self, Flaw> {
+        let mut merged = Self::new(sources, None);
+        for index in 0..merged.sources.len() {
+            let succession = merged.succession_for(&merged.sources[index])?;
+            merged.sources[index].judge_by(succession);
+        }
+        let tips = merged.sources.iter().filter_map(Source::best_certificate);
+        merged.tip = tips.max_by_key(|it| it.block.height).cloned();
+        Ok(merged)
+    }
+
+    fn succession_for(&self, source: &Source) -> Result<Succession, Flaw> {
+        let (mut succession, epoch) = (source.succession.clone(), source.claimed_epoch());
+        let known = self.sources.iter().flat_map(|it| &it.succession.handovers);
+        known.filter(|it| it.epoch() <= epoch).for_each(|it| succession.offer(&source.setup, it));
+        let read = |height| {
+            let segment = self.layout().segment_of(Height(height));
+            if height == *self.layout().heights_of(segment).start() {
+                self.sources.iter().try_for_each(|it| it.mend_table(segment))?;
+            }
+            Ok(self.block(Height(height))?.map(|it| it.block.block))
+        };
+        succession.search(&source.setup, epoch, (1..=self.newest().last().0).map(read))?;
+        Ok(succession)
     }
 
     pub(super) fn last(&self) -> Height {
@@ -112,16 +143,19 @@ impl Merged {
         copies.into_iter().max_by_key(|it| (it.packed.is_verified, self.sources[it.source].is_own))
     }
 
-    /// The certificate that some source's log has for a block, if any log has that block.
+    /// The best true certificate that some source's log has for a block, if any log has that block.
     pub(super) fn logged(&self, height: Height) -> Result<Option<Option<Arc<Certificate>>>, Flaw> {
-        let mut found = None;
+        let logged = self.certificates(height)?.into_iter();
+        let true_ones = logged.map(|(source, it)| it.filter(|it| source.setup.holds(it)));
+        Ok(true_ones.max_by_key(|it| it.as_ref().map(|it| it.phase)))
+    }
+
+    /// Each source whose log has a block, with the certificate that it has for it.
+    fn certificates(&self, height: Height) -> Result<Vec<Logged<'_>>, Flaw> {
+        let mut found = Vec::new();
         for (_, source) in self.reaching(height) {
             let header = intact(source.blocks.log().header(height))?.flatten();
-            found = header
-                .map(|it| it.certificate)
-                .into_iter()
-                .chain(found)
-                .max_by_key(|it| it.as_ref().map(|it| it.phase));
+            found.extend(header.map(|it| (source, it.certificate)));
         }
         Ok(found)
     }
@@ -196,6 +230,17 @@ impl Merged {
         }
         self.check_relation(&inventory.blocks)?;
         Ok(inventory)
+    }
+
+    /// The heights of the blocks whose certificate is false in some source.
+    pub(super) fn miscertified(&self) -> Result<Ranges, Flaw> {
+        let is_false =
+            |(source, it): &Logged<'_>| it.as_ref().is_some_and(|it| !source.setup.holds(it));
+        let mut heights = Ranges::default();
+        for height in 1..=self.last().0 {
+            heights.set(height, self.certificates(Height(height))?.iter().any(is_false));
+        }
+        Ok(heights)
     }
 
     /// The source that goes furthest.

@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `source` | reads one backup, or a home's own data |
+//! | `succession` | follows the chain's changes, which say who signs its certificates |
 //! | `merge` | reads several as one chain, and finds out what they hold between them |
 //! | `replay` | runs blocks again, which checks a state and computes receipts |
 //! | `complete` | adds to a new copy the segments that its node had only a piece of |
@@ -18,6 +19,7 @@ mod parcel;
 mod replay;
 mod restore;
 mod source;
+mod succession;
 
 use std::sync::Arc;
 
@@ -32,7 +34,7 @@ use self::merge::Merged;
 pub use self::parcel::{Item, Unpacker};
 use self::replay::Replay;
 pub use self::restore::{Choices, Restore, Restored};
-pub use self::source::Source;
+pub use self::source::{Source, is_whole};
 use crate::{Options, forget};
 
 /// The chain that backups belong to, and the node for which they are read.
@@ -76,6 +78,8 @@ pub enum Flaw {
     Short { last: Height, due: Height },
     #[error("the log of {name} is damaged after final block {last}, and may have had later ones")]
     DamagedEnd { name: String, last: Height },
+    #[error("the certificates of blocks {0} are false")]
+    Miscertified(Ranges),
     #[error("block {0} does not lead to the block that follows it")]
     Unlinked(Height),
     #[error(
@@ -117,6 +121,10 @@ pub fn verify(source: Source, is_full: bool) -> Result<Contents, Flaw> {
     let undeclared = holes.clone().without(&forgotten);
     if is_full && !undeclared.is_empty() {
         return Err(Flaw::Lacks(undeclared));
+    }
+    let miscertified = merged.miscertified()?;
+    if !miscertified.is_empty() {
+        return Err(Flaw::Miscertified(miscertified));
     }
     for height in (checkpoint_height.0 + 1..=merged.last().0).map(Height) {
         replay.run(&merged.block(height)?.ok_or(Flaw::Unreplayable(height))?.block)?;

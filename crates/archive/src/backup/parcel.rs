@@ -87,7 +87,11 @@ pub struct Unpacker {
     heights: Ranges,
     /// The blocks after this one are logged.
     logs_after: u64,
+    /// The last block that was added, and its hash.
     last: Height,
+    parent: BlockHash,
+    /// Whether the last logged block is proved final only by a descendant.
+    must_log_next: bool,
     draft: Option<Draft>,
     /// The latest certificate of a logged block, until it is logged itself.
     unfinalized: Option<Arc<Certificate>>,
@@ -108,6 +112,8 @@ impl Unpacker {
             heights,
             logs_after: recent.min(checkpoint.0.saturating_sub(1)),
             last: Height::ZERO,
+            parent: setup.genesis.hash(),
+            must_log_next: false,
             draft: None,
             unfinalized: None,
         })
@@ -120,12 +126,18 @@ impl Unpacker {
     }
 
     /// Adds the next parcel. A block that is malformed is left out, and so is found lacking later.
+    /// So is the rest of a parcel that turns out to be of another branch.
     pub fn add(&mut self, parcel: &[u8]) -> Result<(), Flaw> {
         let store = self.blocks.segment_store.clone();
         for item in Item::all_in(parcel) {
             match item {
                 Item::Block { packed: bytes, certificate, is_verified, .. } => {
                     let Ok(block) = unpack(store.chain, &bytes) else { continue };
+                    if block.reference.height == self.last.next()
+                        && block.block.parent != self.parent
+                    {
+                        break;
+                    }
                     let certificate = certificate.filter(|it| it.block == block.reference);
                     let block = LoggedBlock { certificate, is_unverified: !is_verified, ..block };
                     self.add_block(block, &Packed { bytes, is_verified })?;
@@ -152,6 +164,7 @@ impl Unpacker {
         if height != std::mem::replace(&mut self.last, height).next() {
             self.finish()?;
         }
+        self.parent = block.reference.hash;
         let segment = store.segment_of(height);
         let heights = store.heights_of(segment);
         if height.0 == *heights.start() && self.heights.covers(heights) {
@@ -160,10 +173,13 @@ impl Unpacker {
         if let Some(draft) = &mut self.draft {
             draft.add(&store, &block.block, packed)?;
         }
-        if height.0 > self.logs_after || self.draft.is_none() {
+        if height.0 > self.logs_after || self.draft.is_none() || self.must_log_next {
             let log = self.blocks.log();
             log.confirm(&block, log.write_block(block.block.clone(), &block.batches, false)?)?;
+            self.must_log_next = block.certificate.is_none();
             self.unfinalized = block.certificate.or(self.unfinalized.take());
+        } else if self.unfinalized.is_some() {
+            self.pause_log()?;
         }
         match self.draft.take_if(|_| self.blocks.ends_segment(height)) {
             Some(draft) => Ok(draft.finish(&store)?),
@@ -171,9 +187,15 @@ impl Unpacker {
         }
     }
 
-    /// Ends an unbroken range of blocks. The log keeps none before a gap unless they are final.
+    /// Ends an unbroken range of blocks.
     pub fn finish(&mut self) -> Result<(), Flaw> {
         self.draft = None;
+        self.pause_log()
+    }
+
+    /// The log keeps no block before a gap unless it is final.
+    fn pause_log(&mut self) -> Result<(), Flaw> {
+        self.must_log_next = false;
         if let Some(certificate) = self.unfinalized.take() {
             self.blocks.log().finalize(&certificate)?;
         }

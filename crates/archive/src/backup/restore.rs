@@ -89,15 +89,10 @@ impl Restore {
         own.is_own = true;
         let sources: Vec<_> = [own].into_iter().chain(backups).collect();
         let forgotten = sources.iter().fold(Ranges::default(), |all, it| all.with(&it.forgotten));
-        let tip = sources
-            .iter()
-            .filter_map(Source::best_certificate)
-            .max_by_key(|it| it.block.height)
-            .cloned();
-        let known = sources.iter().map(|it| &it.setup.archive.committees);
+        let merged = Merged::whole(sources)?;
+        let known = merged.sources.iter().map(|it| &it.setup.archive.committees);
         let latest = known.max_by_key(|it| it.latest().epoch()).expect("its own data is a source");
         let setup = setup.among(latest.clone());
-        let merged = Merged::new(sources, tip);
         let mut restore = Self {
             inventory: merged.inventory()?,
             disk: disk.clone(),
@@ -109,10 +104,16 @@ impl Restore {
         };
         let newest = restore.merged.last();
         restore.choose_base();
-        if !choices.is_partial {
-            restore.check_complete(newest)?;
+        match restore.check_complete(newest) {
+            Err(flaw) if choices.is_partial => tracing::warn!("going on although {flaw}"),
+            checked => checked?,
         }
         Ok(restore)
+    }
+
+    /// The last final block that the node is to have.
+    pub fn final_height(&self) -> Height {
+        self.merged.last()
     }
 
     /// Whether the node's state and log are to be brought forward.

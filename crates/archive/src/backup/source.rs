@@ -4,11 +4,11 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, Overlay};
-use marrowgate_ledger::{Ledger, handover_claims};
 use marrowgate_state::Store;
 use marrowgate_store::{BlockLog, Checkpoint, CheckpointList, LogError, intact};
-use marrowgate_types::{Certificate, Claim, Committee, Committees, Height, Ranges, Round};
+use marrowgate_types::{Certificate, Claim, Committee, Committees, Hash, Height, Ranges};
 
+use super::succession::Succession;
 use super::{Flaw, Setup};
 use crate::build::table_from_whole;
 use crate::{BlockStore, Options, Seal, forget};
@@ -24,6 +24,10 @@ pub struct Source {
     pub(super) checkpoints: Vec<Checkpoint>,
     /// The final certificates that hold among those of its checkpoints, its log's end and its manifest.
     pub(super) certificates: Vec<Arc<Certificate>>,
+    /// The changes of the chain by which its certificates are judged.
+    pub(super) succession: Succession,
+    /// Its checkpoints and its certificates, whether or not they hold.
+    claimed: (Vec<Checkpoint>, Vec<Arc<Certificate>>),
     /// The segments that its operator has given up.
     pub(super) forgotten: Ranges,
     /// Whether it is the data of the node that is being restored, which vouches for its own receipts.
@@ -43,6 +47,15 @@ impl Setup {
         voters.is_ok_and(|it| !self.checks_signatures || certificate.verify_final(it).is_ok())
     }
 
+    /// Whether a certificate of any phase is signed as it says.
+    pub(super) fn holds(&self, certificate: &Certificate) -> bool {
+        let voters = self.archive.committees.voters(certificate);
+        let phase = certificate.phase;
+        voters.is_ok_and(|it| {
+            !self.checks_signatures || certificate.verify(it, phase, it.quorum(phase)).is_ok()
+        })
+    }
+
     pub(super) fn is_signed(&self, seal: &Seal) -> bool {
         let claims = seal.claims(self.archive.committees.all());
         claims.is_some_and(|claims| !self.checks_signatures || Claim::all_hold(&claims))
@@ -55,48 +68,15 @@ impl Setup {
         Self { archive: Options { committees, me, ..self.archive.clone() }, ..self.clone() }
     }
 
-    /// The committees that the handovers in a node's files lead to: those in its last state that can be
-    /// read, and those in the blocks that follow.
-    fn follow(
-        &self,
-        disk: &Arc<dyn Disk>,
-        saved: &[Checkpoint],
-        log: &BlockLog,
-    ) -> Result<Committees, Flaw> {
-        let (mut handovers, mut base) = (Vec::new(), Height::ZERO);
-        if saved.iter().any(|it| it.block.round.epoch() > 0) {
-            let ledger = Ledger::new(&self.genesis, Store::new(disk.clone(), self.state)?);
-            let read = |checkpoint: &Checkpoint| {
-                let state = ledger.open_state(checkpoint.block.state_root).ok()?;
-                let all = (1..=state.epoch().number).map(|epoch| state.handover(epoch).ok()?);
-                Some((all.collect::<Option<Vec<_>>>()?, state.height()))
-            };
-            (handovers, base) = saved.iter().rev().find_map(read).unwrap_or_default();
-        }
-        let last = log.entry(log.finalized())?.map_or(0, |entry| entry.block.round.epoch());
-        for height in (base.0 + 1).max(log.oldest().0)..=log.finalized().0 {
-            if handovers.len() as u64 >= last {
-                break;
-            }
-            let header = intact(log.header(Height(height)))?.flatten();
-            handovers.extend(header.and_then(|it| it.block.handover.as_deref().cloned()));
-        }
-        let mut committees = Committees::new(&self.genesis);
-        for handover in &handovers {
-            match handover_claims(&committees, [handover]) {
-                Ok((next, claims)) if !self.checks_signatures || Claim::all_hold(&claims) => {
-                    committees = next.with_final(Round::first_of(handover.epoch()));
-                }
-                _ => break,
-            }
-        }
-        Ok(committees)
-    }
-
     /// The options of a node that keeps nothing, and so lacks nothing.
     pub(super) fn reader(&self) -> Options {
         Options { me: None, is_archive: false, ..self.archive.clone() }
     }
+}
+
+/// Reads all of the state `root`, and says whether a restore could start from it.
+pub fn is_whole(states: &Store, root: Hash) -> Result<bool, Flaw> {
+    Ok(states.roots().contains(&root) && states.whole_among(&[root])? == [root])
 }
 
 impl Source {
@@ -108,17 +88,16 @@ impl Source {
         let (saved, needed_file) = list
             .as_ref()
             .map_or_else(Default::default, |it| (it.final_height(), it.needed_segment()));
-        let mut checkpoints = list.map(|it| it.finals).unwrap_or_default();
-        let setup = &setup.among(setup.follow(&disk, &checkpoints, &log)?);
-        checkpoints.retain(|checkpoint| {
-            let certificate = checkpoint.certificate.as_ref();
-            certificate.is_some_and(|it| it.block == checkpoint.block && setup.proves_final(it))
-        });
+        let checkpoints = list.map(|it| it.finals).unwrap_or_default();
+        let succession = Succession::of_files(setup, &disk, &checkpoints, &log)?;
         let last = log.entry(log.finalized())?.map(|it| log.final_certificate(it)).transpose()?;
-        let last = last.flatten().filter(|it| setup.proves_final(it));
-        let certificates = checkpoints.iter().filter_map(|it| it.certificate.clone()).chain(last);
-        let source = Self {
-            certificates: certificates.collect(),
+        let certificates = checkpoints.iter().filter_map(|it| it.certificate.clone());
+        let certificates = certificates.chain(last.flatten()).collect();
+        let mut source = Self {
+            claimed: (checkpoints, certificates),
+            checkpoints: Vec::new(),
+            certificates: Vec::new(),
+            succession: Succession::new(setup),
             forgotten: forget::load(&*disk)?,
             recorded: saved.max(log.finalized()),
             blocks: BlockStore::open(&disk, log, &setup.reader())?,
@@ -128,10 +107,29 @@ impl Source {
             states: OnceCell::new(),
             name,
             disk,
-            checkpoints,
             needed_file,
         };
+        source.judge_by(succession);
         Ok(source)
+    }
+
+    /// Believes those of its checkpoints and certificates that hold after these changes.
+    pub(super) fn judge_by(&mut self, succession: Succession) {
+        self.setup = self.setup.among(succession.committees.clone());
+        self.blocks.reseat(&succession.committees, None);
+        self.succession = succession;
+        (self.checkpoints, self.certificates) = self.claimed.clone();
+        self.certificates.retain(|it| self.setup.proves_final(it));
+        self.checkpoints.retain(|checkpoint| {
+            let certificate = checkpoint.certificate.as_ref();
+            certificate
+                .is_some_and(|it| it.block == checkpoint.block && self.certificates.contains(it))
+        });
+    }
+
+    /// The last epoch of which it has a certificate, true or not.
+    pub(super) fn claimed_epoch(&self) -> u64 {
+        self.claimed.1.iter().map(|it| it.block.round.epoch()).max().unwrap_or(0)
     }
 
     /// The producers of its last final block.
@@ -142,8 +140,8 @@ impl Source {
     /// Notes that it must reach the final block at `height`, as its node or its manifest says.
     pub fn expect(&mut self, height: Height, certificate: Option<&Certificate>) {
         self.due = Some(height);
-        let proof = certificate.filter(|it| self.setup.proves_final(it));
-        self.certificates.extend(proof.cloned().map(Arc::new));
+        self.claimed.1.extend(certificate.cloned().map(Arc::new));
+        self.judge_by(self.succession.clone());
     }
 
     /// The last final block that it is known to have held.
@@ -186,11 +184,7 @@ impl Source {
 
     /// Whether all of a checkpoint's state can be read.
     pub(super) fn has_state(&self, checkpoint: &Checkpoint) -> bool {
-        let root = checkpoint.block.state_root;
-        let read = || {
-            let states = self.states()?;
-            Ok::<_, Flaw>(states.roots().contains(&root) && states.whole_among(&[root])? == [root])
-        };
+        let read = || is_whole(&self.states()?, checkpoint.block.state_root);
         read().inspect_err(|error| tracing::warn!(%error, "passing over a state")).unwrap_or(false)
     }
 
