@@ -14,7 +14,7 @@ use crate::path::{
     UNFINISHED, birth, create_folder, forget_cached_pages, identity, replace_file_with, sync_name,
     unfinished,
 };
-use crate::{Disk, File, Identity, if_found};
+use crate::{Disk, File, Identity, Overlay, if_found};
 
 /// A disk of 3,000 operations and 125 MiB a second takes only half as long again over this as over
 /// one page.
@@ -47,6 +47,15 @@ impl FsDisk {
     /// Uses a `folder` that may not be writable. Read it through an [`Overlay`](crate::Overlay).
     pub fn read_only(folder: impl Into<PathBuf>) -> Self {
         Self { folder: folder.into(), is_writable: false, failed_reads: Arc::default() }
+    }
+
+    /// A disk of just these open `files`, as long as each is now. Their owner may go on adding to
+    /// them, and may delete them.
+    pub fn frozen(
+        &self,
+        files: impl IntoIterator<Item = (String, fs::File)>,
+    ) -> io::Result<Overlay> {
+        Overlay::of_files(files.into_iter().map(|(name, file)| (name, self.file(file))))
     }
 
     fn file(&self, file: fs::File) -> Arc<dyn File> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::{Disk, File, Identity};
+use crate::{Disk, File, Identity, MemDisk};
 
 /// A view of a disk that never writes to it.
 #[derive(Debug, Clone)]
@@ -40,19 +40,34 @@ struct Handle {
     file: Arc<OverlayFile>,
 }
 
+impl OverlayFile {
+    fn over(base: Arc<dyn File>) -> io::Result<Arc<Self>> {
+        let edit = Mutex::new(Edit { kept_bytes: base.size()?, added: Vec::new() });
+        Ok(Arc::new(Self { base: Some(base), edit }))
+    }
+}
+
 impl Overlay {
     /// A view of `base` with no change yet.
     pub fn new(base: Arc<dyn Disk>) -> Self {
         Self { base, changed: Arc::default() }
     }
 
+    pub(crate) fn of_files(
+        files: impl Iterator<Item = (String, Arc<dyn File>)>,
+    ) -> io::Result<Self> {
+        let overlay = Self::new(Arc::new(MemDisk::new()));
+        for (name, file) in files {
+            overlay.set(&name, Some(OverlayFile::over(file)?));
+        }
+        Ok(overlay)
+    }
+
     fn file(&self, name: &str) -> io::Result<Option<Arc<OverlayFile>>> {
         if let Some(changed) = self.changed.lock().get(name) {
             return Ok(changed.clone());
         }
-        let Some(base) = self.base.find(name)? else { return Ok(None) };
-        let edit = Mutex::new(Edit { kept_bytes: base.size()?, added: Vec::new() });
-        Ok(Some(Arc::new(OverlayFile { base: Some(base), edit })))
+        self.base.find(name)?.map(OverlayFile::over).transpose()
     }
 
     fn set(&self, name: &str, file: Option<Arc<OverlayFile>>) {
@@ -164,7 +179,6 @@ impl File for Handle {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MemDisk;
 
     #[test]
     fn an_overlay_shows_every_change_and_passes_none_on() {

@@ -10,7 +10,7 @@ mod runtime;
 mod settings;
 
 pub use assign::{BadAssignment, Profile, assign, genesis_params};
-pub use backup::{BackupError, Full, Verified, backup, forget, restore, verify};
+pub use backup::{BackupError, Full, Verified, backup, forget, restore, trust_for_buckets, verify};
 pub use crash::{CRASH_NOTICE, CrashPoint, DEVNET_NAME};
 pub use home::{
     DISK_FORMAT, Home, HomeError, HomeLock, RestartError, Signing, read_genesis, write_genesis,

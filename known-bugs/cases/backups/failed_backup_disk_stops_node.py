@@ -13,6 +13,7 @@ from harness.operators import Operators
 
 disk = Disk("backups", 64)
 net = Operators(1, start=False)
+(disk.path / "node-a").mkdir()
 name_place(net, 0, disk.path / "node-a")
 net.up()
 await_backup(net, 0, 3)

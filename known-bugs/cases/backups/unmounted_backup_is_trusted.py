@@ -21,6 +21,7 @@ sh("mount", "--bind", volume, mount_point)
 atexit.register(subprocess.run, ["umount", "--lazy", "--quiet", str(mount_point)])
 
 net = Operators(1, start=False)
+(mount_point / "node-a").mkdir()
 name_place(net, 0, mount_point / "node-a")
 net.up()
 paid = net.json("transfer", someone("payee"), 5)

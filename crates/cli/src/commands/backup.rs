@@ -50,14 +50,17 @@ enum Command {
         /// The chain that it must belong to. Old backups need this: see docs/upgrading.md
         #[arg(long, value_name = "FILE")]
         genesis: Option<PathBuf>,
+        /// Accept a backup that has no manifest, and so may have been cut short
+        #[arg(long)]
+        partial: bool,
     },
 }
 
 pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     super::show_progress();
     match args {
-        Args { command: Some(Command::Verify { place, genesis }), .. } => {
-            verify(&place, genesis.as_deref(), global)
+        Args { command: Some(Command::Verify { place, genesis, partial }), .. } => {
+            verify(&place, genesis.as_deref(), partial, global)
         }
         Args { home: Some(home), folder: Some(folder), partial, .. } => {
             make(&Home::new(home), &folder, partial, global)
@@ -96,9 +99,14 @@ fn make(home: &Home, folder: &Path, partial: bool, global: &Global) -> anyhow::R
     global.print(&value, text)
 }
 
-fn verify(place: &Path, genesis: Option<&Path>, global: &Global) -> anyhow::Result<()> {
+fn verify(
+    place: &Path,
+    genesis: Option<&Path>,
+    partial: bool,
+    global: &Global,
+) -> anyhow::Result<()> {
     let Verified { contents, committee, manifest } =
-        marrowgate_node::verify(place, genesis.map(read_genesis).transpose()?)?;
+        marrowgate_node::verify(place, genesis.map(read_genesis).transpose()?, partial)?;
     let mut value = summary(place, Some(&contents), manifest.as_ref());
     let needs = keys_needed(&committee, &mut value);
     let kind = match &manifest {

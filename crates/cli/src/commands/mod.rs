@@ -78,6 +78,7 @@ pub(crate) enum Command {
 
 impl Command {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<()> {
+        global.ca.clone().into_iter().for_each(marrowgate_node::trust_for_buckets);
         match self {
             Command::Demo(args) => block_on(demo::run(args, global)),
             Command::Bench(args) => block_on(bench::run(args, global)),

@@ -12,7 +12,7 @@ pub(crate) struct Args {
     /// The folder with the node's key, genesis and settings. Any data that it has is kept
     #[arg(long, value_name = "DIR")]
     home: PathBuf,
-    /// Go on even though some blocks are missing or damaged in every backup
+    /// Go on even though some blocks are missing or damaged in every backup, or one has no manifest
     // It restores what there is, and is off since the operator must first learn what is lacking.
     // Turn it on where the peers have the rest, or nobody does. See `journal/restore.md`.
     #[arg(long)]

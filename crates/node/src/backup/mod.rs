@@ -5,6 +5,7 @@
 //! and a [`Manifest`]. This module deals with homes and folders. What is in them is the business of
 //! [`marrowgate_archive::backup`].
 
+mod bucket;
 pub(crate) mod continuous;
 mod objects;
 mod place;
@@ -21,6 +22,7 @@ use marrowgate_replica::Config;
 use marrowgate_store::{BadManifest, Contents, LogError, Manifest};
 use marrowgate_types::{Committee, Genesis, Height, Ranges};
 
+pub use self::bucket::trust_for_buckets;
 pub(crate) use self::place::GENESIS as SAVED_GENESIS;
 use self::place::Place;
 pub(crate) use self::restore::RESTORE_MARK;
@@ -50,6 +52,28 @@ pub enum BackupError {
     Url(PathBuf),
     #[error("cannot use {0}: {1}")]
     Unusable(PathBuf, String),
+    #[error(
+        "{0} does not exist. Mount its volume, or create the folder if the backup is a new one"
+    )]
+    NoFolder(PathBuf),
+    #[error(
+        "{place} no longer holds this node's backup: mount its volume. To begin a new backup there, \
+         delete {record}"
+    )]
+    Vanished { place: PathBuf, record: PathBuf },
+    #[error("{0} holds no backup, as when its volume is not mounted or the bucket is another")]
+    Empty(PathBuf),
+    #[error(
+        "this node's own state after block {0} is damaged, so the backup keeps its earlier one"
+    )]
+    OwnState(Height),
+    #[error("{0} lacks blocks {1}")]
+    Lacks(PathBuf, Ranges),
+    #[error(
+        "{path} has no manifest, so it may be a copy that was cut short. There are sound blocks up to \
+         {last}. Copy it again, or add --partial if that is where they should end"
+    )]
+    NoManifest { path: PathBuf, last: Height },
     #[error("cannot unpack the backup in {0}: {1}. Set TMPDIR to a folder with room for all of it")]
     Scratch(PathBuf, String),
     #[error("another node is writing to {0}: give each node a place of its own in `backup.to`")]
@@ -215,8 +239,8 @@ pub struct Verified {
 }
 
 /// Reads all of the backup at `path`, and changes nothing. It is held against `genesis` if that is
-/// given, and otherwise against its own copy of that.
-pub fn verify(path: &Path, genesis: Option<Genesis>) -> Result<Verified> {
+/// given, and otherwise against its own copy of that. Unless it `may_be_short`, it needs a manifest.
+pub fn verify(path: &Path, genesis: Option<Genesis>, may_be_short: bool) -> Result<Verified> {
     raise_open_file_limit();
     let place = Place::open(path, &std::env::temp_dir())?;
     let mut manifest = place.manifest()?;
@@ -230,14 +254,20 @@ pub fn verify(path: &Path, genesis: Option<Genesis>) -> Result<Verified> {
     let committee = source.committee();
     let contents = backup::verify(source, promised != Some(None));
     let contents = contents.map_err(|flaw| BackupError::Unsound(path.into(), flaw))?;
-    // A node that sends its blocks one by one does not work out its segments' hashes.
-    let outline = |it: &Contents| (it.final_height, it.checkpoint_height, it.holes.clone());
     let is_kept = |promised: &Contents| match place.is_continuous() {
-        true => outline(promised) == outline(&contents),
+        // It may have blocks that no manifest names yet, and its node works out no segment's hash.
+        true => {
+            promised.final_height <= contents.final_height
+                && promised.checkpoint_height == contents.checkpoint_height
+                && contents.holes.clone().without(&promised.holes).is_empty()
+        }
         false => *promised == contents,
     };
     if !promised.flatten().is_none_or(is_kept) {
         return Err(BackupError::Misdescribed(path.into()));
+    }
+    if manifest.is_none() && !may_be_short {
+        return Err(BackupError::NoManifest { path: path.into(), last: contents.final_height });
     }
     Ok(Verified { contents, committee, manifest })
 }

@@ -1,171 +1,270 @@
-//! A folder or an S3 bucket, as named objects. Only opening one tells the two apart.
+//! A folder or an S3 bucket, as named objects.
 //!
-//! An object appears whole or not at all, and is durable once it has been put. Every call blocks, and
-//! has a time limit. Credentials come only from the environment: no other service is ever asked for them.
+//! An object appears whole or not at all, and is durable once it has been put. Every call blocks.
+//! A read is repeated while its trouble may pass, and times out only when no byte moves. A write is
+//! tried once, since only the node writes, and it has something to say between tries.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
 use marrowgate_store::FileHash;
 use marrowgate_types::Hash;
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
-use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{Error, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-use super::{BackupError, Result, at};
+use super::{BackupError, Result, at, bucket};
 
-/// A request may take this long, and a second more for each [`SLOWEST_BYTES_A_SECOND`] that it moves.
-const PATIENCE: Duration = Duration::from_secs(10);
-const SLOWEST_BYTES_A_SECOND: u64 = 128 << 10;
+/// A request has failed once nothing has come for this long.
+const SILENCE: Duration = Duration::from_secs(10);
+/// How long a read is repeated in a bucket that has answered before, and the pauses between tries.
+const PERSISTENCE: Duration = Duration::from_secs(60);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// The same for one that never has, and whose address may be wrong. It allows for one lost request.
+const FIRST_PERSISTENCE: Duration = Duration::from_secs(12);
+/// Nothing shows how far a put has come. So it is given the time that a link of this speed needs, and
+/// twice as much after each time-out, up to that many times.
+const EXPECTED_BYTES_A_SECOND: u64 = 128 << 10;
+const MOST_SLOWNESS: u32 = 32;
+/// A place that is written to may always have another object. So a listing ends after this many pages
+/// that are far shorter than any service makes them.
+const SHORT_PAGES: usize = 8;
+const SHORT_PAGE_OBJECTS: usize = 16;
+/// No object has this name.
+const ABSENT: &str = "absent";
 
 /// Whether a place is named by a URL, and so is no folder.
 pub(super) fn is_url(place: &Path) -> bool {
     place.to_string_lossy().contains("://")
 }
 
+/// The names of some objects, with their sizes.
+pub(super) type Listing = BTreeMap<String, u64>;
+
 /// The objects of one place.
 pub(super) struct Objects {
     /// As the operator has named it.
     pub(super) place: PathBuf,
     store: Arc<dyn ObjectStore>,
+    /// The same with a checksum on each put. Object Lock demands that, and some services refuse it.
+    checksummed: Arc<dyn ObjectStore>,
     runtime: Runtime,
+    learnt: Mutex<Learnt>,
 }
 
-fn bucket(url: &str) -> std::result::Result<Arc<dyn ObjectStore>, String> {
-    let rest = url.strip_prefix("s3://").unwrap_or_default();
-    let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-    let is_plain = |it: char| it.is_ascii_alphanumeric() || "-._".contains(it);
-    if bucket.is_empty() || !bucket.chars().all(is_plain) {
-        return Err("a place is a folder, or a URL of the form s3://BUCKET/PREFIX".into());
+/// What earlier requests have shown of a place.
+#[derive(Clone, Copy)]
+struct Learnt {
+    has_answered: bool,
+    wants_checksums: bool,
+    slowness: u32,
+}
+
+/// Why one request has failed.
+enum Failure {
+    Silent(Duration),
+    Store(Error),
+}
+
+type Attempt<T> = std::result::Result<T, Failure>;
+
+impl Failure {
+    fn is_denial(&self) -> bool {
+        matches!(self, Self::Store(Error::PermissionDenied { .. } | Error::Unauthenticated { .. }))
     }
-    let optional = |name: &str| match std::env::var(name).unwrap_or_default().trim() {
-        "" => Ok(None),
-        value if value.chars().all(|it| it.is_ascii_graphic()) => Ok(Some(value.to_owned())),
-        _ => Err(format!("{name} has a space or a character that is not ASCII")),
-    };
-    let needed = |name: &str| {
-        optional(name)?.ok_or(format!(
-            "{name} is not set. A bucket needs AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and \
-             AWS_ENDPOINT_URL in the environment"
-        ))
-    };
-    // Without both keys, the library would ask the cloud's metadata service for some.
-    let mut builder = AmazonS3Builder::new()
-        .with_access_key_id(needed("AWS_ACCESS_KEY_ID")?)
-        .with_secret_access_key(needed("AWS_SECRET_ACCESS_KEY")?);
-    if let Some(token) = optional("AWS_SESSION_TOKEN")? {
-        builder = builder.with_token(token);
+}
+
+fn if_found<T>(reply: Attempt<T>) -> Attempt<Option<T>> {
+    match reply {
+        Err(Failure::Store(Error::NotFound { .. })) => Ok(None),
+        reply => reply.map(Some),
     }
-    if let Some(region) = optional("AWS_REGION")?.or(optional("AWS_DEFAULT_REGION")?) {
-        builder = builder.with_region(region);
-    }
-    let endpoint = url::Url::parse(&needed("AWS_ENDPOINT_URL")?).ok();
-    let endpoint = endpoint.filter(|it| matches!(it.scheme(), "http" | "https"));
-    let endpoint = endpoint.ok_or("AWS_ENDPOINT_URL is not an https:// or http:// URL")?;
-    #[allow(
-        deprecated,
-        reason = "the provider with post-quantum secrecy needs a C toolchain of its own"
-    )]
-    let provider = rustls::crypto::ring::default_provider();
-    // It fails only if there is one already.
-    _ = provider.install_default();
-    let store = builder
-        .with_bucket_name(bucket)
-        .with_endpoint(endpoint)
-        .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout_disabled())
-        .with_retry(RetryConfig { max_retries: 3, ..RetryConfig::default() })
-        .build()
-        .map_err(|error| error.to_string())?;
-    let prefix = object_store::path::Path::parse(prefix).map_err(|error| error.to_string())?;
-    Ok(Arc::new(PrefixStore::new(store, prefix)))
 }
 
 impl Objects {
     /// Opens a bucket, or a folder that exists. It sends no request.
     pub(super) fn open(place: &Path) -> Result<Self> {
-        let store = match is_url(place) {
-            true => bucket(&place.to_string_lossy()),
-            false => LocalFileSystem::new_with_prefix(place)
-                .map(|folder| Arc::new(folder.with_fsync(true)) as _)
-                .map_err(|error| error.to_string()),
+        check_exists(place)?;
+        let store = |sends_checksums| {
+            let store = match is_url(place) {
+                true => bucket::open(&place.to_string_lossy(), sends_checksums),
+                false => LocalFileSystem::new_with_prefix(place)
+                    .map(|folder| Arc::new(folder.with_fsync(true)) as _)
+                    .map_err(|error| error.to_string()),
+            };
+            store.map_err(|cause| BackupError::Unusable(place.into(), cause))
         };
-        let store = store.map_err(|cause| BackupError::Unusable(place.into(), cause))?;
-        let runtime = Builder::new_current_thread().enable_all().build().map_err(at(place))?;
-        Ok(Self { place: place.into(), store, runtime })
+        Ok(Self {
+            place: place.into(),
+            store: store(false)?,
+            checksummed: store(true)?,
+            runtime: Builder::new_current_thread().enable_all().build().map_err(at(place))?,
+            learnt: Mutex::new(Learnt { has_answered: false, wants_checksums: false, slowness: 1 }),
+        })
     }
 
     fn within<T>(
         &self,
         limit: Duration,
         request: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<T> {
-        let cause =
-            match self.runtime.block_on(async { tokio::time::timeout(limit, request).await }) {
-                Ok(Ok(reply)) => return Ok(reply),
-                Ok(Err(error)) => with_root_cause(&error),
-                Err(_) => format!("it has not answered in {} s", limit.as_secs()),
+    ) -> Attempt<T> {
+        let reply = self.runtime.block_on(async { tokio::time::timeout(limit, request).await });
+        let reply = reply.map_err(|_| Failure::Silent(limit))?.map_err(Failure::Store)?;
+        self.learnt.lock().has_answered = true;
+        Ok(reply)
+    }
+
+    fn unusable(&self, failure: Failure) -> BackupError {
+        let cause = match failure {
+            Failure::Silent(limit) => format!("it has not answered in {} s", limit.as_secs()),
+            Failure::Store(error) => with_root_cause(&error),
+        };
+        BackupError::Unusable(self.place.clone(), cause)
+    }
+
+    /// Repeats `read` until its failure has lasted. It may note that it has made progress.
+    fn persist<T>(&self, mut read: impl FnMut(&dyn Fn()) -> Attempt<T>) -> Result<T> {
+        let (failing_since, mut pause) = (Cell::new(None), FIRST_PAUSE);
+        loop {
+            let failure = match read(&|| failing_since.set(None)) {
+                Ok(reply) => return Ok(reply),
+                Err(failure) => failure,
             };
-        Err(BackupError::Unusable(self.place.clone(), cause))
+            let silence = if let Failure::Silent(limit) = failure { limit } else { Duration::ZERO };
+            let (since, before) = failing_since.get().unwrap_or((Instant::now(), silence));
+            failing_since.set(Some((since, before)));
+            let limit =
+                if self.learnt.lock().has_answered { PERSISTENCE } else { FIRST_PERSISTENCE };
+            if !is_url(&self.place)
+                || failure.is_denial()
+                || before + since.elapsed() + pause > limit
+            {
+                return Err(self.unusable(failure));
+            }
+            std::thread::sleep(pause);
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
     }
 
     pub(super) fn put(&self, name: &str, bytes: &[u8]) -> Result<FileHash> {
+        // The library would make the folder anew under a volume that is no longer mounted.
+        check_exists(&self.place)?;
         let file = FileHash { name: name.into(), bytes: bytes.len() as u64, hash: hash(bytes) };
-        self.within(time_for(file.bytes), self.store.put(&name.into(), bytes.to_vec().into()))?;
-        Ok(file)
+        let (Learnt { wants_checksums, slowness, .. }, began) =
+            (*self.learnt.lock(), Instant::now());
+        let store = if wants_checksums { &self.checksummed } else { &self.store };
+        let sending = slowness * Duration::from_millis(1000 * file.bytes / EXPECTED_BYTES_A_SECOND);
+        let put = self.within(SILENCE + sending, store.put(&name.into(), bytes.to_vec().into()));
+        let mut learnt = self.learnt.lock();
+        match &put {
+            Ok(_) if began.elapsed() < sending / 4 => learnt.slowness = slowness.div_ceil(2),
+            Ok(_) => {}
+            Err(Failure::Silent(_)) => learnt.slowness = MOST_SLOWNESS.min(2 * slowness),
+            Err(Failure::Store(_)) => learnt.wants_checksums = !wants_checksums,
+        }
+        put.map(|_| file).map_err(|failure| self.unusable(failure))
     }
 
-    /// An object of about `bytes`, if it exists.
-    pub(super) fn get(&self, name: &str, bytes: u64) -> Result<Option<Vec<u8>>> {
-        self.within(time_for(bytes), async {
-            match self.store.get(&name.into()).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                found => Ok(Some(found?.bytes().await?.into())),
+    /// An object, if it exists.
+    pub(super) fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.persist(|_| {
+            let Some(found) = if_found(self.within(SILENCE, self.store.get(&name.into())))? else {
+                return Ok(None);
+            };
+            let (mut body, mut bytes) = (found.into_stream(), Vec::new());
+            while let Some(more) = self.within(SILENCE, body.try_next())? {
+                bytes.extend_from_slice(&more);
             }
+            Ok(Some(bytes))
         })
     }
 
-    /// The object that `file` describes, unless it is missing or changed.
+    /// An object, unless it is missing or cannot be read. It fails if the fault is the whole place's.
+    pub(super) fn get_readable(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match self.get(name) {
+            Err(error) if self.get(ABSENT).is_ok() => {
+                tracing::warn!("{name} cannot be read, and counts as damaged: {error}");
+                Ok(None)
+            }
+            read => read,
+        }
+    }
+
+    /// The object that `file` describes, unless it is missing, changed or unreadable.
     pub(super) fn get_sound(&self, file: &FileHash) -> Result<Option<Vec<u8>>> {
-        Ok(self.get(&file.name, file.bytes)?.filter(|bytes| hash(bytes) == file.hash))
+        Ok(self.get_readable(&file.name)?.filter(|bytes| hash(bytes) == file.hash))
     }
 
     pub(super) fn delete(&self, name: &str) -> Result<()> {
-        self.within(PATIENCE, async {
-            match self.store.delete(&name.into()).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(()),
-                deleted => deleted,
-            }
-        })
+        let deleted = if_found(self.within(SILENCE, self.store.delete(&name.into())));
+        deleted.map(drop).map_err(|failure| self.unusable(failure))
     }
 
     /// The names of the objects and folders at the top.
     pub(super) fn top(&self) -> Result<Vec<String>> {
-        let top = self.within(PATIENCE, self.store.list_with_delimiter(None))?;
+        let top = self.persist(|_| self.within(SILENCE, self.store.list_with_delimiter(None)))?;
         let paths = top.objects.into_iter().map(|it| it.location).chain(top.common_prefixes);
         Ok(paths.map(String::from).collect())
     }
 
-    /// The names of all objects in `folder`, at any depth.
-    pub(super) fn all_in(&self, folder: &str) -> Result<Vec<String>> {
-        let _inside = self.runtime.enter();
-        let (mut listing, mut names) = (self.store.list(Some(&folder.into())), Vec::new());
-        while let Some(object) = self.within(PATIENCE, listing.try_next())? {
-            names.push(object.location.into());
+    /// Adds to `listing` the objects in `folder` that follow `last`, as far as the store will go.
+    fn list(&self, folder: &str, last: Option<&str>, listing: &mut Listing) -> Attempt<()> {
+        let (_inside, folder) = (self.runtime.enter(), folder.into());
+        let mut found = match last {
+            Some(last) => self.store.list_with_offset(Some(&folder), &last.into()),
+            None => self.store.list(Some(&folder)),
+        };
+        while let Some(object) = self.within(SILENCE, found.try_next())? {
+            listing.insert(object.location.into(), object.size);
         }
-        Ok(names)
+        Ok(())
+    }
+
+    /// The first objects in `folder` whose names follow `last`. It is tried once, as a write is.
+    pub(super) fn first_after(&self, folder: &str, last: &str) -> Result<Listing> {
+        let mut listing = Listing::new();
+        self.list(folder, Some(last), &mut listing).map_err(|failure| self.unusable(failure))?;
+        Ok(listing)
+    }
+
+    /// All objects in `folder`, at any depth. Some services end a listing early without the token that
+    /// the library looks for, so it asks on until nothing follows.
+    pub(super) fn all_in(&self, folder: &str) -> Result<Listing> {
+        let (mut listing, mut short_pages) = (Listing::new(), 0);
+        loop {
+            let before = listing.len();
+            self.persist(|progress| {
+                let (last, known) = (listing.keys().next_back().cloned(), listing.len());
+                let listed = self.list(folder, last.as_deref(), &mut listing);
+                (listing.len() > known).then(progress);
+                listed
+            })?;
+            let page = listing.len() - before;
+            short_pages += usize::from(page < SHORT_PAGE_OBJECTS);
+            if page == 0 || short_pages == SHORT_PAGES || !is_url(&self.place) {
+                return Ok(listing);
+            }
+        }
+    }
+}
+
+fn check_exists(place: &Path) -> Result<()> {
+    match is_url(place)
+        || place.try_exists().map_err(|it| BackupError::Unusable(place.into(), it.to_string()))?
+    {
+        true => Ok(()),
+        false => Err(BackupError::NoFolder(place.into())),
     }
 }
 
 pub(super) fn hash(bytes: &[u8]) -> Hash {
     Hash(blake3::hash(bytes).into())
-}
-
-fn time_for(bytes: u64) -> Duration {
-    PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND)
 }
 
 /// The library's message may leave out why a connection failed.

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
 use marrowgate_disk::{if_found, replace_file, sync_name};
 
+use super::continuous::catalog::heights;
 use super::place::Place;
 use super::{BackupError, Result};
 use crate::home::at;
@@ -28,13 +29,18 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
     let places =
         paths.iter().map(|path| Place::open(path, &scratch)).collect::<Result<Vec<_>>>()?;
     let setup = home.replica_config(&home.settings()?)?.backup_setup();
-    let sources = places.iter().map(|place| open(place, &setup, choices)).collect::<Result<_>>()?;
+    let opened = places.iter().map(|place| open(place, &setup, choices));
+    let (sources, have_manifests) = opened.collect::<Result<(Vec<_>, Vec<_>)>>()?;
     let disk = home.open_disk()?;
     let plan = Restore::plan(&disk, &setup, sources, choices).map_err(|flaw| {
         let is_branch = matches!(flaw, Flaw::Branches { .. } | Flaw::Unrelated { .. });
         let remedy = if is_branch { CHOOSE_A_BRANCH } else { ADD_A_BACKUP };
         BackupError::Unrestorable { cause: flaw.to_string(), remedy }
     })?;
+    // This comes last, so that whoever adds --partial for it has first heard of all else that is lacking.
+    if let Some(at) = have_manifests.iter().position(|has| !has && !choices.is_partial) {
+        return Err(BackupError::NoManifest { path: paths[at].clone(), last: plan.final_height() });
+    }
 
     let mark = home.data().join(RESTORE_MARK);
     replace_file(&mark, &[]).map_err(at(&mark))?;
@@ -48,9 +54,11 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
     Ok(restored)
 }
 
-/// Opens a backup. A full one may have damaged files, since the restore checks that it gets all that
+/// Opens a backup, and says whether it has a manifest.
+///
+/// A full one may have damaged files, since the restore checks that it gets all that
 /// the manifest promises. Where nothing says how far a backup went, damage may hide its last blocks.
-fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<Source> {
+fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<(Source, bool)> {
     let tolerate = |damage: BackupError, is_checked_later: bool| {
         if !is_checked_later && !choices.is_partial {
             return Err(BackupError::Unrestorable {
@@ -68,16 +76,19 @@ fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<Source> {
     let files = place.load(setup, manifest.as_mut())?;
     if let Some(manifest) = &manifest {
         if !files.is_empty() {
-            tolerate(
-                BackupError::Damaged { path: place.path.clone(), files },
-                manifest.contents.is_some(),
-            )?;
+            let is_checked_later = manifest.contents.as_ref().is_some_and(|promised| {
+                let is_later = |name: &String| {
+                    heights(name).is_some_and(|it| *it.end() > promised.final_height.0)
+                };
+                !files.iter().any(is_later)
+            });
+            tolerate(BackupError::Damaged { path: place.path.clone(), files }, is_checked_later)?;
         }
     } else {
         let path = place.path.display();
         tracing::warn!("{path} has no manifest, so nothing shows whether it once had later blocks");
     }
-    place.source(setup, manifest.as_ref())
+    Ok((place.source(setup, manifest.as_ref())?, manifest.is_some()))
 }
 
 /// Tells a home that has no address book where the producers last were. Each address is signed.

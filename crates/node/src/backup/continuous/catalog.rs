@@ -16,7 +16,7 @@
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use marrowgate_store::{Contents, FileHash, Manifest};
+use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
 use marrowgate_types::Height;
 
 use crate::backup::objects::Objects;
@@ -28,6 +28,10 @@ pub(super) const WRITER: &str = "writer";
 pub(super) const BLOCK_LIST: &str = "lists/blocks";
 pub(super) const STATE_LIST: &str = "lists/state";
 const BLOCKS_IN_A_FOLDER: u64 = 50_000;
+/// How many manifests a reader follows beyond the listed ones. Their writer may be as fast as it is.
+const MOST_UNLISTED: usize = 32;
+/// How often the manifests are listed, if each listing names only deleted ones.
+const LISTINGS: usize = 5;
 
 /// Makes the names of one sender's objects.
 pub(super) struct Names {
@@ -43,6 +47,11 @@ impl Names {
 
     pub(super) fn tagged(&self, stem: &str) -> String {
         format!("{stem}{}{}", self.sender, self.count.fetch_add(1, Relaxed))
+    }
+
+    /// A sender's manifests differ only in their numbers, so that each gives the name of the next.
+    pub(super) fn manifest(&self, number: u64) -> String {
+        format!("{}{}0", manifest_stem(number), self.sender)
     }
 
     pub(super) fn is_own(&self, name: &str) -> bool {
@@ -61,7 +70,7 @@ pub(super) fn parcel_stem(heights: &RangeInclusive<u64>) -> String {
 }
 
 /// The heights in the parcel of this name.
-pub(super) fn heights(name: &str) -> Option<RangeInclusive<u64>> {
+pub(in crate::backup) fn heights(name: &str) -> Option<RangeInclusive<u64>> {
     let (first, last) = stem(name).strip_prefix("blocks/")?.split_once('/')?.1.split_once('_')?;
     let height = |digits: &str| digits.parse().ok().filter(|_| digits.len() == 12);
     Some(height(first)?..=height(last)?)
@@ -82,7 +91,7 @@ pub(super) fn is_of_state(file: &str) -> bool {
     file == "checkpoints" || file.starts_with("state-") && !file.contains('/')
 }
 
-fn is_list(name: &str) -> bool {
+pub(super) fn is_list(name: &str) -> bool {
     [BLOCK_LIST, STATE_LIST].contains(&stem(name))
 }
 
@@ -101,17 +110,29 @@ pub(super) fn number(name: &str) -> Option<u64> {
     digits.parse().ok().filter(|_| digits.len() == 12)
 }
 
-/// The name of the latest manifest.
-pub(super) fn latest_name(objects: &Objects) -> Result<Option<String>> {
-    Ok(objects.all_in(MANIFESTS)?.into_iter().filter(|it| number(it).is_some()).max())
+/// The latest manifest, with its name. A listing may be late, so it also asks for those that would follow.
+pub(in crate::backup) fn latest(objects: &Objects) -> Result<Option<(String, Manifest)>> {
+    let bad = |why| BackupError::Manifest(objects.place.clone(), why);
+    for _ in 0..LISTINGS {
+        let listed = objects.all_in(MANIFESTS)?.into_keys();
+        let Some((first, mut name)) = listed.filter_map(|it| Some((number(&it)?, it))).max() else {
+            return Ok(None);
+        };
+        let (tag, mut json) = (name[stem(&name).len()..].to_owned(), objects.get_readable(&name)?);
+        for later in (first + 1..).take(MOST_UNLISTED).map(|it| manifest_stem(it) + &tag) {
+            let Some(found) = objects.get(&later)? else { break };
+            (name, json) = (later, Some(found));
+        }
+        if let Some(json) = json {
+            return Ok(Some((name, Manifest::from_json(&json).map_err(bad)?)));
+        }
+    }
+    Err(bad(BadManifest::Damaged))
 }
 
-/// The latest manifest, with its name.
-pub(in crate::backup) fn latest(objects: &Objects) -> Result<Option<(String, Manifest)>> {
-    let Some(name) = latest_name(objects)? else { return Ok(None) };
-    let manifest = Manifest::from_json(&objects.get(&name, 0)?.unwrap_or_default());
-    let manifest = manifest.map_err(|why| BackupError::Manifest(objects.place.clone(), why))?;
-    Ok(Some((name, manifest)))
+/// Whether an object of this name belongs to a state.
+pub(super) fn holds_state(name: &str) -> bool {
+    stem(name) == STATE_LIST || part(name).is_some()
 }
 
 /// The last block that a backup with these `contents` can restore. No state leads across a hole.
@@ -132,6 +153,8 @@ pub(super) struct Catalog {
 impl Catalog {
     pub(super) fn read(objects: &Objects, mut unread: Vec<FileHash>) -> Result<Self> {
         let mut catalog = Self::default();
+        // A state's list is soon replaced, and the chain of the others may be long.
+        unread.sort_by_key(|it| holds_state(&it.name));
         while let Some(file) = unread.pop() {
             if is_list(&file.name) {
                 match objects.get_sound(&file)?.and_then(|it| Manifest::from_json(&it).ok()) {

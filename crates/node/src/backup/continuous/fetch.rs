@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use marrowgate_archive::backup::{Setup, Unpacker};
+use marrowgate_archive::backup::{Item, Setup, Unpacker};
 use marrowgate_disk::{Disk, FsDisk};
 use marrowgate_store::{FileHash, Manifest};
 use marrowgate_types::Ranges;
@@ -31,27 +31,18 @@ pub(in crate::backup) struct Fetch<'a> {
 impl Fetch<'_> {
     /// Makes the folder `chain` of the scratch folder, and returns the objects that are missing or
     /// changed. `manifest` becomes the one that was read, with all the files that it leads to.
-    /// Where it or a list is lost, the parcels are found by their names.
     pub(in crate::backup) fn run(
         &self,
         setup: &Setup,
         mut manifest: Option<&mut Manifest>,
     ) -> Result<Vec<String>> {
+        // Read after the listing, a running node's manifest names all but the very last of these.
+        let parcels = self.objects.all_in("blocks")?;
         let damaged = manifest.as_deref_mut().map(|it| self.download(it)).transpose()?;
-        let damaged = damaged.unwrap_or_default();
+        let mut damaged = damaged.unwrap_or_default();
         let named = manifest.iter().flat_map(|it| &it.files).map(|it| it.name.clone());
-        let mut names: BTreeSet<_> = named.collect();
-        if manifest.is_none() || damaged.iter().any(|it| catalog::stem(it) == catalog::BLOCK_LIST) {
-            for name in self.objects.all_in("blocks")? {
-                if !names.contains(&name)
-                    && let Some(bytes) = self.objects.get(&name, u32::MAX.into())?
-                {
-                    fs::write(self.path(&name), bytes).map_err(self.failed())?;
-                    names.insert(name);
-                }
-            }
-        }
-        names.retain(|name| !damaged.contains(name));
+        let names: BTreeSet<_> = named.filter(|name| !damaged.contains(name)).collect();
+        let parcels = self.parcels(&names, parcels.into_keys(), &mut damaged)?;
         let chain = self.scratch.join("chain");
         let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
         for (name, (file, offset)) in names.iter().filter_map(|it| Some((it, catalog::part(it)?))) {
@@ -60,18 +51,58 @@ impl Fetch<'_> {
             let bytes = self.take(name)?;
             file.and_then(|file| file.write_all_at(&bytes, offset)).map_err(self.failed())?;
         }
-        let held: Ranges = names.iter().filter_map(|name| heights(name)).collect();
+        let held: Ranges = parcels.iter().filter_map(|name| heights(name)).collect();
         let contents = manifest.and_then(|it| it.contents.as_ref());
         let state = contents.map(|it| it.checkpoint_height);
         let unpacked = |flaw| BackupError::Scratch(self.scratch.into(), format!("{flaw}"));
         let mut unpacker =
             Unpacker::new(&disk, setup, held, state.unwrap_or_default()).map_err(unpacked)?;
-        for name in names.iter().filter(|name| heights(name).is_some()) {
+        for name in &parcels {
             unpacker.add(&self.take(name)?).map_err(unpacked)?;
         }
         contents.map_or(Ok(()), |it| unpacker.forget(&it.holes)).map_err(unpacked)?;
         unpacker.finish().map_err(unpacked)?;
         Ok(damaged.into_iter().collect())
+    }
+
+    /// The parcels to unpack, in order. Beside the `sound` ones that the manifest leads to, it fetches any
+    /// that is `listed` and has further blocks. Its list may be lost, or a copy may lack the last manifests.
+    fn parcels(
+        &self,
+        sound: &BTreeSet<String>,
+        listed: impl Iterator<Item = String>,
+        damaged: &mut BTreeSet<String>,
+    ) -> Result<Vec<String>> {
+        let mut held: Ranges = sound.iter().filter_map(|name| heights(name)).collect();
+        let by_first_block = |name: &String| Some((*heights(name)?.start(), name.clone()));
+        let mut parcels: Vec<_> = sound.iter().filter_map(by_first_block).collect();
+        let mut unread = Vec::new();
+        for name in listed.filter(|name| !damaged.contains(name)) {
+            let further = Ranges::from_iter(heights(&name)).without(&held);
+            let Some(first) = further.first() else { continue };
+            let Some(bytes) = self.objects.get_readable(&name)? else {
+                unread.push(name);
+                continue;
+            };
+            // No hash vouches for it. One that was cut short is taken, and so is any other with its blocks.
+            let blocks = Item::all_in(&bytes).filter(|it| matches!(it, Item::Block { .. })).count();
+            match heights(&name).is_some_and(|it| it.count() == blocks) {
+                true => held = held.with(&further),
+                false => unread.push(name.clone()),
+            }
+            fs::write(self.path(&name), bytes).map_err(self.failed())?;
+            parcels.push((first, name));
+        }
+        // A running node may have joined a parcel with others since the listing, and deleted it.
+        if !unread.is_empty() {
+            let left = self.objects.all_in("blocks")?;
+            unread.retain(|name| {
+                left.contains_key(name) && heights(name).is_some_and(|it| !held.covers(it))
+            });
+            damaged.extend(unread);
+        }
+        parcels.sort();
+        Ok(parcels.into_iter().map(|(_, name)| name).collect())
     }
 
     fn path(&self, name: &str) -> std::path::PathBuf {
@@ -89,6 +120,9 @@ impl Fetch<'_> {
 
     fn download(&self, manifest: &mut Manifest) -> Result<BTreeSet<String>> {
         let mut attempts = 1..ATTEMPTS;
+        if let Some((_, later)) = catalog::latest(self.objects)? {
+            *manifest = later;
+        }
         loop {
             // The manifest's own parcels are the first to be replaced.
             self.download_all(&manifest.files)?;

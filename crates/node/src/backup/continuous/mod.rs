@@ -6,62 +6,67 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `catalog` | the objects' names, and which objects make up the backup |
+//! | `claim` | takes up a place |
+//! | `packer` | packs blocks into parcels |
 //! | `sender` | sends blocks, and then a manifest |
 //! | `upkeep` | sends states, and deletes what has been replaced |
+//! | `scrubber` | checks what has been sent, and mends it |
+//! | `progress` | the metrics and the log |
 //! | `fetch` | turns the backup into files that can be verified and restored |
 
 pub(super) mod catalog;
+mod claim;
 pub(super) mod fetch;
+mod packer;
+mod progress;
+mod scrubber;
 mod sender;
 mod upkeep;
 
-use std::collections::HashMap;
-use std::mem::{self, Discriminant};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fmt, fs, io, thread};
+use std::{io, thread};
 
-use marrowgate_disk::sync_name;
-use marrowgate_http::figures;
 use marrowgate_process::Priority;
 use marrowgate_replica::{BlockStore, Need, View};
 use marrowgate_types::{Address, Genesis, Height};
-use parking_lot::Mutex;
-use prometheus_client::collector::Collector;
-use prometheus_client::encoding::DescriptorEncoder;
-use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
+use self::progress::Progress;
 use self::sender::Sender;
 use super::objects::{Objects, is_url};
-use super::{BackupError, Result, at, place};
+use super::{BackupError, Result};
 use crate::Home;
 
+const POLL: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_secs(1);
 /// A node that finds another writing to its place leaves it alone for twice as long each time, up
 /// to this. The first time it may just have been the last request of its own earlier process.
 const STAND_BACK: Duration = Duration::from_secs(600);
-/// A trouble that lasts is logged this often.
-const REMINDER: Duration = Duration::from_secs(60);
 
 /// Where the setting `to` says that the backup of `home` goes. It fails on what no waiting can mend.
+/// It does not touch the place, which may hang.
 pub(crate) fn destination(home: &Home, to: &Path) -> Result<PathBuf> {
     if is_url(to) {
         return Ok(Objects::open(to)?.place);
     }
     let folder = home.path().join(to);
-    place::check_outside(&folder, &home.data()).map(|()| folder)
+    let within = folder.strip_prefix(home.data());
+    match within.is_ok_and(|it| it.components().all(|it| it != Component::ParentDir)) {
+        true => Err(BackupError::Inside(folder)),
+        false => Ok(folder),
+    }
 }
 
-/// Fails if the backup in `place` can restore a later block of this chain than `own`, or cannot be read.
+/// Fails unless `place` is seen to hold a backup of this chain that has no later final block than `own`.
 pub(crate) fn check_not_ahead(place: &Path, genesis: &Genesis, own: Height) -> Result<()> {
-    let manifest = catalog::latest(&open(place)?)?.filter(|(_, it)| it.genesis == genesis.hash());
-    match manifest.and_then(|(_, it)| it.contents).map(|it| catalog::restorable(&it)) {
-        Some(saved) if saved > own => {
-            Err(BackupError::Unrestored { place: place.into(), saved, own })
-        }
+    let latest = catalog::latest(&Objects::open(place)?)?;
+    let (_, manifest) = latest.ok_or_else(|| BackupError::Empty(place.into()))?;
+    match manifest.contents.map_or(Height::ZERO, |it| it.final_height) {
+        _ if manifest.genesis != genesis.hash() => Err(BackupError::OtherChain(place.into())),
+        saved if saved > own => Err(BackupError::Unrestored { place: place.into(), saved, own }),
         _ => Ok(()),
     }
 }
@@ -81,18 +86,26 @@ pub(crate) struct Origin {
     pub(crate) state_blocks: u64,
 }
 
+impl Origin {
+    fn genesis_json(&self) -> Vec<u8> {
+        serde_json::to_vec_pretty(&*self.genesis).expect("a genesis is JSON")
+    }
+}
+
 /// Backs up `origin` to `place` for as long as the process lives.
 pub(crate) fn start(origin: Origin, place: PathBuf, registry: &mut Registry) -> io::Result<()> {
-    let standing =
-        Standing { height: Height::ZERO, current_at: Instant::now(), warned_at: HashMap::new() };
-    let progress = Progress(Arc::new(Mutex::new(standing)));
+    let progress = Progress::new(place.clone());
     registry.register_collector(Box::new(progress.clone()));
     let work = move || {
         Priority::Background.assume();
         let mut stand_back = RETRY;
         loop {
-            let Err(error) = open(&place).and_then(|it| Sender::run(&origin, &it, &progress));
-            progress.warn(&error);
+            let (began, objects) = (Instant::now(), claim::open(&origin, &place));
+            let Err(error) = objects.and_then(|it| Sender::run(&origin, &it, &progress));
+            progress.stopped(&error);
+            if began.elapsed() > 2 * STAND_BACK {
+                stand_back = RETRY;
+            }
             if matches!(error, BackupError::OtherWriter(_)) {
                 thread::sleep(stand_back);
                 stand_back = STAND_BACK.min(2 * stand_back);
@@ -101,57 +114,4 @@ pub(crate) fn start(origin: Origin, place: PathBuf, registry: &mut Registry) -> 
         }
     };
     thread::Builder::new().name("backup".into()).spawn(work).map(drop)
-}
-
-/// Only the folder itself is created. A missing parent may be a volume that is not mounted.
-fn open(place: &Path) -> Result<Objects> {
-    if !is_url(place) && !place.try_exists().map_err(at(place))? {
-        fs::create_dir(place).and_then(|()| sync_name(place)).map_err(at(place))?;
-    }
-    Objects::open(place)
-}
-
-/// How the backup is doing, for the metrics and the log.
-#[derive(Debug, Clone)]
-struct Progress(Arc<Mutex<Standing>>);
-
-#[derive(Debug)]
-struct Standing {
-    height: Height,
-    /// The backup has every block that was final on this node at this moment.
-    current_at: Instant,
-    /// When each kind of trouble was last logged, since then.
-    warned_at: HashMap<Discriminant<BackupError>, Instant>,
-}
-
-impl Progress {
-    fn reached(&self, height: Height) {
-        self.0.lock().height = height;
-    }
-
-    fn was_current(&self, at: Instant) {
-        self.0.lock().current_at = at;
-        if !mem::take(&mut self.0.lock().warned_at).is_empty() {
-            tracing::info!("the backup has caught up");
-        }
-    }
-
-    fn warn(&self, cause: &BackupError) {
-        let kind = mem::discriminant(cause);
-        if self.0.lock().warned_at.get(&kind).is_none_or(|at| at.elapsed() >= REMINDER) {
-            self.0.lock().warned_at.insert(kind, Instant::now());
-            tracing::warn!("the backup is falling behind, and will be tried again: {cause}");
-        }
-    }
-}
-
-impl Collector for Progress {
-    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let Standing { height, current_at, .. } = *self.0.lock();
-        let help = "The last block that the continuous backup can restore";
-        figures::write(&mut encoder, "backup_height", help, ConstGauge::new(height.0 as i64))?;
-        let help = "How long ago the continuous backup last had all of this node's final blocks";
-        let lag = ConstGauge::new(current_at.elapsed().as_secs_f64());
-        figures::write(&mut encoder, "backup_lag_seconds", help, lag)
-    }
 }

@@ -5,20 +5,21 @@
 //! manifests since it saw that object, and so has not lost the place to the other.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
-use marrowgate_disk::{Disk, MemDisk};
+use marrowgate_archive::backup::is_whole;
+use marrowgate_disk::{Disk, FsDisk, Overlay};
 use marrowgate_process::Priority;
+use marrowgate_state::{Options, Store};
 use marrowgate_store::{CheckpointList, FileHash, Manifest};
 use marrowgate_types::{BlockRef, Hash, Height};
 
-use super::Origin;
 use super::catalog::{self, Catalog, FOLDERS, Names, STATE_LIST, stem};
+use super::{Origin, Progress};
 use crate::backup::objects::{Objects, hash};
-use crate::backup::{Result, at, snapshot};
+use crate::backup::{BackupError, Result, at, snapshot};
 
 /// The state's files only grow, so of their parts only the last ones change.
 const PART_BYTES: u64 = 4 << 20;
@@ -51,6 +52,7 @@ pub(super) struct SentState {
 pub(super) struct Upkeep<'a> {
     origin: &'a Origin,
     objects: Objects,
+    progress: &'a Progress,
     names: &'a Names,
     sent: Sender<SentState>,
     /// The files of the manifest that the sender began with, until what they do not lead to is known.
@@ -58,6 +60,8 @@ pub(super) struct Upkeep<'a> {
     /// The list of the last state that was sent, and its height.
     list: Option<FileHash>,
     height: Height,
+    /// The height of the last state that was not sent, since the node has it damaged.
+    refused: Height,
     /// The parts of a state that could not all be sent yet, by their stems and hashes.
     unlisted: BTreeMap<(String, Hash), FileHash>,
     /// What seem to be strays, and how many more commits will show that they are.
@@ -69,13 +73,14 @@ pub(super) struct Upkeep<'a> {
 impl<'a> Upkeep<'a> {
     pub(super) fn new(
         origin: &'a Origin,
-        place: &Path,
+        progress: &'a Progress,
         names: &'a Names,
         manifest: &Manifest,
         sent: Sender<SentState>,
     ) -> Result<Self> {
         Ok(Self {
-            objects: Objects::open(place)?,
+            objects: Objects::open(&progress.place())?,
+            refused: Height::ZERO,
             inherited: Some(manifest.files.clone()),
             list: manifest.files.iter().find(|it| stem(&it.name) == STATE_LIST).cloned(),
             height: manifest.contents.as_ref().map_or(Height::ZERO, |it| it.checkpoint_height),
@@ -83,6 +88,7 @@ impl<'a> Upkeep<'a> {
             strays: Default::default(),
             garbage: VecDeque::new(),
             origin,
+            progress,
             names,
             sent,
         })
@@ -92,15 +98,17 @@ impl<'a> Upkeep<'a> {
     pub(super) fn run(mut self, commits: &Receiver<Commit>) {
         Priority::Background.assume();
         while let Ok(first) = commits.recv() {
+            let is_state_lost = self.progress.damaged().iter().any(|it| catalog::holds_state(it));
             let mut is_state_due = false;
             for commit in [first].into_iter().chain(commits.try_iter()) {
-                let step = if self.list.is_some() && commit.is_restorable {
+                let step = if self.list.is_some() && commit.is_restorable && !is_state_lost {
                     self.origin.state_blocks
                 } else {
                     1
                 };
                 is_state_due = commit.checkpoint_height == self.height
-                    && commit.final_height.0 >= self.height.0.saturating_add(step);
+                    && commit.final_height.0
+                        >= self.height.max(self.refused).0.saturating_add(step);
                 self.discard(commit.replaced);
             }
             // Commits that have queued up count as one, since they may be older than the listing.
@@ -150,7 +158,7 @@ impl<'a> Upkeep<'a> {
         let needed: BTreeSet<_> = files.into_iter().map(|it| it.name).collect();
         let mut strays = Vec::new();
         for folder in FOLDERS.iter().filter(|_| damaged.is_empty()) {
-            strays.extend(self.objects.all_in(folder)?);
+            strays.extend(self.objects.all_in(folder)?.into_keys());
         }
         strays
             .retain(|it| catalog::is_tagged(it) && !needed.contains(it) && !self.names.is_own(it));
@@ -158,23 +166,39 @@ impl<'a> Upkeep<'a> {
         Ok(())
     }
 
-    /// Sends those parts of the node's last final checkpoint that the place does not have.
+    /// Sends those parts of the node's last final checkpoint that the place does not have. It takes the
+    /// place of the last state only if all of it can be read from these very files.
     fn send_state(&mut self) -> Result<()> {
         let folder = &self.origin.chain_data;
         let (mut files, _) = snapshot::open_recent(folder)?;
         files.retain(|name, _| catalog::is_of_state(name));
-        let block = files.get("checkpoints").and_then(|file| self.last_checkpoint(file));
-        let Some(block) = block.filter(|it| it.height > self.height) else { return Ok(()) };
+        let disk: Arc<dyn Disk> =
+            Arc::new(FsDisk::read_only(folder).frozen(files).map_err(at(folder))?);
+        let checkpoints = CheckpointList::load(&*disk, &self.origin.genesis).ok().flatten();
+        let block = checkpoints.and_then(|it| Some(it.finals.last()?.block));
+        let damaged = self.progress.damaged();
+        let is_of_use = |it: &BlockRef| {
+            it.height > self.height || it.height == self.height && !damaged.is_empty()
+        };
+        let Some(block) = block.filter(|it| it.height > self.refused && is_of_use(it)) else {
+            return Ok(());
+        };
 
         let earlier = Catalog::read(&self.objects, Vec::from_iter(self.list.clone()))?.files;
+        let (lost, earlier): (Vec<_>, Vec<_>) =
+            earlier.iter().partition(|it| damaged.contains(&it.name));
+        if block.height == self.height && lost.is_empty() {
+            return Ok(());
+        }
         let mut earlier: BTreeMap<_, _> =
-            earlier.iter().map(|it| ((stem(&it.name).to_owned(), it.hash), it)).collect();
+            earlier.into_iter().map(|it| ((stem(&it.name).to_owned(), it.hash), it)).collect();
         let mut parts = Vec::new();
-        for (name, file) in files {
-            let size = file.metadata().map_err(at(folder))?.len();
+        for name in disk.list().map_err(at(folder))? {
+            let file = disk.open(&name).map_err(at(folder))?;
+            let size = file.size().map_err(at(folder))?;
             for offset in (0..size.max(1)).step_by(PART_BYTES as usize) {
                 let mut bytes = vec![0; PART_BYTES.min(size - offset) as usize];
-                file.read_exact_at(&mut bytes, offset).map_err(at(&folder.join(&name)))?;
+                file.read_at(offset, &mut bytes).map_err(at(&folder.join(&name)))?;
                 let key = (catalog::part_stem(&name, offset), hash(&bytes));
                 if !earlier.contains_key(&key) && !self.unlisted.contains_key(&key) {
                     let part = self.objects.put(&self.names.tagged(&key.0), &bytes)?;
@@ -183,22 +207,28 @@ impl<'a> Upkeep<'a> {
                 parts.extend(earlier.remove(&key).or(self.unlisted.get(&key)).cloned());
             }
         }
+        if !has_state(disk, block.state_root) {
+            let unused = std::mem::take(&mut self.unlisted).into_values().map(|it| it.name);
+            self.discard(unused.collect());
+            self.refused = block.height;
+            return Err(BackupError::OwnState(block.height));
+        }
         let list = Manifest { genesis: self.origin.genesis.hash(), contents: None, files: parts };
         let file = self.objects.put(&self.names.tagged(STATE_LIST), &list.to_json())?;
         let listed: BTreeSet<_> = list.files.iter().map(|it| &it.name).collect();
         let unused = std::mem::take(&mut self.unlisted).into_values().map(|it| it.name);
         let unused = unused.filter(|name| !listed.contains(name));
-        let replaced = earlier.into_values().map(|it| it.name.clone()).chain(unused).collect();
+        let replaced =
+            earlier.into_values().chain(lost).map(|it| it.name.clone()).chain(unused).collect();
         (self.list, self.height) = (Some(file.clone()), block.height);
         // A sender that has ended leaves the parts as strays.
         _ = self.sent.send(SentState { block, list: file, replaced });
         Ok(())
     }
+}
 
-    fn last_checkpoint(&self, mut file: &std::fs::File) -> Option<BlockRef> {
-        let (disk, mut bytes) = (MemDisk::new(), Vec::new());
-        std::io::Read::read_to_end(&mut file, &mut bytes).ok()?;
-        disk.replace("checkpoints", &bytes).ok()?;
-        Some(CheckpointList::load(&disk, &self.origin.genesis).ok()??.finals.last()?.block)
-    }
+fn has_state(disk: Arc<dyn Disk>, root: Hash) -> bool {
+    let options = Options { cache_bytes: PART_BYTES, ..Options::default() };
+    let states = Store::new(Arc::new(Overlay::new(disk)), options);
+    states.is_ok_and(|states| is_whole(&states, root).unwrap_or(false))
 }

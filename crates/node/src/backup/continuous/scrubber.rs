@@ -1,0 +1,210 @@
+//! Checking that the place still has what was sent, and sending again what it has lost.
+//!
+//! Each round lists the whole place, which shows an object that is gone or cut. It also reads some
+//! objects back, each in its turn. An object counts as damaged by the same test as in `verify` and
+//! `restore`. The backup promises nothing until a round has found it whole.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use marrowgate_process::Priority;
+use marrowgate_store::{Contents, FileHash, Manifest};
+use marrowgate_types::{Hash, Height, Ranges};
+use tokio::sync::watch;
+
+use super::catalog::{self, BLOCK_LIST, Catalog, Names, heights, stem};
+use super::packer::Packer;
+use super::{Origin, POLL, Progress, RETRY};
+use crate::backup::objects::{Objects, hash, is_url};
+use crate::backup::place::GENESIS;
+use crate::backup::{BackupError, Result};
+
+/// The least pause between rounds. It is also this many times as long as listing the place took.
+const PAUSE: Duration = Duration::from_secs(30);
+const IDLE_FACTOR: u32 = 20;
+/// How many bytes are read back in a round. A bucket charges for them.
+const BUCKET_BYTES: i64 = 1 << 20;
+const FOLDER_BYTES: i64 = 32 << 20;
+
+/// The sender's latest manifest.
+#[derive(Clone)]
+pub(super) struct Committed {
+    pub(super) manifest: Manifest,
+    /// Whether the node is known to be on the backup's branch, so that its blocks may mend it.
+    pub(super) is_own_branch: bool,
+}
+
+/// What has been sent again. The sender drops it once a manifest has it.
+pub(super) struct Repair {
+    pub(super) added: Vec<FileHash>,
+    /// The damaged objects that those make up for in full.
+    pub(super) obsolete: BTreeSet<String>,
+    pub(super) unverified: Ranges,
+    _pending: mpsc::Sender<()>,
+}
+
+/// What a manifest promises and the place does not have.
+struct Damage {
+    objects: BTreeSet<String>,
+    blocks: Ranges,
+}
+
+pub(super) struct Scrubber<'a> {
+    origin: &'a Origin,
+    objects: Objects,
+    progress: &'a Progress,
+    names: &'a Names,
+    committed: watch::Receiver<Committed>,
+    repairs: mpsc::Sender<Repair>,
+    /// Objects are read back in the order of their hashes, from a random one, so that restarts starve none.
+    cursor: Hash,
+    /// The bytes that may still be read back. A large object leaves a debt.
+    allowance: i64,
+    /// The pause that the size of the place calls for.
+    rest: Duration,
+}
+
+impl<'a> Scrubber<'a> {
+    pub(super) fn new(
+        origin: &'a Origin,
+        progress: &'a Progress,
+        names: &'a Names,
+        committed: watch::Receiver<Committed>,
+        repairs: mpsc::Sender<Repair>,
+    ) -> Result<Self> {
+        let (objects, cursor) =
+            (Objects::open(&progress.place())?, hash(names.tagged("").as_bytes()));
+        Ok(Self {
+            origin,
+            objects,
+            progress,
+            names,
+            committed,
+            repairs,
+            cursor,
+            allowance: 0,
+            rest: Duration::ZERO,
+        })
+    }
+
+    /// Works until the sender ends.
+    pub(super) fn run(mut self) {
+        Priority::Background.assume();
+        // A sender that finds another branch ends at once, and is started again every second.
+        let mut due = Instant::now() + 5 * POLL;
+        while self.has_sender() {
+            if Instant::now() >= due {
+                let pause = self.round().inspect_err(|error| self.progress.warn(error));
+                due = Instant::now() + pause.unwrap_or(RETRY);
+            }
+            sleep(POLL);
+        }
+    }
+
+    fn has_sender(&self) -> bool {
+        self.committed.has_changed().is_ok()
+    }
+
+    /// Checks and mends the backup once, and returns the pause until the next time.
+    fn round(&mut self) -> Result<Duration> {
+        let Committed { manifest, is_own_branch } = self.committed.borrow().clone();
+        let contents = manifest.contents.expect("a sender's manifest has contents");
+        let damage = self.check(manifest.files, &contents)?;
+        let is_whole = damage.objects.is_empty() && damage.blocks.is_empty();
+        self.progress.checked(is_whole && self.has_sender(), damage.objects.clone());
+        let (path, files) = (self.progress.place(), Vec::from_iter(damage.objects.clone()));
+        if !files.is_empty() {
+            self.progress.warn(&BackupError::Damaged { path, files });
+        } else if !is_whole {
+            self.progress.warn(&BackupError::Lacks(path, damage.blocks.clone()));
+        }
+        let history = self.origin.views.borrow().history.clone();
+        let returned = history.shared.with(&history.blocks).within(&contents.holes);
+        let is_mended = is_own_branch && self.mend(damage, &returned, contents)?;
+        Ok(match (is_mended, is_whole) {
+            (true, _) => RETRY,
+            (false, false) => RETRY.max(self.rest),
+            (false, true) => PAUSE.max(self.rest),
+        })
+    }
+
+    fn check(&mut self, files: Vec<FileHash>, contents: &Contents) -> Result<Damage> {
+        let began = Instant::now();
+        let Catalog { mut files, damaged } = Catalog::read(&self.objects, files)?;
+        let mut listing = self.objects.all_in("blocks")?;
+        listing.extend(self.objects.all_in("state")?);
+        self.rest = IDLE_FACTOR * began.elapsed();
+
+        let share = if is_url(&self.objects.place) { BUCKET_BYTES } else { FOLDER_BYTES };
+        self.allowance =
+            self.allowance.min(0) + share * (1 + self.rest.as_secs() / PAUSE.as_secs()) as i64;
+        let (mut damaged, known) = (BTreeSet::from_iter(damaged), self.progress.damaged());
+        files.sort_by_key(|it| (it.hash <= self.cursor, it.hash));
+        for file in files.iter().filter(|it| !catalog::is_list(&it.name)) {
+            let has_turn = self.allowance > 0;
+            if has_turn {
+                (self.cursor, self.allowance) = (file.hash, self.allowance - file.bytes as i64);
+            }
+            let is_suspect =
+                listing.get(&file.name) != Some(&file.bytes) || known.contains(&file.name);
+            if (has_turn || is_suspect) && self.objects.get_sound(file)?.is_none() {
+                damaged.insert(file.name.clone());
+            }
+        }
+        // What has left the backup during the round may have been deleted with good reason.
+        if !damaged.is_empty() {
+            let latest = self.committed.borrow().manifest.files.clone();
+            let needed = Catalog::read(&self.objects, latest)?.files;
+            damaged =
+                needed.into_iter().map(|it| it.name).filter(|it| damaged.contains(it)).collect();
+        }
+        let sound = files.iter().filter(|it| !damaged.contains(&it.name));
+        let held: Ranges = sound.filter_map(|it| heights(&it.name)).collect();
+        let mut promised = Ranges::from(1..=contents.final_height.0).without(&contents.holes);
+        promised.extend(damaged.iter().filter_map(|name| heights(name)));
+        Ok(Damage { objects: damaged, blocks: promised.without(&held) })
+    }
+
+    /// Sends again what it can of the `damage`, and the blocks that have `returned` after they were given
+    /// up. It says whether there was any. A state is left to the upkeep.
+    fn mend(&self, damage: Damage, returned: &Ranges, mut contents: Contents) -> Result<bool> {
+        let (Damage { objects: mut obsolete, blocks: mut lacking }, mut added) =
+            (damage, Vec::new());
+        if obsolete.contains(GENESIS) {
+            added.push(self.objects.put(GENESIS, &self.origin.genesis_json())?);
+        }
+        for wanted in lacking.clone().with(returned).ranges() {
+            let mut packer =
+                Packer::new(self.origin, self.progress, Height(wanted.start() - 1), None);
+            while self.has_sender()
+                && let Some((heights, parcel)) =
+                    packer.pack(Height(*wanted.end()), &mut contents)?
+            {
+                // What has been sent by then is kept.
+                let sent =
+                    self.objects.put(&self.names.tagged(&catalog::parcel_stem(&heights)), &parcel);
+                let Ok(sent) = sent.inspect_err(|error| self.progress.warn(error)) else { break };
+                added.push(sent);
+                lacking.remove(heights);
+            }
+        }
+        obsolete.retain(|name| match heights(name) {
+            Some(heights) => !lacking.overlaps(heights),
+            None => name == GENESIS || stem(name) == BLOCK_LIST && lacking.is_empty(),
+        });
+        if added.is_empty() && obsolete.is_empty() {
+            return Ok(false);
+        }
+        let (_pending, taken) = mpsc::channel();
+        _ = self.repairs.send(Repair {
+            added,
+            obsolete,
+            unverified: contents.unverified,
+            _pending,
+        });
+        _ = taken.recv();
+        Ok(true)
+    }
+}
