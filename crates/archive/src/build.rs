@@ -130,6 +130,13 @@ impl Draft {
             }
             let read = store.log.packed(height, |bytes| self.extend(segment_store, bytes));
             let read = match read {
+                // No other producer can give a better copy.
+                Err(LogError::Unverified(_)) if segment_store.is_alone() => {
+                    let block = intact(store.log.any_block(height))?.flatten();
+                    block.iter().try_for_each(|it| self.extend(segment_store, &store.pack(it)))?;
+                    self.is_verified = false;
+                    block.map(|it| Some(it.block))
+                }
                 Err(LogError::Unverified(_)) => {
                     segment_store.note_unverified(segment);
                     None

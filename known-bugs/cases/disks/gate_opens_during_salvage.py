@@ -38,7 +38,7 @@ if CONTROL or not until(is_open, 70, 0.2):
     assert net.ready(0, 60) == "ready"
     say("the gate stays shut:", net.get("/v1/holdings"), net.log(0))
     net.stop(0)
-    net.restore(0, net.home(4))
+    net.restore(0, "--partial", net.home(4))
     net.start(0)
     wait_for(is_open, 120)
 shutil.rmtree(net.home(4) / "data")

@@ -85,5 +85,5 @@ step("backup", "--home", net.home(0), disk.path / "backup")
 step("backup", "verify", disk.path / "backup")
 lose_and_restore(disk.path / "backup")
 hashes = before_upgrade
-lose_and_restore(*copies)
+lose_and_restore("--partial", *copies)
 verdict(False, "nothing was lost")

@@ -228,7 +228,6 @@ impl Merged {
                 inventory.segments.push(SegmentHash { first_height, hash });
             }
         }
-        self.check_relation(&inventory.blocks)?;
         Ok(inventory)
     }
 
@@ -249,10 +248,16 @@ impl Merged {
     }
 
     /// Checks that each source ends on the newest one's branch, where no chain of hashes has shown it.
-    fn check_relation(&self, blocks: &Ranges) -> Result<(), Flaw> {
+    ///
+    /// A node that has fetched its pieces knows no hashes of old blocks, but its seals show the same up to
+    /// a segment's end. Such a source is read only that far, and the result says whether there is one.
+    pub(super) fn relate(&mut self, inventory: &Inventory) -> Result<bool, Flaw> {
+        let mut cuts = Vec::new();
         let newest = self.newest();
         let held = newest.blocks.held();
-        for source in self.sources.iter().filter(|it| !std::ptr::eq(*it, newest)) {
+        for (index, source) in
+            self.sources.iter().enumerate().filter(|it| !std::ptr::eq(it.1, newest))
+        {
             let Some(end) = source.best_certificate().map(|it| it.block) else { continue };
             let (one, other) = (source.name.clone(), newest.name.clone());
             let reached =
@@ -261,13 +266,26 @@ impl Merged {
                 Some(hash) if hash != end.hash => {
                     return Err(Flaw::Branches { one, other, height: end.height });
                 }
-                None if !blocks.covers(end.height.0 + 1..=reached) => {
-                    return Err(Flaw::Unrelated { one, other });
+                None if !inventory.blocks.covers(end.height.0 + 1..=reached) => {
+                    // The node's own data is never taken back, so all of it must be of the branch.
+                    let cut = self.sealed_alike(inventory, end.height).filter(|_| !source.is_own);
+                    cuts.push((index, cut.ok_or(Flaw::Unrelated { one, other })?));
                 }
                 _ => {}
             }
         }
-        Ok(())
+        cuts.iter().for_each(|&(index, last)| self.sources[index].end_at(last));
+        Ok(!cuts.is_empty())
+    }
+
+    /// The end of the last complete segment up to `height`, if the newest source's seal is of those very blocks.
+    fn sealed_alike(&self, inventory: &Inventory, height: Height) -> Option<Height> {
+        let segment = self.layout().segment_of(height.next()).checked_sub(1)?;
+        let (first, last) = self.layout().heights_of(segment).into_inner();
+        let stripes =
+            Vec::from_iter(self.newest().seal(segment)?.table.stripes.iter().map(|it| it.hash));
+        let sealed = SegmentHash { first_height: Height(first), hash: Hash::of(&encode(&stripes)) };
+        inventory.segments.contains(&sealed).then_some(Height(last))
     }
 }
 

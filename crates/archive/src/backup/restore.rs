@@ -89,12 +89,16 @@ impl Restore {
         own.is_own = true;
         let sources: Vec<_> = [own].into_iter().chain(backups).collect();
         let forgotten = sources.iter().fold(Ranges::default(), |all, it| all.with(&it.forgotten));
-        let merged = Merged::whole(sources)?;
+        let mut merged = Merged::whole(sources)?;
+        let mut inventory = merged.inventory()?;
+        if merged.relate(&inventory)? {
+            inventory = merged.inventory()?;
+        }
         let known = merged.sources.iter().map(|it| &it.setup.archive.committees);
         let latest = known.max_by_key(|it| it.latest().epoch()).expect("its own data is a source");
         let setup = setup.among(latest.clone());
         let mut restore = Self {
-            inventory: merged.inventory()?,
+            inventory,
             disk: disk.clone(),
             setup,
             base: None,

@@ -127,6 +127,13 @@ impl Source {
         });
     }
 
+    /// Passes over all that it has after the block at `last`.
+    pub(super) fn end_at(&mut self, last: Height) {
+        self.checkpoints.retain(|it| it.block.height <= last);
+        self.certificates.retain(|it| it.block.height <= last);
+        (self.recorded, self.due) = (last, self.due.map(|_| last));
+    }
+
     /// The last epoch of which it has a certificate, true or not.
     pub(super) fn claimed_epoch(&self) -> u64 {
         self.claimed.1.iter().map(|it| it.block.round.epoch()).max().unwrap_or(0)

@@ -37,14 +37,14 @@ fn pass_blocks(network: &Network, blocks: u64) {
     until("later blocks", || (network.heights(0).1.0 >= last).then_some(()));
 }
 
-fn name_place(node: &Node, place: &str) {
+fn name_place(node: &Node, place: Option<&str>) {
     let mut settings = Home::new(node.home()).settings().unwrap();
-    (settings.backup.to, settings.backup.state_blocks) = (Some(place.into()), 16);
+    (settings.backup.to, settings.backup.state_blocks) = (place.map(Into::into), 16);
     fs::write(node.home().join("settings.toml"), toml::to_string(&settings).unwrap()).unwrap();
 }
 
 fn send_backup(node: &Node, place: &str) {
-    name_place(node, place);
+    name_place(node, Some(place));
     node.restart().unwrap();
 }
 
@@ -229,7 +229,7 @@ fn a_node_leaves_alone_a_place_with_another_branch_or_other_files() {
     node.start_trusting_disk().unwrap();
     assert_eq!(until("the exit", || node.exit_status()).code(), Some(78));
     chain.until_logged("run `marrowgate restore");
-    name_place(node, "../elsewhere");
+    name_place(node, None);
     node.start_trusting_disk().unwrap();
     until("the new branch", || node.status().filter(|it| it.final_height.0 > saved));
     send_backup(node, "../backup");
@@ -250,14 +250,62 @@ fn an_empty_producer_is_not_trusted_while_its_backup_has_blocks_or_cannot_be_rea
     chain.catch_up();
     chain.lose_every_disk();
     let node = chain.network.devnet.node(0);
-    for (place, reason) in
-        [("../backup", "this disk only up to 0"), ("../unmounted/b", "unmounted")]
-    {
-        name_place(node, place);
+    fs::create_dir(chain.network.dir.path().join("bare")).unwrap();
+    for (place, reason) in [
+        ("../backup", "this disk only up to 0"),
+        ("../unmounted/b", "unmounted"),
+        ("../bare", "holds no backup"),
+    ] {
+        name_place(node, Some(place));
         node.start_trusting_disk().unwrap();
         assert_eq!(until("the exit", || node.exit_status()).code(), Some(78));
         chain.until_logged(reason);
     }
+}
+
+#[test]
+fn no_backup_is_begun_under_a_volume_that_is_not_mounted() {
+    let chain = BackedUp::begin(launch(1, 0), "../backup", Vec::new());
+    chain.catch_up();
+    let (node, volume) = (chain.network.devnet.node(0), chain.network.dir.path().join("volume"));
+    node.kill().unwrap();
+    fs::rename(chain.folder(), &volume).unwrap();
+    fs::create_dir(chain.folder()).unwrap();
+    for (place, reason) in [("../backup/a", "Mount its volume"), ("../backup", "no longer holds")] {
+        name_place(node, Some(place));
+        node.start().unwrap();
+        chain.until_logged(reason);
+        assert_eq!((chain.metric("height"), files_in(&chain.folder()).len()), (0.0, 0));
+        node.kill().unwrap();
+    }
+    node.start().unwrap();
+    fs::rename(&volume, chain.folder()).unwrap();
+    assert!(chain.catch_up() <= chain.verified_height());
+}
+
+#[test]
+fn a_running_node_mends_its_backup_and_promises_nothing_where_it_cannot() {
+    let mut chain = BackedUp::begin(launch(1, 0), "../backup", Vec::new());
+    let payments = chain.network.payments(10_000);
+    let lose_block_1 = || {
+        let parcels = files_in(&chain.folder().join("blocks/000000"));
+        let is_first = |it: &&PathBuf| it.to_string_lossy().contains("/000000000001_");
+        parcels.iter().filter(is_first).for_each(|it| fs::write(it, b"rot").unwrap());
+    };
+    // A large parcel is never sent again by being joined with others.
+    block_on(chain.network.client.send_all(&payments, Wait::FINAL, |_| ())).unwrap();
+    chain.catch_up();
+    lose_block_1();
+    until("the repair", || chain.run("backup verify").succeeded.then_some(()));
+
+    let node = chain.network.devnet.node(0);
+    until("a short log", || node.status().filter(|it| it.first_height > Height(64)));
+    node.kill().unwrap();
+    lose_block_1();
+    fs::remove_file(node.home().join("data/chain/whole-000000000")).unwrap();
+    node.start().unwrap();
+    until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
+    assert_eq!(chain.metric("height"), 0.0);
 }
 
 #[test]
@@ -347,9 +395,11 @@ fn a_real_bucket_that_is_full_stays_sound_and_catches_up_once_it_has_room() {
         let log = chain.network.devnet.node(0).log();
         log.contains("Error performing PUT").then_some(())
     });
+    let full_at = chain.network.heights(0).1.0;
     until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
     chain.network.pay_through(0, Wait::FINAL);
-    assert_eq!(chain.verified_height() as f64, chain.metric("height"));
+    // It may have taken a last parcel and refused its manifest.
+    assert!((chain.metric("height") as u64..=full_at).contains(&chain.verified_height()));
     bucket.set_quota(1_000);
     chain.recover(1);
 

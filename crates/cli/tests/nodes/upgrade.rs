@@ -131,6 +131,12 @@ fn so_do_four_whose_payout_has_run_under_every_release() {
     upgrade("format-3-moved");
 }
 
+/// Runs a command on backups that have no manifest. It says that only if they have no other flaw.
+fn run_without_manifest(dir: &Path, words: &str) {
+    assert!(support::refusal(dir, words).contains("There are sound blocks up to"));
+    support::json(dir, &format!("{words} --partial"));
+}
+
 #[test]
 fn so_do_four_that_have_lost_every_disk_and_restore_one_backup_of_format_3() {
     let (scratch, devnet) = open_copy(&format!("{DATA}/format-3-four-producers"));
@@ -138,8 +144,8 @@ fn so_do_four_that_have_lost_every_disk_and_restore_one_backup_of_format_3() {
     devnet.nodes().iter().for_each(|node| fs::remove_dir_all(node.home().join("data")).unwrap());
     // Another copy may be running at the saved addresses, with the same keys.
     fs::remove_file(dir.join("backup/addresses.json")).unwrap();
-    support::json(dir, "backup verify backup --genesis genesis.json");
-    support::json(dir, "restore --home node0 backup");
+    run_without_manifest(dir, "backup verify backup --genesis genesis.json");
+    run_without_manifest(dir, "restore --home node0 backup");
     devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
     devnet.wait_ready(PATIENCE).unwrap();
 
@@ -158,7 +164,7 @@ fn so_do_four_that_restore_the_copies_which_formats_1_and_2_called_backups() {
             fs::rename(node.home().join("data"), dir.join(format!("copy{at}"))).unwrap();
         }
         for at in 0..4 {
-            support::json(dir, &format!("restore --home node{at} copy0 copy1 copy2 copy3"));
+            run_without_manifest(dir, &format!("restore --home node{at} copy0 copy1 copy2 copy3"));
         }
         devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
         devnet.wait_ready(PATIENCE).unwrap();

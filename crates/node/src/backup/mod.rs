@@ -12,6 +12,7 @@ mod place;
 mod restore;
 mod snapshot;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -74,6 +75,11 @@ pub enum BackupError {
          {last}. Copy it again, or add --partial if that is where they should end"
     )]
     NoManifest { path: PathBuf, last: Height },
+    #[error(
+        "{0} belongs to user {1}, whose node could not use the files that root would leave there. Run the \
+         command as that user, as with `sudo -E -u '#{1}' marrowgate`"
+    )]
+    OtherUser(PathBuf, u32),
     #[error("cannot unpack the backup in {0}: {1}. Set TMPDIR to a folder with room for all of it")]
     Scratch(PathBuf, String),
     #[error("another node is writing to {0}: give each node a place of its own in `backup.to`")]
@@ -159,6 +165,16 @@ type Result<T> = std::result::Result<T, BackupError>;
 
 fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
     move |source| BackupError::Io { path: path.into(), source }
+}
+
+/// Refuses to write as root to another user's home.
+fn check_user(home: &Home) -> Result<()> {
+    match fs::metadata(home.path()).map(|it| it.uid()) {
+        Ok(owner) if owner != 0 && rustix::process::geteuid().is_root() => {
+            Err(BackupError::OtherUser(home.path().into(), owner))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// What makes a backup a full one.
@@ -276,6 +292,7 @@ pub fn verify(path: &Path, genesis: Option<Genesis>, may_be_short: bool) -> Resu
 /// of those segments. Its node may be running, and then notices within a second or so.
 pub fn forget(home: &Home, heights: &Ranges) -> Result<Ranges> {
     raise_open_file_limit();
+    check_user(home)?;
     let (setup, chain) = (reading(home.genesis()?), home.chain_data());
     if !is_folder(&chain).map_err(at(&chain))? {
         return Err(BackupError::NoData(home.path().into()));

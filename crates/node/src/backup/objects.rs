@@ -158,17 +158,24 @@ impl Objects {
         let file = FileHash { name: name.into(), bytes: bytes.len() as u64, hash: hash(bytes) };
         let (Learnt { wants_checksums, slowness, .. }, began) =
             (*self.learnt.lock(), Instant::now());
-        let store = if wants_checksums { &self.checksummed } else { &self.store };
-        let sending = slowness * Duration::from_millis(1000 * file.bytes / EXPECTED_BYTES_A_SECOND);
-        let put = self.within(SILENCE + sending, store.put(&name.into(), bytes.to_vec().into()));
+        let sending = slowness * expected_time(file.bytes);
+        let attempt = |with_checksum| {
+            let store = if with_checksum { &self.checksummed } else { &self.store };
+            self.within(SILENCE + sending, store.put(&name.into(), bytes.to_vec().into()))?;
+            self.learnt.lock().wants_checksums = with_checksum;
+            Ok(())
+        };
+        let put = attempt(wants_checksums).or_else(|failure| match failure {
+            Failure::Store(_) if is_url(&self.place) => attempt(!wants_checksums).or(Err(failure)),
+            _ => Err(failure),
+        });
         let mut learnt = self.learnt.lock();
         match &put {
-            Ok(_) if began.elapsed() < sending / 4 => learnt.slowness = slowness.div_ceil(2),
-            Ok(_) => {}
+            Ok(()) if began.elapsed() < sending / 4 => learnt.slowness = slowness.div_ceil(2),
             Err(Failure::Silent(_)) => learnt.slowness = MOST_SLOWNESS.min(2 * slowness),
-            Err(Failure::Store(_)) => learnt.wants_checksums = !wants_checksums,
+            _ => {}
         }
-        put.map(|_| file).map_err(|failure| self.unusable(failure))
+        put.map(|()| file).map_err(|failure| self.unusable(failure))
     }
 
     /// An object, if it exists.
@@ -177,6 +184,11 @@ impl Objects {
             let Some(found) = if_found(self.within(SILENCE, self.store.get(&name.into())))? else {
                 return Ok(None);
             };
+            // The library would stream a file in tiny steps, each on another thread.
+            if !is_url(&self.place) {
+                let limit = SILENCE + MOST_SLOWNESS * expected_time(found.meta.size);
+                return Ok(Some(self.within(limit, found.bytes())?.into()));
+            }
             let (mut body, mut bytes) = (found.into_stream(), Vec::new());
             while let Some(more) = self.within(SILENCE, body.try_next())? {
                 bytes.extend_from_slice(&more);
@@ -252,6 +264,10 @@ impl Objects {
             }
         }
     }
+}
+
+fn expected_time(bytes: u64) -> Duration {
+    Duration::from_millis(1000 * bytes / EXPECTED_BYTES_A_SECOND)
 }
 
 fn check_exists(place: &Path) -> Result<()> {

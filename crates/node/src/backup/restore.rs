@@ -8,7 +8,7 @@ use marrowgate_disk::{if_found, replace_file, sync_name};
 
 use super::continuous::catalog::heights;
 use super::place::Place;
-use super::{BackupError, Result};
+use super::{BackupError, Result, check_user};
 use crate::home::at;
 use crate::{Home, raise_open_file_limit};
 
@@ -24,6 +24,7 @@ const CHOOSE_A_BRANCH: &str = "Name only backups of the branch that is to stand,
 /// It reads everything before it writes anything, and removes nothing that the home has of the chain.
 pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Restored> {
     raise_open_file_limit();
+    check_user(home)?;
     let _lock = home.lock()?;
     let scratch = std::env::var_os("TMPDIR").map_or(home.path().into(), PathBuf::from);
     let places =

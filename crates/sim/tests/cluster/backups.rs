@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use marrowgate_archive::backup::{self, Choices, Flaw, Remote, Restore, Restored, Source};
+use marrowgate_archive::backup::{
+    self, Choices, Flaw, Remote, Restore, Restored, Source, Unpacker,
+};
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_replica::{Lookup, Seal};
 use marrowgate_sim::Cluster;
 use marrowgate_store::CheckpointList;
-use marrowgate_types::{Amount, Height, Ranges};
+use marrowgate_types::{Amount, Height, Ranges, encode};
 
 use crate::ALICE;
 use crate::archive::{recall_all, recall_ms, until_settled};
@@ -267,6 +269,24 @@ fn a_damaged_state_is_made_again_from_an_older_one_and_the_blocks_since() {
     restore(&net, 0, &[&new, &old], Choices::default()).unwrap();
     restore(&net, 1, &[&new], Choices::default()).unwrap();
     assert_chain_goes_on(&mut net, 55, last);
+}
+
+#[test]
+fn parcels_keep_the_blocks_between_an_old_gap_and_the_end_of_their_segment() {
+    let net = chain(100);
+    let (disk, blocks) = (MemDisk::new(), net.replica(0).block_store());
+    // The gap is old beside a far later block, of which only the height is needed.
+    let (held, far) = (Ranges::from(13..=43), 1_000_000);
+    let heights = held.clone().with(&(far..=far).into());
+    let setup = net.nodes[0].config.backup_setup();
+    let mut unpacker = Unpacker::new(&shared(&disk), &setup, heights, Height(far)).unwrap();
+    for height in held.iter().map(Height) {
+        let Ok(Lookup::Found((_, item))) = blocks.item(height) else { panic!("no {height}") };
+        unpacker.add(&encode(&item)).unwrap();
+    }
+    unpacker.finish().unwrap();
+    let holes = backup::forget(&shared(&disk), &setup, &held).unwrap();
+    assert_eq!(holes, Ranges::default());
 }
 
 #[test]

@@ -27,6 +27,8 @@ const IDLE_FACTOR: u32 = 20;
 /// How many bytes are read back in a round. A bucket charges for them.
 const BUCKET_BYTES: i64 = 1 << 20;
 const FOLDER_BYTES: i64 = 32 << 20;
+/// The first round reads this much more, since nothing has watched the place while the node was down.
+const FIRST_BYTES: i64 = 7 << 20;
 
 /// The sender's latest manifest.
 #[derive(Clone)]
@@ -84,7 +86,7 @@ impl<'a> Scrubber<'a> {
             committed,
             repairs,
             cursor,
-            allowance: 0,
+            allowance: FIRST_BYTES,
             rest: Duration::ZERO,
         })
     }
@@ -138,8 +140,7 @@ impl<'a> Scrubber<'a> {
         self.rest = IDLE_FACTOR * began.elapsed();
 
         let share = if is_url(&self.objects.place) { BUCKET_BYTES } else { FOLDER_BYTES };
-        self.allowance =
-            self.allowance.min(0) + share * (1 + self.rest.as_secs() / PAUSE.as_secs()) as i64;
+        self.allowance += share * (1 + self.rest.as_secs() / PAUSE.as_secs()) as i64;
         let (mut damaged, known) = (BTreeSet::from_iter(damaged), self.progress.damaged());
         files.sort_by_key(|it| (it.hash <= self.cursor, it.hash));
         for file in files.iter().filter(|it| !catalog::is_list(&it.name)) {
@@ -153,6 +154,7 @@ impl<'a> Scrubber<'a> {
                 damaged.insert(file.name.clone());
             }
         }
+        self.allowance = self.allowance.min(0);
         // What has left the backup during the round may have been deleted with good reason.
         if !damaged.is_empty() {
             let latest = self.committed.borrow().manifest.files.clone();
