@@ -22,6 +22,11 @@ ended in a restore that succeeded short, or in none. Over twenty bugs had these 
 
 The objects and the manifest have the form that they had, so 0.4.0 reads what this release writes. A sender's manifests now share one tag.
 
+## What failed
+
+`backups/faulty_store_breaks_the_promise` found a gap in the first version. With a late listing, readers could not find the first manifests of a node that had just started,
+since those have a new tag. `verify` reached block 141 while the metric said 148. The metric now tells of a manifest only once the listing shows one that leads to it.
+
 ## What it costs
 
 None of this was timed.

@@ -203,20 +203,28 @@ impl Restore {
         let lacking = Ranges::from(1..=self.merged.last().0).without(&self.inventory.blocks);
         let segments = layout.touched_by(&lacking);
         let with_piece =
-            segments.iter().filter(|&it| self.own_piece(it).is_some()).map(|it| it..=it);
+            segments.iter().filter(|&it| !self.own_pieces(it).is_empty()).map(|it| it..=it);
         lacking.without(&layout.heights_in(&with_piece.collect()))
     }
 
-    /// A source that has this producer's piece of a segment, with the seal that it goes with.
-    fn own_piece(&self, segment: u64) -> Option<(&Source, Part, Arc<Seal>)> {
+    /// Each of this producer's pieces of a segment that some source has, with the seal that it goes with.
+    /// It keeps several once there are fewer producers than pieces.
+    fn own_pieces(&self, segment: u64) -> Vec<(&Source, Part, Arc<Seal>)> {
         let Options { committees, me, .. } = &self.setup.archive;
-        let part = Part::Piece(Seating::new(committees, *me).own_duty().pop_first()?);
         let ends = Height(*self.merged.layout().heights_of(segment).end());
-        let mut holders = self
-            .merged
-            .reaching(ends)
-            .filter(|(_, it)| it.blocks.segment_store.holds(segment, part));
-        holders.find_map(|(_, source)| Some((source, part, source.seal(segment)?)))
+        let find = |part| {
+            let mut holders = self
+                .merged
+                .reaching(ends)
+                .filter(|(_, it)| it.blocks.segment_store.holds(segment, part));
+            holders.find_map(|(_, source)| Some((source, part, source.seal(segment)?)))
+        };
+        let duty = Seating::new(committees, *me).own_duty();
+        let mut pieces: Vec<_> = duty.into_iter().map(Part::Piece).filter_map(find).collect();
+        // All must be cut from the same bytes, and the node's own stay.
+        let seal = pieces.iter().min_by_key(|it| !it.0.is_own).map(|it| it.2.clone());
+        pieces.retain(|it| seal.as_ref().is_some_and(|seal| seal.table == it.2.table));
+        pieces
     }
 
     /// The blocks to run, and the state from which each run of them begins, by its height.
@@ -419,7 +427,7 @@ impl Writer<'_> {
         self.blocks.log().keep_hashes_of(unlogged.into_iter());
         match draft {
             Some(draft) => self.finish_draft(segment, draft, seal),
-            None if !is_complete => self.copy_piece(segment),
+            None if !is_complete => self.copy_pieces(segment),
             None => Ok(()),
         }
     }
@@ -541,27 +549,18 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Takes this producer's own piece of a segment that no backup has in full.
-    fn copy_piece(&mut self, segment: u64) -> Result<(), Flaw> {
-        let Some((source, part, seal)) = self.plan.own_piece(segment).filter(|it| !it.0.is_own)
-        else {
-            return Ok(());
-        };
-        let name = part.name(segment);
-        let copy = || {
-            source
-                .blocks
-                .segment_store
-                .disk
-                .read(&name)?
-                .map_or(Ok(()), |it| self.blocks.segment_store.disk.replace(&name, &it))
-        };
-        copy().map_err(marrowgate_store::LogError::io(&name))?;
-        self.blocks.segment_store.add(segment, part);
-        self.blocks
-            .segment_store
-            .save_seal(&Seal { is_verified_here: false, ..Seal::clone(&seal) }, Stage::Sealed)?;
-        self.restored.segments += 1;
+    /// Takes this producer's own pieces of a segment that no backup has in full.
+    fn copy_pieces(&mut self, segment: u64) -> Result<(), Flaw> {
+        let (own, mut pieces) = (&self.blocks.segment_store, self.plan.own_pieces(segment));
+        pieces.retain(|it| !it.0.is_own);
+        for (source, part, seal) in &pieces {
+            let (name, from) = (part.name(segment), &source.blocks.segment_store.disk);
+            let copy = || from.read(&name)?.map_or(Ok(()), |it| own.disk.replace(&name, &it));
+            copy().map_err(marrowgate_store::LogError::io(&name))?;
+            own.add(segment, *part);
+            own.save_seal(&Seal { is_verified_here: false, ..Seal::clone(seal) }, Stage::Sealed)?;
+        }
+        self.restored.segments += u64::from(!pieces.is_empty());
         Ok(())
     }
 }

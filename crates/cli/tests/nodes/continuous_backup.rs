@@ -395,8 +395,8 @@ fn a_real_bucket_that_is_full_stays_sound_and_catches_up_once_it_has_room() {
         let log = chain.network.devnet.node(0).log();
         log.contains("Error performing PUT").then_some(())
     });
-    let full_at = chain.network.heights(0).1.0;
     until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
+    let full_at = chain.network.heights(0).1.0;
     chain.network.pay_through(0, Wait::FINAL);
     // It may have taken a last parcel and refused its manifest.
     assert!((chain.metric("height") as u64..=full_at).contains(&chain.verified_height()));

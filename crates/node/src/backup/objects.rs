@@ -245,15 +245,20 @@ impl Objects {
         Ok(listing)
     }
 
-    /// All objects in `folder`, at any depth. Some services end a listing early without the token that
-    /// the library looks for, so it asks on until nothing follows.
+    /// All objects in `folder`, at any depth.
     pub(super) fn all_in(&self, folder: &str) -> Result<Listing> {
+        self.all_after(folder, None)
+    }
+
+    /// Those whose names follow `start`. Some services end a listing early without the token that the
+    /// library looks for, so it asks on until nothing follows.
+    pub(super) fn all_after(&self, folder: &str, start: Option<&str>) -> Result<Listing> {
         let (mut listing, mut short_pages) = (Listing::new(), 0);
         loop {
             let before = listing.len();
             self.persist(|progress| {
                 let (last, known) = (listing.keys().next_back().cloned(), listing.len());
-                let listed = self.list(folder, last.as_deref(), &mut listing);
+                let listed = self.list(folder, last.as_deref().or(start), &mut listing);
                 (listing.len() > known).then(progress);
                 listed
             })?;

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
 use marrowgate_types::Height;
 
-use crate::backup::objects::Objects;
+use crate::backup::objects::{Listing, Objects};
 use crate::backup::{BackupError, Result};
 
 pub(super) const FOLDERS: [&str; 4] = ["blocks", "state", "lists", MANIFESTS];
@@ -29,7 +29,7 @@ pub(super) const BLOCK_LIST: &str = "lists/blocks";
 pub(super) const STATE_LIST: &str = "lists/state";
 const BLOCKS_IN_A_FOLDER: u64 = 50_000;
 /// How many manifests a reader follows beyond the listed ones. Their writer may be as fast as it is.
-const MOST_UNLISTED: usize = 32;
+pub(super) const MOST_UNLISTED: u64 = 32;
 /// How often the manifests are listed, if each listing names only deleted ones.
 const LISTINGS: usize = 5;
 
@@ -52,6 +52,12 @@ impl Names {
     /// A sender's manifests differ only in their numbers, so that each gives the name of the next.
     pub(super) fn manifest(&self, number: u64) -> String {
         format!("{}{}0", manifest_stem(number), self.sender)
+    }
+
+    /// The highest number that a reader can find by those of this sender's manifests that are `listed`.
+    pub(super) fn findable(&self, listed: &Listing) -> u64 {
+        let own = listed.keys().filter(|it| self.is_own(it)).filter_map(|it| number(it));
+        own.max().map_or(0, |it| it + MOST_UNLISTED)
     }
 
     pub(super) fn is_own(&self, name: &str) -> bool {
@@ -119,7 +125,7 @@ pub(in crate::backup) fn latest(objects: &Objects) -> Result<Option<(String, Man
             return Ok(None);
         };
         let (tag, mut json) = (name[stem(&name).len()..].to_owned(), objects.get_readable(&name)?);
-        for later in (first + 1..).take(MOST_UNLISTED).map(|it| manifest_stem(it) + &tag) {
+        for later in (first + 1..=first + MOST_UNLISTED).map(|it| manifest_stem(it) + &tag) {
             let Some(found) = objects.get(&later)? else { break };
             (name, json) = (later, Some(found));
         }

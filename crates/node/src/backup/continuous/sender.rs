@@ -39,6 +39,8 @@ pub(super) struct Sender<'a> {
     /// The latest manifest in the place, and its name.
     committed_name: String,
     committed: Manifest,
+    /// The highest number of a manifest that readers can find. A listing may be late.
+    findable: u64,
     /// What the next manifest will have.
     files: Vec<FileHash>,
     contents: Contents,
@@ -72,6 +74,10 @@ fn last_block(
     Ok(Item::all_in(&parcel).filter_map(hash).last().map_or(proved, |hash| (Height(height), hash)))
 }
 
+fn number_of(manifest: &str) -> u64 {
+    catalog::number(manifest).expect("it is a manifest")
+}
+
 impl Sender<'_> {
     /// Carries on the backup in `objects`, until something goes wrong that repeating cannot mend.
     pub(super) fn run(
@@ -86,7 +92,6 @@ impl Sender<'_> {
             .clone()
             .ok_or(BackupError::Manifest(objects.place.clone(), BadManifest::Damaged))?;
         let (last, hash) = last_block(objects, &committed, &contents)?;
-        progress.reached(catalog::restorable(&contents));
         let ((commits, heard), (sent, states)) = (mpsc::channel(), mpsc::channel());
         let upkeep = Upkeep::new(origin, progress, names, &committed, sent)?;
         let (told, watched) =
@@ -96,6 +101,7 @@ impl Sender<'_> {
         let helpers = Helpers { commits, states, committed: told, repairs };
         let sender = Sender {
             files: committed.files.clone(),
+            findable: number_of(&committed_name),
             replaced: Vec::new(),
             packer: Packer::new(origin, progress, last, Some(hash)),
             loose: Vec::new(),
@@ -123,6 +129,7 @@ impl Sender<'_> {
 
     fn follow(mut self, helpers: Helpers) -> Result<Infallible> {
         let (mut state, mut is_own_branch) = (None, false);
+        self.promise()?;
         loop {
             let (began, tip) = (Instant::now(), self.origin.views.borrow().finalized.block);
             let has_news = self.packer.next <= tip.height;
@@ -146,15 +153,34 @@ impl Sender<'_> {
             let is_at_tip = self.packer.parent == Some(tip.hash);
             is_own_branch |= is_at_tip;
             helpers.committed.send_modify(|it| it.is_own_branch = is_own_branch);
-            if is_at_tip && catalog::restorable(&self.contents) == tip.height {
+            let is_promised = self.promise()?;
+            if is_promised && is_at_tip && catalog::restorable(&self.contents) == tip.height {
                 self.progress.was_current(began);
             } else if self.packer.next > tip.height.next() {
                 self.progress.warn(&BackupError::Ahead(self.objects.place.clone()));
             }
             if self.packer.next > tip.height {
-                sleep(if has_news { PACE.saturating_sub(began.elapsed()) } else { POLL });
+                sleep(if has_news || !is_promised {
+                    PACE.saturating_sub(began.elapsed())
+                } else {
+                    POLL
+                });
             }
         }
+    }
+
+    /// Lets the metric tell of the latest manifest if readers can find it, and says whether they can.
+    fn promise(&mut self) -> Result<bool> {
+        let number = number_of(&self.committed_name);
+        if number > self.findable {
+            let from = catalog::manifest_stem(number.saturating_sub(catalog::MOST_UNLISTED));
+            let listed = self.insist(|| self.objects.all_after(MANIFESTS, Some(&from)))?;
+            self.findable = self.names.findable(&listed);
+        }
+        if number <= self.findable {
+            self.progress.reached(catalog::restorable(&self.contents));
+        }
+        Ok(number <= self.findable)
     }
 
     fn insist<T>(&self, request: impl Fn() -> Result<T>) -> Result<T> {
@@ -258,15 +284,14 @@ impl Sender<'_> {
         if listed.keys().any(|it| it > own && catalog::number(it).is_some()) {
             return Err(BackupError::OtherWriter(place));
         }
-        // A listing may be late.
+        self.findable = self.findable.max(self.names.findable(&listed));
         if !listed.contains_key(own) && self.insist(|| self.objects.get(own))?.is_none() {
             return Err(BackupError::Manifest(place, BadManifest::Missing));
         }
-        let name = self.names.manifest(catalog::number(own).expect("it is a manifest") + 1);
+        let name = self.names.manifest(number_of(own) + 1);
         self.insist(|| self.objects.put(&name, &manifest.to_json()))?;
         self.replaced.push(std::mem::replace(&mut self.committed_name, name));
         self.committed = manifest;
-        self.progress.reached(catalog::restorable(&self.contents));
         Ok(Commit {
             final_height: self.contents.final_height,
             checkpoint_height: self.contents.checkpoint_height,

@@ -1,0 +1,13 @@
+# F1340: `restore` gives a producer only one of its pieces
+
+**Found by** reading, in an independent, model-run test of backups.
+
+**How it showed.** After one of four producers had left, another kept two pieces of each segment. Restored from its own partial backup, it had one.
+
+**Cause.** The restore took only the first piece of the producer's duty.
+
+**Fix.** It takes each that any backup has.
+
+**Test.** `known-bugs/run backups/restore_drops_second_piece`, which shows the bug on 0.4.0.
+
+**Cost, and what is left.** None.
