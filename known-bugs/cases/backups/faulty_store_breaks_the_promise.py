@@ -70,7 +70,7 @@ name_place(net, 0, place, state_blocks=32)
 net.up()
 assert net.reach(40)
 check_promise()
-kinds = rng.sample(["/blocks/", "/state/", "/lists/state", "genesis"], 4) + ["/lists/blocks", "/blocks/"]
+kinds = [*rng.sample(["/blocks/", "/state/", "/lists/state", "genesis"], 4), "/lists/blocks", "/blocks/"]
 for turn, kind in enumerate(kinds):
     net.kill(0)
     harm(kind)
