@@ -16,9 +16,12 @@ lose_disks(net, 0)
 net.json("backup", "--partial", "--home", net.home(1), WORK / "newer")
 net.kill(1)
 net.restore(0, "--partial", WORK / "old", WORK / "newer")
-name_place(net, 0, WORK / "place")
 net.start(0, trust_disk=True)
 net.forget_missing(0)
+assert net.reach(net.height() + 10)
+net.stop(0)
+name_place(net, 0, WORK / "place")
+net.start(0)
 await_backup(net, 0, 1_000)
 assert net.run("backup", "verify", WORK / "place").returncode == 0
 
