@@ -29,6 +29,11 @@ impl Outcome {
         self.entered(Entry::Parked)
     }
 
+    /// About how much memory it takes, beside the names that failures' stacks share.
+    pub fn heap_bytes(&self) -> usize {
+        self.receipts.iter().map(Receipt::bytes).sum::<usize>() + size_of_val(&self.repeats[..])
+    }
+
     fn entered(&self, entry: Entry) -> impl Iterator<Item = TxId> {
         self.receipts.iter().filter(move |receipt| receipt.entry == entry).map(|receipt| receipt.id)
     }
@@ -103,6 +108,15 @@ impl BorshDeserialize for Receipt {
 }
 
 impl Receipt {
+    fn bytes(&self) -> usize {
+        let failure = self.failure().map_or(0, |it| {
+            let message = if let Cause::Message(text) = &it.cause { text.len() } else { 0 };
+            size_of_val(it) + size_of_val(&it.stack[..]) + message
+        });
+        let call = self.call().map_or(0, CallReceipt::bytes);
+        size_of_val(self) + failure + call + size_of_val(self.taken_back())
+    }
+
     /// The account that paid the fee, and got any refund.
     pub fn payer(&self) -> Address {
         match self.failure().map(|failure| &failure.cause) {
@@ -310,22 +324,32 @@ pub struct CallReceipt {
 }
 
 impl CallReceipt {
+    fn bytes(&self) -> usize {
+        let events = self.events.iter().map(|it| size_of_val(it) + it.name.len() + it.data.len());
+        size_of_val(self)
+            + self.method.len()
+            + self.output.len()
+            + events.sum::<usize>()
+            + self.payees.as_deref().map_or(0, size_of_val)
+            + size_of_val(&self.callees[..])
+    }
+
     /// Its own contract, and then its callees.
     pub fn contracts(&self) -> impl Iterator<Item = Address> {
         [self.contract].into_iter().chain(self.callees.iter().copied())
     }
 
-    /// The reference of its payments: the text with which its first event named `Memo` begins.
+    /// The reference of its own contract's payments.
     pub fn memo(&self) -> Option<&str> {
-        let (length, text) = self
-            .events
-            .iter()
-            .find(|it| it.name == "Memo" && it.callee.is_none())?
-            .data
-            .split_first_chunk()?;
-        let text = text.get(..u32::from_le_bytes(*length) as usize)?;
-        str::from_utf8(text).ok().filter(|it| it.len() <= MAX_MEMO_BYTES)
+        memo_among(&self.events)
     }
+}
+
+const MEMO: &str = "Memo";
+
+/// The reference that a contract gives to the payments of one call, by its first event named `Memo`.
+pub(crate) fn memo_among(events: &[Event]) -> Option<&str> {
+    events.iter().find(|it| it.name == MEMO && it.callee.is_none())?.memo()
 }
 
 /// Set in the byte that says whether a call has started, if a list of payees follows the events.
@@ -407,6 +431,13 @@ pub struct Event {
 const _: () = assert!(size_of::<Event>() <= 56);
 
 impl Event {
+    /// The text with which it begins, if it is named `Memo`.
+    pub fn memo(&self) -> Option<&str> {
+        let (length, text) = self.data.split_first_chunk().filter(|_| self.name == MEMO)?;
+        let text = text.get(..u32::from_le_bytes(*length) as usize)?;
+        str::from_utf8(text).ok().filter(|it| it.len() <= MAX_MEMO_BYTES)
+    }
+
     /// The contract that made it, unless that is the one that the transaction called.
     pub fn callee(&self) -> Option<Address> {
         self.callee.as_deref().copied()

@@ -1,11 +1,13 @@
 //! A block's outcome as a section. It is read beside the block's transactions, which say the rest.
 
+use std::convert::Infallible;
 use std::io::{self, ErrorKind::InvalidData};
 
 use hashbrown::HashMap;
 use marrowgate_ledger::{Entry, EntryByte, Kind, Outcome, Receipt, Status};
 use marrowgate_types::{Address, Amount, Body, Nonce, Transaction, TxId, Units};
 
+use super::section::PartReader;
 use super::{Reader, Writer};
 
 /// A receipt's first byte. It is of a transfer that succeeded and follows the last one named, at the
@@ -16,6 +18,9 @@ const EARLIER_PRICE: u8 = 1;
 const REPRICED: u8 = 2;
 const OF_THIS_BLOCK: u8 = 3;
 const OF_ANOTHER: u8 = 4;
+
+/// A little less than a piece of the log.
+const PART_BYTES: usize = 15 << 20;
 
 const USUAL_ENTRY: EntryByte = EntryByte(Entry::Included, false);
 
@@ -93,6 +98,55 @@ impl Named {
 
 /// Adds the section of `outcome` to `out`. Its block `held` these transactions.
 pub(crate) fn pack_outcome(outcome: &Outcome, held: &[&Transaction], out: &mut Vec<u8>) {
+    let Ok(()) = PackedOutcome::new(outcome, held).hand_over(|part| {
+        out.extend_from_slice(part);
+        Ok::<_, Infallible>(())
+    });
+}
+
+/// The section of an outcome, which may be too large to hold in memory beside that.
+///
+/// It begins with its length and its addresses. So a large one is packed once to learn those, and again
+/// as it is handed over.
+pub(crate) struct PackedOutcome<'a> {
+    start: Vec<u8>,
+    /// What the rest is made from, unless `start` is all of it.
+    rest: Option<(&'a Outcome, &'a [&'a Transaction])>,
+}
+
+impl<'a> PackedOutcome<'a> {
+    pub(crate) fn new(outcome: &'a Outcome, held: &'a [&'a Transaction]) -> Self {
+        let (mut start, mut taken) = (Vec::new(), 0);
+        let Ok(section) = write_receipts(outcome, held, |part| {
+            taken += part.len();
+            Ok::<_, Infallible>(())
+        });
+        if taken == 0 {
+            section.finish(&mut start)
+        } else {
+            section.begin(taken, &mut start)
+        }
+        Self { start, rest: (taken > 0).then_some((outcome, held)) }
+    }
+
+    /// Gives `take` its bytes, a part at a time.
+    pub(crate) fn hand_over<E>(
+        self,
+        mut take: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        take(&self.start)?;
+        let Some((outcome, held)) = self.rest else { return Ok(()) };
+        let last = write_receipts(outcome, held, &mut take)?;
+        take(&last.bytes)
+    }
+}
+
+/// Writes a section, and has `take` its bytes away whenever they are many.
+fn write_receipts<E>(
+    outcome: &Outcome,
+    held: &[&Transaction],
+    mut take: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<Writer, E> {
     let mut section = Writer::new(0, outcome.receipts.len() + 64);
     let (mut places, mut prices) = (Places { held, next: 0, others: None }, Prices::default());
     let mut expected = 0;
@@ -123,9 +177,13 @@ pub(crate) fn pack_outcome(outcome: &Outcome, held: &[&Transaction], out: &mut V
             }
         }
         expected = place.map_or(expected, |place| place + 1);
+        if section.bytes.len() >= PART_BYTES {
+            take(&section.bytes)?;
+            section.bytes.clear();
+        }
     }
     section.sparse(&outcome.repeats);
-    section.finish(out);
+    Ok(section)
 }
 
 fn write_price(section: &mut Writer, prices: &mut Prices, price: (Units, Amount)) {
@@ -150,13 +208,23 @@ enum Owner {
 }
 
 /// Reads receipts in order.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Cursor {
     next: usize,
     prices: Prices,
 }
 
 impl Cursor {
+    /// A try that fails for want of the next part does not move it.
+    fn next(&mut self, section: &mut PartReader<'_>) -> io::Result<(Owner, Effect)> {
+        let receipt;
+        (receipt, *self) = section.read(|reader| {
+            let mut cursor = *self;
+            Ok((cursor.read(reader)?, cursor))
+        })?;
+        Ok(receipt)
+    }
+
     fn read(&mut self, section: &mut Reader<'_>) -> io::Result<(Owner, Effect)> {
         let (form, Self { next, prices }) = (section.plain()?, self);
         match form {
@@ -182,28 +250,38 @@ impl Cursor {
     }
 }
 
-/// The outcome whose section is `bytes`.
-pub(crate) fn unpack_outcome(mut bytes: &[u8], held: &[Named]) -> io::Result<Outcome> {
-    let (mut section, mut cursor) = (Reader::next(&mut bytes)?, Cursor::default());
-    let receipts = section.list(|section| match cursor.read(section)? {
-        (Owner::Here(place), effect) => Ok(held.get(place).ok_or(InvalidData)?.receipt(effect)),
-        (Owner::Earlier(named), effect) => Ok(named.receipt(effect)),
-    })?;
-    Ok(Outcome { receipts, repeats: section.sparse()? })
+/// The outcome whose section is `bytes`, followed by any `more` parts.
+pub(crate) fn unpack_outcome(
+    bytes: &[u8],
+    mut more: impl Iterator<Item = Vec<u8>>,
+    held: &[Named],
+) -> io::Result<Outcome> {
+    let (mut section, mut cursor) = (PartReader::new(bytes, &mut more)?, Cursor::default());
+    let count = section.read(|it| it.number::<usize>())?;
+    let mut receipts = Vec::with_capacity(count.min(section.bytes_at_hand()));
+    for _ in 0..count {
+        receipts.push(match cursor.next(&mut section)? {
+            (Owner::Here(place), effect) => held.get(place).ok_or(InvalidData)?.receipt(effect),
+            (Owner::Earlier(named), effect) => named.receipt(effect),
+        });
+    }
+    let repeats = section.read(|it| it.sparse())?;
+    Ok(section.has_ended().then_some(Outcome { receipts, repeats }).ok_or(InvalidData)?)
 }
 
 /// One receipt of that outcome, if it has so many. `find` gives the transaction at a place.
 pub(crate) fn unpack_receipt(
-    mut bytes: &[u8],
+    bytes: &[u8],
+    mut more: impl Iterator<Item = Vec<u8>>,
     ordinal: usize,
     find: impl FnOnce(usize) -> Option<Named>,
 ) -> io::Result<Option<Receipt>> {
-    let (mut section, mut cursor) = (Reader::next(&mut bytes)?, Cursor::default());
-    if ordinal >= section.number()? {
+    let (mut section, mut cursor) = (PartReader::new(bytes, &mut more)?, Cursor::default());
+    if ordinal >= section.read(|it| it.number())? {
         return Ok(None);
     }
-    (0..ordinal).try_for_each(|_| cursor.read(&mut section).map(drop))?;
-    Ok(Some(match cursor.read(&mut section)? {
+    (0..ordinal).try_for_each(|_| cursor.next(&mut section).map(drop))?;
+    Ok(Some(match cursor.next(&mut section)? {
         (Owner::Here(place), effect) => find(place).ok_or(InvalidData)?.receipt(effect),
         (Owner::Earlier(named), effect) => named.receipt(effect),
     }))

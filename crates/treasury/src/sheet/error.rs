@@ -42,6 +42,16 @@ pub enum SheetErrors {
     )]
     WrongListTotals { stated: String, found: String, unread: String },
     #[error(
+        "the column of what is {0} may hold rates, or formulas that were never computed: state its sum \
+         in coins, from your own records, with --total-{0}"
+    )]
+    UnstatedDeduction(&'static str),
+    #[error(
+        "you stated {stated} as {column}, but the list has {found}: look for rates in place of coins, \
+         formulas that were never computed, and numbers that a comma has cut in two"
+    )]
+    WrongDeduction { column: &'static str, stated: String, found: String },
+    #[error(
         "the list has the stated total whether a point or a comma is its decimal mark, but other amounts: \
          save them without thousands separators"
     )]
@@ -166,9 +176,10 @@ pub enum Mistake {
     #[error("the note must be one line of UTF-8, of at most {MAX_NOTE_BYTES} bytes")]
     Note,
     #[error(
-        "{0} may be one number that its comma cut in two: put quotes around it, or give every row as many cells as the header"
+        "{0} may be one number that its comma cut in two: write it without the comma. If it is two cells, \
+         give every row as many cells as the header, and state the register's new --total-shares"
     )]
-    SplitMoney(String),
+    SplitShares(String),
     #[error("member {} is not in the register, and never was", quoted(.0))]
     UnknownMember(String),
     #[error(
@@ -192,21 +203,8 @@ pub enum Mistake {
     RewrittenId { cell: String, id: String },
     #[error("{} may be a row of totals: remove it, or write the candidate's whole name", quoted(.0))]
     TotalAsName(String),
-    #[error(
-        "member {:?} has left. To bring them back, give their address {}. For a new member with this id, \
-         give another, or write `new`", .0.id, .0.address
-    )]
-    MayReturn(Former),
-    #[error(
-        "member {id:?} is not in the register, but {twin:?} is: write the id as it is there. For a new \
-         member with this id, give an address, or write `new` as their address"
-    )]
-    SameNumber { id: String, twin: String },
-    #[error(
-        "{id:?} may mean {twin:?}, who is another member, since programs change zeros and case. Give \
-         each of them a row, with their present shares if those stay"
-    )]
-    TwinWithoutRow { id: String, twin: String },
+    #[error("{0}")]
+    Unsure(crate::Unsure),
     #[error("member {0:?} has this address too")]
     TakenAddress(String),
     #[error("shares {} may have a decimal mark or a separator of thousands: write them with digits only", quoted(.0))]
