@@ -143,6 +143,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [bundles](bundles.md) | How do history's files stay few? |
 | [restore](restore.md) | Why is a restore an offline command, and how do nodes know who holds what? |
 | [continuous-backup](continuous-backup.md) | How does a backup stay within seconds of the chain, without holding it up? |
+| [checked-backups](checked-backups.md) | How does a continuous backup promise only what restores? |
 | [versions](versions.md) | How do the rules change while old blocks still replay? |
 | [rules-5](rules-5.md) | How do new chains begin on mended rules, while running ones keep theirs until they move? |
 | [room-in-the-formats](room-in-the-formats.md) | How were the encodings made ready for new kinds of transaction? |
