@@ -10,6 +10,7 @@ use marrowgate_store::packing::unpack;
 use marrowgate_store::{LoggedBlock, SegmentHash, intact};
 use marrowgate_types::{BlockHash, Certificate, Hash, Height, Ranges, encode};
 
+use super::succession::Succession;
 use super::{Flaw, Source};
 use crate::Seal;
 use crate::blocks::Packed;
@@ -29,6 +30,8 @@ pub(super) struct Found {
     /// Which source it is from.
     source: usize,
 }
+
+type Logged<'a> = (&'a Source, Option<Arc<Certificate>>);
 
 /// What some sources hold between them. Each set is of heights.
 #[derive(Default)]
@@ -69,6 +72,34 @@ impl StripeHashes {
 impl Merged {
     pub(super) fn new(sources: Vec<Source>, tip: Option<Arc<Certificate>>) -> Self {
         Self { sources, tip }
+    }
+
+    /// All of `sources`, up to the last block that any proves final. One whose own state is lost may
+    /// not know who signed its certificates, and learns that from the blocks and states of all.
+    pub(super) fn whole(sources: Vec<Source>) -> Result<Self, Flaw> {
+        let mut merged = Self::new(sources, None);
+        for index in 0..merged.sources.len() {
+            let succession = merged.succession_for(&merged.sources[index])?;
+            merged.sources[index].judge_by(succession);
+        }
+        let tips = merged.sources.iter().filter_map(Source::best_certificate);
+        merged.tip = tips.max_by_key(|it| it.block.height).cloned();
+        Ok(merged)
+    }
+
+    fn succession_for(&self, source: &Source) -> Result<Succession, Flaw> {
+        let (mut succession, epoch) = (source.succession.clone(), source.claimed_epoch());
+        let known = self.sources.iter().flat_map(|it| &it.succession.handovers);
+        known.filter(|it| it.epoch() <= epoch).for_each(|it| succession.offer(&source.setup, it));
+        let read = |height| {
+            let segment = self.layout().segment_of(Height(height));
+            if height == *self.layout().heights_of(segment).start() {
+                self.sources.iter().try_for_each(|it| it.mend_table(segment))?;
+            }
+            Ok(self.block(Height(height))?.map(|it| it.block.block))
+        };
+        succession.search(&source.setup, epoch, (1..=self.newest().last().0).map(read))?;
+        Ok(succession)
     }
 
     pub(super) fn last(&self) -> Height {
@@ -112,16 +143,19 @@ impl Merged {
         copies.into_iter().max_by_key(|it| (it.packed.is_verified, self.sources[it.source].is_own))
     }
 
-    /// The certificate that some source's log has for a block, if any log has that block.
+    /// The best true certificate that some source's log has for a block, if any log has that block.
     pub(super) fn logged(&self, height: Height) -> Result<Option<Option<Arc<Certificate>>>, Flaw> {
-        let mut found = None;
+        let logged = self.certificates(height)?.into_iter();
+        let true_ones = logged.map(|(source, it)| it.filter(|it| source.setup.holds(it)));
+        Ok(true_ones.max_by_key(|it| it.as_ref().map(|it| it.phase)))
+    }
+
+    /// Each source whose log has a block, with the certificate that it has for it.
+    fn certificates(&self, height: Height) -> Result<Vec<Logged<'_>>, Flaw> {
+        let mut found = Vec::new();
         for (_, source) in self.reaching(height) {
             let header = intact(source.blocks.log().header(height))?.flatten();
-            found = header
-                .map(|it| it.certificate)
-                .into_iter()
-                .chain(found)
-                .max_by_key(|it| it.as_ref().map(|it| it.phase));
+            found.extend(header.map(|it| (source, it.certificate)));
         }
         Ok(found)
     }
@@ -194,8 +228,18 @@ impl Merged {
                 inventory.segments.push(SegmentHash { first_height, hash });
             }
         }
-        self.check_relation(&inventory.blocks)?;
         Ok(inventory)
+    }
+
+    /// The heights of the blocks whose certificate is false in some source.
+    pub(super) fn miscertified(&self) -> Result<Ranges, Flaw> {
+        let is_false =
+            |(source, it): &Logged<'_>| it.as_ref().is_some_and(|it| !source.setup.holds(it));
+        let mut heights = Ranges::default();
+        for height in 1..=self.last().0 {
+            heights.set(height, self.certificates(Height(height))?.iter().any(is_false));
+        }
+        Ok(heights)
     }
 
     /// The source that goes furthest.
@@ -204,10 +248,16 @@ impl Merged {
     }
 
     /// Checks that each source ends on the newest one's branch, where no chain of hashes has shown it.
-    fn check_relation(&self, blocks: &Ranges) -> Result<(), Flaw> {
+    ///
+    /// A node that has fetched its pieces knows no hashes of old blocks, but its seals show the same up to
+    /// a segment's end. Such a source is read only that far, and the result says whether there is one.
+    pub(super) fn relate(&mut self, inventory: &Inventory) -> Result<bool, Flaw> {
+        let mut cuts = Vec::new();
         let newest = self.newest();
         let held = newest.blocks.held();
-        for source in self.sources.iter().filter(|it| !std::ptr::eq(*it, newest)) {
+        for (index, source) in
+            self.sources.iter().enumerate().filter(|it| !std::ptr::eq(it.1, newest))
+        {
             let Some(end) = source.best_certificate().map(|it| it.block) else { continue };
             let (one, other) = (source.name.clone(), newest.name.clone());
             let reached =
@@ -216,13 +266,26 @@ impl Merged {
                 Some(hash) if hash != end.hash => {
                     return Err(Flaw::Branches { one, other, height: end.height });
                 }
-                None if !blocks.covers(end.height.0 + 1..=reached) => {
-                    return Err(Flaw::Unrelated { one, other });
+                None if !inventory.blocks.covers(end.height.0 + 1..=reached) => {
+                    // The node's own data is never taken back, so all of it must be of the branch.
+                    let cut = self.sealed_alike(inventory, end.height).filter(|_| !source.is_own);
+                    cuts.push((index, cut.ok_or(Flaw::Unrelated { one, other })?));
                 }
                 _ => {}
             }
         }
-        Ok(())
+        cuts.iter().for_each(|&(index, last)| self.sources[index].end_at(last));
+        Ok(!cuts.is_empty())
+    }
+
+    /// The end of the last complete segment up to `height`, if the newest source's seal is of those very blocks.
+    fn sealed_alike(&self, inventory: &Inventory, height: Height) -> Option<Height> {
+        let segment = self.layout().segment_of(height.next()).checked_sub(1)?;
+        let (first, last) = self.layout().heights_of(segment).into_inner();
+        let stripes =
+            Vec::from_iter(self.newest().seal(segment)?.table.stripes.iter().map(|it| it.hash));
+        let sealed = SegmentHash { first_height: Height(first), hash: Hash::of(&encode(&stripes)) };
+        inventory.segments.contains(&sealed).then_some(Height(last))
     }
 }
 
