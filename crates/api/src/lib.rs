@@ -37,8 +37,8 @@ pub use contract::{
 };
 pub use freshness::{Beat, Demand, Health, header};
 pub use members::{
-    AccountKeys, Claimed, Denial, Guardian, InvitationBatch, Invitations, MotionCount, OpenMotion,
-    WaitingChange,
+    AccountKeys, Claimed, Denial, Guardian, InvitationBatch, Invitations, MotionCount, MotionFate,
+    MotionSearch, OpenMotion, WaitingChange,
 };
 pub use problem::{ErrorCode, Problem};
 pub use producers::{ProducerInfo, Producers, distinct_names};

@@ -77,8 +77,14 @@ pub struct Guardian {
     #[serde(with = "json_number")]
     #[schema(value_type = schema::Number)]
     pub period_ms: u64,
-    /// The motions that wait for more approvals: the 1,000 that lapse first.
+    /// Each officer, with the number that an approval names if they sign it now. Null under rules 4.
+    #[schema(value_type = Option<Vec<(String, u32)>>)]
+    pub bases: Option<Vec<(Address, u32)>>,
+    /// Up to 1,000 of the motions that wait for more approvals, in the order in which they lapse.
     pub motions: Vec<OpenMotion>,
+    /// The `from` of the next page of those, if there is one.
+    #[schema(value_type = Option<schema::Hex>)]
+    pub next: Option<Hash>,
 }
 
 /// A motion that waits for more approvals.
@@ -90,12 +96,41 @@ pub struct OpenMotion {
     /// What an officer signs to approve it.
     #[schema(value_type = schema::Motion)]
     pub motion: Motion,
-    /// Those who approve it. One who has left the board no longer counts.
+    /// The officers who approve it.
     #[schema(value_type = Vec<schema::Address>)]
     pub approvers: Vec<Address>,
-    /// Those who have revoked it, and how often. Their next approval names that number.
+    /// Those who have revoked it, each with a number that their next approval of it can name.
     #[schema(value_type = Vec<(String, u32)>)]
     pub revocations: Vec<(Address, u32)>,
+}
+
+/// What has become of a motion.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MotionFate {
+    /// Some officers approve it, but not enough.
+    Pending,
+    /// It has been carried out.
+    Done,
+    /// Nobody approves it any longer.
+    Revoked,
+    /// Its time has passed, or the board or the rules have changed.
+    Lapsed,
+    /// No block has recorded it.
+    Unknown,
+}
+
+/// How far a search for a motion has come.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MotionSearch {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// What has become of it. Null if the search has not ended.
+    pub fate: Option<MotionFate>,
+    /// The `from` with which the search then goes on.
+    #[schema(value_type = Option<schema::Hex>)]
+    pub next: Option<Hash>,
 }
 
 /// What came of an officer's word on a motion.
@@ -155,6 +190,10 @@ pub struct Claimed {
     pub height: Height,
     /// Their numbers, in order.
     pub numbers: Vec<u32>,
+    /// The other accounts whose invitations have been voided by number, each with the last block in
+    /// which that was done. A node of 0.4.0 leaves this out.
+    #[schema(value_type = Option<Vec<(u32, u64)>>)]
+    pub voided: Option<Vec<(u32, Height)>>,
     /// The `from` of the next page, if there is one.
     pub next: Option<u32>,
 }

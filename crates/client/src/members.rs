@@ -3,9 +3,11 @@
 use std::str::FromStr;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use marrowgate_api::{AccountKeys, Claimed, Guardian, InvitationBatch, Invitations};
+use marrowgate_api::{
+    AccountKeys, Claimed, Guardian, InvitationBatch, Invitations, MotionFate, MotionSearch,
+};
 use marrowgate_types::{
-    Action, Address, ChainId, Claim, KeyChange, SecretKey, Signature, encode, invitation,
+    Action, Address, ChainId, Claim, Hash, KeyChange, SecretKey, Signature, encode, invitation,
 };
 
 use crate::{Client, Result, Signer};
@@ -94,9 +96,31 @@ impl Client {
         self.get(&format!("/v1/accounts/{account}/keys{query}")).await
     }
 
-    /// A contract as the guardian of its members' accounts.
+    /// A contract as the guardian of its members' accounts, with the first page of its motions.
     pub async fn guardian(&self, contract: Address) -> Result<Guardian> {
         self.get(&format!("/v1/guardians/{contract}")).await
+    }
+
+    /// The same with all its motions.
+    pub async fn guardian_with_all_motions(&self, contract: Address) -> Result<Guardian> {
+        let mut all = self.guardian(contract).await?;
+        while let Some(from) = all.next {
+            let page: Guardian = self.get(&format!("/v1/guardians/{contract}?from={from}")).await?;
+            all.motions.extend(page.motions);
+            all.next = page.next;
+        }
+        Ok(all)
+    }
+
+    /// What has become of a guardian's motion. A node of 0.4.0 cannot tell.
+    pub async fn motion_fate(&self, contract: Address, id: Hash) -> Result<Option<MotionFate>> {
+        let mut from = Hash([0; 32]);
+        loop {
+            match self.find(&format!("/v1/guardians/{contract}/motions/{id}?from={from}")).await? {
+                Some(MotionSearch { next: Some(next), .. }) => from = next,
+                ended => return Ok(ended.and_then(|it| it.fate)),
+            }
+        }
     }
 
     /// Every batch of invitations that a guardian's board has approved.
@@ -113,12 +137,18 @@ impl Client {
 
     /// The numbers of all of a guardian's accounts that have a key, in order.
     pub async fn claimed(&self, contract: Address) -> Result<Vec<u32>> {
-        let (mut all, mut from) = (Vec::new(), Some(0));
-        while let Some(number) = from {
-            let route = format!("/v1/guardians/{contract}/claimed?from={number}");
-            let Claimed { numbers, next, .. } = self.get(&route).await?;
-            all.extend(numbers);
-            from = next;
+        Ok(self.claimed_and_voided(contract).await?.numbers)
+    }
+
+    /// The same, with the other accounts whose invitations have been voided.
+    pub async fn claimed_and_voided(&self, contract: Address) -> Result<Claimed> {
+        let route = |from| format!("/v1/guardians/{contract}/claimed?from={from}");
+        let mut all: Claimed = self.get(&route(0)).await?;
+        while let Some(from) = all.next {
+            let Claimed { numbers, voided, next, .. } = self.get(&route(from)).await?;
+            all.numbers.extend(numbers);
+            all.voided = all.voided.zip(voided).map(|(earlier, more)| [earlier, more].concat());
+            all.next = next;
         }
         Ok(all)
     }

@@ -1,11 +1,11 @@
 //! Members' accounts and their guardians.
 
 use marrowgate_api::{
-    AccountKeys, Claimed, Denial, ErrorCode, Guardian, InvitationBatch, Invitations, OpenMotion,
-    WaitingChange, schema,
+    AccountKeys, Claimed, Denial, ErrorCode, Guardian, InvitationBatch, Invitations, MotionFate,
+    MotionSearch, OpenMotion, WaitingChange, schema,
 };
-use marrowgate_ledger::{Batch, MemberAccount};
-use marrowgate_types::Address;
+use marrowgate_ledger::{Batch, Fate, MemberAccount};
+use marrowgate_types::{Address, Hash};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -62,21 +62,30 @@ pub(super) async fn keys(
     .await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FromMotion {
+    /// The `next` of the page before.
+    #[param(value_type = Option<schema::Hex>)]
+    from: Option<Hash>,
+}
+
 /// A contract as a guardian: its members' sponsor and allowance, and the motions before its board.
 #[utoipa::path(get, path = "/v1/guardians/{address}",
-    params(("address" = schema::Address, Path), At), responses((status = OK, body = Guardian)))]
+    params(("address" = schema::Address, Path), At, FromMotion), responses((status = OK, body = Guardian)))]
 pub(super) async fn guardian(
     api: App,
     Path(address): Path<Address>,
     Query(At { at }): Query<At>,
+    Query(FromMotion { from }): Query<FromMotion>,
 ) -> Reply {
     api.read(move |_, snapshot| {
         let state = &snapshot.tip(at).state;
-        let found = state.guardian(address)?;
+        let found = state.guardian(address, from)?;
         let motions = found.motions.into_iter().map(|it| OpenMotion {
             id: it.motion.id(),
-            approvers: it.approvers().collect(),
-            revocations: it.revocations().collect(),
+            approvers: it.approvers,
+            revocations: it.revocations,
             motion: it.motion,
         });
         Ok(json(&Guardian {
@@ -85,8 +94,34 @@ pub(super) async fn guardian(
             sponsor: Address::of_member(address, 0),
             allowance: found.allowance.amount,
             period_ms: found.allowance.period_ms,
+            bases: found.bases,
             motions: motions.collect(),
+            next: found.next,
         }))
+    })
+    .await
+}
+
+/// What has become of a motion. One request searches 10,000 of the guardian's motions.
+#[utoipa::path(get, path = "/v1/guardians/{address}/motions/{id}",
+    params(("address" = schema::Address, Path), ("id" = schema::Hex, Path), At, FromMotion),
+    responses((status = OK, body = MotionSearch)))]
+pub(super) async fn motion(
+    api: App,
+    Path((address, id)): Path<(Address, Hash)>,
+    Query(At { at }): Query<At>,
+    Query(FromMotion { from }): Query<FromMotion>,
+) -> Reply {
+    api.read(move |_, snapshot| {
+        let (fate, next) = match snapshot.tip(at).state.fate(address, id, from)? {
+            Fate::Pending => (Some(MotionFate::Pending), None),
+            Fate::Done => (Some(MotionFate::Done), None),
+            Fate::Revoked => (Some(MotionFate::Revoked), None),
+            Fate::Lapsed => (Some(MotionFate::Lapsed), None),
+            Fate::Unknown => (Some(MotionFate::Unknown), None),
+            Fate::Later(from) => (None, Some(from)),
+        };
+        Ok(json(&MotionSearch { height: snapshot.height(at), fate, next }))
     })
     .await
 }
@@ -139,8 +174,9 @@ pub(super) async fn claimed(
 ) -> Reply {
     api.read(move |_, snapshot| {
         let state = &snapshot.tip(at).state;
-        let (numbers, next) = state.claimed(address, from.unwrap_or(0), PAGE_ACCOUNTS)?;
-        Ok(json(&Claimed { height: snapshot.height(at), numbers, next }))
+        let marrowgate_ledger::Claimed { numbers, voided, next } =
+            state.claimed(address, from.unwrap_or(0), PAGE_ACCOUNTS)?;
+        Ok(json(&Claimed { height: snapshot.height(at), numbers, voided: Some(voided), next }))
     })
     .await
 }

@@ -149,6 +149,10 @@ pub enum BadUpgrade {
     DropsBoard,
     #[error("an upgrade may not change whether other contracts can call this one")]
     ChangesCallable,
+    #[error(
+        "the contract's authority or its board changed while the upgrade ran, so it was undone"
+    )]
+    AuthorityChanged,
 }
 
 fn size(bytes: u64) -> String {
@@ -222,6 +226,10 @@ pub enum BadKeyChange {
     TooEarly,
     #[error("the officer has revoked this order since they signed the approval")]
     Revoked,
+    #[error(
+        "this has lapsed, because the officers or the chain's rules have changed: propose it again"
+    )]
+    OtherTerm,
 }
 
 /// Why a step towards a change of the chain cannot be taken.

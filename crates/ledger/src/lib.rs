@@ -46,7 +46,8 @@ pub use marrowgate_proof::{BadHandover, BadProof, BalanceProof, follow, handover
 pub use marrowgate_state::from_memory;
 pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use query::admission::{Admission, Refusal, check_chain};
-pub use query::members::{Guardian, MemberAccount};
+pub use query::members::{Claimed, MemberAccount};
+pub use query::motions::{Fate, Guardian, OpenMotion};
 pub use query::progress::{Computation, Line, OpenCall};
 pub use query::simulation::{Burden, Simulation};
 pub use receipt::{
@@ -61,7 +62,7 @@ pub use runtime::nest::Payments;
 pub use world::changes::{PROPOSAL_MS, Proposal, READY_MS};
 pub use world::charter::MAX_RESERVATIONS;
 pub use world::facts::{Halt, MAX_HALTS};
-pub use world::guardians::{Batch, FeeAllowance, OpenMotion};
+pub use world::guardians::{Batch, FeeAllowance};
 pub use world::keyrings::{MAX_KEYS, WaitingChange};
 pub use world::terms::Board;
 pub use world::upgrades::Approval;

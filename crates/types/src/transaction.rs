@@ -155,8 +155,8 @@ pub enum Action {
     Guard {
         /// The order.
         motion: Motion,
-        /// To approve it, how often the officer has revoked it so far, so that an approval which arrives
-        /// late cannot undo a revocation. `None` is a revocation.
+        /// To approve it, the officer's basis: their revocations so far and the board's term, so that an
+        /// approval which arrives late outlives neither. `None` is a revocation.
         approval: Option<u32>,
     } = Tag::Guard as u8,
     /// Creates a contract whose authority may later replace its code.

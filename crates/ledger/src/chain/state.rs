@@ -238,11 +238,12 @@ impl State {
     pub fn contract(&self, address: Address) -> Result<Option<Contract>> {
         let mut world = self.current_world()?;
         let Some(row) = world.contracts.get(address.0)?.cloned() else { return Ok(None) };
-        let authority = row.standing.as_ref().and_then(|standing| standing.authority);
+        let (authority, stand) = (world.authority(address)?, world.approvals_stand(address)?);
         let upgraders = row.traits.is_upgradable.then(|| world.deciders(authority)).transpose()?;
         let upgraders = upgraders.map(|board| {
-            let counts =
-                |it: &Approval| board.members.contains(&it.member) && world.time <= it.until;
+            let counts = |it: &Approval| {
+                stand && board.members.contains(&it.member) && world.time <= it.until
+            };
             let approvals = row.traits.approvals.iter().copied().filter(counts).collect();
             (board, approvals)
         });

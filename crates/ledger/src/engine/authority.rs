@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use marrowgate_state::Tree;
 use marrowgate_types::{Address, TxId};
 
 use crate::engine::block::Block;
@@ -17,13 +18,14 @@ pub(crate) type Verdict<T = ()> = std::result::Result<T, Cause>;
 impl Block {
     /// Who holds a contract's authority, unless there is no such contract.
     fn authority(&mut self, contract: Address) -> Result<Verdict<Option<Address>>> {
-        let row = self.world.contracts.get(contract.0)?;
-        let authority = row.map(|row| row.standing.as_ref().and_then(|it| it.authority));
-        Ok(authority.ok_or(Cause::NoSuchContract { address: contract }))
+        if self.world.contracts.get(contract.0)?.is_none() {
+            return Ok(Err(Cause::NoSuchContract { address: contract }));
+        }
+        self.world.authority(contract).map(Ok)
     }
 
     /// Those who hold a contract's authority, provided that `sender` is one of them.
-    pub(super) fn deciders(
+    pub(crate) fn deciders(
         &mut self,
         sender: Address,
         contract: Address,
@@ -35,8 +37,22 @@ impl Block {
         Ok(if board.members.contains(&sender) { Ok(board) } else { Err(Cause::NotAuthority) })
     }
 
+    /// The same, before approvals of an upgrade or a stop are counted. It forgets those of an earlier term.
+    pub(super) fn convene(&mut self, sender: Address, contract: Address) -> Result<Verdict<Board>> {
+        let board = self.deciders(sender, contract)?;
+        if board.is_ok() && !self.world.approvals_stand(contract)? {
+            let (term, row) = (self.world.term(contract)?, self.world.contract_mut(contract)?);
+            row.board_log_mut().approved_in = term;
+            row.traits.approvals.clear();
+            if self.world.lock(contract)?.is_some() {
+                self.world.schedule.live(contract)?.stoppers.clear();
+            }
+        }
+        Ok(board)
+    }
+
     /// Counts the sender's wish to stop a computation, and ends it if that makes enough. Gives the
-    /// approvals so far, and how many it takes. Only those who are members now count.
+    /// approvals so far, and how many it takes.
     pub(crate) fn stop(
         &mut self,
         sender: Address,
@@ -44,7 +60,7 @@ impl Block {
         computation: TxId,
         by: TxId,
     ) -> Result<Verdict<(u8, u8)>> {
-        let Board { members, threshold, .. } = match self.deciders(sender, contract)? {
+        let Board { members, threshold, .. } = match self.convene(sender, contract)? {
             Ok(board) => board,
             Err(cause) => return Ok(Err(cause)),
         };
@@ -61,6 +77,17 @@ impl Block {
             self.interrupt(caller, nonce, Cause::Stopped { by })?;
         }
         Ok(Ok((approvals, threshold)))
+    }
+
+    /// Lands a call's writes in a contract's storage, where they may change a board.
+    pub(super) fn write_storage(
+        &mut self,
+        contract: Address,
+        write: impl FnOnce(&mut Tree) -> Result<()>,
+    ) -> Result<()> {
+        let lent_boards = self.world.write_storage(contract, write)?;
+        self.effort.spend(self.world.rulebook.rates.chunk * lent_boards);
+        Ok(())
     }
 
     pub(crate) fn set_authority(

@@ -7,7 +7,7 @@ use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
 use crate::engine::upgrades::Change;
-use crate::failure::BadCall;
+use crate::failure::{BadCall, BadUpgrade};
 use crate::rules::Rulebook;
 use crate::runtime::execution::{Ending, Execution, frozen_effects};
 use crate::runtime::host::{Effects, Host};
@@ -256,11 +256,14 @@ impl Block {
         if let Err(failure) = ending {
             return self.fail(call, entry, progress, effects.layer, failure);
         }
-        let row = self.world.contract_mut(call.contract)?;
-        stores.land(&mut row.storage)?;
+        if upgrade.is_some() && self.has_outlived_its_term(call)? {
+            let cause = Cause::CannotUpgrade(BadUpgrade::AuthorityChanged);
+            return self.fail(call, entry, progress, effects.layer, cause.into());
+        }
+        self.write_storage(call.contract, |storage| stores.land(storage))?;
         if let Some(code) = upgrade {
             self.land_upgrade(call, entry, code)?;
-        } else if code_hash != row.code.hash {
+        } else if code_hash != self.world.contract(call.contract)?.code.hash {
             (self.procedures.succession.convert_storage)(
                 &mut self.world,
                 self.ledger.modules(),
@@ -271,7 +274,10 @@ impl Block {
         let Staged { storages, payments } = staged;
         let callees = Vec::from_iter(storages.keys().copied());
         for (callee, storage) in storages {
-            self.world.contract_mut(callee)?.storage = storage;
+            self.write_storage(callee, |landed| {
+                *landed = storage;
+                Ok(())
+            })?;
         }
         let (accounts, count) = (&mut self.world.accounts, more_events.count);
         if let Some(watcher) = self.ledger.landing_watcher() {

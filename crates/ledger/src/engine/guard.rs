@@ -1,14 +1,16 @@
 //! A board's orders about its members' accounts.
 //!
 //! The ledger counts the approvals itself, as it does for a stop. So an order runs no code, waits for
-//! no lock, and is checked and carried out within the transaction of its last approval.
+//! no lock, and is checked and carried out within the transaction of its last approval. All its
+//! approvals are of one [term](crate::world::boards).
 
 use marrowgate_types::{Address, Amount, Motion, Order};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
-use crate::world::guardians::{Batch, Decision, FeeAllowance, OpenMotion};
-use crate::{BadKeyChange, Cause, GuardReceipt, Result};
+use crate::world::guardians::motions::{Basis, OrderId, Pending};
+use crate::world::guardians::{Batch, Decision, FeeAllowance};
+use crate::{BadKeyChange, Cause, Fault, GuardReceipt, Result};
 
 type Moved = Vec<(Address, Address, Amount)>;
 
@@ -24,37 +26,66 @@ impl Block {
             Ok(board) => board,
             Err(cause) => return Ok(Err(cause)),
         };
-        let threshold = board.threshold;
-        let mut receipt =
-            GuardReceipt { is_done: true, approvals: threshold, threshold, moved: Vec::new() };
-        let mut open = match self.world.guardians.motion(motion)? {
-            Some(Decision::Open(open)) => open.clone(),
-            Some(_) => return Ok(Ok(receipt)),
-            None => OpenMotion { motion: motion.clone(), words: Vec::new() },
+        let (threshold, moved) = (board.threshold, Vec::new());
+        let term = self.world.term(motion.guardian)?.ok_or(Fault::Corrupt("authority"))?;
+        // Even if this motion is over, a copy of the approval may be on its way in another.
+        if approval.is_none() {
+            self.world.guardians.revoke(OrderId::of(motion), sender, 1)?;
+        }
+        let mut pending = match self.world.guardians.motion(motion)? {
+            None => Pending { motion: motion.clone(), term, approvals: Vec::new() },
+            Some(Decision::Pending(pending)) if pending.term == term => pending.clone(),
+            Some(Decision::Done) => {
+                return Ok(Ok(GuardReceipt {
+                    is_done: true,
+                    approvals: threshold,
+                    threshold,
+                    moved,
+                }));
+            }
+            Some(_) if approval.is_some() => return Ok(Err(Cause::Keys(BadKeyChange::OtherTerm))),
+            Some(_) => return Ok(Ok(GuardReceipt { threshold, ..GuardReceipt::default() })),
         };
-        let approves = approval.is_some();
-        if approves && let Some(why) = self.obstacle(motion)? {
-            return Ok(Err(Cause::Keys(why)));
+        if let Some(basis) = approval.map(Basis) {
+            let fault = self.fault_of(sender, basis, &pending)?;
+            if let Some(why) = fault.or(self.obstacle(motion)?) {
+                return Ok(Err(Cause::Keys(why)));
+            }
+            pending.approvals.retain(|(officer, _)| *officer != sender);
+            pending.approvals.push((sender, basis));
+            // Its links exist from now on, so they can go astray and be voided.
+            if let Order::Invite { inviter, .. } = motion.order {
+                let sponsor = Address::of_member(motion.guardian, 0);
+                self.world.guardians.date_batch(sponsor, inviter, self.world.height)?;
+            }
         }
-        let revocations = open.revocations().find(|it| it.0 == sender).map_or(0, |it| it.1);
-        if approval.is_some_and(|named| named != revocations) {
-            return Ok(Err(Cause::Keys(BadKeyChange::Revoked)));
-        }
-        open.words.retain(|(officer, ..)| *officer != sender && board.members.contains(officer));
-        open.words.push((sender, revocations.saturating_add((!approves).into()), approves));
-        let approvals = open.approvers().filter(|it| board.members.contains(it)).count();
-        receipt.approvals = u8::try_from(approvals).unwrap_or(u8::MAX);
-        receipt.is_done = approves && receipt.approvals >= threshold;
-        let row = if receipt.is_done { Decision::Done } else { Decision::Open(open) };
+        let approvals = self.world.guardians.approvers(&pending)?.len();
+        let approvals = u8::try_from(approvals).unwrap_or(u8::MAX);
+        let is_done = approval.is_some() && approvals >= threshold;
+        let row = if is_done { Decision::Done } else { Decision::Pending(pending) };
         *self.world.guardians.motion(motion)? = Some(row);
-        if receipt.is_done {
-            receipt.moved = self.carry_out(motion)?;
+        let moved = if is_done { self.carry_out(motion)? } else { moved };
+        Ok(Ok(GuardReceipt { is_done, approvals, threshold, moved }))
+    }
+
+    /// What has voided an officer's approval since they signed it, if anything has.
+    fn fault_of(
+        &mut self,
+        officer: Address,
+        basis: Basis,
+        Pending { motion, term, .. }: &Pending,
+    ) -> Result<Option<BadKeyChange>> {
+        if !basis.allows(*term) {
+            return Ok(Some(BadKeyChange::OtherTerm));
         }
-        Ok(Ok(receipt))
+        let guardians = &mut self.world.guardians;
+        let least = guardians.last_revocation(OrderId::of(motion), officer)?;
+        let most = guardians.revocations(Address::of_member(motion.guardian, 0), officer)?;
+        Ok((!(least..=most).contains(&basis.revocations())).then_some(BadKeyChange::Revoked))
     }
 
     /// Why the order cannot be carried out now, if it cannot.
-    fn obstacle(&mut self, motion: &Motion) -> Result<Option<BadKeyChange>> {
+    pub(crate) fn obstacle(&mut self, motion: &Motion) -> Result<Option<BadKeyChange>> {
         let (sponsor, now) = (Address::of_member(motion.guardian, 0), self.world.time);
         Ok(match motion.order {
             _ if now > motion.until => Some(BadKeyChange::Lapsed),
@@ -72,14 +103,14 @@ impl Block {
                 ring.has_objected.then_some(BadKeyChange::Objected).or(ring.would_take(key).err())
             }
             Order::TakeBack { inviter, ref members, .. } => {
-                match self.world.guardians.batch(sponsor, inviter)? {
-                    None => Some(BadKeyChange::NoBatch),
-                    Some(batch) => {
-                        let has_expired = now > batch.expires && !batch.is_void;
-                        let is_time = has_expired && members.iter().all(|&it| batch.covers(it));
-                        (!is_time).then_some(BadKeyChange::TooEarly)
-                    }
-                }
+                let Some(batch) = self.world.guardians.batch(sponsor, inviter)? else {
+                    return Ok(Some(BadKeyChange::NoBatch));
+                };
+                let has_expired = now > batch.expires && !batch.is_void;
+                let is_time = has_expired && members.iter().all(|&it| batch.covers(it));
+                let is_early = !is_time
+                    || self.world.rulebook.has_terms && self.is_any_invited(sponsor, members)?;
+                is_early.then_some(BadKeyChange::TooEarly)
             }
             Order::VoidInvitations { .. }
             | Order::SetAllowance { .. }
@@ -87,16 +118,36 @@ impl Block {
         })
     }
 
-    fn carry_out(&mut self, motion: &Motion) -> Result<Moved> {
+    /// Whether any of these accounts is unclaimed, and has an invitation that has not expired.
+    fn is_any_invited(&mut self, sponsor: Address, numbers: &[u32]) -> Result<bool> {
+        for account in numbers.iter().map(|&number| sponsor.with_number(number)) {
+            if self.is_unclaimed(account)?
+                && self.world.guardians.is_invited(account, self.world.time)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn is_unclaimed(&mut self, account: Address) -> Result<bool> {
+        Ok(self.world.keyrings.get(account.0)?.is_none_or(|it| it.keys.is_empty()))
+    }
+
+    pub(crate) fn carry_out(&mut self, motion: &Motion) -> Result<Moved> {
         let (sponsor, mut moved) = (Address::of_member(motion.guardian, 0), Vec::new());
         let (now, height, world) = (self.world.time, self.world.height, &mut self.world);
         match motion.order {
             Order::Invite { inviter, ref members, expires, delay_ms } => {
                 // A key's terms never change, so a batch that is void stays so.
                 if world.guardians.batch(sponsor, inviter)?.is_none() {
-                    let (members, approved) = (members.clone(), height);
-                    let batch =
-                        Batch { inviter, members, expires, delay_ms, approved, is_void: false };
+                    let (members, since) = (members.clone(), height);
+                    let mut batch =
+                        Batch { inviter, members, expires, delay_ms, since, is_void: false };
+                    if world.rulebook.has_terms {
+                        batch.since = world.guardians.date_batch(sponsor, inviter, height)?;
+                        world.guardians.file_ranges(sponsor, &batch, now)?;
+                    }
                     world.guardians.set_batch(sponsor, batch);
                 }
             }
@@ -117,7 +168,7 @@ impl Block {
             }
             Order::TakeBack { ref members, to, .. } => {
                 for account in members.iter().map(|&number| sponsor.with_number(number)) {
-                    if self.world.keyrings.get(account.0)?.is_none_or(|it| it.keys.is_empty()) {
+                    if self.is_unclaimed(account)? {
                         self.empty(account, to, &mut moved)?;
                     }
                 }

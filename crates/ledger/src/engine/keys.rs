@@ -35,9 +35,7 @@ impl World {
         Ok(match self.guardians.batch(account, inviter)?.filter(|batch| batch.covers(number)) {
             None => Some(Denial::NotInvited),
             Some(_) if ring.is_some_and(|it| !it.keys.is_empty()) => Some(Denial::Claimed),
-            Some(batch)
-                if batch.is_void || ring.is_some_and(|it| it.voided_at >= batch.approved) =>
-            {
+            Some(batch) if batch.is_void || ring.is_some_and(|it| it.voided_at >= batch.since) => {
                 Some(Denial::Void)
             }
             Some(batch) => (now > batch.expires).then_some(Denial::Expired),

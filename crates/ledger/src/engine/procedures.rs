@@ -3,9 +3,9 @@
 //! The engine lies below the migrations and the earlier versions, so it reaches them through this
 //! table. A difference that a number or a flag can express belongs in the `Rulebook`.
 
-use marrowgate_types::{Address, Hash, Params, Transaction, Units};
+use marrowgate_types::{Address, Hash, Motion, Params, Transaction, Units};
 
-use crate::Result;
+use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
 use crate::engine::cancels;
 use crate::engine::scheduler::{places, queues, release, shares};
@@ -15,6 +15,7 @@ use crate::world::World;
 use crate::world::prepaid::{Flags, Prepaid};
 use crate::world::schedule::Live;
 use crate::world::terms::{Standing, declared_types, is_callable};
+use crate::{GuardReceipt, Result};
 
 /// What a module that may be deployed declares.
 #[derive(Default)]
@@ -26,6 +27,8 @@ pub(crate) struct Declared {
 }
 
 pub(crate) type Accepted = std::result::Result<Declared, BadModule>;
+
+type Guard = fn(&mut Block, Address, &Motion, Option<u32>) -> Result<Verdict<GuardReceipt>>;
 
 /// How one version of the rules replaces the treasury modules of earlier releases.
 pub(crate) struct Succession {
@@ -59,6 +62,8 @@ pub(crate) struct Procedures {
     /// Gives a contract's line its turn anew, once its lock has lifted or a call in it has changed.
     /// It is told whether the first call of a lane has left.
     pub(crate) refile: fn(&mut World, Address, bool) -> Result<()>,
+    /// Records an officer's approval of a motion, or else their revocation.
+    pub(crate) guard: Guard,
 }
 
 impl Procedures {
@@ -74,6 +79,7 @@ impl Procedures {
             accept,
             hold: release::hold,
             refile: |world, contract, _| queues::refile(world, contract, 0),
+            guard: Block::guard,
         }
     }
 }

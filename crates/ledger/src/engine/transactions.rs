@@ -131,7 +131,8 @@ impl Block {
             }
             (None, Action::Keys(change)) => self.change_keys(body, change)?.map_err(Cause::Keys),
             (None, Action::Guard { motion, approval }) => {
-                self.guard(sender, motion, *approval)?.map(|it| kind = Some(Kind::Guard(it.into())))
+                (self.procedures.guard)(self, sender, motion, *approval)?
+                    .map(|it| kind = Some(Kind::Guard(it.into())))
             }
             (None, Action::Change(step)) => {
                 self.world.take_step(sender, step)?.map_err(Cause::CannotChange)
@@ -321,7 +322,7 @@ impl Block {
         let (store, reads) = (self.ledger.store(), reads.to_vec());
         let (code, storage, past) = (Code::new(store, code)?, store.tree(), Past(store.tree()));
         let (traits, former) =
-            (Traits { is_upgradable, is_callable, approvals: Vec::new() }, Vec::new());
+            (Traits { is_upgradable, is_callable, ..Traits::default() }, Vec::new());
         let mut row =
             ContractRow { deployer, reads, code, storage, standing, former, traits, past };
         row.list_types(types)?;

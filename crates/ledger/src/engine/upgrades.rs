@@ -3,6 +3,7 @@
 //! An upgrade is a call whose code is the new module: it waits, locks, steps and can be cancelled
 //! like any other. The new code takes the old one's place only when that call lands, with its writes.
 //! Who may upgrade is judged when the call begins, so a board can change its mind while it waits.
+//! It lands only in the term in which it began.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Action, Address, Call, Hash};
@@ -40,7 +41,7 @@ fn refusal<T>(why: BadUpgrade) -> Result<Verdict<T>> {
 impl Block {
     /// Those who may upgrade a contract, provided that `sender` is one of them.
     fn upgraders(&mut self, sender: Address, contract: Address) -> Result<Verdict<Board>> {
-        let board = self.deciders(sender, contract)?;
+        let board = self.convene(sender, contract)?;
         if board.is_ok() && !self.world.contract(contract)?.traits.is_upgradable {
             return refusal(BadUpgrade::Immutable);
         }
@@ -107,7 +108,20 @@ impl Block {
         if is_callable != row.traits.is_callable {
             return refusal(BadUpgrade::ChangesCallable);
         }
+        if let Some(term) = self.world.term(contract)? {
+            self.world.contract_mut(contract)?.board_log_mut().upgraded_in = Some(term);
+        }
         Ok(Ok(new))
+    }
+
+    /// Whether the authority has changed since an upgrade began. Of one that began under rules 4, only
+    /// the sender is known.
+    pub(super) fn has_outlived_its_term(&mut self, upgrade: &Prepaid) -> Result<bool> {
+        let &Prepaid { sender, contract, .. } = upgrade;
+        Ok(match self.world.contract(contract)?.board_log().and_then(|log| log.upgraded_in) {
+            None => self.world.rulebook.has_terms && self.deciders(sender, contract)?.is_err(),
+            began_in => began_in != self.world.term(contract)?,
+        })
     }
 
     /// Puts the new code in the old one's place, once the migration's writes have landed.
@@ -120,6 +134,11 @@ impl Block {
         let row = self.world.contract_mut(call.contract)?;
         let replaced = std::mem::replace(&mut row.code, code);
         row.past.add(place, (call.id, entry == Entry::Updated), &replaced)?;
+        let before = row.standing.get_or_insert_default().board.take();
+        let [from, to] = [&before, &board].map(|it| it.as_ref().map(|it| (it.store, it.spot())));
+        if rulebook.has_terms && from != to {
+            row.board_log_mut().changes += 1;
+        }
         row.standing.get_or_insert_default().board = board;
         // The upgrade had the lock, so no frozen call needs the code that a move replaced.
         row.former.clear();

@@ -6,3 +6,4 @@
 pub(crate) mod rules1;
 pub(crate) mod rules2;
 pub(crate) mod rules3;
+pub(crate) mod rules4_motions;

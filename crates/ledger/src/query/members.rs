@@ -1,13 +1,10 @@
 //! What a state says about members' accounts and their guardians.
 
-use marrowgate_types::{Address, Amount};
+use marrowgate_types::{Address, Amount, Height};
 
-use crate::world::guardians::{Batch, FeeAllowance, OpenMotion};
+use crate::world::guardians::{Batch, FeeAllowance};
 use crate::world::keyrings::WaitingChange;
 use crate::{Denial, Result, State};
-
-/// A guardian lists this many of its open motions: those that lapse first.
-const MAX_LISTED_MOTIONS: usize = 1_000;
 
 /// A member's account.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -28,13 +25,15 @@ pub struct MemberAccount {
     pub sponsorship: Amount,
 }
 
-/// What a board has decided about its members' accounts, and what it is deciding.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Guardian {
-    /// How much of each member's fees its sponsor pays.
-    pub allowance: FeeAllowance,
-    /// The motions that can still be approved.
-    pub motions: Vec<OpenMotion>,
+/// A page of what has become of a guardian's accounts, in the order of their numbers.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Claimed {
+    /// Those that have a key.
+    pub numbers: Vec<u32>,
+    /// The others whose invitations have been voided, each with the last block in which that was done.
+    pub voided: Vec<(u32, Height)>,
+    /// The number at which to go on, if there are more.
+    pub next: Option<u32>,
 }
 
 impl State {
@@ -65,28 +64,14 @@ impl State {
         self.world().invitation_denial(account, inviter, self.time())
     }
 
-    /// A contract as the guardian of its members' accounts.
-    pub fn guardian(&self, contract: Address) -> Result<Guardian> {
-        let (mut guardians, sponsor) = (self.world().guardians, Address::of_member(contract, 0));
-        let allowance = guardians.allowance(sponsor, self.params())?;
-        let motions = guardians.open_motions(sponsor, self.time()).take(MAX_LISTED_MOTIONS);
-        Ok(Guardian { allowance, motions: motions.collect::<Result<_>>()? })
-    }
-
     /// Up to `limit` of a guardian's batches of invitations, in the order of their keys.
     pub fn batches(&self, contract: Address, from: Address, limit: usize) -> Result<Vec<Batch>> {
         self.world().guardians.batches(Address::of_member(contract, 0), from).take(limit).collect()
     }
 
-    /// The numbers, from `from` on, of a guardian's accounts that have a key. It reads up to `limit`
-    /// rows, and gives the number at which to go on if there are more.
-    pub fn claimed(
-        &self,
-        contract: Address,
-        from: u32,
-        limit: usize,
-    ) -> Result<(Vec<u32>, Option<u32>)> {
-        let (first, mut numbers) = (Address::of_member(contract, from), Vec::new());
+    /// Reads up to `limit` rows of a guardian's accounts, from the number `from` on.
+    pub fn claimed(&self, contract: Address, from: u32, limit: usize) -> Result<Claimed> {
+        let (first, mut page) = (Address::of_member(contract, from), Claimed::default());
         for (count, row) in self.world().keyrings.rows(&first.0).enumerate() {
             let (address, ring) = row?;
             if Address(address).sponsor() != first.sponsor() {
@@ -94,10 +79,13 @@ impl State {
             }
             let number = u32::from_be_bytes(address.as_chunks().0[7]);
             if count == limit {
-                return Ok((numbers, Some(number)));
+                return Ok(Claimed { next: Some(number), ..page });
+            } else if !ring.keys.is_empty() {
+                page.numbers.push(number);
+            } else if ring.voided_at > Height::ZERO {
+                page.voided.push((number, ring.voided_at));
             }
-            numbers.extend((!ring.keys.is_empty()).then_some(number));
         }
-        Ok((numbers, None))
+        Ok(page)
     }
 }

@@ -5,6 +5,7 @@ mod changes;
 mod forecast;
 mod hindsight;
 pub(crate) mod members;
+pub(crate) mod motions;
 pub(crate) mod progress;
 pub(crate) mod proof;
 pub(crate) mod simulation;

@@ -61,6 +61,9 @@ pub(crate) struct Rulebook {
     pub(crate) lists_payees: bool,
     /// Whether members' accounts have keys and sponsors, and are never namesakes.
     pub(crate) has_members: bool,
+    /// Whether an approval holds only in its [term](crate::world::boards), and a declared board is always
+    /// the authority. A batch of invitations then dates from its proposal, and holds up every take-back.
+    pub(crate) has_terms: bool,
 }
 
 const FIRST: Rulebook = Rulebook {
@@ -83,6 +86,7 @@ const FIRST: Rulebook = Rulebook {
     has_upgrades: false,
     lists_payees: false,
     has_members: false,
+    has_terms: false,
 };
 
 const SECOND: Rulebook = Rulebook {
@@ -122,7 +126,7 @@ const FOURTH: Rulebook = Rulebook {
 };
 
 /// Not released yet, so it may still change.
-const FIFTH: Rulebook = Rulebook { rules: Rules::FIFTH, ..FOURTH };
+const FIFTH: Rulebook = Rulebook { rules: Rules::FIFTH, has_terms: true, ..FOURTH };
 
 /// It raises one price, so that a node which ran a call under other rules would find another root.
 #[cfg(debug_assertions)]

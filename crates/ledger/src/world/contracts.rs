@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Blob, Store, Tree, Value};
 use marrowgate_types::{Address, Fuel, Hash};
 
+use crate::world::boards::BoardLog;
 use crate::world::storage::Space;
 use crate::world::table::{Row, Tail, decode_grown, encode_grown};
 use crate::world::terms::{BoardPlace, Standing, TYPES_KEY};
@@ -52,6 +53,8 @@ pub(crate) struct Traits {
     /// Whether other contracts may call it. Only an upgrade can then lock it.
     pub(crate) is_callable: bool,
     pub(crate) approvals: Vec<Approval>,
+    /// From rules 5 on.
+    pub(crate) board_log: Tail<BoardLog>,
 }
 
 impl ContractRow {

@@ -3,13 +3,18 @@
 //! A row's key begins as those accounts' addresses do, so a member's transaction finds its allowance
 //! and its invitation without knowing the guardian.
 
+mod expiries;
+pub(crate) mod motions;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Amount, Height, Motion, Params, Timestamp, Units};
+use marrowgate_types::{Address, Amount, Hash, Height, Params, Timestamp, Units};
 
-use crate::Result;
+use self::expiries::InvitedRange;
+use self::motions::{Pending, Termless};
 use crate::world::prepaid::plain_fee;
 use crate::world::table::{Table, plain_row};
+use crate::{Fault, Result};
 
 /// Unless its board says otherwise, a sponsor pays for this many units for each member in 30 days.
 /// That is about 300 payments.
@@ -36,8 +41,8 @@ pub struct Batch {
     pub expires: Timestamp,
     /// The delay of an account that is claimed with one.
     pub delay_ms: u64,
-    /// The block in which the board approved them.
-    pub approved: Height,
+    /// The block in which they were first proposed, or under rules 4 that of their last approval.
+    pub since: Height,
     /// Whether the board has voided them.
     pub is_void: bool,
 }
@@ -48,34 +53,18 @@ impl Batch {
     }
 }
 
-/// A motion that not enough officers have approved yet.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OpenMotion {
-    /// The motion.
-    pub motion: Motion,
-    /// Each officer who has had a say: how often they have revoked it, and whether they now approve.
-    pub(crate) words: Vec<(Address, u32, bool)>,
-}
-
-impl OpenMotion {
-    /// Those who have revoked it, and how often.
-    pub fn revocations(&self) -> impl Iterator<Item = (Address, u32)> {
-        self.words.iter().map(|&(officer, count, _)| (officer, count)).filter(|it| it.1 > 0)
-    }
-
-    /// Those who approve it. One who has left the board no longer counts.
-    pub fn approvers(&self) -> impl Iterator<Item = Address> {
-        self.words.iter().filter(|(_, _, approves)| *approves).map(|&(officer, ..)| officer)
-    }
-}
-
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Decision {
     Allowance(FeeAllowance),
     Batch(Batch),
-    Open(OpenMotion),
+    Termless(Termless),
     /// The motion has been carried out.
     Done,
+    Pending(Pending),
+    /// A number of an officer's revocations.
+    Count(u32),
+    Proposed(Height),
+    Ranges(Vec<InvitedRange>),
 }
 plain_row!(Decision);
 
@@ -84,6 +73,14 @@ enum Subject {
     Allowance,
     Batch,
     Motion,
+    /// How many revocations one has made.
+    Officer,
+    /// Which of those was the last of one order.
+    Revocation,
+    /// When its batch was first proposed.
+    Inviter,
+    /// The invited ranges that are filed under it.
+    Span,
 }
 
 /// The part of a member's address that is before its number.
@@ -95,12 +92,6 @@ fn key(member: Address, subject: Subject, name: [u8; 32]) -> Key {
     key[..SHARED_BYTES].copy_from_slice(&member.0[..SHARED_BYTES]);
     key[SHARED_BYTES + 1..].copy_from_slice(&name);
     key
-}
-
-/// Motions lie in the order in which they lapse, so that listing them passes no old one.
-fn motion_name(until: Timestamp, mut id: [u8; 32]) -> [u8; 32] {
-    id[..8].copy_from_slice(&until.0.to_be_bytes());
-    id
 }
 
 /// Each method takes any `member` of the guardian that it is about.
@@ -145,9 +136,19 @@ impl Guardians {
         self.0.set(key(member, Subject::Batch, batch.inviter.0), Some(Decision::Batch(batch)));
     }
 
-    pub(crate) fn motion(&mut self, motion: &Motion) -> Result<&mut Option<Decision>> {
-        let name = motion_name(motion.until, motion.id().0);
-        self.0.slot(key(Address::of_member(motion.guardian, 0), Subject::Motion, name))
+    /// The block in which a batch was first proposed, which is `now` unless it has been before.
+    pub(crate) fn date_batch(
+        &mut self,
+        member: Address,
+        inviter: Address,
+        now: Height,
+    ) -> Result<Height> {
+        let key = key(member, Subject::Inviter, inviter.0);
+        if let Some(&Decision::Proposed(height)) = self.0.get(key)? {
+            return Ok(height);
+        }
+        self.0.set(key, Some(Decision::Proposed(now)));
+        Ok(now)
     }
 
     /// The batches whose keys are `from` or later, as of the last commit.
@@ -156,35 +157,19 @@ impl Guardians {
         member: Address,
         from: Address,
     ) -> impl Iterator<Item = Result<Batch>> {
-        self.list(key(member, Subject::Batch, from.0), |it| match it {
-            Decision::Batch(batch) => Some(batch),
-            _ => None,
+        self.list(key(member, Subject::Batch, from.0)).map(|row| match row? {
+            (_, Decision::Batch(batch)) => Ok(batch),
+            _ => Err(Fault::Corrupt("batch")),
         })
     }
 
-    /// The motions that can still be approved at `now`, as of the last commit.
-    pub(crate) fn open_motions(
-        &self,
-        member: Address,
-        now: Timestamp,
-    ) -> impl Iterator<Item = Result<OpenMotion>> {
-        self.list(key(member, Subject::Motion, motion_name(now, [0; 32])), |it| match it {
-            Decision::Open(open) => Some(open),
-            _ => None,
+    /// The rows from `from` on that have its guardian and its subject, with their names.
+    fn list(&self, from: Key) -> impl Iterator<Item = Result<(Hash, Decision)>> + use<> {
+        self.0.rows(&from).map_while(move |row| {
+            let named = |(key, decision): (Key, _)| {
+                Some((Hash(*key.strip_prefix(&from[..=SHARED_BYTES])?.first_chunk()?), decision))
+            };
+            row.map(named).transpose()
         })
-    }
-
-    /// The rows from `from` on that have its guardian and its subject.
-    fn list<T>(
-        &self,
-        from: Key,
-        pick: fn(Decision) -> Option<T>,
-    ) -> impl Iterator<Item = Result<T>> {
-        let is_alike = move |key: &Key| key[..=SHARED_BYTES] == from[..=SHARED_BYTES];
-        let rows = self
-            .0
-            .rows(&from)
-            .take_while(move |row| row.as_ref().map_or(true, |it| is_alike(&it.0)));
-        rows.filter_map(move |row| row.map(|(_, decision)| pick(decision)).transpose())
     }
 }

@@ -43,7 +43,7 @@ pub(crate) struct Keyring {
     /// Set by the claim, so that the board cannot shorten it afterwards.
     pub(crate) delay_ms: Option<u64>,
     pub(crate) has_objected: bool,
-    /// The invitations that were approved up to this block are void.
+    /// The invitations that date from this block or an earlier one are void.
     pub(crate) voided_at: Height,
 }
 plain_row!(Keyring);

@@ -3,6 +3,7 @@
 //! The root tree has one entry. Its bytes are the header, and its links are the tables.
 
 pub(crate) mod accounts;
+pub(crate) mod boards;
 pub(crate) mod changes;
 pub(crate) mod charter;
 pub(crate) mod contracts;
@@ -44,9 +45,7 @@ use crate::world::paid::Paid;
 use crate::world::prepaid::{Flags, Prepaid};
 use crate::world::rows::Rows;
 use crate::world::schedule::Schedule;
-use crate::world::storage::Space;
 use crate::world::table::{Table, decode_grown, encode_grown, numbered, plain_row};
-use crate::world::terms::Board;
 use crate::{Fault, Result};
 
 /// The links of the root's entry, in order. Proofs pass through them, so new ones go at the end.
@@ -243,27 +242,6 @@ impl World {
     /// The same, to change it.
     pub(crate) fn contract_mut(&mut self, address: Address) -> Result<&mut ContractRow> {
         self.contracts.slot(address.0)?.as_mut().ok_or(Fault::Corrupt("contract address"))
-    }
-
-    /// The board that a contract declares, as it has landed. One that cannot be read has no members.
-    pub(crate) fn board(&mut self, contract: Address) -> Result<Option<Board>> {
-        let row = self.contracts.get(contract.0)?;
-        let Some((keeper, place)) = row.and_then(|row| row.board(contract)) else {
-            return Ok(None);
-        };
-        let Some(keeper) = keeper else { return Ok(Some(Board::default())) };
-        let (key, skip, goes_first) =
-            (Space::Data.key(&place.key), usize::from(place.skip), place.goes_first);
-        let value = self.contract(keeper)?.storage.get(&key)?;
-        let board = value.and_then(|it| Board::deserialize(&mut it.bytes.get(skip..)?).ok());
-        Ok(Some(Board { goes_first, ..board.unwrap_or_default() }))
-    }
-
-    /// Those who decide for the holder of an authority: its board, or else itself.
-    pub(crate) fn deciders(&mut self, holder: Option<Address>) -> Result<Board> {
-        let Some(holder) = holder else { return Ok(Board::default()) };
-        let alone = Board { members: vec![holder], threshold: 1, goes_first: false };
-        Ok(self.board(holder)?.unwrap_or(alone))
     }
 
     /// The reservation that a call may use: its contract's, unless that has a board of others.

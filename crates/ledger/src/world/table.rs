@@ -59,6 +59,7 @@ pub(crate) fn decode_grown<F: BorshDeserialize, A: BorshDeserialize>(
 }
 
 /// What still later rules have added to the end of a row, if anything.
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Tail<T>(pub(crate) Option<T>);
 
 impl<T: BorshSerialize> BorshSerialize for Tail<T> {

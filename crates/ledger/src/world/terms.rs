@@ -63,7 +63,7 @@ pub(crate) fn cap(module: &Module, method: &str, params: &Params) -> Option<Unit
 
 /// Where a contract keeps its board. The ledger reads it there, so no code has to run, and no lock
 /// stands in the way.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BoardPlace {
     /// The contract's own storage, or that of a contract that it reads.
     pub(crate) store: u8,
@@ -98,7 +98,7 @@ pub struct Board {
 /// What rules 2 added to a contract's row.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Standing {
-    /// An account, or a contract whose board decides.
+    /// An account, or a contract whose board decides. Read it through `World::authority`.
     pub(crate) authority: Option<Address>,
     pub(crate) board: Option<BoardPlace>,
     /// Its computations that were cancelled or stopped, and the waiting calls that members of its

@@ -1,5 +1,7 @@
 //! Who may end another's computation, and who may reserve.
 
+mod terms;
+
 use marrowgate_ledger::sandbox::{FEE_ACCOUNT, SUPPLY, Sandbox};
 use marrowgate_ledger::{BadModule, BadReservation, Cause, Kind, Receipt, Status};
 use marrowgate_types::{Action, Address, Amount, TxId, encode};

@@ -343,8 +343,10 @@ fn only_what_was_never_claimed_is_taken_back_and_only_once_its_invitation_has_ex
 }
 
 #[test]
-fn an_order_needs_enough_present_officers_and_is_carried_out_once() {
-    let (mut chain, _) = one_puppet(0);
+fn under_rules_4_an_order_needs_enough_present_officers_and_is_carried_out_once() {
+    let mut chain = Sandbox::new();
+    chain.go_on_under(Rules::FOURTH);
+    puppets(&mut chain, 0, 0);
     let guardian = chain.deploy(alice(), &with_board(0, false), &[]);
     let officers = [10, 11, 12].map(Sandbox::user);
     officers.into_iter().for_each(|it| chain.fund(it, RICH));
@@ -366,12 +368,12 @@ fn an_order_needs_enough_present_officers_and_is_carried_out_once() {
     assert_eq!(say(&mut chain, officers[0], Some(0)), Err(Cause::Keys(BadKeyChange::Revoked)));
     seat(&mut chain, guardian, &[officers[0], officers[2]], 2);
     assert_eq!(say(&mut chain, officers[2], Some(0)), Ok(false));
-    assert_eq!(chain.state().guardian(guardian).unwrap().motions.len(), 1);
+    assert_eq!(chain.state().guardian(guardian, None).unwrap().motions.len(), 1);
     for officer in [0, 0, 2] {
         assert_eq!(say(&mut chain, officers[officer], Some(1)), Ok(true));
     }
     assert_eq!([key(8), sponsor].map(|it| chain.balance(it)), [Amount(8), Amount(2)]);
-    assert_eq!(chain.state().guardian(guardian).unwrap().motions, []);
+    assert_eq!(chain.state().guardian(guardian, None).unwrap().motions, []);
 }
 
 proptest! {

@@ -1,0 +1,152 @@
+//! A guardian's motions, and its officers' revocations.
+//!
+//! An officer who runs a command twice may put one order into two motions, so a revocation is of the
+//! order. Each officer's revocations are numbered. An approval names how many its officer had made,
+//! and a later revocation of its order voids it, whether it has arrived by then or not.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{Address, Hash, Height, Motion, Order, Timestamp, encode};
+
+use super::{Decision, Guardians, Key, SHARED_BYTES, Subject, key};
+use crate::Result;
+use crate::world::boards::Term;
+
+/// The number in an approval has its officer's revocations in this many low bits.
+const REVOCATION_BITS: u32 = 20;
+const MAX_REVOCATIONS: u32 = (1 << REVOCATION_BITS) - 1;
+
+/// What an officer had seen when they signed an approval: their own revocations, and above those a
+/// mark of the term. The mark 0 names no term.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Basis(pub(crate) u32);
+
+impl Basis {
+    pub(crate) fn new(term: Term, revocations: u32) -> Self {
+        Self(Self::mark(term) << REVOCATION_BITS | revocations.min(MAX_REVOCATIONS))
+    }
+
+    fn mark(term: Term) -> u32 {
+        1 + (term.changes % u64::from(u32::MAX >> REVOCATION_BITS)) as u32
+    }
+
+    pub(crate) fn allows(self, term: Term) -> bool {
+        [0, Self::mark(term)].contains(&(self.0 >> REVOCATION_BITS))
+    }
+
+    pub(crate) fn revocations(self) -> u32 {
+        self.0 & MAX_REVOCATIONS
+    }
+}
+
+/// A motion that has not been carried out.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pending {
+    pub(crate) motion: Motion,
+    /// That of its first approval. The motion lapses with it.
+    pub(crate) term: Term,
+    /// Each officer's last approval, which they may have revoked since.
+    pub(crate) approvals: Vec<(Address, Basis)>,
+}
+
+/// The same as rules 4 store it. It lapses with the move to later rules.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Termless {
+    pub(crate) motion: Motion,
+    /// Each officer who has had a say: how often they have revoked it, and whether they now approve.
+    pub(crate) words: Vec<(Address, u32, bool)>,
+}
+
+/// An order to one guardian, in whichever motion.
+#[derive(Clone, Copy)]
+pub(crate) struct OrderId {
+    sponsor: Address,
+    hash: Hash,
+}
+
+impl OrderId {
+    pub(crate) fn of(Motion { guardian, order, .. }: &Motion) -> Self {
+        Self { sponsor: Address::of_member(*guardian, 0), hash: Hash::of(&encode(order)) }
+    }
+
+    fn revocation(self, officer: Address) -> Key {
+        key(self.sponsor, Subject::Revocation, Hash::of(&encode(&(self.hash, officer))).0)
+    }
+}
+
+/// Motions lie in the order in which they lapse, so that listing them passes no old one.
+pub(crate) fn motion_name(until: Timestamp, Hash(mut id): Hash) -> Hash {
+    id[..8].copy_from_slice(&until.0.to_be_bytes());
+    Hash(id)
+}
+
+impl Guardians {
+    pub(crate) fn motion(&mut self, motion: &Motion) -> Result<&mut Option<Decision>> {
+        let name = motion_name(motion.until, motion.id());
+        self.0.slot(key(Address::of_member(motion.guardian, 0), Subject::Motion, name.0))
+    }
+
+    /// The motions whose [names](motion_name) are `from` or later, as of the last commit.
+    pub(crate) fn motions(
+        &self,
+        member: Address,
+        from: Hash,
+    ) -> impl Iterator<Item = Result<(Hash, Decision)>> + use<> {
+        self.list(key(member, Subject::Motion, from.0))
+    }
+
+    /// How many revocations an officer has made.
+    pub(crate) fn revocations(&mut self, member: Address, officer: Address) -> Result<u32> {
+        self.count(key(member, Subject::Officer, officer.0))
+    }
+
+    /// The number of an officer's last revocation of an order, or 0.
+    pub(crate) fn last_revocation(&mut self, order: OrderId, officer: Address) -> Result<u32> {
+        self.count(order.revocation(officer))
+    }
+
+    fn count(&mut self, key: Key) -> Result<u32> {
+        Ok(if let Some(&Decision::Count(count)) = self.0.get(key)? { count } else { 0 })
+    }
+
+    pub(crate) fn revoke(&mut self, order: OrderId, officer: Address, times: u32) -> Result<()> {
+        let count = self.revocations(order.sponsor, officer)?.saturating_add(times);
+        for key in [key(order.sponsor, Subject::Officer, officer.0), order.revocation(officer)] {
+            self.0.set(key, Some(Decision::Count(count)));
+        }
+        Ok(())
+    }
+
+    /// Those who have approved a motion, and have not revoked its order since.
+    pub(crate) fn approvers(&mut self, pending: &Pending) -> Result<Vec<Address>> {
+        let (order, mut approvers) = (OrderId::of(&pending.motion), Vec::new());
+        for &(officer, basis) in &pending.approvals {
+            let stands = self.last_revocation(order, officer)? <= basis.revocations();
+            approvers.extend(stands.then_some(officer));
+        }
+        Ok(approvers)
+    }
+
+    /// Adds the rows that rules 4 did not keep, from the committed ones that they did.
+    pub(crate) fn take_over_from_rules_4(&mut self, now: Timestamp) -> Result<()> {
+        for row in self.0.rows(&[]) {
+            let ((key, decision), mut sponsor) = (row?, Address([0; 32]));
+            sponsor.0[..SHARED_BYTES].copy_from_slice(&key[..SHARED_BYTES]);
+            match decision {
+                Decision::Batch(batch) if now <= batch.expires => {
+                    self.file_ranges(sponsor, &batch, now)?;
+                }
+                Decision::Termless(Termless { motion, words }) => {
+                    for (officer, times, _) in words.into_iter().filter(|word| word.1 > 0) {
+                        self.revoke(OrderId::of(&motion), officer, times)?;
+                    }
+                    // Nothing says when its links were made, so every voiding counts against them.
+                    if let Order::Invite { inviter, .. } = motion.order {
+                        self.date_batch(sponsor, inviter, Height(1))?;
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
