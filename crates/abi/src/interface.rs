@@ -28,6 +28,11 @@ pub(crate) fn drops_types(old: &[u8], new: &[u8]) -> Result<bool, BadInterface> 
         .is_some_and(|(old, new)| old.chunks(8).any(|it| !new.chunks(8).any(|kept| kept == it))))
 }
 
+/// Whether a module declares a board, which is then its contract's authority.
+pub fn declares_board(wasm: &[u8]) -> Result<bool, BadInterface> {
+    Ok(custom_section(wasm, "marrowgate.board")?.is_some())
+}
+
 fn custom_section<'a>(wasm: &'a [u8], name: &str) -> Result<Option<&'a [u8]>, BadInterface> {
     for payload in Parser::new(0).parse_all(wasm) {
         let payload = payload.map_err(|error| BadInterface::NotAModule(error.to_string()))?;

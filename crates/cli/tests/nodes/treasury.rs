@@ -6,6 +6,7 @@ mod boards;
 mod daily;
 mod elections;
 mod lists;
+mod motions;
 mod reruns;
 mod safety;
 mod year;

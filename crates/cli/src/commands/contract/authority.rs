@@ -1,9 +1,9 @@
 //! `stop`, `authority`, `reserve` and `unreserve`: what only a contract's authority or the chain's
 //! steward may do. All work while the contract is locked.
 
-use anyhow::{Context, ensure};
-use marrowgate_client::api::Level;
-use marrowgate_types::{Action, Address, TxId};
+use anyhow::{Context, bail, ensure};
+use marrowgate_client::api::{JsonAction, Level};
+use marrowgate_types::{Action, Address, Rules, TxId};
 use serde_json::json;
 
 use crate::Global;
@@ -73,7 +73,31 @@ pub(crate) async fn stop_computation(
 pub(super) async fn set_authority(args: SetAuthority, global: &Global) -> anyhow::Result<()> {
     let (contract, authority) = (args.address, args.authority.filter(|_| !args.nobody));
     let session = Session::open(global, &args.wait).await?;
-    session.send_and_report(Action::SetAuthority { contract, authority }).await
+    if let Some(upgrade) = running_upgrade(&session, contract).await? {
+        bail!(
+            "nothing was sent, because the upgrade {upgrade} is running: wait for its end, or end \
+             it with `marrowgate contract stop`"
+        );
+    }
+    session.send_and_report(Action::SetAuthority { contract, authority }).await?;
+    // Later rules undo an upgrade whose authority has changed.
+    if session.client.chain().await?.rules <= Rules::FOURTH
+        && let Some(upgrade) = running_upgrade(&session, contract).await?
+    {
+        bail!(
+            "the upgrade {upgrade} began first, and will still land unless its sender cancels it"
+        );
+    }
+    Ok(())
+}
+
+/// The computation that locks the contract, unless it is known to be no upgrade.
+async fn running_upgrade(session: &Session<'_>, contract: Address) -> anyhow::Result<Option<TxId>> {
+    let latest = session.client.at(Level::Confirmed);
+    let info = latest.contract(contract).await?;
+    let Some(id) = info.computation.filter(|_| info.upgraders.is_some()) else { return Ok(None) };
+    let action = latest.signed_transaction(id).await?.map(|it| it.transaction.action);
+    Ok(matches!(action, None | Some(JsonAction::Upgrade { .. })).then_some(id))
 }
 
 pub(super) async fn reserve(args: Reserve, global: &Global) -> anyhow::Result<()> {

@@ -6,9 +6,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_abi::{Interface, migration};
+use marrowgate_abi::{Interface, declares_board, migration};
 use marrowgate_client::api::{Bytes, ContractInfo, Level, Upgraders};
-use marrowgate_types::{Action, Address, Amount, Call, Hash, MAX_MEMORY_MIB, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, MAX_MEMORY_MIB, Rules, Units};
 use serde_json::{Value, json};
 
 use super::{parse_arguments, read_module};
@@ -55,15 +55,24 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
     let (session, contract) = (Session::open(global, &args.wait).await?, args.address);
     let (latest, me) = (session.client.at(Level::Confirmed), session.signer.address());
     let info = latest.contract(contract).await?;
-    let board = upgraders(&info, me)?;
     let Some(code) = code else {
+        upgraders(&info, me)?;
         return session.send_and_report(Action::ApproveUpgrade { contract, digest: None }).await;
     };
     let (old, code_hash) = (latest.code(contract).await?, Hash::of(&code));
     let replaces = Hash::of(&old);
+    let owes_authority = declares_board(&code)? && info.authority != Some(contract);
     if code_hash == replaces {
+        let text = match owes_authority && empower_board(&session, contract).await? {
+            true => "The contract has this code already, and its board now holds the authority.",
+            false => "The contract has this code already, so nothing was sent.",
+        };
         let json = json!({ "address": contract, "code_hash": code_hash, "upgraded": true });
-        return global.print(&json, "The contract has this code already, so nothing was sent.");
+        return global.print(&json, text);
+    }
+    let board = upgraders(&info, me)?;
+    if owes_authority && latest.chain().await?.rules <= Rules::FOURTH {
+        check_board_can_take_over(&info, me, declares_board(&old)?)?;
     }
     let call = args.migration(&old, &code)?;
     let digest = call.upgrade_digest(replaces, code_hash);
@@ -87,11 +96,51 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
             return session.report_as(&sent, json, text);
         }
     }
-    let sent = session.send(action).await?;
+    let mut sent = session.send(action).await?;
+    if owes_authority {
+        sent = session.client.wait(sent.id, session.wait(), |_| ()).await?;
+        if sent.failure.is_none() {
+            empower_board(&session, contract).await?;
+        }
+    }
     let mut text = show::transaction(&sent, session.params.decimals);
     let upgraded = sent.status.has_ended() && sent.failure.is_none();
     text.add_each("code", upgraded.then_some(code_hash));
     session.report_as(&sent, json!({ "upgraded": upgraded, "code_hash": code_hash }), text)
+}
+
+/// Rules 4 leave the authority where it is when an upgrade adds a board, and only an account can hand it on.
+fn check_board_can_take_over(
+    info: &ContractInfo,
+    me: Address,
+    has_board: bool,
+) -> anyhow::Result<()> {
+    let (contract, is_mine) = (info.address, info.authority == Some(me));
+    ensure!(
+        !(has_board && is_mine),
+        "nothing was sent, because the contract's board must decide this. Hand it the authority with \
+         `marrowgate contract authority {contract} {contract}`"
+    );
+    ensure!(
+        has_board || is_mine,
+        "nothing was sent, because the new module declares a board, and under this chain's rules \
+         another contract's board cannot hand the authority on to it"
+    );
+    Ok(())
+}
+
+/// Hands the authority to the contract's own board if the signer still holds it, and says whether they did.
+async fn empower_board(session: &Session<'_>, contract: Address) -> anyhow::Result<bool> {
+    let handing = async {
+        let holder = session.client.at(Level::Confirmed).contract(contract).await?.authority;
+        if holder != Some(session.signer.address()) {
+            return Ok(false);
+        }
+        let sent =
+            session.send(Action::SetAuthority { contract, authority: Some(contract) }).await?;
+        sent.failure.map_or(Ok(true), |failure| bail!("{failure}"))
+    };
+    handing.await.context("the contract's board does not hold the authority yet: run this again")
 }
 
 /// Those who may upgrade the contract, provided that `me` is one of them.

@@ -8,9 +8,11 @@ use marrowgate_client::api::InvitationBatch;
 use marrowgate_types::{Action, Address, Amount, MAX_ORDER_MEMBERS, Order};
 use serde_json::json;
 
+use super::agenda::{Agenda, invites};
 use super::books::{Books, ReadArgs};
 use super::motions::{Board, BoardArgs};
 use super::notes::Notes;
+use super::unclaimed::Unclaimed;
 use crate::commands::account;
 use crate::send::{NameArgs, Session, WaitArgs};
 use crate::{Global, show};
@@ -143,7 +145,17 @@ pub(super) async fn void(args: Void, global: &Global) -> anyhow::Result<()> {
     };
     let named =
         if let Order::VoidInvitations { members } = &order { members.clone() } else { Vec::new() };
+    let agenda = Agenda::read(&board.books).await?;
     let mut notes = board.propose(order).await?;
+    for open in agenda.invitations().filter(|_| agenda.is_under_rules_4()) {
+        if named.iter().any(|&number| invites(&open.motion.order, number)) {
+            eprintln!(
+                "the invitation {} has a link for them too, and awaits approval. Approve it before \
+                 this void is done, or else revoke it",
+                open.id
+            );
+        }
+    }
     let mut claimed = Vec::new();
     for account in named.into_iter().map(|number| Address::of_member(board.register, number)) {
         let keys = board.books.client.account_keys(account, None).await?.keys;
@@ -183,35 +195,15 @@ pub(super) async fn take_back(args: TakeBack, global: &Global) -> anyhow::Result
         true => Vec::from_iter(1..board.books.reader.next_account().await?),
         false => numbers_of(&board, &args.members).await?,
     };
-    let (claimed, mut batches) =
-        (client.claimed(register).await?, client.invitations(register).await?);
-    batches.retain(|it| !it.is_void);
-    batches.sort_by_key(|it| std::cmp::Reverse(it.expires));
-    let mut due = Vec::new();
+    let agenda = Agenda::read(&board.books).await?;
+    let (unclaimed, mut due) = (Unclaimed::read(&board.books, &agenda).await?, Vec::new());
     for number in numbers {
-        let why_not = match batches.iter().find(|it| it.covers(number)) {
-            _ if claimed.binary_search(&number).is_ok() => "has been claimed".into(),
-            None => "has had no invitation that could expire: invite them first".into(),
-            Some(last) if last.expires >= board.now => {
-                let (account, end) =
-                    (Address::of_member(register, number), show::time(last.expires));
-                match args.all
-                    || client.account_keys(account, Some(last.inviter)).await?.denial.is_none()
-                {
-                    true => format!("has an invitation that works until {end}"),
-                    false => format!(
-                        "had an invitation that was voided. The member still has until {end}, when \
-                         it would have expired, to ask for another"
-                    ),
-                }
+        match unclaimed.inviter(number) {
+            Ok(inviter) => due.push((inviter, number)),
+            Err(_) if args.all => {}
+            Err(hold) => {
+                bail!("nothing was sent, because {}", unclaimed.in_words(number, hold).await?)
             }
-            Some(last) => {
-                due.push((last.inviter, number));
-                continue;
-            }
-        };
-        if !args.all {
-            bail!("nothing was sent, because {} {why_not}", Address::of_member(register, number));
         }
     }
     let accounts =

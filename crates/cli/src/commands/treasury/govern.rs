@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
-use marrowgate_client::api::Level;
+use marrowgate_client::api::{Level, MotionFate};
 use marrowgate_treasury::{
     Ballot, BallotAction, Batch, CashOutStage, Change, Decision, FundAction, Officers, Order, Part,
     PaymentKind, Proposal, ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced,
@@ -12,6 +12,7 @@ use marrowgate_treasury::{
 use marrowgate_types::{Address, Call, Hash, encode};
 use serde_json::json;
 
+use super::agenda::Agenda;
 use super::ballot_words::Poll;
 use super::books::{Books, ReadArgs};
 use super::desk::{Desk, SendArgs, await_what_was_read, under_way};
@@ -181,15 +182,9 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
 pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()> {
     let Approve { which, consent, despite } = args;
     let desk = which.send.open(global).await?;
-    if let Some(motion) = motions::find(&desk.books, which.proposal).await? {
-        let action = motions::in_words(&desk.books, &motion.order).await?;
-        if consent.dry_run {
-            return Notes::default().add("action", action).print(global);
-        }
-        eprintln!("approving: {}", show::printable(&action));
-        return motions::answer(desk.session, desk.treasury.fund, motion, true)
-            .await?
-            .print(global);
+    let agenda = Agenda::read(&desk.books).await?;
+    if let Some(open) = agenda.pending().find(|it| it.id == which.proposal) {
+        return motions::approve(desk, &agenda, open, consent.dry_run).await;
     }
     // A payout's proposal lapses if the register changes, though the payout that it began runs on.
     let paying = desk.treasury.approve(Part::Fund, which.proposal.0, 0);
@@ -371,16 +366,18 @@ async fn report_done(
         let facts = ballot::facts(desk, &ballot.id).await?;
         return desk.report_earlier(Some(call), |_, notes| notes.append(facts), ballot).await;
     }
+    if motions::is_done(&desk.books, Hash(id)).await? {
+        return desk.report_earlier(None, |(), _| (), ()).await;
+    }
     ensure!(unlisted.is_empty(), "this proposal cannot be shown: {}", why_unlisted(unlisted));
     bail!("{NOT_PENDING}. {MAY_BE_PAID}")
 }
 
 pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> {
     let desk = args.send.open(global).await?;
-    if let Some(motion) = motions::find(&desk.books, args.proposal).await? {
-        return motions::answer(desk.session, desk.treasury.fund, motion, false)
-            .await?
-            .print(global);
+    let agenda = Agenda::read(&desk.books).await?;
+    if let Some(open) = agenda.find(args.proposal) {
+        return motions::revoke(desk, &agenda, open).await;
     }
     let (id, (all, unlisted)) = (args.proposal.0, pending(&desk.books).await?);
     let (part, action) = match all.into_iter().find(|pending| pending.id == id) {
@@ -408,7 +405,8 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
         waited.context("nothing was sent: a confirmed block has done this, but it is not final yet")
     };
     // What an old final state has stays final.
-    let settled = Reader::new(&desk.books.client.at(Level::Final).allow_stale(), desk.treasury);
+    let final_state = desk.books.client.at(Level::Final).allow_stale();
+    let settled = Reader::new(&final_state, desk.treasury);
     if let Some(paid) = desk.books.reader.payment_of(id).await? {
         if !matches!(settled.payment_of(id).await, Ok(Some(_))) {
             await_finality().await?;
@@ -421,6 +419,13 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
             await_finality().await?;
         }
         bail!("nothing was sent: it is too late, because this change has been made");
+    }
+    if motions::is_done(&desk.books, Hash(id)).await? {
+        let fate = final_state.motion_fate(desk.treasury.register, Hash(id)).await;
+        if !matches!(fate, Ok(Some(MotionFate::Done))) {
+            await_finality().await?;
+        }
+        bail!("nothing was sent: it is too late, because this has been carried out");
     }
     let why = if is_paying || !unlisted.is_empty() { NOT_PENDING } else { NOT_PAID };
     bail!(

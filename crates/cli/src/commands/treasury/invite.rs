@@ -16,6 +16,7 @@ use marrowgate_types::{Address, ChainId, MAX_ORDER_MEMBERS, Order, SecretKey};
 use rayon::prelude::*;
 use serde_json::json;
 
+use super::agenda::Agenda;
 use super::motions::{Board, BoardArgs};
 use super::notes::Notes;
 use crate::progress::Progress;
@@ -82,6 +83,7 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
     let mut notes = Notes::default();
     let has_anyone = total > 0;
     if has_anyone {
+        check_no_void_waits(&board, |number| unclaimed().any(|it| it.0 == number)).await?;
         let order =
             Order::Invite { inviter: inviter.address(), members: ranges, expires, delay_ms };
         notes = board.propose(order).await?;
@@ -102,6 +104,22 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
     if has_anyone {
         eprintln!(
             "Whoever has a link can claim that account: send each privately, then delete the list."
+        );
+    }
+    Ok(())
+}
+
+/// A void covers every link that exists at its last approval.
+async fn check_no_void_waits(
+    board: &Board<'_>,
+    is_invited: impl Fn(u32) -> bool,
+) -> anyhow::Result<()> {
+    for open in Agenda::read(&board.books).await?.standing() {
+        ensure!(
+            !matches!(&open.motion.order, Order::VoidInvitations { members } if members.iter().any(|&it| is_invited(it))),
+            "nothing was sent, because proposal {} would void some of the new links too: approve or \
+             revoke it first",
+            open.id
         );
     }
     Ok(())

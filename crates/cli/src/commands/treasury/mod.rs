@@ -1,6 +1,7 @@
 //! `marrowgate treasury`.
 
 mod accounts;
+mod agenda;
 mod amend;
 mod ballot;
 mod ballot_words;
@@ -33,6 +34,7 @@ mod staff;
 mod stream;
 mod table_file;
 mod trial;
+mod unclaimed;
 mod undo;
 mod year;
 

@@ -6,18 +6,18 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_client::api::{MotionCount, OpenMotion, TransactionInfo};
+use marrowgate_client::api::{MotionCount, MotionFate, OpenMotion, TransactionInfo};
 use marrowgate_treasury::{Decision, Who, account_number};
-use marrowgate_types::{Action, Address, Amount, Hash, Motion, Order, Timestamp};
+use marrowgate_types::{Action, Address, Amount, Hash, Motion, Order, Timestamp, TxId};
 use serde_json::json;
 
+use super::agenda::Agenda;
 use super::books::Books;
+use super::desk::Desk;
 use super::notes::Notes;
 use crate::send::{Session, WaitArgs};
 use crate::{Global, show};
 
-/// How long the other officers have to approve a motion.
-const OPEN_MS: u64 = 30 * 86_400_000;
 /// A description names this many accounts, and counts the rest.
 const NAMED_MEMBERS: usize = 5;
 
@@ -78,23 +78,28 @@ impl<'a> Board<'a> {
 
     /// Approves `order`, as a new motion unless one that is open has it.
     pub(super) async fn propose(&self, order: Order) -> anyhow::Result<Notes> {
-        let open = self.books.client.guardian(self.register).await?.motions;
-        self.say(self.motion(&open, order), true).await
+        let agenda = Agenda::read(&self.books).await?;
+        let motion = agenda.motion(order, self.now);
+        self.say(&motion, Some(self.basis(&agenda, &motion).await?)).await
     }
 
-    fn motion(&self, open: &[OpenMotion], order: Order) -> Motion {
-        let until = open.iter().find(|it| it.motion.order == order).map(|it| it.motion.until);
-        Motion {
-            guardian: self.register,
-            until: until.unwrap_or(self.now.after_ms(OPEN_MS)),
-            order,
+    /// The number for this officer's approval. Under rules 4, only an approval that follows a revocation
+    /// of its own motion can be told from a copy of one that was revoked in another.
+    async fn basis(&self, agenda: &Agenda, motion: &Motion) -> anyhow::Result<u32> {
+        let officer = self.session.signer.address();
+        if agenda.could_be_revoked(officer, motion) {
+            return self.send(motion, None).await.map(|_| 1);
         }
+        Ok(agenda.basis(officer, motion))
     }
 
-    fn word(&self, open: &[OpenMotion], motion: Motion, approves: bool) -> Action {
-        let mut all = open.iter().filter(|it| it.motion == motion).flat_map(|it| &it.revocations);
-        let own = all.find(|(officer, _)| *officer == self.session.signer.address()).copied();
-        Action::Guard { motion, approval: approves.then_some(own.map_or(0, |it| it.1)) }
+    async fn send(
+        &self,
+        motion: &Motion,
+        approval: Option<u32>,
+    ) -> anyhow::Result<(TxId, MotionCount)> {
+        let sent = self.session.send(Action::Guard { motion: motion.clone(), approval }).await?;
+        Ok((sent.id, count_of(&sent)?))
     }
 
     /// Approves any number of orders. The other officers approve them by the same command.
@@ -102,10 +107,12 @@ impl<'a> Board<'a> {
         if let [order] = &orders[..] {
             return self.propose(order.clone()).await;
         }
-        let (session, open) =
-            (&self.session, self.books.client.guardian(self.register).await?.motions);
-        let guard = |order| session.signer.sign(self.word(&open, self.motion(&open, order), true));
-        let transactions = orders.into_iter().map(guard).collect::<Result<Vec<_>, _>>()?;
+        let (session, agenda) = (&self.session, Agenda::read(&self.books).await?);
+        let mut transactions = Vec::new();
+        for motion in orders.into_iter().map(|order| agenda.motion(order, self.now)) {
+            let approval = Some(self.basis(&agenda, &motion).await?);
+            transactions.push(session.signer.sign(Action::Guard { motion, approval })?);
+        }
         let (mut taken_back, mut is_done) = (Amount::ZERO, true);
         for outcome in session.client.send_all(&transactions, session.wait(), drop).await? {
             let count = count_of(&session.join(outcome.id).await?)?;
@@ -121,14 +128,14 @@ impl<'a> Board<'a> {
         Ok(notes)
     }
 
-    async fn say(&self, motion: Motion, approves: bool) -> anyhow::Result<Notes> {
-        let (id, action) = (motion.id(), in_words(&self.books, &motion.order).await?);
-        let open = self.books.client.guardian(self.register).await?.motions;
-        let sent = self.session.send(self.word(&open, motion, approves)).await?;
-        let MotionCount { is_done, approvals, threshold, taken_back } = count_of(&sent)?;
+    async fn say(&self, motion: &Motion, approval: Option<u32>) -> anyhow::Result<Notes> {
+        let (id, approves) = (motion.id(), approval.is_some());
+        let action = in_words(&self.books, &motion.order).await?;
+        let (transaction, MotionCount { is_done, approvals, threshold, taken_back }) =
+            self.send(motion, approval).await?;
         let mut notes = Notes::default();
         notes.add(if approves { "action" } else { "revoked" }, action);
-        notes.add("transaction", sent.id.to_string());
+        notes.add("transaction", transaction.to_string());
         if approves {
             let pending = Decision::Pending { proposal: id.0, approvals, threshold };
             let decision = if is_done { Decision::Done(()) } else { pending };
@@ -150,43 +157,81 @@ fn count_of(sent: &TransactionInfo) -> anyhow::Result<MotionCount> {
     sent.motion.clone().context("the node did not say what came of it")
 }
 
-/// The treasury's open motions that some present officer approves.
-async fn pending(books: &Books) -> anyhow::Result<Vec<OpenMotion>> {
-    let mut open = books.client.guardian(books.reader.treasury().register).await?.motions;
-    let officers = books.reader.officers().await?.addresses;
-    open.iter_mut().for_each(|it| it.approvers.retain(|approver| officers.contains(approver)));
-    open.retain(|it| !it.approvers.is_empty());
-    Ok(open)
-}
-
-/// Adds those to the `list` that `proposals` prints.
+/// Adds the pending motions to the `list` that `proposals` prints.
 pub(super) async fn list(
     books: &Books,
     notes: &mut Notes,
     list: &mut Vec<Notes>,
 ) -> anyhow::Result<()> {
-    for OpenMotion { id, motion, approvers, .. } in pending(books).await? {
+    let agenda = Agenda::read(books).await?;
+    for open @ OpenMotion { id, motion, approvers, .. } in agenda.pending() {
         let (action, mut facts) = (in_words(books, &motion.order).await?, Notes::default());
-        notes.text.add("proposal", id).add("  for", &action).add_each("  approved by", &approvers);
+        notes.text.add("proposal", id).add("  for", &action).add_each("  approved by", approvers);
+        if let Some(lapse) = agenda.lapse(open) {
+            notes.text.add("  but", lapse);
+            facts.add("obstacle", lapse);
+        }
         facts.add("proposal", json!(id)).add("action", action).add("approvers", json!(approvers));
         list.push(facts);
     }
     Ok(())
 }
 
-/// The motion with this id, if it is pending.
-pub(super) async fn find(books: &Books, id: Hash) -> anyhow::Result<Option<Motion>> {
-    Ok(pending(books).await?.into_iter().find(|it| it.id == id).map(|it| it.motion))
+/// Approves a pending motion, or only makes the checks for that.
+pub(super) async fn approve(
+    desk: Desk<'_>,
+    agenda: &Agenda,
+    open: &OpenMotion,
+    is_dry: bool,
+) -> anyhow::Result<()> {
+    let Desk { session, books, global, .. } = desk;
+    let action = in_words(&books, &open.motion.order).await?;
+    if let Some(why) = agenda.obstacle(&books, open).await? {
+        bail!("nothing was sent: {why}");
+    } else if is_dry {
+        return Notes::default().add("action", action).print(global);
+    }
+    eprintln!("approving: {}", show::printable(&action));
+    let board = Board::open(session, books.reader.treasury().fund).await?;
+    let basis = board.basis(agenda, &open.motion).await?;
+    board.say(&open.motion, Some(basis)).await?.print(global)
 }
 
-/// Approves a pending motion, or takes an approval back.
-pub(super) async fn answer(
-    session: Session<'_>,
-    treasury: Address,
-    motion: Motion,
-    approves: bool,
-) -> anyhow::Result<Notes> {
-    Board::open(session, treasury).await?.say(motion, approves).await
+/// Takes back this officer's approvals of an open motion's order.
+pub(super) async fn revoke(
+    desk: Desk<'_>,
+    agenda: &Agenda,
+    open: &OpenMotion,
+) -> anyhow::Result<()> {
+    let board = Board::open(desk.session, desk.treasury.fund).await?;
+    if agenda.is_under_rules_4() {
+        let officer = board.session.signer.address();
+        let twins = agenda.with(&open.motion.order).filter(|it| it.id != open.id);
+        for twin in twins.filter(|it| it.approvers.contains(&officer)) {
+            board.say(&twin.motion, None).await?;
+        }
+    }
+    board.say(&open.motion, None).await?.print(desk.global)
+}
+
+/// Whether `id`, which was not on the agenda, is that of a motion that has been carried out. It fails if
+/// it is that of any other motion, or if the node cannot tell.
+pub(super) async fn is_done(books: &Books, id: Hash) -> anyhow::Result<bool> {
+    let why = match books.client.motion_fate(books.reader.treasury().register, id).await? {
+        Some(MotionFate::Done) => return Ok(true),
+        Some(MotionFate::Unknown) => return Ok(false),
+        Some(MotionFate::Pending) => "this has only just been proposed: run the command again",
+        Some(MotionFate::Revoked) => "this proposal was revoked, and was not carried out",
+        Some(MotionFate::Lapsed) => {
+            "this proposal has lapsed, and was not carried out. Its time has passed, or the officers \
+             or the chain's rules have changed"
+        }
+        None => {
+            "no such proposal is pending, and a node of 0.4.0 cannot tell whether it was carried \
+             out: ask a node of this release"
+        }
+    };
+    bail!("nothing was sent: {why}")
 }
 
 pub(super) async fn in_words(books: &Books, order: &Order) -> anyhow::Result<String> {
