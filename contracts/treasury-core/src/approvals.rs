@@ -247,11 +247,15 @@ impl<A: Action> Approvals<A> {
         let needs_record = action.has_record_date() && basis.is_current();
         let fixed = (needs_record && standing.is_some()).then(|| record_dates::of(&id)).flatten();
         let record = fixed.unwrap_or_else(|| Record::present(self.register));
+        let is_officer = present.term.officers.addresses.contains(&context.caller);
         if needs_record && fixed.is_none() {
             self.register.settled();
+            // An officer may begin anew what has lapsed, but not what the staff have revoked.
+            if !(is_officer && was_known) {
+                record_dates::require_same(&id, present.basis.revision);
+            }
         }
         let mut approvers = standing.map_or(vec![], |(proposal, _)| proposal.approvers);
-        let is_officer = present.term.officers.addresses.contains(&context.caller);
         if is_officer && !approvers.contains(&context.caller) {
             approvers.push(context.caller);
         }
@@ -269,7 +273,11 @@ impl<A: Action> Approvals<A> {
             return Decision::Pending { proposal: id, approvals, threshold };
         }
         if was_known {
-            self.remove(&key);
+            self.proposals.remove(&key);
+        }
+        // A snapshot that this call has opened stays readable.
+        if was_known && action.has_record_date() {
+            record_dates::release(&id);
         }
         Decision::Done(take(action, Mandate { proposal: id, approvers, record }))
     }
@@ -298,12 +306,6 @@ impl<A: Action> Approvals<A> {
         let (id, _) = self.check(&present, action, Some(given));
         self.proposals.remove(&(present.term.number, id));
         id
-    }
-
-    /// A snapshot that this call has opened stays readable.
-    fn remove(&self, key: &Key) {
-        self.proposals.remove(key);
-        record_dates::free(&key.1);
     }
 
     fn stands(&self, present: &Present, id: &ProposalId) -> bool {
@@ -362,17 +364,25 @@ impl<A: Action> Approvals<A> {
     /// has arrived, and says whether one was recorded. A proposal that nobody approves is removed,
     /// whoever made it.
     pub fn revoke_all(&self, id: ProposalId) -> bool {
-        let (key, caller) = ((self.register.term().number, id), context().caller);
+        let (term, caller) = (self.register.term(), context().caller);
+        let key = (term.number, id);
         count_revocation(id);
         let is_theirs =
             |it: &Proposal<A>| it.approvers.is_empty() || it.approvers.contains(&caller);
         let recorded = self.proposals.get(&key).filter(|(it, _)| is_theirs(it));
         let Some((mut proposal, basis)) = recorded else { return false };
         proposal.approvers.retain(|approver| *approver != caller);
-        if proposal.approvers.is_empty() {
-            self.remove(&key);
-        } else {
+        if !proposal.approvers.is_empty() {
             self.proposals.insert(&key, &(proposal, basis));
+            return true;
+        }
+        self.proposals.remove(&key);
+        if proposal.action.has_record_date() {
+            if term.officers.addresses.contains(&caller) {
+                record_dates::release(&id);
+            } else {
+                record_dates::withdraw(&id);
+            }
         }
         true
     }

@@ -2,6 +2,9 @@
 //!
 //! It is kept as a snapshot, which costs the same for any number of members. It is freed with its
 //! proposal. A proposal that lapses leaves no write, so each new record date frees a few of those.
+//!
+//! A proposal's id does not cover its record date, and officers approve by the rows that they have read
+//! under that id. So only an officer's act can give the same id another register.
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{ProposalId, RecordDate};
@@ -11,6 +14,9 @@ use crate::layout::Register;
 /// The time of each proposal's record date.
 #[collection]
 const TIMES: Map<ProposalId, u64> = Map::new(b'3');
+/// The revision of the record date that a proposal has had, until it is done or an officer revokes it.
+#[collection]
+const REVISIONS: Map<ProposalId, u64> = Map::new(b'6');
 /// How many older record dates a new one looks at.
 const SWEPT: usize = 3;
 
@@ -64,6 +70,32 @@ pub(crate) fn fix(proposal: &ProposalId, record: Record, stands: impl Fn(&Propos
     others.iter().filter(|(other, _)| !stands(other)).for_each(|(other, _)| free(other));
     TIMES.insert(proposal, &record.time_ms);
     record.keep(proposal);
+    remember(proposal, record);
+}
+
+fn remember(proposal: &ProposalId, record: Record) {
+    REVISIONS.insert(proposal, &record.register.summary().revision);
+}
+
+/// Fails the call if the proposal has had a record date with another revision.
+pub(crate) fn require_same(proposal: &ProposalId, revision: u64) {
+    require!(
+        REVISIONS.get(proposal).is_none_or(|earlier| earlier == revision),
+        "this was proposed before, and the register has changed since. The board may have read the \
+         earlier rows, so propose it under a new id"
+    );
+}
+
+/// Frees a proposal's record date, but remembers its revision, which release 0.4.0 did not.
+pub(crate) fn withdraw(proposal: &ProposalId) {
+    of(proposal).into_iter().for_each(|record| remember(proposal, record));
+    free(proposal);
+}
+
+/// Frees a proposal's record date, and lets it have any other.
+pub(crate) fn release(proposal: &ProposalId) {
+    free(proposal);
+    REVISIONS.remove(proposal);
 }
 
 pub(crate) fn free(proposal: &ProposalId) {

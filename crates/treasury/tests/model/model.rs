@@ -23,8 +23,18 @@ pub(crate) struct Approvals {
     all: Vec<(Act, Seen, BTreeSet<Address>)>,
     /// The members when each payment or ballot was last proposed anew.
     records: Vec<(Act, Members)>,
+    /// What was so then, unless officers have revoked it since.
+    dated: Vec<(Act, Seen)>,
     /// Each approval that was taken back, in order.
     revoked: Vec<(Act, Seen, Address)>,
+}
+
+impl Approvals {
+    fn forget_date_if_unapproved(&mut self, act: &Act) {
+        if self.all.iter().all(|(known, _, approvers)| known != act || approvers.is_empty()) {
+            self.dated.retain(|(known, _)| known != act);
+        }
+    }
 }
 
 type Members = BTreeMap<Person, Member>;
@@ -313,6 +323,7 @@ impl Model {
                     && take_back(approvers, at.sender)
                 {
                     revoked.push((act.clone(), *seen, at.sender));
+                    self.approvals(act.part()).forget_date_if_unapproved(act);
                 }
                 Ok((Verdict::Nothing, Rule::NeedsProposal))
             }
@@ -325,7 +336,11 @@ impl Model {
                 let mut records = all.iter_mut().filter(|(known, then, _)| {
                     known == act && then.term == term && Self::is_one_proposal(act, *then, *seen)
                 });
-                Ok(match records.any(|(.., approvers)| take_back(approvers, at.sender)) {
+                let found = records.any(|(.., approvers)| take_back(approvers, at.sender));
+                if found {
+                    self.approvals(act.part()).forget_date_if_unapproved(act);
+                }
+                Ok(match found {
                     found if is_outdated => (Verdict::Revoked(found), Rule::OldApprovalsLapsed),
                     true => (Verdict::Revoked(true), Rule::NeedsProposal),
                     false => (Verdict::Revoked(false), Rule::RevocationComesFirst),
@@ -450,7 +465,8 @@ impl Model {
         if count >= threshold {
             approvers.clear();
         }
-        let record = (!seen.is_old).then(|| self.record(act, is_first)).transpose()?.flatten();
+        let record =
+            (!seen.is_old).then(|| self.record(act, is_first, is_officer)).transpose()?.flatten();
         if count < threshold {
             let otherwise =
                 if is_officer { Rule::EnoughApprovals } else { Rule::StaffOnlyProposes };
@@ -514,13 +530,24 @@ impl Model {
     }
 
     /// The members that a dividend, a grant or a ballot goes by: those of its first approval.
-    fn record(&mut self, act: &Act, is_first: bool) -> Result<Option<Members>, Rule> {
+    fn record(
+        &mut self,
+        act: &Act,
+        is_first: bool,
+        is_officer: bool,
+    ) -> Result<Option<Members>, Rule> {
         let is_list = matches!(act, Act::Pay(Order { kind: PaymentKind::List(_), .. }));
         if is_list || !act.uses_members() || act.part() == Part::Register {
             return Ok(None);
         }
         if is_first {
             require(!self.is_half_loaded, Rule::HalfLoaded)?;
+            let now = self.seen(act.part());
+            let dated = &mut self.approvals(act.part()).dated;
+            let then = dated.iter().rfind(|(known, then)| known == act && then.term == now.term);
+            let is_same = then.is_none_or(|(_, then)| then.revision == now.revision);
+            require(is_officer || is_same, Rule::StaffMoveNoRecordDate)?;
+            dated.push((act.clone(), now));
             let record = (act.clone(), self.register.members.clone());
             self.approvals(act.part()).records.push(record);
         }

@@ -165,6 +165,7 @@ pub(crate) enum Rule {
     RegistrarBeyondLimits,
     SharesMoveOnce,
     KeepsRecordDate,
+    StaffMoveNoRecordDate,
     PaysPresentAddress,
     ListIsPaid,
     OutlastsOthersChanges,

@@ -218,3 +218,30 @@ fn a_treasury_of_the_first_release_gets_a_registrar() {
     }
     assert_eq!(["ann", "bob", "cy"].map(|id| shares_of(&chain, id)), [Some(29), Some(12), Some(1)]);
 }
+
+#[test]
+fn the_staff_cannot_give_a_proposal_other_rows_than_the_board_has_read() {
+    let chain = office(Role::Clerk);
+    let treasury = chain.treasury;
+    for (part, call) in [
+        (Part::Fund, treasury.dividend("d", Amount(400), 2)),
+        (Part::Ballots, treasury.open_ballot("b", &yes_or_no(None))),
+    ] {
+        let mut chain = chain.clone();
+        let propose = |chain: &mut Chain| match chain.run::<Decision<()>>(REG, call.clone()) {
+            Decision::Pending { proposal, .. } => proposal,
+            _ => panic!("the clerk has decided it"),
+        };
+        let id = propose(&mut chain);
+        assert!(chain.run::<bool>(REG, treasury.revoke_all(part, id)));
+        assert_eq!(propose(&mut chain), id, "the rows are the same");
+        by_board(&mut chain, &RegisterAction::Amend(vec![set("bob", 970)]));
+
+        let mut by_an_officer = chain.clone();
+        assert!(by_an_officer.run::<bool>(ANN, treasury.revoke_all(part, id)));
+        assert_eq!(propose(&mut by_an_officer), id);
+
+        assert!(chain.run::<bool>(REG, treasury.revoke_all(part, id)));
+        [REG, ANN].into_iter().for_each(|it| chain.refuses(it, call.clone(), "under a new id"));
+    }
+}
