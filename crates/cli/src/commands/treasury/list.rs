@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::sheet::list::{self, ListOptions};
-use marrowgate_treasury::{Ahead, Error, ListPlan, Listed, Order, SharedIds, check_new_name};
-use serde_json::json;
+use marrowgate_treasury::{
+    Ahead, Error, ListPlan, Listed, Order, SharedIds, check_new_name, units,
+};
+use marrowgate_types::Call;
 
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
@@ -13,6 +15,7 @@ use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::sheet::{sender, with_progress};
 use super::slips;
+use super::trial::DryRun;
 use crate::Global;
 use crate::progress::Progress;
 use crate::send::parse_coins;
@@ -52,6 +55,12 @@ struct ListFile {
     /// The sum of its amounts in coins, before anything is withheld or retained
     #[arg(long, value_name = "AMOUNT")]
     total: String,
+    /// The sum of what is withheld, in coins. A list with that column needs it
+    #[arg(long, value_name = "AMOUNT")]
+    total_withheld: Option<String>,
+    /// The sum of what is retained, in coins. A list with that column needs it
+    #[arg(long, value_name = "AMOUNT")]
+    total_retained: Option<String>,
     /// The heading of the column of ids, if it is not "member"
     #[arg(long, value_name = "HEADING")]
     member_column: Option<String>,
@@ -93,12 +102,15 @@ impl ListFile {
             &self.retained_column,
             &self.note_column,
         ];
+        let [withheld, retained] = [&self.total_withheld, &self.total_retained]
+            .map(|sum| sum.as_ref().map(|it| parse_coins(it, &books.params)).transpose());
         let options = ListOptions {
             columns: columns.map(Clone::clone),
             ignored: self.ignore_column.clone(),
             worksheet: self.worksheet.clone(),
             rows: self.rows,
             total: parse_coins(&self.total, &books.params)?,
+            deductions: [withheld?, retained?],
             decimals: books.params.decimals,
         };
         ensure!(options.total.0 > 0, "nothing was sent: the total is zero");
@@ -136,12 +148,8 @@ pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
     if dry_run {
         let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
         let listed = file.read(&books)?;
-        return report_dry_run(
-            &books,
-            file.plan(&books, &id, &listed, shared).await?.order(),
-            global,
-        )
-        .await;
+        let plan = file.plan(&books, &id, &listed, shared).await?;
+        return report_dry_run(&books, plan.order(), &send, global).await;
     }
     let desk = send.open(global).await?;
     let listed = file.read(&desk.books)?;
@@ -192,9 +200,18 @@ async fn upload(desk: &Desk<'_>, plan: &ListPlan<'_>) -> anyhow::Result<()> {
     uploaded.context("nobody has been paid, and the upload stopped: the same command resumes it")
 }
 
-async fn report_dry_run(books: &Books, order: &Order, global: &Global) -> anyhow::Result<()> {
+async fn report_dry_run(
+    books: &Books,
+    order: &Order,
+    send: &SendArgs,
+    global: &Global,
+) -> anyhow::Result<()> {
     let (ahead, decimals) = (Ahead::read(&books.reader).await?, books.params.decimals);
-    let mut notes = Notes::default();
+    // No approval can be tried before the upload, whose first call checks the sender and the id too.
+    let begin = books.reader.treasury().begin_list(order);
+    let max_units = units::paying(order, &books.reader.prospect(order).await?);
+    let mut run = DryRun::of(books, Call { max_units, ..begin }, &send.call, global).await?;
+    let notes = &mut run.notes;
     notes.add("order", pay::summarise(order, decimals));
     notes.add_money("paid", ahead.cost(order), decimals);
     if let Some(warning) = slips::warning(books, order).await? {
@@ -207,9 +224,8 @@ async fn report_dry_run(books: &Books, order: &Order, global: &Global) -> anyhow
         }
         None => pay::shortfall(books, &ahead, order).map(|(_, words)| words),
     };
-    notes.json.insert("obstacles".into(), json!(Vec::from_iter(&obstacle)));
-    notes.print(global)?;
-    obstacle.map_or(Ok(()), |obstacle| bail!("it would not happen: {obstacle}"))
+    run.obstacles.extend(obstacle);
+    run.report(|notes| notes.print(global))
 }
 
 pub(super) async fn discard(Discard { send, id }: Discard, global: &Global) -> anyhow::Result<()> {
