@@ -56,6 +56,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [import-review](import-review.md) | How do the other officers see what an import changes? |
 | [daily-changes](daily-changes.md) | How are a few rows changed without the whole sheet or the whole board? |
 | [lapsing-approvals](lapsing-approvals.md) | When must an approval stop counting? |
+| [approvals-and-terms](approvals-and-terms.md) | How are the ledger's approvals tied to one board, and how was room made in the fund? |
 | [calls-with-context](calls-with-context.md) | Why does an approval or a vote say what its signer had seen? |
 | [record-dates](record-dates.md) | How does a pending dividend survive changes of the register? |
 | [dividend-rows](dividend-rows.md) | Where are the rows of a past dividend kept? |
