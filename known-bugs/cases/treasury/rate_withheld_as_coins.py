@@ -1,12 +1,13 @@
 """A list whose row of units says that `withheld` is a percentage withholds that many coins instead.
 
 The row `,€,%` below the headings is skipped as decoration. So 25 coins are withheld from 400, and not 100,
-and the member is paid too much. The stated total cannot show it. With --control the cell says 25%, which is
+and the member is paid too much. No stated sum can show it. With --control the cell says 25%, which is
 refused.
 """
 
 from harness.case import CONTROL, say, verdict
 from harness.coop import Coop, file
+from harness.statements import deductions
 
 coop = Coop()
 rows = "1001,400,25%\n" if CONTROL else ",€,%\n1001,400,25\n"
@@ -19,6 +20,7 @@ coop.run(
     1,
     "--total",
     400,
+    *deductions(coop.net, withheld=25),
 )
 paid = coop.coins(coop.account(1001))
 say("the member was paid", paid)

@@ -8,7 +8,7 @@ export` raises no doubt, and pays Ben. With --control she asks after the undoing
 from harness.case import CONTROL, WORK, say, verdict
 from harness.coop import Coop, file
 
-ADAS, BENS = "NL91ABNA0417164300", "GB29NWBK60161331926819"
+ADAS, BENS = "NL91ABNA0417164300", "AT611904300234573201"
 
 coop = Coop(members=2)
 coop.do("dividend", 600, "--id", "dividend-2026")
@@ -28,7 +28,8 @@ coop.do("cash-out", 300, "--account", ada, key=key)
 load(ada, ben, "--restore")
 details = file("details.csv", f"member,name,iban\n1001,Ada Obi,{ADAS}\n1002,Ben Roy,{BENS}\n")
 out, payer = WORK / "run.xml", ("--payer", "Valley Co-op", "--iban", "DE89370400440532013000")
-coop.export(details, "--id", "2027-05", "--out", out, *payer)
+said = coop.export(details, "--id", "2027-05", "--out", out, *payer).stderr
+assert ADAS in out.read_text() if CONTROL else out.exists() or "has since been given to" in said
 pays_ben = out.exists() and BENS in out.read_text()
 say("Ada has", coop.coins(ada), "coins and Ben", coop.coins(ben), "; the bank's file pays Ben:", pays_ben)
 verdict(pays_ben, "the bank pays Ben for Ada's coins", "Ben is not paid")
