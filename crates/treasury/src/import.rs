@@ -12,15 +12,16 @@ use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units};
 
 use crate::narrowing::Narrowing;
+use crate::packing::FirstRuns;
 use crate::people::{People, Removal};
 use crate::plan::check_one;
 use crate::published::{Edits, Replanning};
 use crate::reader::ATTEMPTS;
 use crate::stranding::check_each_payable;
 use crate::{
-    BadMembers, Basis, Decision, Difference, Error, FirstImport, Import, ImportPlan, LoadedChunk,
-    MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction, Replaced, Roster,
-    Summary, Totals, Treasury, UNSTATED, Vouched, approval_nonce, on,
+    BadMembers, Basis, Decision, Difference, Digest, Error, FirstImport, Import, ImportPlan,
+    LoadedChunk, MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction,
+    Replaced, Roster, Summary, Totals, Treasury, UNSTATED, Vouched, approval_nonce, on,
 };
 
 /// How many chunks are signed and sent together. The largest fill two blocks, and 40 MB.
@@ -286,15 +287,50 @@ pub async fn plan_import(
     }
     let first_run = first_run(client).await?;
     let plan = match unfinished {
-        Some((import, loaded)) => plan.resuming_or_fitted(&import, &loaded, first_run),
+        Some((import, loaded)) => {
+            let plan = plan.resuming_or_fitted(&import, &loaded, first_run);
+            if !plan.is_resumed()
+                && let Some(cut) = published_cut(&reader, import.root).await?
+            {
+                plan.resuming_as(&import, &loaded, cut)
+            } else {
+                plan
+            }
+        }
         None if plan.difference() == Difference::default() => return Ok(None),
-        None => plan.fitted(first_run),
+        None => as_proposed(&reader, plan.fitted(first_run)).await?,
     };
     // An import that is being resumed was approved as a whole.
     if !plan.is_resumed() {
         plan.check_people(vouched)?;
     }
     Ok(Some(plan))
+}
+
+/// The same changes, cut as those of a pending proposal if one has them.
+async fn as_proposed(reader: &Reader, mut plan: ImportPlan) -> Result<ImportPlan, Error> {
+    for proposal in reader.proposals_of(reader.treasury().register).await? {
+        let action @ RegisterAction::Import { root, .. } = &proposal.action else { continue };
+        if plan.action() != *action
+            && let Some(cut) = published_cut(reader, *root).await?
+        {
+            plan = plan.cut_as(action, cut);
+        }
+        if plan.action() == *action {
+            break;
+        }
+    }
+    Ok(plan)
+}
+
+async fn published_edits(reader: &Reader, root: Digest) -> Result<Option<Edits>, Error> {
+    let published = reader.published(root).await?.concat();
+    Ok(Edits::decode(&published))
+}
+
+/// How the proposer of an import has cut it, whatever the chain's parameters are now.
+async fn published_cut(reader: &Reader, root: Digest) -> Result<Option<FirstRuns>, Error> {
+    Ok(published_edits(reader, root).await?.map(|it| it.first_runs))
 }
 
 async fn compare(
@@ -334,15 +370,14 @@ pub async fn proposed_import(
     action: &RegisterAction,
 ) -> Result<Option<ImportPlan>, Error> {
     let RegisterAction::Import { root, .. } = action else { return Ok(None) };
-    let published = reader.published(*root).await?.concat();
-    let Some(edits) = Edits::decode(&published) else { return Ok(None) };
-    drop(published);
+    let Some(edits) = published_edits(reader, *root).await? else { return Ok(None) };
     let begin = |register| Replanning::new(reader.treasury().register, register, &edits);
     let (replanning, totals, _) = read_register(reader, begin, Replanning::add, |_, _| ()).await?;
     let (narrowing, first_runs) = (replanning.finish(), edits.first_runs);
     drop(edits);
     let plan = narrowing.and_then(|it| it.plan(Replaced::Restore).ok());
-    Ok(plan.and_then(|plan| plan.within(totals).cut_as(action, first_runs)))
+    let plan = plan.map(|plan| plan.within(totals).cut_as(action, first_runs));
+    Ok(plan.filter(|plan| plan.action() == *action))
 }
 
 /// An import, with the chunks that are loaded.

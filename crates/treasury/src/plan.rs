@@ -229,17 +229,29 @@ impl ImportPlan {
         if plan.is_resumed { plan } else { plan.packed(Packing::Small).fitted(first_run) }
     }
 
-    /// The same changes, if some way of cutting them gives `action`. The chain's parameters may have
+    /// The rest of `import`, if it was cut as the chunks that were `published` of it.
+    pub(crate) fn resuming_as(
+        self,
+        import: &Import,
+        loaded: &[LoadedChunk],
+        published: FirstRuns,
+    ) -> Self {
+        let (own, theirs) = (self.packing, published.packing(self.is_fresh));
+        let plan = self.packed(theirs).resuming(import, loaded);
+        if plan.is_resumed { plan } else { plan.packed(own) }
+    }
+
+    /// The same changes, cut so as to give `action` if any way does. The chain's parameters may have
     /// changed since that was proposed, so the way follows from the chunks that were published.
-    pub(crate) fn cut_as(self, action: &RegisterAction, published: FirstRuns) -> Option<Self> {
-        let (is_fresh, mut plan) = (self.is_fresh, self);
+    pub(crate) fn cut_as(self, action: &RegisterAction, published: FirstRuns) -> Self {
+        let (own, is_fresh, mut plan) = (self.packing, self.is_fresh, self);
         for packing in [published.packing(is_fresh), Packing::Small] {
             plan = plan.packed(packing);
             if plan.action() == *action {
-                return Some(plan);
+                return plan;
             }
         }
-        None
+        plan.packed(own)
     }
 
     /// Refuses the plan of a whole sheet if any row may be someone else.

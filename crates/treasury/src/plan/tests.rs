@@ -130,7 +130,8 @@ fn compare(seed: u64, size: u32) -> String {
     let mut replanning = Replanning::new(GUARDIAN, bare, &edits);
     register.members.iter().for_each(|it| replanning.add(it));
     let seen = replanning.finish().unwrap().plan(Replaced::Restore).unwrap();
-    let seen = seen.within(expected.before).cut_as(&action, edits.first_runs).unwrap();
+    let seen = seen.within(expected.before).cut_as(&action, edits.first_runs);
+    assert_eq!(seen.action(), action);
     assert_eq!(seen.action(), action, "seed {seed}");
     // Rows with the same id and weight follow the sheet, and an approver's is in the order of addresses.
     let mut sheet = give_accounts(GUARDIAN, &register, &sheet, 1).into_owned();
