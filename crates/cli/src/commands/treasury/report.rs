@@ -148,8 +148,12 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         add_taken_back(&books, member.address, &mut notes).await?;
     }
     let (ballots, unknown_ballots) = add_ballots(&books, &who, &mut notes).await?;
+    let address = match &identity {
+        Some(identity) => last_address(&books.reader, identity).await?,
+        None => None,
+    };
     let named = if let Who::Address(address) = who { Some(address) } else { None };
-    if let Some(address) = member.map(|it| it.address).or(named) {
+    if let Some(address) = address.or(named) {
         cash_out::describe_in_line(&books, address, &mut notes).await?;
     }
     cash_out::describe(&books, &books.reader.cash_outs_of(&who).await?, &mut notes);
@@ -182,21 +186,32 @@ async fn latest_name(reader: &Reader, identity: &Identity) -> anyhow::Result<Opt
     if let Some(member) = &identity.member {
         return Ok(Some(Who::Id(member.id.clone())));
     }
-    let is_theirs = async |who: &Who| {
-        anyhow::Ok(reader.identity(who).await?.is_some_and(|it| it.number == identity.number))
-    };
     let id = Who::Id(identity.id.clone());
-    if is_theirs(&id).await? {
+    if is_theirs(reader, identity, &id).await? {
         return Ok(Some(id));
     }
     // A newcomer has been given their id.
+    Ok(last_address(reader, identity).await?.map(Who::Address))
+}
+
+/// A member's address, or the one that they had when they left.
+async fn last_address(reader: &Reader, identity: &Identity) -> anyhow::Result<Option<Address>> {
+    if let Some(member) = &identity.member {
+        return Ok(Some(member.address));
+    }
     for Former { address, id, cause } in reader.former().await? {
-        let key = Who::Address(address);
-        if cause == Cause::Left && id == identity.id && is_theirs(&key).await? {
-            return Ok(Some(key));
+        if cause == Cause::Left
+            && id == identity.id
+            && is_theirs(reader, identity, &Who::Address(address)).await?
+        {
+            return Ok(Some(address));
         }
     }
     Ok(None)
+}
+
+async fn is_theirs(reader: &Reader, identity: &Identity, who: &Who) -> anyhow::Result<bool> {
+    Ok(reader.identity(who).await?.is_some_and(|it| it.number == identity.number))
 }
 
 fn dividend_json(Payment { order, paid, members, total_shares, height, .. }: &Payment) -> Value {
