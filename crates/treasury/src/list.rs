@@ -256,16 +256,32 @@ impl<'a> ListPlan<'a> {
         progress: impl FnMut(u64, u64),
     ) -> Result<(), Error> {
         let (sender, treasury) = (sender.in_passing(), reader.treasury());
-        if !reader.uploads(&self.order.id).await?.iter().any(|it| it.order == self.order) {
+        if !self.is_begun(reader).await? {
             let begin = std::iter::once(treasury.begin_list(&self.order));
             sender.send_stages(&[1], begin, |_, _| ()).await?;
         }
+        let missing = self.missing(reader).await?;
+        sender.send_stages(&[missing.len()], missing, progress).await
+    }
+
+    /// The calls that [`Self::upload`] would send now.
+    pub async fn calls_left(&self, reader: &Reader) -> Result<impl Iterator<Item = Call>, Error> {
+        let is_begun = self.is_begun(reader).await?;
+        let begin = (!is_begun).then(|| reader.treasury().begin_list(&self.order));
+        Ok(begin.into_iter().chain(self.missing(reader).await?))
+    }
+
+    async fn is_begun(&self, reader: &Reader) -> Result<bool, Error> {
+        Ok(reader.uploads(&self.order.id).await?.iter().any(|it| it.order == self.order))
+    }
+
+    /// The calls for the chunks that the fund lacks.
+    async fn missing(&self, reader: &Reader) -> Result<impl ExactSizeIterator<Item = Call>, Error> {
         let present = BTreeSet::from_iter(reader.uploaded(&self.order).await?);
         let is_missing =
             |&index: &u32| !present.contains(&self.rows.get(self.chunks[index as usize].end - 1).0);
         let missing = Vec::from_iter((0..self.tree.chunks).filter(is_missing));
-        let calls = missing.iter().map(|&index| self.call(treasury, index));
-        sender.send_stages(&[missing.len()], calls, progress).await
+        Ok(missing.into_iter().map(|index| self.call(reader.treasury(), index)))
     }
 }
 

@@ -58,9 +58,7 @@ impl Cost {
             _ => Place::Below(queue.leading_tip),
         };
         let units = call.max_units;
-        let entry_units =
-            books.unsigned(call.contract, Nonce::ZERO, call.clone()).await?.size_units()
-                + NONCE_WORD_UNITS;
+        let entry_units = entry_units(books, call.clone()).await?;
         let prepaid = params.unit_price.checked_add(tip).and_then(|it| it.checked_times(units));
         let fee =
             prepaid.and_then(|it| it.checked_add(params.unit_price.checked_times(entry_units)?));
@@ -72,6 +70,21 @@ impl Cost {
         };
         let fee = fee.context("the fee would overflow: lower --tip or --max-units")?;
         Ok(Self { units, tip, cap, place, fee, blocks })
+    }
+
+    /// Adds the most that these short calls can cost, which have no tip.
+    pub(super) async fn after(
+        mut self,
+        books: &Books,
+        calls: impl IntoIterator<Item = Call>,
+    ) -> anyhow::Result<Self> {
+        for call in calls {
+            let units = call.max_units + entry_units(books, call).await?;
+            let fee = books.params.unit_price.checked_times(units);
+            self.fee =
+                fee.and_then(|it| it.checked_add(self.fee)).context("the fee would overflow")?;
+        }
+        Ok(self)
     }
 
     pub(super) fn notes(&self, books: &Books, global: &Global) -> Notes {
@@ -114,4 +127,9 @@ impl Cost {
         ]);
         notes
     }
+}
+
+/// What a call's size and a new word of nonces take.
+async fn entry_units(books: &Books, call: Call) -> anyhow::Result<Units> {
+    Ok(books.unsigned(call.contract, Nonce::ZERO, call).await?.size_units() + NONCE_WORD_UNITS)
 }

@@ -4,9 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::sheet::list::{self, ListOptions};
-use marrowgate_treasury::{
-    Ahead, Error, ListPlan, Listed, Order, SharedIds, check_new_name, units,
-};
+use marrowgate_treasury::{Ahead, Error, ListPlan, Listed, SharedIds, check_new_name, units};
 use marrowgate_types::Call;
 
 use super::books::Books;
@@ -149,7 +147,7 @@ pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
         let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
         let listed = file.read(&books)?;
         let plan = file.plan(&books, &id, &listed, shared).await?;
-        return report_dry_run(&books, plan.order(), &send, global).await;
+        return report_dry_run(&books, &plan, &title, &send, global).await;
     }
     let desk = send.open(global).await?;
     let listed = file.read(&desk.books)?;
@@ -202,15 +200,28 @@ async fn upload(desk: &Desk<'_>, plan: &ListPlan<'_>) -> anyhow::Result<()> {
 
 async fn report_dry_run(
     books: &Books,
-    order: &Order,
+    plan: &ListPlan<'_>,
+    title: &Title,
     send: &SendArgs,
     global: &Global,
 ) -> anyhow::Result<()> {
     let (ahead, decimals) = (Ahead::read(&books.reader).await?, books.params.decimals);
-    // No approval can be tried before the upload, whose first call checks the sender and the id too.
-    let begin = books.reader.treasury().begin_list(order);
-    let max_units = units::paying(order, &books.reader.prospect(order).await?);
-    let mut run = DryRun::of(books, Call { max_units, ..begin }, &send.call, global).await?;
+    let order = plan.order();
+    let is_paid = books.reader.payment(&order.id).await?.is_some();
+    let mut upload = plan.calls_left(&books.reader).await?.peekable();
+    let mut run = if is_paid || upload.peek().is_none() {
+        let approval = pay::approval(books, order, Asked::Anew(title)).await?;
+        DryRun::of(books, approval, &send.call, global).await?
+    } else {
+        // No approval can be tried before the upload, whose first call checks the sender and the id too.
+        let max_units = units::paying(order, &books.reader.prospect(order).await?);
+        let begin = Call { max_units, ..books.reader.treasury().begin_list(order) };
+        let mut run = DryRun::after(books, upload, begin, &send.call, global).await?;
+        run.obstacles.extend(send.call.max_units.filter(|&it| it < max_units).map(|fewer| {
+            format!("only the uploaded list can show whether --max-units {fewer} is enough: leave it out to prepay {max_units}")
+        }));
+        run
+    };
     let notes = &mut run.notes;
     notes.add("order", pay::summarise(order, decimals));
     notes.add_money("paid", ahead.cost(order), decimals);
@@ -219,7 +230,7 @@ async fn report_dry_run(
     }
     let obstacle = match ahead.like(order) {
         Some((other, call)) => Some(pay::taken_by(books, other, *call)),
-        None if books.reader.payment(&order.id).await?.is_some() => {
+        None if is_paid => {
             Some(format!("{:?} was already paid: use a new id to pay again", order.id))
         }
         None => pay::shortfall(books, &ahead, order).map(|(_, words)| words),

@@ -70,6 +70,17 @@ impl DryRun {
         args: &CallArgs,
         global: &Global,
     ) -> anyhow::Result<Self> {
+        Self::after(books, [], call, args, global).await
+    }
+
+    /// The same, with the fees of an `upload` that has to come first.
+    pub(super) async fn after(
+        books: &Books,
+        upload: impl IntoIterator<Item = Call>,
+        call: Call,
+        args: &CallArgs,
+        global: &Global,
+    ) -> anyhow::Result<Self> {
         let sender = global.key.is_some().then(|| global.sender()).transpose()?;
         let caller = match sender {
             Some(sender) => sender,
@@ -77,6 +88,7 @@ impl DryRun {
         };
         let Trial { call, obstacle, .. } = Trial::of(books, caller, call, args).await?;
         let cost = Cost::now(books, &call, args.tip(&books.params)?).await?;
+        let cost = cost.after(books, upload).await?;
         let mut obstacles = Vec::from_iter(obstacle);
         if let Some(sender) = sender {
             let coins = books.balance(sender).await?;
