@@ -19,6 +19,12 @@ A record beside the details may be that of a failed attempt, or of a run that th
 A lost run is closed again under its old seal, up to the last request that the chain still has. A run covers a range of numbers, so other requests within it are cancelled.
 A new run's message id comes from its seal, since numbers repeat after a restore. Records of 0.4.0 keep their old id. That release cannot read the new ones, because it would write their files under another id.
 
+At first a record of 0.4.0 was put back too, by matching numbers and names. That caused five bugs: it names no treasury, address or amount, and a failed attempt left one as well.
+Now it only stops the export, and the treasurer says what happened. Reading the bank's file as proof was the other way, but it needs a reader of XML for a case that ends with 0.4.0's last backup.
+
+A run whose numbers an earlier file has had gets longer references, and a seal that ends in eight zero bytes. `bank return` has no records at hand, so the chain must tell it which form counts.
+Longer references in every run would have broken programs that credit a statement's reference. Cancelling each request with a used number would have turned away as many members as the lost runs had.
+
 ## Variants of each file
 
 A generator of ways to save a file made 505 variants of two sheets, a sheet of changes, a list and bank details, each as CSV and as a workbook. None crashed, and none changed the result unless it had changed a value on purpose.

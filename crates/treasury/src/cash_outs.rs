@@ -16,6 +16,8 @@ use crate::{
 /// What comes before a number in the keys of the fund's cash-outs. Their values begin with the cash-out
 /// and its member's number.
 const CASH_OUTS: &[u8] = b"C";
+/// How the seal of a run ends whose numbers an earlier file for the bank may have had.
+const REUSING: [u8; 8] = [0; 8];
 
 /// A cash-out, with its member's id if that can mean nobody else: it has not changed since they asked, and
 /// no other member has had it.
@@ -27,6 +29,18 @@ pub fn returns_order(id: &str, returned: &[CashOut]) -> Order {
     let (hash, count) = (Hash::of(&encode(&numbers)).0, numbers.len() as u32);
     let amount = returned.iter().map(|it| it.amount).sum();
     Order { id: id.into(), kind: PaymentKind::Returns { hash, count }, amount }
+}
+
+/// The seal of a run with this `record`.
+///
+/// A chain that was restored from an older backup gives out numbers again. The seal tells whoever credits
+/// a return that the run has such numbers, and so [longer references](Treasury::reference_in).
+pub fn seal_of(record: &[u8], reuses_numbers: bool) -> Digest {
+    let mut seal = Hash::of(record).0;
+    if reuses_numbers {
+        *seal.last_chunk_mut().expect("a seal is longer") = REUSING;
+    }
+    seal
 }
 
 /// How many decimal places a bank pays in a currency, if ISO 4217 has it in use under this code.
@@ -67,10 +81,25 @@ impl Treasury {
         format!("{start:08X}-{name}")
     }
 
+    /// What the file of `run` calls a cash-out. No other file calls a payment so.
+    pub fn reference_in(&self, run: &BankRun, number: u64) -> String {
+        let reference = self.bank_reference(number);
+        match run.seal.ends_with(&REUSING) {
+            true => format!("{reference}-{:08X}", u32::from_be_bytes(run.seal.as_chunks().0[0])),
+            false => reference,
+        }
+    }
+
     /// The number in a cash-out's reference, unless that is no reference of this treasury.
     pub fn cash_out_number(&self, reference: &str) -> Option<u64> {
         let number = reference.rsplit_once('-')?.1.parse().ok()?;
         self.bank_reference(number).eq_ignore_ascii_case(reference).then_some(number)
+    }
+
+    /// The same for what [a file calls it](Self::reference_in), whichever run that is of.
+    pub fn number_in_file(&self, reference: &str) -> Option<u64> {
+        let without_run = || self.cash_out_number(reference.rsplit_once('-')?.0);
+        self.cash_out_number(reference).or_else(without_run)
     }
 }
 

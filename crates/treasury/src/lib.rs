@@ -50,7 +50,7 @@ pub use attempt::{Attempt, approval_nonce, deciding_call, is_taken, next_attempt
 pub use basis::{on, without_basis};
 pub use batch::{BatchPlan, Proposed, plan_changes, proposed_batch};
 pub use calls::{Part, Treasury};
-pub use cash_outs::{Traced, currency_decimals, returns_order};
+pub use cash_outs::{Traced, currency_decimals, returns_order, seal_of};
 pub use error::Error;
 pub use export::{Dividend, DividendRow};
 pub use founding::FirstImport;

@@ -256,7 +256,7 @@ impl BankFile<'_> {
         xml: &mut Writer<W>,
         (cash_out, account): &(CashOut, BankAccount),
     ) -> io::Result<()> {
-        let reference = self.treasury.bank_reference(cash_out.number);
+        let reference = self.treasury.reference_in(self.run, cash_out.number);
         text(xml, "PmtId/EndToEndId", &reference)?;
         group(xml, "Amt", |xml| {
             let amount =

@@ -4,7 +4,7 @@ file ever written, but it closes the run, exits with 0 and writes no file, "sinc
 With --control the upgrade comes before the failed attempt.
 """
 
-from harness.case import CONTROL, WORK, fourth_release, say, verdict
+from harness.case import CONTROL, WORK, capture, fourth_release, say, verdict
 from harness.coop import Coop, file
 
 coop = Coop(binary=fourth_release())
@@ -24,6 +24,13 @@ assert coop.export(*terms).returncode != 0
 if not CONTROL:
     net.upgrade()
 net.json("transfer", clerks, 1, key=officer)
-assert coop.export(*terms).returncode == 0
+rerun = coop.export(*terms)
+if "If that export failed" in rerun.stderr:
+    # Only the clerk knows that, and the refusal says what to do then.
+    record = capture(r"(bank-run-\S+\.json)", rerun.stderr)
+    (WORK / "failed").mkdir()
+    (WORK / record).rename(WORK / "failed" / record)
+    rerun = coop.export(*terms)
+assert rerun.returncode == 0
 say("Ada's request is", coop.do("statement", 1001)["cash_outs"][0]["stage"])
 verdict(not out.exists(), "the bank is said to have had a file that never existed", "the file was written")

@@ -34,4 +34,8 @@ coop.do("cash-out", 250, "--account", bens, key=ben)
 assert coop.export(details, "--id", "june", "--out", WORK / "june.xml", *PAYER).returncode == 0
 coop.run("bank return", capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text()), "--id", "returns")
 say("the bank paid Ben 250 of his 300, and he holds", coop.coins(bens))
-verdict(coop.coins(bens) > 50, "the return of Ada's payment was credited to Ben", "Ben got nothing more")
+is_misplaced = coop.coins(bens) > 50
+# The reference in June's file must still credit him.
+coop.run("bank return", capture("<EndToEndId>(.*?)<", (WORK / "june.xml").read_text()), "--id", "his")
+assert coop.coins(bens) > 250
+verdict(is_misplaced, "the return of Ada's payment was credited to Ben", "Ben got nothing more")

@@ -4,7 +4,7 @@ back, and May says to copy the record of an earlier run, which never existed.
 With --control the new release wrote the record.
 """
 
-from harness.case import BINARY, CONTROL, WORK, fourth_release, say, verdict
+from harness.case import BINARY, CONTROL, WORK, capture, fourth_release, say, verdict
 from harness.coop import Coop, file
 from harness.operating import lose_disks
 from harness.operators import Operators
@@ -32,7 +32,11 @@ net.json("transfer", coop.at, 1)
 net.upgrade()
 
 for id in "june", "may":
-    coop.export(*terms, "--id", id, "--out", WORK / "again.xml")
+    said = coop.export(*terms, "--id", id, "--out", WORK / "again.xml").stderr
+if "Rename the record to end in .lost" in said:
+    record = WORK / capture(r"(bank-run-\S+\.json)", said)
+    record.rename(record.with_suffix(".lost"))
+    coop.export(*terms, "--id", "may", "--out", WORK / "not-for-the-bank.xml")
 stage = coop.do("statement", 1002)["cash_outs"][0]["stage"]
 say("Ben's paid request is", stage)
 verdict(stage != "exported", "the paid run cannot be put back", "it was put back")

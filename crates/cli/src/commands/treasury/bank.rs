@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::{
-    CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, RegisterAction, check_new_name,
+    BankRun, CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, RegisterAction, check_new_name,
     currency_decimals, returns_order,
 };
 use marrowgate_types::{Amount, Timestamp};
@@ -105,10 +105,13 @@ async fn list(books: &Books, table: &mut Stream<'_>) -> anyhow::Result<Notes> {
     let runs = reader.bank_runs().await?;
     while let page @ [_, ..] = &reader.cash_outs(Some(after)).await?[..] {
         for (CashOut { number, member, amount, currency, time_ms, stage, .. }, _) in page {
-            let run = runs.get(runs.partition_point(|run| run.last < *number));
-            let run = run.filter(|_| *stage != CashOutStage::Cancelled).map_or("", |run| &run.id);
+            let run = run_of(&runs, *number).filter(|_| *stage != CashOutStage::Cancelled);
+            let (reference, run) = match run {
+                Some(run) => (reader.treasury().reference_in(run, *number), &*run.id),
+                None => (reader.treasury().bank_reference(number), ""),
+            };
             table.add(&[
-                Cell::Text(&reader.treasury().bank_reference(number)),
+                Cell::Text(&reference),
                 Cell::Text(member),
                 Cell::Money(*amount),
                 Cell::Text(currency),
@@ -134,13 +137,17 @@ async fn list(books: &Books, table: &mut Stream<'_>) -> anyhow::Result<Notes> {
     Ok(notes)
 }
 
+fn run_of(runs: &[BankRun], number: u64) -> Option<&BankRun> {
+    runs.get(runs.partition_point(|run| run.last < number))
+}
+
 async fn credit(
     desk: &Desk<'_>,
     references: &[String],
     id: &str,
     title: &Title,
 ) -> anyhow::Result<()> {
-    let (Desk { books, treasury, .. }, mut numbers) = (desk, BTreeSet::new());
+    let (Desk { books, treasury, .. }, mut numbers) = (desk, BTreeMap::new());
     if let Err(why) = check_new_name(id) {
         bail!("nothing was sent: the id {why}. Put any other words in --title");
     }
@@ -149,11 +156,13 @@ async fn credit(
         "nothing was sent: give {MAX_RETURNS} at most at a time"
     );
     for reference in references {
-        let is_new = numbers.insert(number_of(*treasury, reference)?);
+        let number = treasury.number_in_file(reference);
+        let number = number.map_or_else(|| number_of(*treasury, reference), Ok)?;
+        let is_new = numbers.insert(number, reference).is_none();
         ensure!(is_new, "nothing was sent: {reference} is given twice");
     }
     let (mut returned, mut page) = (Vec::new(), BTreeMap::new());
-    for number in numbers {
+    for &number in numbers.keys() {
         if !page.contains_key(&number) {
             let later = books.reader.cash_outs(Some(number.saturating_sub(1))).await?;
             page = later.into_iter().map(|(it, _)| (it.number, it)).collect();
@@ -161,6 +170,18 @@ async fn credit(
         let unknown =
             || format!("nothing was sent: no cash-out is {}", treasury.bank_reference(number));
         returned.push(page.remove(&number).with_context(unknown)?);
+    }
+    let runs = books.reader.bank_runs().await?;
+    for (CashOut { number, member, amount, .. }, given) in returned.iter().zip(numbers.values()) {
+        let Some(run) = run_of(&runs, *number) else { continue };
+        let own = treasury.reference_in(run, *number);
+        ensure!(
+            own.eq_ignore_ascii_case(given),
+            "nothing was sent: no run on this chain has {given}. If it is from a run that a restore has \
+             lost, settle it with its member. The cash-out that has its number now is {own}: {} of \
+             member {member:?}",
+            books.coins(*amount)
+        );
     }
     let order = returns_order(id, &returned);
     if books.reader.payment(id).await?.is_none() {

@@ -17,7 +17,7 @@ use marrowgate_treasury::{BankRun, CashOut, CashOutStage, IdSet, Payee, Reader, 
 use marrowgate_types::{Call, Timestamp};
 
 use super::bank_doubts::Evidence;
-use super::bank_lost::{LostRun, Reclosing};
+use super::bank_lost::{LostRun, Past, Reclosing};
 use super::bank_payees::{Code, NewPayees};
 use super::bank_record::{Instruction, Record, folder_of};
 use super::desk::{Desk, SendArgs, await_what_was_read};
@@ -345,8 +345,13 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let next_currency = keep_one_currency(&mut waiting);
     let earlier = args.closed(&desk.books.reader).await?;
     let mut is_new = earlier.is_none();
-    if is_new && let Some(lost) = LostRun::find(&desk.books.reader, &args.details).await? {
-        return put_back(&args, &desk, &lost).await;
+    let past = if is_new {
+        Past::read(&desk.books.reader, &args.details, &args.id).await?
+    } else {
+        Past::default()
+    };
+    if let Some(lost) = &past.lost {
+        return put_back(&args, &desk, lost).await;
     }
     ensure!(
         !is_new || unseen == 0 || !waiting.is_empty(),
@@ -393,10 +398,12 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
         let closing = async {
             check_closing(&desk, &run).await?;
             new_payees.require_confirmed(seen, args.new_payees.as_ref())?;
+            let reuses_numbers = run.first <= past.last_filed;
             Record::save(
                 &args.details,
                 desk.treasury.fund,
                 &mut run,
+                reuses_numbers,
                 args.instruction()?,
                 &matched.payments,
             )?;
@@ -471,29 +478,31 @@ fn add_cancels<'a>(
 /// Closes a run again that the chain has lost. It writes no file, since the bank has had that.
 async fn put_back(args: &Export, desk: &Desk<'_>, lost: &LostRun) -> anyhow::Result<()> {
     lost.require_named(&args.id)?;
-    let waiting = lost.waiting(&desk.books.reader).await?;
-    let accounts = args.accounts_of(&waiting.1.iter().map(|it| &*it.member).collect())?;
-    let Reclosing { run, paid, to_cancel, unmatched } =
-        lost.reclosing(waiting, |it| lost.record.pays(it, accounts.get(&it.member)))?;
-    if !args.dry_run {
-        check_closing(desk, &run).await?;
-        close(desk, &run, to_cancel.iter()).await?;
+    let Reclosing { run, paid, to_cancel, unmatched } = lost.reclosing(&desk.books.reader).await?;
+    if let Some(run) = run.as_ref().filter(|_| !args.dry_run) {
+        check_closing(desk, run).await?;
+        close(desk, run, to_cancel.iter()).await?;
         await_what_was_read(&desk.session, desk.books.client.height()).await?;
     }
     let mut notes = Notes::default();
-    notes.add("run", &*run.id).add("put_back", !args.dry_run);
+    notes.add("run", &*lost.run.id).add("put_back", run.is_some() && !args.dry_run);
     cash_out::describe(&desk.books, &paid, &mut notes);
     add_cancels(args, desk, to_cancel.iter(), &mut notes);
-    let unmatched = Vec::from_iter(unmatched.iter().map(|it| desk.treasury.bank_reference(it)));
-    let owed = unmatched
-        .iter()
-        .map(|it| format!("{it} was in the file, but its member still has the coins"));
-    notes
-        .text
-        .add_each("lost request", owed)
-        .add("file", "none was written, since the bank has had it");
-    notes.json.insert("lost_requests".into(), unmatched.into());
-    notes.print(desk.global)
+    let mut references = Vec::new();
+    for number in unmatched {
+        let (reference, name) =
+            (desk.treasury.reference_in(&lost.run, number), lost.payee(number)?);
+        notes.text.add(
+            "lost request",
+            format_args!("{reference} paid {name:?}, who still has the coins or was paid twice"),
+        );
+        references.push(reference);
+    }
+    notes.text.add("file", "none was written, since the bank has had it");
+    notes.json.insert("lost_requests".into(), references.into());
+    notes.print(desk.global)?;
+    // Last, so that an interruption cannot hide the lost requests.
+    if run.is_none() && !args.dry_run { lost.give_up() } else { Ok(()) }
 }
 
 fn closing(desk: &Desk<'_>, run: &BankRun) -> Call {

@@ -2,26 +2,37 @@
 //! older backup.
 //!
 //! Their cash-outs wait again although the bank may have paid them. So no other run is closed until
-//! such a run is back on the chain, under its old seal.
+//! the treasurer has dealt with such a run. The requests that its record proves to be paid are put back
+//! under its old seal. If there are none, the record is renamed, and from then on only tells which
+//! numbers the bank has seen. Nothing is ever closed or cancelled because of a record of 0.4.0.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Reader};
 
-use super::bank_record::{Record, folder_of, run_id_in};
+use super::bank_record::{LOST, Record, folder_of, run_id_in};
+
+/// What the records beside the bank details know, and the chain may not.
+#[derive(Default)]
+pub(super) struct Past {
+    /// The earliest run that the treasurer has yet to deal with.
+    pub(super) lost: Option<LostRun>,
+    /// The highest number that any file has had.
+    pub(super) last_filed: u64,
+}
 
 pub(super) struct LostRun {
     path: PathBuf,
     pub(super) run: BankRun,
-    pub(super) record: Record,
+    record: Record,
 }
 
 /// How the chain gets a lost run back.
 pub(super) struct Reclosing {
-    /// It ends with the last of its cash-outs that the chain still has.
-    pub(super) run: BankRun,
+    /// It ends with the last of its cash-outs that the chain still has, if there is any.
+    pub(super) run: Option<BankRun>,
     pub(super) paid: Vec<CashOut>,
     /// The others among its numbers, which the bank has not paid.
     pub(super) to_cancel: Vec<CashOut>,
@@ -29,34 +40,59 @@ pub(super) struct Reclosing {
     pub(super) unmatched: Vec<u64>,
 }
 
-impl LostRun {
-    /// The earliest one whose record lies beside the `details`.
-    pub(super) async fn find(reader: &Reader, details: &Path) -> anyhow::Result<Option<Self>> {
+impl Past {
+    /// Fails if a run that was given up has the name `new_id`.
+    pub(super) async fn read(
+        reader: &Reader,
+        details: &Path,
+        new_id: &str,
+    ) -> anyhow::Result<Self> {
         // Listed first, so that a run which is closed meanwhile is not taken for lost.
         let folder = folder_of(details);
         let entries: Vec<_> = fs::read_dir(folder)
             .and_then(Iterator::collect)
             .with_context(|| format!("cannot look for earlier runs in {}", folder.display()))?;
-        let (runs, mut lost) = (reader.bank_runs().await?, Vec::new());
+        let (runs, mut lost, mut last_filed) = (reader.bank_runs().await?, Vec::new(), 0);
         for path in entries.iter().map(fs::DirEntry::path) {
             let Some(id) = run_id_in(&path) else { continue };
             let (record, seal) =
                 Record::read(&path).with_context(|| format!("cannot use {}", path.display()))?;
             let (first, last) = record.numbers();
-            // A record of 0.4.0 names no treasury, and may be that of an attempt which failed.
+            // A record of 0.4.0 names no treasury, and matters no more once runs cover its numbers.
             let is_uncovered = runs.last().is_none_or(|it| it.last < last);
-            if record.treasury().map_or(is_uncovered, |it| it == reader.treasury().fund)
-                && runs.iter().all(|it| it.seal != seal)
-            {
+            if !record.treasury().map_or(is_uncovered, |it| it == reader.treasury().fund) {
+                continue;
+            }
+            last_filed = last_filed.max(last);
+            if path.extension() == Some(LOST.as_ref()) {
+                ensure!(
+                    record.treasury().is_none() || !id.eq_ignore_ascii_case(new_id),
+                    "nothing was sent: the chain has lost the run {id:?} and all its cash-outs. Give a \
+                     new run another --id"
+                );
+            } else if runs.iter().all(|it| it.seal != seal) {
                 let run = BankRun { id: id.into(), first, last, seal, time_ms: 0 };
-                lost.push(Self { path, run, record });
+                lost.push(LostRun { path, run, record });
             }
         }
-        Ok(lost.into_iter().min_by_key(|it| it.run.first))
+        Ok(Self { lost: lost.into_iter().min_by_key(|it| it.run.first), last_filed })
     }
+}
 
-    /// Fails unless `id` names this run.
+impl LostRun {
+    /// Fails unless `id` names this run, and its record proves what it has paid.
     pub(super) fn require_named(&self, id: &str) -> anyhow::Result<()> {
+        ensure!(
+            self.record.treasury().is_some(),
+            "nothing was sent: this treasury has no run for the record {}, and release 0.4.0 did not \
+             note why.\n  \
+             If that export failed, or the bank has not had its file, move the record to another folder.\n  \
+             If it is another treasury's, keep each treasury's details and records in a folder of its own.\n  \
+             If the bank has had its file and the chain was restored since, the paid cash-outs may wait \
+             again. Rename the record to end in .{LOST}. If `bank list` shows one as asked, with the \
+             file's member and amount, cancel all unpaid ones, export, and do NOT send that file",
+            self.path.display()
+        );
         ensure!(
             self.run.id.eq_ignore_ascii_case(id),
             "{}. If the bank has had its file, first export with --id {}, which puts the run back and \
@@ -67,45 +103,37 @@ impl LostRun {
         Ok(())
     }
 
-    /// The cash-outs that wait, up to this run's last number.
-    pub(super) async fn waiting(&self, reader: &Reader) -> anyhow::Result<(u64, Vec<CashOut>)> {
+    pub(super) async fn reclosing(&self, reader: &Reader) -> anyhow::Result<Reclosing> {
         let covered = reader.bank_runs().await?.last().map_or(0, |it| it.last);
         let all =
             reader.many_cash_outs(Some(covered), self.run.last.saturating_sub(covered)).await?;
         let waiting = all.into_iter().map(|it| it.0).filter(|it| it.stage == CashOutStage::Asked);
-        Ok((covered + 1, waiting.collect()))
-    }
-
-    /// `was_paid` tells whether a cash-out is the one that had its number in this run.
-    pub(super) fn reclosing(
-        &self,
-        (first, mut waiting): (u64, Vec<CashOut>),
-        was_paid: impl Fn(&CashOut) -> bool,
-    ) -> anyhow::Result<Reclosing> {
+        let (paid, mut to_cancel): (Vec<_>, _) = waiting.partition(|it| self.record.pays(it));
+        let last = paid.last().map(|it| it.number);
+        to_cancel.retain(|it| Some(it.number) < last);
         ensure!(
-            waiting.first().is_none_or(|it| it.number >= self.run.first),
-            "{}, and an earlier run too. Copy that one's record beside it",
-            self.in_words()
+            to_cancel.first().is_none_or(|it| it.number >= self.run.first),
+            "{}, and cash-outs before {} wait too. If an earlier run has paid them, copy its record beside \
+             this one. If none has, give their coins back with `treasury cash-out --cancel`",
+            self.in_words(),
+            reader.treasury().bank_reference(self.run.first)
         );
-        let Some(last) = waiting.iter().rfind(|it| was_paid(it)).map(|it| it.number) else {
-            bail!(
-                "{}, and none of its cash-outs is waiting. If the bank has paid them, their members have \
-                 had that money twice, or still have the coins. Settle that with them, and then move the \
-                 record to another folder",
-                self.in_words()
-            );
-        };
-        waiting.retain(|it| it.number <= last);
-        let (paid, to_cancel): (Vec<_>, _) = waiting.into_iter().partition(was_paid);
         let is_unmatched =
             |number: &u64| paid.binary_search_by_key(number, |it| it.number).is_err();
         let unmatched = self.record.paid_numbers().filter(is_unmatched).collect();
-        Ok(Reclosing {
-            run: BankRun { first, last, ..self.run.clone() },
-            paid,
-            to_cancel,
-            unmatched,
-        })
+        let run = last.map(|last| BankRun { first: covered + 1, last, ..self.run.clone() });
+        Ok(Reclosing { run, paid, to_cancel, unmatched })
+    }
+
+    /// Whom the bank has paid under a number that the chain knows nothing of.
+    pub(super) fn payee(&self, number: u64) -> anyhow::Result<String> {
+        Ok(self.record.payee(number)?.parts()[0].into())
+    }
+
+    /// Lets other runs be closed, although this one has nothing to put back.
+    pub(super) fn give_up(&self) -> anyhow::Result<()> {
+        fs::rename(&self.path, self.path.with_extension(LOST))
+            .with_context(|| format!("cannot rename {}", self.path.display()))
     }
 
     fn in_words(&self) -> String {

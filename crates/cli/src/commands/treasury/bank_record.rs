@@ -5,7 +5,8 @@
 //! Nor can the payer or the day change: a bank might then not see that a file is a duplicate.
 //!
 //! It is a *draft* until its run is final, and gets its lasting name before any file is written. So a
-//! record with that name says that the bank may have paid, whatever the chain remembers.
+//! record with that name says that the bank may have paid, whatever the chain remembers. Release 0.4.0
+//! had no drafts, so its records do not say that.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -15,9 +16,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use marrowgate_treasury::pain001::BankAccount;
-use marrowgate_treasury::{BankRun, CashOut, Digest};
+use marrowgate_treasury::{BankRun, CashOut, Digest, seal_of};
 use marrowgate_types::{Address, Amount, Hash};
 use serde::{Deserialize, Serialize};
+
+/// The extension of a record whose file the bank has had, and whose run cannot be put back.
+pub(super) const LOST: &str = "lost";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record {
@@ -40,6 +44,8 @@ struct Origin {
     last: u64,
     /// By a cash-out's number: where its coins came from, and how many.
     requests: BTreeMap<u64, (Address, Amount)>,
+    /// Whether the file of a lost run may have had some of these numbers.
+    reuses_numbers: bool,
 }
 
 /// From which account a run is paid, and when.
@@ -58,6 +64,7 @@ impl Record {
         details: &Path,
         treasury: Address,
         run: &mut BankRun,
+        reuses_numbers: bool,
         instruction: Instruction,
         payments: &[(CashOut, BankAccount)],
     ) -> anyhow::Result<()> {
@@ -66,10 +73,11 @@ impl Record {
         getrandom::fill(&mut salt.0).expect("the system has random numbers");
         let requests =
             payments.iter().map(|(it, _)| (it.number, (it.address, it.amount))).collect();
-        let origin = Some(Origin { treasury, first: run.first, last: run.last, requests });
+        let origin =
+            Some(Origin { treasury, first: run.first, last: run.last, requests, reuses_numbers });
         let record = Self { salt, instruction, payees: payees.collect(), origin };
         let bytes = serde_json::to_vec(&record)?;
-        run.seal = Hash::of(&bytes).0;
+        run.seal = seal_of(&bytes, reuses_numbers);
         let (folder, path) = (folder_of(details), draft_of(details, run));
         // One that is cut short needs no temporary name, since no run gets its seal.
         let write = || {
@@ -98,7 +106,9 @@ impl Record {
     /// The record in a file, and its seal.
     pub(super) fn read(path: &Path) -> anyhow::Result<(Self, Digest)> {
         let bytes = fs::read(path)?;
-        Ok((serde_json::from_slice(&bytes).context("it has been changed")?, Hash::of(&bytes).0))
+        let record: Self = serde_json::from_slice(&bytes).context("it has been changed")?;
+        let seal = seal_of(&bytes, record.origin.as_ref().is_some_and(|it| it.reuses_numbers));
+        Ok((record, seal))
     }
 
     pub(super) fn load(details: &Path, run: &BankRun) -> anyhow::Result<Self> {
@@ -153,15 +163,9 @@ impl Record {
         self.origin.as_ref().map_or_else(paid, |it| (it.first, it.last))
     }
 
-    /// Whether it pays this very request. A record of 0.4.0 can tell only by its member's `account`.
-    pub(super) fn pays(&self, cash_out: &CashOut, account: Option<&BankAccount>) -> bool {
-        let CashOut { number, address, amount, .. } = *cash_out;
-        match &self.origin {
-            Some(origin) => origin.requests.get(&number) == Some(&(address, amount)),
-            None => self.payees.get(&number).is_some_and(|[name, iban, _]| {
-                account.map(BankAccount::parts).is_some_and(|now| now[0] == name || now[1] == iban)
-            }),
-        }
+    /// Whether it proves that it pays this very request, as no record of 0.4.0 can.
+    pub(super) fn pays(&self, &CashOut { number, address, amount, .. }: &CashOut) -> bool {
+        self.origin.as_ref().is_some_and(|it| it.requests.get(&number) == Some(&(address, amount)))
     }
 
     pub(super) fn payee(&self, number: u64) -> anyhow::Result<BankAccount> {
@@ -179,10 +183,10 @@ fn draft_of(details: &Path, run: &BankRun) -> PathBuf {
     path_of(details, run).with_extension("draft")
 }
 
-/// The run's id in the lasting name of a record.
+/// The run's id in the name of a record that is no draft.
 pub(super) fn run_id_in(path: &Path) -> Option<&str> {
-    let name = path.file_name()?.to_str()?.strip_prefix("bank-run-")?.strip_suffix(".json")?;
-    let (id, seal) = name.rsplit_once('-')?;
+    path.extension().filter(|&it| it == "json" || it == LOST)?;
+    let (id, seal) = path.file_stem()?.to_str()?.strip_prefix("bank-run-")?.rsplit_once('-')?;
     (seal.len() == 8 && hex::decode(seal).is_ok()).then_some(id)
 }
 

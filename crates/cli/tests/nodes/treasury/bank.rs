@@ -345,8 +345,8 @@ fn a_code_confirms_only_the_payees_that_were_seen_and_each_only_once() {
 }
 
 #[test]
-fn a_lost_run_of_the_fourth_release_is_put_back_and_keeps_its_message_id() {
-    let (office, _, _, export) = with_a_request();
+fn a_record_of_the_fourth_release_closes_no_run_and_keeps_its_message_id() {
+    let (office, treasury, _, export) = with_a_request();
     let record = json!({
         "secret": Hash([7; 32]),
         "instruction": { "payer": ["Co-op", "DE89370400440532013000", ""], "day": null },
@@ -356,9 +356,14 @@ fn a_lost_run_of_the_fourth_release_is_put_back_and_keeps_its_message_id() {
     let seal = Hash::of(record.as_bytes()).to_string();
     office.write(&format!("bank-run-may-{seal:.8}.json"), &record);
     let [may, june] = ["may", "june"].map(|id| format!("{export} {id} --out {id}.xml"));
-    office.refuses("ann", &june, "a run that this chain lacks");
-    assert_eq!(office.run("ann", &may)["put_back"], true);
-    assert!(!office.dir().join("may.xml").try_exists().unwrap());
+    for words in [&june, &may] {
+        office.refuses("ann", words, "release 0.4.0 did not note why");
+    }
+    let client = office.network.client(0);
+    let parts = block_on(Reader::open(&client, treasury)).unwrap().treasury();
+    let closing = parts.close_bank_run("may", 1, 1, Hash::of(record.as_bytes()).0);
+    let closing = office.network.sign(Action::Call(closing));
+    assert!(block_on(client.send(&closing, Wait::FINAL, |_| {})).unwrap().failure.is_none());
     office.refuses("ann", &june, "no cash-out is waiting");
     assert_eq!(office.run("ann", &may)["closed_before"], true);
     assert!(
