@@ -26,4 +26,6 @@ and transactions were sent twice. A node that had just been cut off also answere
 
 **Tests.** `known-bugs/run F3` shows the loss. `what_a_cut_off_node_acknowledged_survives_a_power_cut_and_a_state_sync` in `crates/sim/tests/cluster/admission.rs` demands the acknowledgement that a fix would have to refuse.
 
-**Since then** the acknowledgement gives its `holders`, both clients resend in `wait` too, and the loss is part of the fault model. The case demands the first, and that the same bytes then pay once. See [What an acknowledgement promises](../what-an-acknowledgement-promises.md).
+**Since then** the acknowledgement gives its `holders`, both clients resend in `wait` too, and the loss is part of the fault model. See [What an acknowledgement promises](../what-an-acknowledgement-promises.md).
+
+**Still open.** In 0.4.0 a case passed only because it accepted the loss if `holders` was 1. Its strict check is back, and is expected to fail.

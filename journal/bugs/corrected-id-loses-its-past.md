@@ -17,3 +17,5 @@ address.
 **Cost, and what is left.** The first block of rules 3 reads every departure twice and writes up to five records for
 each, in the interpreter. That took 6.6 s for 100,000 departures, in one run on a loaded machine. If the corrected id was moved twice, the order of its addresses is unknown, and it gets
 nothing.
+
+**Still open.** In 0.4.0 a case passed only because it linked the member by hand before it looked. Its strict check is back, and is expected to fail.

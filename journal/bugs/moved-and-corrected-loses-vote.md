@@ -22,3 +22,5 @@ nowhere, and notes the address in the member's `Past`, which is then enough.
 **Cost.** A member can have only one such address at a time.
 
 **Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](../calls-with-context.md).
+
+**Still open.** In 0.4.0 a case passed only because it linked the member by hand before it looked. Its strict check is back, and is expected to fail.

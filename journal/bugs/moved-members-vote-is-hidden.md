@@ -15,3 +15,5 @@ no longer, and two of them fail without the fix. The stories of the register now
 A newcomer with a reused id sees the older ballots' rows again, as they do the dividends'.
 
 **Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](../calls-with-context.md).
+
+**Still open.** In 0.4.0 a case passed only because it linked the member by hand before it looked. Its strict check is back, and is expected to fail.

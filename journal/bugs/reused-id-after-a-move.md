@@ -23,3 +23,5 @@ that of every member whom 0.1.0 moved before an import. So the newcomer's still 
 `known-bugs/cases/upgrade/reused_id_shows_anothers_dividend.py`. A key that 0.1.0 passed on also still carries its vote, once the record of that is replaced.
 
 **Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](../calls-with-context.md).
+
+**Still open.** In 0.4.0 a case passed only because it cast the lost vote again. Its strict check is back, and is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `known-bugs/run F426`.
 
 **Cost.** One more trial.
+
+**Still open.** In 0.4.0 a case passed only because it upgraded the chain when `revoke` failed. Its strict check is back, and is expected to fail.

@@ -24,3 +24,5 @@ has run ahead stays so for as long as a bare majority has one right clock and th
 move the time once by under three quarters of a slot, so the unit test of a lone fast clock demands that range and no longer the last block's very time.
 
 **Since then.** The status says that the time is in doubt while blocks are dated early: see [time-in-doubt.md](../time-in-doubt.md).
+
+**Still open.** In 0.4.0 a case passed only because it accepted an early time that came with a warning. Its strict check is back, and is expected to fail.

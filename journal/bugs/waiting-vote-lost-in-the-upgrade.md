@@ -15,3 +15,5 @@
 for a member who never votes, and a member's true change of mind is refused.
 
 **Since rules 4.** Such a vote is refused as unknown, and the member can vote with their new key. See [Calls that carry their context](../calls-with-context.md).
+
+**Still open.** In 0.4.0 a case passed only because it cast the lost vote again. Its strict check is back, and is expected to fail.

@@ -25,3 +25,5 @@ The same goes for a chain that does not give its roots when run again. The tests
 **Tests.** `crates/cli/tests/nodes/corrections.rs`, and `known-bugs/run F4 F179`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).
+
+**Still open.** In 0.4.0 a case passed only because it accepted a lone producer's false fee if that was marked as unverified. Its strict check is back, and is expected to fail.

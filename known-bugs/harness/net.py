@@ -266,12 +266,6 @@ class Net:
         """The reply of a treasury's view `basis`: its `result`, and the bytes of that in `output`."""
         return self.json("contract", "view", contract, "basis")
 
-    def link_if_unknown(self, treasury: str, member: str, old_id: str, old_address: str) -> None:
-        """Does what a statement advises if it calls a part of the member's past unknown."""
-        statement = self.json("treasury", "statement", treasury, member)
-        if statement.get("unknown_dividends") or statement.get("unknown_ballots"):
-            self.json("treasury", "link", treasury, member, old_address, "--old-id", old_id)
-
     def deploy(self, code: bytes) -> str:
         (WORK / "module.wasm").write_bytes(code)
         return str(self.json("contract", "deploy", WORK / "module.wasm")["contract"])

@@ -4,8 +4,7 @@ empty statement.
 Member 007 has 90 shares when a dividend is paid and a ballot opens. An import corrects the id to 7, and a
 later one removes the member. Under 0.1.0 their key still votes. After the upgrade it is refused, though the
 ballot's own roll holds that very address. With --moved they get a new address by `move` instead of leaving.
-0.1.0 recorded too little to be sure of them, so the statement may say that and leave it to the officers,
-who bring a leaver back with no shares to link them. With --control the upgrade comes before both changes.
+With --control the upgrade comes before both changes.
 """
 
 import sys
@@ -16,7 +15,6 @@ from harness.net import Net, ballot
 
 net, MOVED = Net(binary=first_release()), "--moved" in sys.argv
 (key, address), bob = net.user(), ("bob", someone("bob"), 10)
-first = address
 treasury = net.treasury(sheet([("007", address, 90), bob]))["treasury"]
 net.json("treasury", "dividend", treasury, 100, "--id", "Q1")
 net.json(*ballot(treasury, "open", "agm", "Agreed?"))
@@ -32,9 +30,6 @@ else:
     net.run("treasury", "statement", treasury, key=key)
 if not CONTROL:
     net.upgrade()
-if not MOVED and net.json("treasury", "statement", treasury, key=key).get("unknown_dividends"):
-    net.json("treasury", "import", treasury, sheet([("7", address, 0), bob]), "--yes")
-net.link_if_unknown(treasury, "7", "007", first)
 has_dividend = "Q1" in net.run("treasury", "statement", treasury, key=key).stdout
 votes = net.run(*ballot(treasury, "vote", "agm", "yes"), key=key).returncode == 0
 verdict(

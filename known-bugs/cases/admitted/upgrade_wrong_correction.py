@@ -5,9 +5,6 @@ points at one flipped bit, as random damage does once in 2^32 / bits times. Rele
 the record. The upgraded node serves it, and disagrees with its peers. With --control the four bytes are
 others, and the damage is seen. With --alone there is one producer, so no other copy. With --pruned
 that one has also deleted its first blocks, so the chain cannot be run again.
-
-Where there is no other copy, nothing can tell the damage from one flipped bit. The receipt must then be
-marked as unverified, and a restore must compute it again if the chain can be run.
 """
 
 import struct
@@ -16,7 +13,7 @@ import time
 import zlib
 
 from harness.addresses import someone
-from harness.case import CONTROL, WORK, first_release, say, verdict, wait_for
+from harness.case import CONTROL, first_release, say, verdict, wait_for
 from harness.loopback import http
 from harness.net import Net
 
@@ -67,20 +64,6 @@ say(
     [{k: it.get(k) for k in ("fee", "final", "code")} for it in replies],
     net.log(last, 6),
 )
-if last == 0 and replies[1].get("unverified"):
-    if is_pruned:
-        verdict(False, "the receipt is marked as unverified")
-    net.json("backup", "--home", net.home(0), WORK / "backup")
-    net.stop()
-    net.restore(0, WORK / "backup")
-    net.start(0, trust_disk=True)
-    wait_for(lambda: net.status(paid["id"]))
-    say("after a restore:", reply := net.get(f"/v1/transactions/{paid['id']}"))
-    verdict(
-        int(reply["fee"]) != fee or "unverified" in reply,
-        "the restored node serves the fee wrongly",
-        "a restore has computed the receipt again",
-    )
 verdict(
     int(replies[1].get("fee") or fee) != fee,
     f"node {last} serves the fee {replies[1].get('fee')} for {fee}",

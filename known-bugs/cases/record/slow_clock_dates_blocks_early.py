@@ -1,8 +1,8 @@
 """In a bare majority of an odd number with one slow clock, a restart leaves blocks dated early.
 
 Three of five producers are up, and the clock of one is 60 s slow. That one is stopped for 30 s. Blocks then
-come at the full rate, but each is dated early by the length of the outage. No rule can avoid that, so the
-status of each node must say that the time is in doubt. With --control all clocks are right.
+come at the full rate, but each is dated early by the length of the outage. With --control all clocks are
+right.
 """
 
 import time
@@ -35,11 +35,4 @@ net.stop(SLOW)
 time.sleep(OUTAGE)
 net.start(SLOW, *with_clock(SLOW))
 early = earliness(30)
-warnings = [net.get("/v1/status", i).get("time_warning") for i in range(3)]
-assert not (CONTROL and any(warnings)), warnings
-assert not all(warnings) or "time is in doubt" in net.run("status").stdout
-verdict(
-    early > OUTAGE / 2 and not all(warnings),
-    f"blocks are dated {early:.0f} s early, and the status does not say so",
-    "blocks have the right time, or the status says that it is in doubt",
-)
+verdict(early > OUTAGE / 2, f"blocks are dated {early:.0f} s early", "blocks have the right time")

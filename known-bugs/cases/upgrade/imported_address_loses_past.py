@@ -1,8 +1,7 @@
 """After the upgrade, a member whose address an import of 0.1.0 changed has no vote and no older dividend.
 
 A ballot is open and Q1 is paid. One import gives Ann a new address, and a second adds a member. 0.1.0
-recorded a reused id in the same way, so her row may be another's. Her statement must say that this is
-unknown, and the officers' link must then give her both. With --control the upgrade comes first.
+recorded a reused id in the same way, so her row may be another's. With --control the upgrade comes first.
 """
 
 from harness.addresses import sheet, someone
@@ -21,7 +20,6 @@ for members in (rows, [*rows, ("cy", someone("cy"), 1)]):
     net.json("treasury", "import", treasury, sheet(members), *["--yes", "--same-people"] * CONTROL)
 if not CONTROL:
     net.upgrade()
-net.link_if_unknown(treasury, "ann", "ann", someone("ann"))
 wrong = []
 statement = net.run("treasury", "statement", treasury, "ann")
 assert statement.returncode == 0

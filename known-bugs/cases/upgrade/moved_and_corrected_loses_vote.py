@@ -3,8 +3,7 @@
 Under 0.1.0 a ballot is open and Q1 is paid. Ann's id is corrected, and she is then moved twice. Bob is moved,
 his id is corrected, and he is moved again. No id or address is ever given to another person.
 
-Right: both have Q1 in their statement and can vote, if need be once the officers have linked what the
-statement calls unknown.
+Right: both have Q1 in their statement and can vote.
 Wrong: Q1 is missing, and "this key belongs to nobody who was a member when the ballot was opened".
 
 --control leaves the last moves out.
@@ -27,8 +26,6 @@ if not CONTROL:
     net.json("treasury", "move", treasury, "anne", ann)
     net.json("treasury", "move", treasury, "rob", bob)
 net.upgrade()
-for member, old_id in (("anne", "ann"), ("rob", "bob")):
-    net.link_if_unknown(treasury, member, old_id, someone(old_id))
 
 wrong = []
 for name, key, address in (("Ann", ann_key, ann), ("Bob", bob_key, bob)):

@@ -4,9 +4,7 @@ Under 0.1.0 two ballots open, ann is moved, and an import adds a member. She vot
 other waits behind a tally as the nodes are upgraded. That one fails, "nobody who was a member". Her statement
 lists no ballot, though the tally counts her first vote. --control leaves out the import.
 
-Nothing that 0.1.0 recorded tells her from a newcomer, so the vote may be refused as unknown. Once the
-officers have linked her, her statement must show the first vote. With --lost she must also be able to cast
-the other.
+The refusal itself is the price of keeping a newcomer from another's vote. Only --lost counts it as the bug.
 """
 
 import sys
@@ -29,13 +27,8 @@ net.begin("running", *ballot(treasury, "tally", "other"))
 vote = net.begin("waiting", *ballot(treasury, "vote", "waits", "yes"), key=key)
 net.upgrade()
 failure = net.ended(vote)["failure"]
-net.link_if_unknown(treasury, "ann", "ann", someone("lost"))
 if "--lost" in sys.argv:
-    is_told = "unknown" in str(failure)
-    is_lost = failure and not (
-        is_told and net.run(*ballot(treasury, "vote", "waits", "yes"), key=key).returncode == 0
-    )
-    verdict(is_lost, "her waiting vote failed", "her vote counts, or she is told why not and casts it again")
+    verdict(failure, "her waiting vote failed", "her waiting vote counts")
 is_untrue = "nobody who was a member" in str(failure)
 is_hidden = "voted" not in net.run("treasury", "statement", treasury, "ann").stdout
 net.json(*ballot(treasury, "close", "cast"))

@@ -1,8 +1,6 @@
 """The present `revoke` fails on a chain that still runs 0.2.0, though the present `approve` works there.
 
-It calls a method that those contracts lack. The commands are now for an upgraded chain, so it may fail. But
-it must not claim to have revoked what stands, and the upgrade must end the approval. With --control the chain
-is upgraded first.
+It calls a method that those contracts lack. With --control the chain is upgraded first.
 """
 
 from harness.addresses import crowd, sheet, someone
@@ -17,7 +15,6 @@ if CONTROL:
     net.upgrade()
 net.binary = BINARY
 has_failed = net.run("treasury", "revoke", treasury, proposal, key=ann).returncode != 0
-if has_failed and not CONTROL:
-    net.upgrade()
+net.binary = BINARY if CONTROL else second_release()
 stands = net.json("treasury", "proposals", treasury)["proposals"]
-verdict(stands, "the approval cannot be revoked", "it is gone")
+verdict(has_failed or stands, "the approval cannot be revoked", "it is revoked")
