@@ -1,0 +1,157 @@
+// The open bugs of the board's pages, in Chromium on a real node.
+
+import assert from "node:assert/strict";
+import { after, type TestContext } from "node:test";
+import { Board, Key, Treasury } from "../client/index.ts";
+import { launch, PHONE, visit } from "./browser.ts";
+import { crowd, Devnet, until } from "./devnet.ts";
+import { card, omits, openBug, says } from "./open-bug.ts";
+import { file, SmallCoop, signedBy } from "./small-coop.ts";
+
+const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
+after(() => Promise.all([net.stop(), browser.close()]));
+
+const [ann, bob, clerk] = await Promise.all([net.key(), net.user("100"), net.user("100")]);
+const [asBob, asClerk] = await Promise.all([signedBy(net, bob), signedBy(net, clerk)]);
+const coop = await SmallCoop.create(net, ["ada", "ben", "cy", "di"]);
+const treasury = (await Treasury.open(net.client, coop.fund)) ?? assert.fail();
+await net.run("transfer", clerk.address, "0", ...asBob);
+await coop.run("appoint", clerk.address, "--clerk");
+await coop.run("officers", ann.address, bob.address, "--threshold", "2");
+
+async function propose(of: SmallCoop, command: string, ...rest: string[]): Promise<string[]> {
+  const { proposal } = await of.run(command, ...rest, ...asClerk);
+  return ["proposal", of.fund, proposal ?? assert.fail()];
+}
+
+async function asAnn(t: TestContext, route: string[], options?: typeof PHONE) {
+  const tab = await visit(t, browser, net.api, options);
+  await tab.open(...route);
+  await tab.useKey(ann);
+  return tab;
+}
+
+/** A treasury with a clerk, whose only officer is Ann. */
+async function annsOwn(members: [string, string, number][]): Promise<SmallCoop> {
+  const own = new SmallCoop(net, await net.createTreasury(members));
+  await own.run("appoint", clerk.address, "--clerk");
+  return own;
+}
+
+const sheetOf = (members: unknown[][]) =>
+  file(net, ["member,address,shares", ...members.map(String)]);
+
+openBug("F1423", "an approval that has lapsed is not called final", async (t) => {
+  const move = () => propose(coop, "move-shares", "ada", "ben", "1", "--id", "gift");
+  const tab = await asAnn(t, await move());
+  await tab.press("Sign and approve");
+  await tab.see("Your approval is final");
+  for (const officer of [[], asBob])
+    await coop.run("move-shares", "cy", "ada", "1", "--id", "sale", ...officer);
+  await move();
+  await tab.page.reload();
+  await tab.useKey(ann);
+  await tab.see("0 of 2");
+  await tab.see("Sign and approve");
+  return omits(tab, /Your approval is final/);
+});
+
+openBug("F1424", "a dividend that the treasury cannot pay is not promised", async (t) => {
+  const route = await propose(coop, "dividend", "900", "--id", "large");
+  await coop.run("approve", ...route.slice(-1));
+  for (const officer of [[], asBob])
+    await coop.run("withdraw", clerk.address, "500", "--id", "rent", ...officer);
+  const tab = await visit(t, browser, net.api);
+  await tab.open(...route);
+  await tab.useKey(bob);
+  await tab.see("Sign and approve");
+  return omits(tab, /would carry this out/);
+});
+
+openBug("F1425", "a ballot's proposal says that it was carried out", async (t) => {
+  const { proposal = "" } = await coop.run("ballot open", "--id", "barn", "Build it?", ...asBob);
+  const tab = await asAnn(t, ["proposal", coop.fund, proposal]);
+  await tab.press("Sign and approve");
+  await until(async () => (await treasury.ballots()).some((it) => it.id === "barn"));
+  await tab.see(/carried out/);
+  return says(tab, /This has been carried out/);
+});
+
+openBug("F1426", "an abandoned import is not called carried out", async (t) => {
+  const all = crowd(10_200);
+  const own = await annsOwn(all.slice(0, 3));
+  const found = (await Treasury.open(net.client, own.fund)) ?? assert.fail();
+  const route = await propose(own, "import", await sheetOf(all), "--yes");
+  // The approval begins the import, and nobody loads its rows.
+  const board = new Board(net.client, found);
+  const [pending] = await board.proposals();
+  await net.send(await board.approval(pending ?? assert.fail(), ann.address));
+  assert.ok(await board.unfinishedImport());
+  await own.run("import", await sheetOf([...all.slice(0, 3), ["new", bob.address, 1]]), "--yes");
+  assert.equal(Number((await found.summary()).members), 4);
+  const tab = await visit(t, browser, net.api);
+  await tab.open(...route);
+  await tab.see("Proposals");
+  return omits(tab, /This has been carried out/);
+});
+
+openBug("F1427", "a recovery that is half done is not called carried out", async (t) => {
+  const ballots = treasury.ballotBox.info.address;
+  // The client refuses to make this mistake.
+  for (const to of [treasury.register.info.address, ballots]) {
+    const body = JSON.stringify(net.signer.sign({ type: "transfer", to, amount: "9000000" }));
+    assert.ok((await fetch(`${net.api}/v1/transactions`, { method: "POST", body })).ok);
+    await until(async () => (await net.client.account(to)).balance !== "0");
+  }
+  const { proposal = "" } = await coop.run("recover", ...asBob);
+  const tab = await asAnn(t, ["proposal", coop.fund, proposal]);
+  await tab.press("Sign and approve");
+  await tab.see("Your approval is final");
+  await tab.page.reload();
+  await tab.see("Proposals");
+  assert.equal((await net.client.account(ballots)).balance, "9000000");
+  return omits(tab, /This has been carried out/);
+});
+
+openBug("F1430", "members whose ids change are not shown as leaving", async (t) => {
+  const addresses = Array.from({ length: 3 }, () => Key.generate().address);
+  const from = (first: number) =>
+    addresses.map((it, index): [string, string, number] => [`${first + index}`, it, 1 + index]);
+  const own = await annsOwn(from(1001));
+  const sheet = await sheetOf(from(1002));
+  const tab = await asAnn(t, await propose(own, "import", sheet, "--yes"));
+  await tab.see("1004");
+  return omits(tab, /(Joining|Leaving|New addresses): [1-9]/);
+});
+
+openBug("F1431", "a phone shows what is withheld of a list's row", async (t) => {
+  const list = await file(net, ["member,amount,withheld", "ada,20.00,3.17", "ben,10.00,1.00"]);
+  const totals = ["--rows", "2", "--total", "30", "--total-withheld", "4.17"];
+  const tab = await asAnn(t, await propose(coop, "pay", list, "--id", "fuel", ...totals), PHONE);
+  await tab.see("16.83");
+  return says(tab, /3\.17/);
+});
+
+openBug("F1432", "a proposed ballot says that votes go by shares", async (t) => {
+  const { proposal = "" } = await coop.run("ballot open", "--id", "agm", "Buy it?", ...asBob);
+  const tab = await asAnn(t, ["proposal", coop.fund, proposal]);
+  await tab.see("Buy it?");
+  return says(tab, /shares?\b/, `${card("What is proposed")} > p:first-of-type`);
+});
+
+openBug("F1433", "a rejection is not called a revocation", async (t) => {
+  const tab = await asAnn(t, await propose(coop, "withdraw", clerk.address, "5", "--id", "tip"));
+  await tab.press("Sign and reject");
+  await tab.see(/Your \w+ is final/);
+  return omits(tab, /Your revocation/);
+});
+
+openBug("F1453", "the refusal of a file goes once a key is opened", async (t) => {
+  const tab = await visit(t, browser, net.api);
+  await tab.open(...(await propose(coop, "withdraw", clerk.address, "6", "--id", "stamps")));
+  await tab.page.getByLabel("Open key file").setInputFiles(await file(net, ["member,shares"]));
+  await tab.see("not a key file");
+  await tab.useKey(clerk);
+  await tab.see("This key is no officer's");
+  return omits(tab, /not a key file/);
+});

@@ -1,0 +1,156 @@
+// The open bugs of a member's pages, in Chromium with a virtual authenticator.
+
+import assert from "node:assert/strict";
+import { after, type TestContext } from "node:test";
+import { Key } from "../client/index.ts";
+import { launch } from "./browser.ts";
+import { Devnet, until } from "./devnet.ts";
+import { card, omits, openBug, says } from "./open-bug.ts";
+import { claim, phone, site } from "./phone.ts";
+import { file, SmallCoop } from "./small-coop.ts";
+
+const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
+after(() => Promise.all([net.stop(), browser.close()]));
+
+const unused = Array.from({ length: 20 }, (_, index) => `no-${1000 + index}`);
+const coop = await SmallCoop.create(net, unused);
+
+const newPhone = async (t: TestContext) => phone(t, browser, await site(t, net), true);
+
+/** The phone of a member whom no other test has. */
+async function member(t: TestContext, ...options: string[]) {
+  const id = unused.pop() ?? assert.fail();
+  const [{ link, account }, device] = await Promise.all([coop.invite(id, ...options), newPhone(t)]);
+  await claim(device, link);
+  return { ...device, id, account, keys: () => net.client.accountKeys(account) };
+}
+
+async function removingLostPhone(t: TestContext) {
+  const [own, lost] = [await member(t), Key.generate().address];
+  await own.open("add-key", lost);
+  await own.press("Yes, add my device");
+  await until(async () => (await own.keys()).keys.includes(lost));
+  await own.open("devices");
+  await own.press("Remove");
+  await until(async () => (await own.keys()).waiting.length === 1);
+  return { ...own, lost };
+}
+
+async function cashingOut(t: TestContext) {
+  await coop.run("bank offer", "--currency", "EUR", "--minimum", "5");
+  const own = await member(t);
+  await own.open("cash-out");
+  await own.page.getByLabel("Amount").fill("8");
+  await own.press("Continue");
+  await own.press("Cash out");
+  await own.see("Waits for the next bank run");
+  return own;
+}
+
+openBug("F1403", "stopping the board's change leaves a lost phone's removal", async (t) => {
+  const [own, key] = [await removingLostPhone(t), Key.generate().address];
+  await coop.run("replace-key", own.id, key);
+  await own.page.reload();
+  await own.press("Stop it");
+  await until(async () => (await own.keys()).waiting.every((it) => it.key !== key));
+  const stands = (await own.keys()).waiting.some((it) => it.key === own.lost);
+  return async () => assert.ok(stands, "the lost phone is no longer being removed");
+});
+
+openBug("F1405", "a member who has left can set up a new phone", async (t) => {
+  const id = unused.pop() ?? assert.fail();
+  const [{ account }, device] = await Promise.all([coop.claimWithKey(id), newPhone(t)]);
+  await coop.run(
+    "import",
+    await file(net, ["member,shares", `${id},remove`]),
+    "--changes",
+    "--yes",
+  );
+  await device.open("join", coop.fund);
+  await device.page.getByLabel("Id or address").fill(account);
+  await device.press("Look up");
+  await device.see(/There is no member|Make a passkey/);
+  return says(device, /Make a passkey/);
+});
+
+openBug("F1408", "a waiting cash-out can be found after the offer has ended", async (t) => {
+  const own = await cashingOut(t);
+  await coop.run("bank stop");
+  await own.open("member");
+  await own.page.reload();
+  await own.see("To the cooperative");
+  const links = own.page.locator('a[href^="#/cash-out"]');
+  return async () => assert.ok(await links.count(), "nothing links to the cash-outs");
+});
+
+openBug("F1409", "setting a device up again does not offer its dead key", async (t) => {
+  const own = await member(t, "--delay", "1s");
+  const dead = (await own.keys()).keys[0] ?? assert.fail();
+  await coop.run("replace-key", own.id, Key.generate().address);
+  await until(async () => !(await own.keys()).keys.includes(dead));
+  await own.open("join", coop.fund, own.id);
+  await own.see(/passkey/);
+  return omits(own, new RegExp(dead));
+});
+
+openBug("F1410", "a new phone is promised no recovery after an objection", async (t) => {
+  const [own, other] = await Promise.all([member(t), newPhone(t)]);
+  await coop.run("replace-key", own.id, Key.generate().address);
+  await own.page.reload();
+  await own.press("Stop it");
+  await until(async () => (await own.keys()).has_objected);
+  await assert.rejects(coop.run("replace-key", own.id, Key.generate().address));
+  await other.open("join", coop.fund, own.id);
+  await other.press("Make a passkey");
+  await other.see("If you have lost it");
+  return omits(other, /It works .* after they have approved it/);
+});
+
+openBug("F1411", "the device that began a removal can undo it", async (t) => {
+  const own = await removingLostPhone(t);
+  await own.see("is removed on");
+  const undo = own.page.getByRole("button", { name: /undo|keep|stop|cancel/i });
+  return async () => assert.ok(await undo.count(), "no button undoes the removal");
+});
+
+openBug("F1412", "a device says that its member was moved to a new account", async (t) => {
+  const own = await member(t);
+  await coop.run("move", own.id, "new");
+  await own.page.reload();
+  await own.see("100.00");
+  return says(own, /moved|(new|another|earlier|old) account|no longer/i);
+});
+
+openBug("F1413", "a member's first page says whose account it is", async (t) => {
+  const own = await member(t);
+  await own.see("In and out");
+  return says(own, new RegExp(own.id));
+});
+
+openBug("F1414", "new money is listed after “Show earlier”", async (t) => {
+  const own = await member(t);
+  const give = () => net.send({ type: "transfer", to: own.account, amount: "1000000" });
+  await Promise.all(Array.from({ length: 25 }, give));
+  await own.page.reload();
+  await own.press("Show earlier");
+  await net.run("transfer", own.account, "5", "--memo", "latest");
+  await own.see("130.00");
+  // The list and the balance refresh apart, so wait for one more turn of both.
+  await give();
+  await own.see("131.00");
+  return says(own, /latest/, card("In and out"));
+});
+
+openBug("F1415", "a cancelled cash-out is no longer called asked for", async (t) => {
+  const own = await cashingOut(t);
+  await own.press("Cancel it");
+  await own.see("Cancelled, and back in your balance");
+  return omits(own, /You have asked for this/);
+});
+
+openBug("F1417", "a link whose reference has a % is taken for a payment's", async (t) => {
+  const own = await member(t);
+  await own.page.goto(new URL(`#/pay/${net.signer.address}/5/10%off`, own.page.url()).href);
+  await own.page.getByRole("heading", { name: "Your money" }).waitFor({ state: "detached" });
+  return omits(own, /There is no such page/);
+});
