@@ -1,0 +1,11 @@
+# F1452: the card of a proposed change misleads
+
+**Found by** an independent, model-run test of the console.
+
+**How it showed.** Its command failed as shown, for lack of `--key`. It also counts no node as ready while only approvals are missing.
+
+**Cause.** The card does not say that a producer's key must sign.
+
+**Fix.** None yet.
+
+**Test.** F1452 in `web/test/open-finality.test.ts`, which is expected to fail. It shows only the first of these.

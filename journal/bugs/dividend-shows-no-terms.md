@@ -1,0 +1,11 @@
+# F1446: a dividend's terms are never shown
+
+**Found by** an independent, model-run test of the console.
+
+**How it showed.** No page had its rounding, its minimum or the percentage withheld.
+
+**Cause.** The pages use the terms only to check the arithmetic.
+
+**Fix.** None yet.
+
+**Test.** F1446 in `web/test/open-explorer.test.ts`, which is expected to fail.

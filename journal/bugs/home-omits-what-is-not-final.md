@@ -1,0 +1,11 @@
+# F1416: a member's first page omits a payment that is not final
+
+**Found by** an independent, model-run test of the console.
+
+**How it showed.** While finality lagged, it showed the old balance and no line for a payment that a block held.
+
+**Cause.** It lists only final history.
+
+**Fix.** None yet.
+
+**Test.** F1416 in `web/test/open-finality.test.ts`, which is expected to fail.

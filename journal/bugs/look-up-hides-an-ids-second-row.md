@@ -1,0 +1,11 @@
+# F1445: looking up an id in a list hides its second row
+
+**Found by** an independent, model-run test of the console.
+
+**How it showed.** A list paid both a leaver and the newcomer who had their id. Only the second was shown, with no hint.
+
+**Cause.** The page searches further only if the present holder has no row under that id.
+
+**Fix.** None yet.
+
+**Test.** F1445 in `web/test/open-explorer.test.ts`, which is expected to fail.

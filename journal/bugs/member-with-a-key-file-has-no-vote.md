@@ -1,0 +1,11 @@
+# F1429: a member with a key file is told that they have no vote
+
+**Found by** an independent, model-run test of the console.
+
+**How it showed.** They had claimed their account with that file, and could vote by command.
+
+**Cause.** The console takes a key file for its own address, and never for a member's account.
+
+**Fix.** None yet.
+
+**Test.** F1429 in `web/test/open-explorer.test.ts`, which is expected to fail.

@@ -1,0 +1,11 @@
+# F1451: the treasury's pages omit public facts
+
+**Found by** an independent, model-run test of the console.
+
+**How it showed.** A payment's title was on no page for members. Returns by the bank, money set aside for cash-outs and the dividends' dates are missing too.
+
+**Cause.** Only the board's page asks for a title.
+
+**Fix.** None yet.
+
+**Test.** F1451 in `web/test/open-explorer.test.ts`, which is expected to fail. It shows only the first of these.
