@@ -4,9 +4,9 @@ Under 0.1.0 a ballot is open and Q1 is paid. Ann's id is corrected, and she is t
 his id is corrected, and he is moved again. No id or address is ever given to another person.
 
 Right: both have Q1 in their statement and can vote.
-Wrong: Q1 is missing, and "this key belongs to nobody who was a member when the ballot was opened".
+Wrong: Q1 is missing, and their votes are refused.
 
---control leaves the last moves out.
+With --control the upgrade comes before the changes.
 """
 
 from harness.addresses import sheet, someone
@@ -15,17 +15,20 @@ from harness.net import Net, ballot
 
 net = Net(4, binary=first_release())
 (ann_key, ann), (bob_key, bob) = net.user(), net.user()
-ann_second, bob_second = (ann, bob) if CONTROL else (someone("ann 2"), someone("bob 2"))
+ann_second, bob_second = someone("ann 2"), someone("bob 2")
 treasury = net.treasury(sheet([("ann", someone("ann"), 500), ("bob", someone("bob"), 300)]))["treasury"]
 net.json(*ballot(treasury, "open", "agm", "Which?", "--choice", "a", "--choice", "b"))
 net.json("treasury", "dividend", treasury, 800, "--id", "Q1")
+if CONTROL:
+    net.upgrade()
 net.json("treasury", "move", treasury, "bob", bob_second)
-net.json("treasury", "import", treasury, sheet([("anne", someone("ann"), 500), ("rob", bob_second, 300)]))
+corrected = sheet([("anne", someone("ann"), 500), ("rob", bob_second, 300)])
+net.json("treasury", "import", treasury, corrected, *["--yes"] * CONTROL)
 net.json("treasury", "move", treasury, "anne", ann_second)
+net.json("treasury", "move", treasury, "anne", ann)
+net.json("treasury", "move", treasury, "rob", bob)
 if not CONTROL:
-    net.json("treasury", "move", treasury, "anne", ann)
-    net.json("treasury", "move", treasury, "rob", bob)
-net.upgrade()
+    net.upgrade()
 
 wrong = []
 for name, key, address in (("Ann", ann_key, ann), ("Bob", bob_key, bob)):

@@ -10,9 +10,9 @@ from harness.net import Net
 net = Net(binary=second_release())
 treasury = net.treasury(sheet(crowd(2)))["treasury"]
 ann, _ = net.board(treasury, 2, 2)[0]
-proposal = net.json("treasury", "withdraw", treasury, someone("shop"), 7, "--id", "w", key=ann)["proposal"]
 if CONTROL:
     net.upgrade()
+proposal = net.json("treasury", "withdraw", treasury, someone("shop"), 7, "--id", "w", key=ann)["proposal"]
 net.binary = BINARY
 has_failed = net.run("treasury", "revoke", treasury, proposal, key=ann).returncode != 0
 net.binary = BINARY if CONTROL else second_release()
