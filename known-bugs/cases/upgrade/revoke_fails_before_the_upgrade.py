@@ -1,8 +1,6 @@
 """The present `revoke` fails on a chain that still runs 0.2.0, though the present `approve` works there.
 
-It calls a method that those contracts lack. The commands are now for an upgraded chain, so it may fail. But
-it must not claim to have revoked what stands, and the upgrade must end the approval. With --control the chain
-is upgraded first.
+It calls a method that those contracts lack. With --control the chain is upgraded first.
 """
 
 from harness.addresses import crowd, sheet, someone
@@ -12,12 +10,11 @@ from harness.net import Net
 net = Net(binary=second_release())
 treasury = net.treasury(sheet(crowd(2)))["treasury"]
 ann, _ = net.board(treasury, 2, 2)[0]
-proposal = net.json("treasury", "withdraw", treasury, someone("shop"), 7, "--id", "w", key=ann)["proposal"]
 if CONTROL:
     net.upgrade()
+proposal = net.json("treasury", "withdraw", treasury, someone("shop"), 7, "--id", "w", key=ann)["proposal"]
 net.binary = BINARY
 has_failed = net.run("treasury", "revoke", treasury, proposal, key=ann).returncode != 0
-if has_failed and not CONTROL:
-    net.upgrade()
+net.binary = BINARY if CONTROL else second_release()
 stands = net.json("treasury", "proposals", treasury)["proposals"]
-verdict(stands, "the approval cannot be revoked", "it is gone")
+verdict(has_failed or stands, "the approval cannot be revoked", "it is revoked")
