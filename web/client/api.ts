@@ -264,8 +264,13 @@ export interface Guardian {
   sponsor: Address;
   allowance: Amount;
   period_ms: Whole;
+  /** Each officer, with the number that an approval names if they sign it now. Rules 4 have none. */
+  bases?: [Address, number][] | null;
   motions: { id: Hex; motion: Motion; approvers: Address[]; revocations: [Address, number][] }[];
 }
+
+/** What has become of a motion. It is `unknown` if no block has recorded it. */
+export type MotionFate = "pending" | "done" | "revoked" | "lapsed" | "unknown";
 
 export interface AccountHistory {
   height: number;
@@ -432,6 +437,8 @@ export interface TransactionInfo {
   refund: Amount;
   /** Who paid the fee, if that was not the sender. */
   payer?: Address;
+  /** What came of an officer's word on a motion. `is_done` holds too if it was carried out earlier. */
+  motion?: { is_done: boolean; approvals: number; threshold: number; taken_back: Amount };
   started_height: number | null;
   ended_height: number | null;
   waiting: Waiting | null;

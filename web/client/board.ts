@@ -319,7 +319,8 @@ export class Board {
   /** What `officer` signs to approve. It lapses if what it depends on changes from now on. */
   async approval(proposal: Proposal, officer: Address): Promise<Action> {
     if (proposal.part === "accounts") {
-      const approval = proposal.revocations.find(([who]) => who === officer)?.[1] ?? 0;
+      const { bases } = await this.#client.guardian(proposal.action.guardian);
+      const approval = (bases ?? proposal.revocations).find(([who]) => who === officer)?.[1] ?? 0;
       return { type: "guard", motion: proposal.action, approval };
     }
     const contract = this.#contract(proposal.part);

@@ -110,6 +110,17 @@ export class Client {
     return this.#read(`/v1/guardians/${segment(address)}`);
   }
 
+  /** What has become of one of a guardian's motions. It is null at a node of 0.4.0, which cannot tell. */
+  async motionFate(guardian: api.Address, id: api.Hex): Promise<api.MotionFate | null> {
+    type Search = { fate: api.MotionFate | null; next: api.Hex | null };
+    const path = `/v1/guardians/${segment(guardian)}/motions/${encodeURIComponent(id)}`;
+    for (let query = {}; ; ) {
+      const search = await unlessNotFound(this.#read<Search>(path, query));
+      if (!search?.next) return search?.fate ?? null;
+      query = { from: search.next };
+    }
+  }
+
   /**
    * A page of all that has changed a final balance, the oldest first. It starts at the genesis, at
    * a `cursor` or at a time, or ends `before` a cursor or `"now"`. Only an archive node has it.
