@@ -9,7 +9,7 @@ import { shorten } from "./format.ts";
 import { Banner, useHealth } from "./health.tsx";
 import { CashOutPage } from "./member/cashout.tsx";
 import { ClaimPage, JoinPage } from "./member/claim.tsx";
-import { AddKeyPage, DevicesPage } from "./member/devices.tsx";
+import { AddKeyPage, DevicesPage, Warnings } from "./member/devices.tsx";
 import { type Balance, HomePage, useBalance } from "./member/home.tsx";
 import { useMembership } from "./member/membership.ts";
 import { ForMember } from "./member/parts.tsx";
@@ -155,6 +155,7 @@ function Console() {
         <Banner {...health} />
         {chain && (
           <ChainContext.Provider value={chain}>
+            {member && <Warnings member={member} isJoining={page === "join"} />}
             <Fragment key={hash}>
               <Page hash={hash} home={isHome ? balance : null} />
             </Fragment>

@@ -1,12 +1,13 @@
 // The node that served the page, and how pages keep what they show up to date.
 
 import { createContext } from "preact";
-import { useContext, useEffect, useLayoutEffect, useState } from "preact/hooks";
+import { useContext, useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import {
   type ChainInfo,
   Client,
   type Computations,
   type Genesis,
+  Refused,
   type Status,
 } from "../client/index.ts";
 import { type Loading, refresh } from "./refresh.ts";
@@ -20,6 +21,16 @@ export const node = new Client(url, { patienceMs: 1_000, allowStale: true });
 export const confirmed = node.at("confirmed");
 /** Sending sits out a restart of the node. */
 export const sender = new Client(node, { patienceMs: 30_000 });
+
+/** The reply, or "forgotten" if the node does not keep what was asked for. */
+export async function unlessForgotten<T>(reply: Promise<T>): Promise<T | "forgotten"> {
+  try {
+    return await reply;
+  } catch (error) {
+    if (error instanceof Refused && error.code === "history_unavailable") return "forgotten";
+    throw error;
+  }
+}
 
 export interface Chain {
   genesis: Genesis;
@@ -75,6 +86,15 @@ export function useLoad<T>(
     };
   }, [current.old]);
   return { ...current, reload: () => setRound((past) => past + 1) };
+}
+
+/** Calls `act` whenever `count` has changed since the part was last drawn. */
+export function useOnChange(count: number, act: () => void): void {
+  const last = useRef(count);
+  useEffect(() => {
+    if (last.current !== count) act();
+    last.current = count;
+  }, [count]);
 }
 
 /** Hundreds of computations make a large reply, and each of them steps seldom. */

@@ -9,18 +9,20 @@
 import {
   type Action,
   type Address,
+  type Amount,
   chainId,
   type Hex,
   messageOf,
   OutcomeUnknown,
   Signer,
+  type SigningKey,
   type Transaction,
   type TransactionInfo,
   transactionId,
 } from "../client/index.ts";
 import { keyOf } from "./device.ts";
 import { keyFor } from "./member/membership.ts";
-import { LIVE, node, sender, useChain, useLoad } from "./node.ts";
+import { LIVE, node, sender, unlessForgotten, useChain, useLoad } from "./node.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
 const SENT = "marrowgate.sent";
@@ -30,7 +32,15 @@ interface Note {
   /** What it is about, such as one member's vote in one ballot. It begins with the chain's id. */
   subject: string;
   id: Hex;
+  from?: Address;
   nonce?: string;
+  /** If it must happen at most once: the name from which its nonce follows, and its page. */
+  name?: string[];
+  link?: string;
+  /** The chain's time when it was signed. */
+  time?: number;
+  /** What a cash-out hands in. */
+  amount?: Amount;
   /** The indexes of a vote's choices. Earlier releases stored a single one. */
   choice?: number | number[];
   /** Its final status, which a node that deletes old blocks would forget. */
@@ -47,6 +57,14 @@ export interface Attempt extends Note {
   /** The node cannot be asked, and has never said that it has it. */
   unheard: boolean;
 }
+
+export const isOver = ({ refusal, info }: Attempt) => refusal !== undefined || info?.final === true;
+/** One that no node is known to have, and that this tab no longer sends, may have been lost. */
+export const isMoving = (it: Attempt) =>
+  !isOver(it) && (it.sending || (it.info !== null && !it.unheard));
+export const isInDoubt = (it: Attempt) => !isOver(it) && (it.info === null || it.unheard);
+/** Why it has failed or was refused. */
+export const troubleOf = (it?: Attempt) => it?.refusal ?? it?.info?.failure?.message;
 
 function parse(text: string): Note[] {
   const notes: Note[] = JSON.parse(text);
@@ -79,19 +97,31 @@ function noteEnd(ended: TransactionInfo): void {
   amend(ended.id, { ended });
 }
 
-/** Signs with the open key or the member's, and begins to send. It throws only if nothing was signed. */
+/** The same bytes may have been sent before, and a refusal says nothing of that earlier copy. */
+function noteRefusal(id: Hex, refusal: string): void {
+  rewrite((all) => {
+    const refused = all.findLast((note) => note.id === id && !note.refusal);
+    return all.map((note) => (note === refused ? { ...note, refusal } : note));
+  });
+}
+
+/**
+ * Signs with the given key, the open one or the member's, and begins to send. Everything that the
+ * member sends goes this way. It throws only if nothing was signed.
+ */
 export async function signAndSend(
   from: Address,
   action: Action,
-  about: Pick<Note, "subject" | "choice">,
+  about: Pick<Note, "subject" | "choice" | "name" | "link" | "time" | "amount">,
+  given: { key?: SigningKey; nonce?: number } = {},
 ): Promise<void> {
   const chain = chainId(await node.genesis());
-  const key = keyOf(from) ?? (await keyFor(from));
+  const key = given.key ?? keyOf(from) ?? (await keyFor(from));
   if (!key) throw new Error("the key is no longer open");
-  const transaction = await new Signer(chain, key).forAccount(from).signAsync(action);
+  const transaction = await new Signer(chain, key, given.nonce).forAccount(from).signAsync(action);
   const id = transactionId(transaction);
   sending.value = [...sending.value, id];
-  rewrite((all) => [...all, { ...about, id, nonce: String(transaction.nonce) }]);
+  rewrite((all) => [...all, { ...about, id, from, nonce: String(transaction.nonce) }]);
   deliver(id, transaction);
 }
 
@@ -102,7 +132,7 @@ async function deliver(id: Hex, transaction: Transaction): Promise<void> {
   try {
     noteEnd(await sender.send(transaction, { onProgress, signal: held.signal }));
   } catch (error) {
-    if (!(error instanceof OutcomeUnknown)) amend(id, { refusal: messageOf(error) });
+    if (!(error instanceof OutcomeUnknown)) noteRefusal(id, messageOf(error));
   }
   // Until the page has asked again, it may still hold "unknown" from before the node took it.
   setTimeout(() => {
@@ -110,11 +140,21 @@ async function deliver(id: Hex, transaction: Transaction): Promise<void> {
   }, 2 * LIVE());
 }
 
+/** Another device may have used a name's nonce, and then a copy that was lost can never take effect. */
+async function noteIfOvertaken(id: Hex): Promise<void> {
+  const { name, from, nonce } = latest().find((note) => note.id === id) ?? {};
+  if (!name || !from || !nonce) return;
+  const user = await unlessForgotten(node.transactionByNonce(from, nonce));
+  if (user !== "forgotten" && user?.final && user.id !== id)
+    amend(id, { refusal: "another transaction has taken its place" });
+}
+
 async function follow(id: Hex): Promise<[Hex, TransactionInfo | null]> {
   const info = await node.transaction(id);
   const isNoted = latest().some((note) => note.id === id && note.ended);
   if (info?.final) noteEnd(info);
   else if (isNoted && !seenFinal.has(id)) amend(id, { ended: undefined });
+  if (!info) await noteIfOvertaken(id);
   return [id, info];
 }
 

@@ -15,7 +15,14 @@ const [net, browser] = await Promise.all([Devnet.start(1, ...SMALL_BLOCKS), laun
 after(() => Promise.all([net.stop(), browser.close()]));
 
 const sheet = join(net.dir, "members.csv");
-const ids = ["ada", "ben", "cy", ...Array.from({ length: 19_997 }, (_, index) => `m${index}`)];
+const ids = [
+  "ada",
+  "ben",
+  "cy",
+  "di",
+  "ed",
+  ...Array.from({ length: 19_995 }, (_, index) => `m${index}`),
+];
 await writeFile(sheet, ["member,shares", ...ids.map((id) => `${id},1`)].join("\n"));
 const totals = ["--members", "20000", "--total-shares", "20000"];
 const { treasury: fund = "" } = await net.run("treasury", "create", sheet, ...totals);
@@ -43,12 +50,16 @@ async function member(t: TestContext, id: string) {
   return { ...device, account, enter, amounts };
 }
 
-test("a cash-out that waits behind a payout is in both lists, once", async (t) => {
-  const { page, account, enter, amounts, open, press, see, miss, shoot } = await member(t, "ada");
-  await net.run("treasury", "dividend", fund, "1000", "--id", "q1", "--wait", "none");
-  const payout = await until(async () =>
+async function beginPayout(id: string) {
+  await net.run("treasury", "dividend", fund, "1000", "--id", id, "--wait", "none");
+  return until(async () =>
     (await net.client.openCalls(net.signer.address)).calls.find((it) => it.status === "running"),
   );
+}
+
+test("a cash-out that waits behind a payout is in both lists, once", async (t) => {
+  const { page, account, enter, amounts, open, press, see, miss, shoot } = await member(t, "ada");
+  const payout = await beginPayout("q1");
   await enter("12.50");
   await press("Cash out");
   await until(async () => (await net.client.account(account)).balance === "87500000");
@@ -104,4 +115,45 @@ test("a passkey's prompt that is still open is not taken for a cash-out", async 
   await press("Cash out");
   await see("You have asked for this.");
   assert.deepEqual(await amounts(), ["20000000"]);
+});
+
+test("a cancel that waits behind a payout shows on any device, and says if it came too late", async (t) => {
+  const { page, account, enter, open, press, see, miss } = await member(t, "di");
+  await enter("8");
+  await press("Cash out");
+  await see("Cancel it");
+  const [asked] = await treasury.cashOutsOf({ Id: "di" });
+  const run = { id: "may", first: 1, last: asked?.number, seal: "00".repeat(32) };
+  const { action } = await treasury.fund.prepare(net.signer.address, "close_bank_run", run);
+  const payout = await beginPayout("q2");
+  const closing = await net.client.submit(net.signer.sign(action));
+  await until(async () => (await net.client.transaction(closing))?.waiting);
+  await press("Cancel it");
+  await until(async () => (await net.client.openCalls(account)).calls.length);
+  await open("cash-out");
+  await page.evaluate(() => localStorage.removeItem("marrowgate.sent"));
+  await page.reload();
+  await see(/You have asked to cancel this|Cancel it/);
+  await miss("Cancel it");
+  await net.send({ type: "cancel", nonce: payout.nonce });
+  await see("In a bank run");
+  await see("Too late to cancel");
+});
+
+test("a cash-out that is refused after its wait stays in both lists, with the reason", async (t) => {
+  const { page, account, enter, open, press, see } = await member(t, "ed");
+  const payout = await beginPayout("q3");
+  await enter("6");
+  await press("Cash out");
+  await until(async () => (await net.client.openCalls(account)).calls.length);
+  await page.goto("about:blank");
+  await net.run("treasury", "bank", "offer", fund, "--currency", "EUR", "--minimum", "10");
+  await net.send({ type: "cancel", nonce: payout.nonce });
+  for (const route of ["member", "cash-out"]) {
+    await open(route);
+    await page.reload();
+    await see("Cash-out refused");
+    const line = page.locator(".entry", { hasText: "Cash-out refused" });
+    assert.match(await line.innerText(), /below the minimum.*6\.00/s);
+  }
 });

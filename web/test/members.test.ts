@@ -87,10 +87,10 @@ for (const [member, hasPrf] of [
     assert.deepEqual([await balance(account), await balance(shop)], ["0", "100000000"]);
 
     await device.open("devices");
-    await device.see(hasPrf ? "comes from your passkey" : "in this browser alone");
+    await device.see("comes from your passkey");
     await device.shoot("devices");
     await device.press("Sign out");
-    if (hasPrf) await device.page.evaluate(() => localStorage.clear());
+    await device.page.evaluate(() => localStorage.clear());
     await device.open("member");
     await device.press("Sign in with your passkey");
     await device.see("order 7");

@@ -25,7 +25,7 @@ export async function phone(t: TestContext, browser: Browser, url: string, hasPr
   /** Whether the member confirms each passkey's prompt, or leaves it open. */
   const answerPrompts = (enabled: boolean) =>
     tools.send("WebAuthn.setAutomaticPresenceSimulation", { authenticatorId, enabled });
-  return { ...seen, tools, follow, answerPrompts };
+  return { ...seen, tools, authenticator: { authenticatorId }, follow, answerPrompts };
 }
 
 export async function claim(device: Visit & { follow: (link: string) => unknown }, link: string) {

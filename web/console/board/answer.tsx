@@ -12,8 +12,6 @@ import { type Attempt, signAndSend } from "../sent.ts";
 /** What an attempt's `choice` stands for. */
 const [REVOCATION, APPROVAL] = [0, 1];
 
-export const isOver = ({ refusal, info }: Attempt) => refusal !== undefined || info?.final === true;
-
 export function Outcome({ attempt: { id, info, refusal, choice, sending } }: { attempt: Attempt }) {
   const [yours, link] = [
     choice === APPROVAL ? "Your approval" : "Your revocation",
@@ -24,6 +22,14 @@ export function Outcome({ attempt: { id, info, refusal, choice, sending } }: { a
     return (
       <Notice tone="bad">
         {yours} does not count: <Text>{trouble}</Text>. {info && link}
+      </Notice>
+    );
+  }
+  if (choice === REVOCATION && info?.motion?.is_done) {
+    return (
+      <Notice tone="bad">
+        {yours} came too late, and found nothing to take back. The proposal was carried out first
+        {info.final ? "." : ", which is not final yet."} {link}
       </Notice>
     );
   }

@@ -11,8 +11,8 @@ import { AccountLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts
 import { KeyForm } from "../parts/keyform.tsx";
 import { PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
-import { useAttempts } from "../sent.ts";
-import { Answer, isOver, Outcome } from "./answer.tsx";
+import { isMoving, isOver, useAttempts } from "../sent.ts";
+import { Answer, Outcome } from "./answer.tsx";
 import { RestOfImport } from "./loading.tsx";
 import { RestOfRecovery } from "./recovery.tsx";
 import { AccountRows, CandidateRows, ChangedRows, PaymentRows, ReturnedRows } from "./rows.tsx";
@@ -136,17 +136,19 @@ function Rows({ board, proposal }: { board: Board; proposal: Proposal }) {
   return hasRows ? <ChangedRows board={board} action={proposal.action} /> : null;
 }
 
-/** What became of a proposal that is not pending, as far as the treasury records that. */
+/** What became of a proposal that is not pending, as far as the chain records that. */
 function Gone({ board, id }: { board: Board; id: string }) {
   const { fund, register } = board.treasury;
   const load = async () => {
     const stateAt = async (level: "final" | "confirmed") => {
       if (await fund.view("payment_of", { proposal: id }, level)) return "done";
-      if (!(await register.view("was_taken", { proposal: id }, level))) return "unknown";
+      if (!(await register.view("was_taken", { proposal: id }, level)))
+        return node.at(level).motionFate(register.info.address, id);
       // The register counts an import as taken before its first chunk is loaded.
       return (await board.unfinishedImport(level)) ? "approved" : "done";
     };
-    return { isFinal: (await stateAt("final")) === "done", state: await stateAt("confirmed") };
+    const [final, state] = [await stateAt("final"), await stateAt("confirmed")];
+    return { isFinal: final === state, state };
   };
   return (
     <Loaded from={useLoad(load, [id], SLOW)}>
@@ -157,10 +159,17 @@ function Gone({ board, id }: { board: Board; id: string }) {
           <Notice tone="good">
             This has been carried out{isFinal ? "." : ", which is not final yet."}
           </Notice>
+        ) : state === "revoked" || state === "lapsed" ? (
+          <Notice tone="plain">
+            No such proposal is pending. It {state === "revoked" ? "was revoked" : "has lapsed"}
+            {isFinal ? ", and was not carried out." : ", which is not final yet."}
+          </Notice>
+        ) : state === "pending" ? (
+          <p class="soft">Loading…</p>
         ) : (
           <Notice tone="plain">
-            No such proposal is pending. It was revoked or has lapsed, or it concerned a ballot or
-            members' accounts and has been carried out.
+            No such proposal is pending. It was revoked or has lapsed, or it concerned a ballot
+            {state === null && " or members' accounts"} and has been carried out.
           </Notice>
         )
       }
@@ -176,7 +185,7 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
   const last = attempts.at(-1);
   const outcome = last && <Outcome attempt={last} />;
   // One that no node knows may have been lost, and signing again does no harm.
-  const busy = attempts.some((it) => !isOver(it) && (it.sending || it.info !== null));
+  const busy = attempts.some(isMoving);
   const above = (
     <>
       <TreasuryLink treasury={treasury} /> / <a href={routes.board(treasury.address)}>Proposals</a>

@@ -1,6 +1,6 @@
 // Asking for money to be paid to one's bank account, and following what became of that.
 //
-// As with a payment, a request's nonce follows from its link, so each link asks once.
+// As with a payment, a request's link is its name, so each link asks once. A cancel is named after its request.
 
 import { useState } from "preact/hooks";
 import {
@@ -9,20 +9,22 @@ import {
   type CashOut,
   type CashOutTerms,
   messageOf,
-  nonceOf,
   parseCoins,
+  type TransactionInfo,
   type Treasury,
 } from "../../client/index.ts";
 import { CURRENCY, day, coins as inCoins } from "../format.ts";
 import { confirmed, LIVE, SLOW, useChain, useLoad } from "../node.ts";
-import { Card, Coins, Heading, Loaded, Notice, Reason, Text } from "../parts/basics.tsx";
+import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { Paged } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
-import { ComingCashOuts } from "./coming.tsx";
-import { sendAs } from "./membership.ts";
-import { Act, sentence } from "./parts.tsx";
+import { signAndSend } from "../sent.ts";
+import { ComingCashOuts, cashOutSubject, StrayCashOuts } from "./coming.tsx";
+import { doneBy, SendOnce, seriesOf, useOnce } from "./once.tsx";
+import { sentence } from "./parts.tsx";
 import type { Membership } from "./passkey.ts";
-import { newOccasion, useEarlier, withPoint } from "./pay.tsx";
+import { withPoint } from "./pay.tsx";
+import { newOccasion } from "./payments.ts";
 
 interface Props {
   member: Membership;
@@ -102,49 +104,29 @@ function AmountForm({ member, treasury }: Props) {
   );
 }
 
+/** The series of a call to the fund. */
+function callSeries({ member: { account }, treasury }: Props, name: string[]) {
+  const isMeant = ({ contract }: TransactionInfo) => contract === treasury.address;
+  return seriesOf({ account, name, isMeant });
+}
+
 function Request({ member, treasury, coins, occasion }: LinkProps) {
-  const { genesis, moving } = useChain();
+  const { genesis, status } = useChain();
   const amount = parseCoins(coins, genesis.params.decimals);
-  const nonce = nonceOf(JSON.stringify(["cash-out", amount, occasion]));
-  const { reload, ...sent } = useEarlier(member.account, nonce);
+  const name = ["cash-out", amount, occasion];
+  const subject = cashOutSubject(status.chain, member.account);
+  const once = useOnce(subject, name, () => callSeries({ member, treasury }, name));
   // Read once, so that the currency cannot change under the member's finger.
   const offer = useLoad(
     () => treasury.cashOutTerms(),
     [],
     () => null,
   );
-  const ask = async (currency: string) => {
+  const sign = async (nonce: number) => {
+    const currency = offer.value?.currency ?? "";
     const { action } = await treasury.prepareCashOut(member.account, amount, currency);
-    await sendAs(member, action, nonce).finally(reload);
-  };
-  const state = ({ info }: NonNullable<typeof sent.value>) => {
-    if (info === null)
-      return (
-        <Loaded from={offer}>
-          {(terms) =>
-            terms ? (
-              <>
-                <p>
-                  You will be paid in <Text>{terms.currency}</Text>.
-                </p>
-                <Act primary work={() => ask(terms.currency)} disabled={!moving}>
-                  Cash out
-                </Act>
-              </>
-            ) : (
-              <p>{NOT_OFFERED}</p>
-            )
-          }
-        </Loaded>
-      );
-    if (info === "forgotten") return <Notice tone="plain">You asked for this long ago.</Notice>;
-    if (!info.final) return <Notice tone="plain">It is on its way.</Notice>;
-    if (!info.failure) return <Notice tone="good">You have asked for this.</Notice>;
-    return (
-      <Notice tone="bad">
-        It was refused: <Reason>{info.failure.message}</Reason>.
-      </Notice>
-    );
+    const [link, time] = [routes.cashOut(coins, occasion), status.confirmed?.time];
+    await signAndSend(member.account, action, { subject, name, link, time, amount }, { nonce });
   };
   return (
     <>
@@ -154,7 +136,35 @@ function Request({ member, treasury, coins, occasion }: LinkProps) {
       <p class="soft">
         It leaves your balance at once. The amount is public, and your bank details are not.
       </p>
-      <Loaded from={sent}>{state}</Loaded>
+      {once.series.value?.user === null && (
+        <Loaded from={offer}>
+          {(terms) =>
+            terms ? (
+              <p>
+                You will be paid in <Text>{terms.currency}</Text>.
+              </p>
+            ) : (
+              <p>{NOT_OFFERED}</p>
+            )
+          }
+        </Loaded>
+      )}
+      <SendOnce
+        primary
+        once={once}
+        done="accepted"
+        button="Cash out"
+        sign={sign}
+        disabled={!offer.value}
+      >
+        {(series) =>
+          doneBy(series) ? (
+            <Notice tone="good">You have asked for this.</Notice>
+          ) : (
+            <Notice tone="plain">You asked for this long ago.</Notice>
+          )
+        }
+      </SendOnce>
     </>
   );
 }
@@ -176,10 +186,34 @@ async function cashOutsOf({ member, treasury }: Props) {
   }
 }
 
+/** The button that takes a request back, or what came of pressing it on any device. */
+function Cancel({ member, treasury, number, isLate }: Props & { number: string; isLate: boolean }) {
+  const name = ["cancel-cash-out", treasury.address, number];
+  const subject = `${useChain().status.chain} ${name.join(" ")} ${member.account}`;
+  const once = useOnce(subject, name, () => callSeries({ member, treasury }, name), isLate);
+  const sign = async (nonce: number) => {
+    const { action } = await treasury.prepareCancelCashOut(member.account, number);
+    await signAndSend(member.account, action, { subject, name }, { nonce });
+  };
+  if (isLate) {
+    const { user, failures = [] } = once.series.value ?? {};
+    const wasTried = user || failures.length > 0 || once.own.length > 0;
+    return wasTried ? (
+      <Notice tone="bad">Too late to cancel: the bank run came first.</Notice>
+    ) : null;
+  }
+  return (
+    <>
+      {once.series.value?.user && <p>You have asked to cancel this.</p>}
+      <SendOnce once={once} done="cancelled" button="Cancel it" sign={sign}>
+        {() => null}
+      </SendOnce>
+    </>
+  );
+}
+
 function Earlier({ member, treasury }: Props) {
   const load = () => cashOutsOf({ member, treasury });
-  const cancel = async (number: string) =>
-    sendAs(member, (await treasury.prepareCancelCashOut(member.account, number)).action);
   const line = ({ number, amount, stage, time_ms }: CashOut) => (
     <div key={number} class="stack">
       <div class="entry">
@@ -191,7 +225,9 @@ function Earlier({ member, treasury }: Props) {
           <Coins bare amount={amount} />
         </strong>
       </div>
-      {stage === "Asked" && <Act work={() => cancel(number)}>Cancel it</Act>}
+      {(stage === "Asked" || stage === "Exported") && (
+        <Cancel key={stage} {...{ member, treasury, number }} isLate={stage === "Exported"} />
+      )}
     </div>
   );
   return (
@@ -203,7 +239,7 @@ function Earlier({ member, treasury }: Props) {
             <Paged
               items={final.toSorted((one, other) => Number(other.number) - Number(one.number))}
               size={10}
-              empty="You have asked for none."
+              empty="The cooperative has recorded none."
             >
               {(page) => page.map(line)}
             </Paged>
@@ -223,6 +259,7 @@ export function CashOutPage(props: LinkProps) {
         <a href={routes.member}>Back to your money</a>
       </Card>
       <Card title="Your cash-outs">
+        <StrayCashOuts account={props.member.account} />
         <Earlier {...props} />
       </Card>
     </>

@@ -13,9 +13,11 @@ import { confirmed, LIVE, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { MemberSearch } from "../parts/search.tsx";
 import { routes } from "../routes.ts";
-import { madeFor, makeKey, sendFor, signIn } from "./membership.ts";
+import { isMoving, signAndSend, useAttempts } from "../sent.ts";
+import { madeFor, makeKey, signIn } from "./membership.ts";
 import { Act, Copy, ForMember, idOf, SharedLink, sentence } from "./parts.tsx";
-import type { Membership } from "./passkey.ts";
+import { type Membership, obstacleToPasskeys } from "./passkey.ts";
+import { OnItsWay, Send } from "./sending.tsx";
 
 /** The link's secret does not stay in the tab's history. */
 function enter(membership: Membership): void {
@@ -31,30 +33,29 @@ function Invited({ invitation }: { invitation: Invitation }) {
     [account],
     SLOW,
   );
-  const [busy, setBusy] = useState(false);
-  const made = madeFor(account);
-  const isOurs = !busy && !!made && !!found.value?.[0].keys.includes(made.key);
+  const subject = `${useChain().status.chain} claim ${account}`;
+  const busy = useAttempts(subject).some(isMoving);
+  const ours = madeFor(account).find(({ key }) => found.value?.[0].keys.includes(key));
   useEffect(() => {
-    if (isOurs) enter(made);
-  }, [isOurs]);
+    if (ours && !busy) enter(ours);
+  }, [ours?.key, busy]);
   const claim = async () => {
-    setBusy(true);
-    try {
-      // An earlier try may still be on its way, so every try is for the same key.
-      const own = made ?? (await makeKey(account, treasury, id ? `Member ${id}` : "Member"));
-      await sendFor(account, oneTimeKey, invitation.claim(own.key));
-      enter(own);
-    } finally {
-      setBusy(false);
-    }
+    // An earlier try may still be on its way, so every try is for the same key, unless that is a local one.
+    const made = madeFor(account).find(({ isLocal }) => !isLocal);
+    const own = made ?? (await makeKey(account, treasury, id ? `Member ${id}` : "Member"));
+    await signAndSend(account, invitation.claim(own.key), { subject }, { key: oneTimeKey });
   };
+  const obstacle = obstacleToPasskeys();
+  if (ours) return <OnItsWay />;
   return (
     <Loaded from={found}>
       {([{ denial, sponsorship }, { balance }]) =>
-        denial && !busy ? (
+        obstacle ? (
+          <Notice tone="bad">{sentence(obstacle)}</Notice>
+        ) : denial ? (
           <>
-            {!isOurs && <Notice tone="bad">{sentence(denial.message)}</Notice>}
-            {!isOurs && denial.code === "invitation_used" && (
+            <Notice tone="bad">{sentence(denial.message)}</Notice>
+            {denial.code === "invitation_used" && (
               <>
                 <ForMember>{() => <a href={routes.member}>Go to your account</a>}</ForMember>
                 <a href={routes.join(treasury, id ?? "")}>
@@ -78,9 +79,15 @@ function Invited({ invitation }: { invitation: Invitation }) {
                 again.
               </Notice>
             )}
-            <Act primary work={claim} disabled={balance === "0" && sponsorship === "0"}>
+            <Send
+              primary
+              subject={subject}
+              sign={claim}
+              ended={found.reload}
+              disabled={balance === "0" && sponsorship === "0"}
+            >
               Set up my account
-            </Act>
+            </Send>
             <p class="soft">
               Your member number, shares, payments and votes are public. Your name is not.
             </p>
@@ -109,13 +116,20 @@ export function ClaimPage({ link }: { link: string }) {
 }
 
 function NewDevice({ treasury, account, id }: { treasury: Address; account: Address; id: string }) {
-  const [made, setMade] = useState(madeFor(account));
+  const [all, setAll] = useState(madeFor(account));
   const { value: found } = useLoad(() => confirmed.accountKeys(account), [account], LIVE);
-  const isIn = !!made && !!found?.keys.includes(made.key);
+  const ours = all.find(({ key }) => found?.keys.includes(key));
   useEffect(() => {
-    if (isIn) enter(made);
-  }, [isIn]);
-  const make = async () => setMade(await makeKey(account, treasury, `Member ${id}`));
+    if (ours) enter(ours);
+  }, [ours?.key]);
+  const make = async () => {
+    await makeKey(account, treasury, `Member ${id}`);
+    setAll(madeFor(account));
+  };
+  const replacing = found?.waiting.find(
+    (it) => !it.dropped_by && all.some(({ key }) => key === it.key),
+  );
+  const made = replacing ?? all[0];
   if (!made) {
     return (
       <Card title={`Member ${id}`}>
@@ -126,7 +140,6 @@ function NewDevice({ treasury, account, id }: { treasury: Address; account: Addr
       </Card>
     );
   }
-  const replacing = found?.waiting.find((it) => !it.dropped_by && it.key === made.key);
   return (
     <>
       <Card title="If you still have your other device">

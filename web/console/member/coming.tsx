@@ -1,9 +1,51 @@
-// Cash-outs that a member has asked for, and that no final block has recorded yet.
+// Cash-outs that a member has asked for, and that the treasury's final record lacks.
 //
 // One that waits behind a payout has already left the balance. A member who saw it nowhere would ask again.
+// One that is then refused leaves no record there, and the member would go on waiting for the bank.
 
-import type { Amount } from "../../client/index.ts";
-import { Coins } from "../parts/basics.tsx";
+import type { Address, Amount } from "../../client/index.ts";
+import { day } from "../format.ts";
+import { useChain } from "../node.ts";
+import { Coins, Reason } from "../parts/basics.tsx";
+import { type Attempt, isInDoubt, useAttempts } from "../sent.ts";
+
+/** What this browser notes a member's cash-outs under. */
+export const cashOutSubject = (chain: string, account: Address) => `${chain} cash-out ${account}`;
+
+/** Those asked for in this browser within `withinMs` that a block has refused, or that may be lost. */
+export function StrayCashOuts(props: { account: Address; withinMs?: number }) {
+  const [{ status }, { account, withinMs = Number.POSITIVE_INFINITY }] = [useChain(), props];
+  const attempts = useAttempts(cashOutSubject(status.chain, account));
+  const isStray = (it: Attempt) =>
+    it === attempts.findLast(({ link, refusal }) => link === it.link && !refusal) &&
+    it.link !== location.hash &&
+    (status.confirmed?.time ?? 0) - (it.time ?? 0) < withinMs &&
+    // One with a winner has lost to another copy, or to the member's own cancel.
+    (isInDoubt(it) || (it.info?.final && it.info.failure?.winner === null));
+  return (
+    <>
+      {attempts
+        .filter(isStray)
+        .toReversed()
+        .map(({ id, info, link, time, amount }) => (
+          <a key={id} class="entry" href={link}>
+            <span>
+              {info
+                ? "Cash-out refused, and back in your balance"
+                : "Cash-out that may have been sent"}
+              <small class="soft">
+                {day(time ?? 0)} ·{" "}
+                <Reason>{info?.failure?.message ?? "open it before you ask again"}</Reason>
+              </small>
+            </span>
+            <strong>
+              <Coins bare amount={amount ?? "0"} />
+            </strong>
+          </a>
+        ))}
+    </>
+  );
+}
 
 export function ComingCashOuts({ amounts }: { amounts: (Amount | null)[] }) {
   return (

@@ -1,28 +1,54 @@
 // The keys of a member's account: adding a device, dropping one, and objecting to a change.
 
+import type { ComponentChildren as Children } from "preact";
 import { type AccountKeys, addressBytes, type KeyChange } from "../../client/index.ts";
 import { duration, moment, shorten } from "../format.ts";
-import { confirmed, SETTLED, SLOW, useLoad } from "../node.ts";
+import { confirmed, SETTLED, SLOW, useChain, useLoad, useOnChange } from "../node.ts";
 import { Card, Heading, Loaded, Notice } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { routes } from "../routes.ts";
-import { sendAs, signOut } from "./membership.ts";
-import { Act, idOf, SharedLink } from "./parts.tsx";
+import { signAndSend } from "../sent.ts";
+import { useWatched, Watched } from "../storage.ts";
+import { signOut } from "./membership.ts";
+import { idOf, SharedLink } from "./parts.tsx";
 import type { Membership } from "./passkey.ts";
+import { Send } from "./sending.tsx";
 
-function useKeys(member: Membership) {
-  const { reload, ...keys } = useLoad(
-    () => confirmed.accountKeys(member.account),
-    [member.account],
-    SLOW,
-  );
-  const change = (change: KeyChange) => () => sendAs(member, { type: "keys", change }).then(reload);
-  return { keys, change };
+/** How many changes have ended in this tab. The frame and the page both read the keys anew then. */
+const changes = new Watched(0);
+
+function useKeys({ account }: Membership) {
+  const { reload, ...keys } = useLoad(() => confirmed.accountKeys(account), [account], SLOW);
+  useOnChange(useWatched(changes), reload);
+  return keys;
 }
 
-function Threats(props: { member: Membership; found: AccountKeys; object: () => Promise<void> }) {
-  const { member, found } = props;
+function Change(props: {
+  member: Membership;
+  change: KeyChange;
+  occasion?: string;
+  primary?: boolean;
+  children: Children;
+}) {
+  const [{ account }, { change, occasion = "" }] = [props.member, props];
+  const subject = `${useChain().status.chain} keys ${account} ${JSON.stringify(change)} ${occasion}`;
+  const sign = () => signAndSend(account, { type: "keys", change }, { subject });
+  const ended = () => {
+    changes.value += 1;
+  };
+  return (
+    <Send primary={props.primary} {...{ subject, sign, ended }}>
+      {props.children}
+    </Send>
+  );
+}
+
+/** What the member must know at once about their keys. The frame shows it above every page. */
+export function Warnings({ member, isJoining }: { member: Membership; isJoining: boolean }) {
+  const found = useKeys(member).value;
+  if (!found) return null;
   if (!found.keys.includes(member.key)) {
+    if (isJoining) return null;
     return (
       <Notice tone="bad">
         This device can no longer use the account.{" "}
@@ -42,26 +68,23 @@ function Threats(props: { member: Membership; found: AccountKeys; object: () => 
           , on {moment(due)}. If you did not ask for that, stop it.
         </Notice>
       ))}
-      <Act primary work={props.object}>
+      <Change
+        primary
+        member={member}
+        change={{ type: "object" }}
+        occasion={`${others.at(-1)?.due}`}
+      >
         Stop it
-      </Act>
+      </Change>
     </Card>
   );
 }
 
-/** What the member must know at once about their keys. */
-export function Warnings({ member }: { member: Membership }) {
-  const { keys, change } = useKeys(member);
-  if (!keys.value) return null;
-  return <Threats member={member} found={keys.value} object={change({ type: "object" })} />;
-}
-
 export function DevicesPage({ member }: { member: Membership }) {
-  const { keys, change } = useKeys(member);
+  const keys = useKeys(member);
   const id = useLoad(() => idOf(member.treasury, member.account), [], SETTLED).value;
   const show = (found: AccountKeys) => (
     <>
-      <Threats member={member} found={found} object={change({ type: "object" })} />
       <Card title="Keys that can use your account">
         {found.keys.map((key) => {
           const due = found.waiting.find((it) => it.dropped_by && it.key === key)?.due;
@@ -71,7 +94,9 @@ export function DevicesPage({ member }: { member: Membership }) {
               {key === member.key && "this device"}
               {due !== undefined && `is removed on ${moment(due)}`}
               {key !== member.key && due === undefined && (
-                <Act work={change({ type: "drop", key })}>Remove</Act>
+                <Change member={member} change={{ type: "drop", key }}>
+                  Remove
+                </Change>
               )}
             </div>
           );
@@ -86,7 +111,9 @@ export function DevicesPage({ member }: { member: Membership }) {
       {found.has_objected && (
         <Card title="Your objection">
           <p>The cooperative cannot replace your keys, even if you lose them all.</p>
-          <Act work={change({ type: "withdraw_objection" })}>Let it help again</Act>
+          <Change member={member} change={{ type: "withdraw_objection" }}>
+            Let it help again
+          </Change>
         </Card>
       )}
     </>
@@ -109,7 +136,7 @@ export function DevicesPage({ member }: { member: Membership }) {
 
 export function AddKeyPage({ member, added }: { member: Membership; added: string }) {
   addressBytes(added);
-  const { keys, change } = useKeys(member);
+  const keys = useKeys(member);
   const show = (found: AccountKeys) =>
     found.keys.includes(added) ? (
       <Notice tone="good">That device can now use your account.</Notice>
@@ -120,7 +147,9 @@ export function AddKeyPage({ member, added }: { member: Membership; added: strin
           from your own screen. If someone sent you this link, close it.
         </Notice>
         <p class="mono">{added}</p>
-        <Act work={change({ type: "add", key: added })}>Yes, add my device</Act>
+        <Change member={member} change={{ type: "add", key: added }}>
+          Yes, add my device
+        </Change>
       </Card>
     );
   return (

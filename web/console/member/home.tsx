@@ -7,11 +7,12 @@ import { confirmed, type Loading, node, SETTLED, SLOW, useLoad } from "../node.t
 import { Card, Coins, Heading, Loaded, Text } from "../parts/basics.tsx";
 import { useTiming } from "../parts/stage.tsx";
 import { routes } from "../routes.ts";
-import { ComingCashOuts } from "./coming.tsx";
-import { Warnings } from "./devices.tsx";
+import { ComingCashOuts, StrayCashOuts } from "./coming.tsx";
 import type { Membership } from "./passkey.ts";
 
 const PAGE_TRANSACTIONS = 20;
+/** A refused cash-out stays here until two monthly bank runs have gone by. */
+const STRAY_MS = 62 * 86_400_000;
 
 function what({ reason, amount, counterparty }: AccountEntry, treasury: string): string {
   if (reason === "fee") return "Fee";
@@ -108,7 +109,6 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
   return (
     <>
       <Heading title="Your money" />
-      <Warnings member={member} />
       <Card title="Balance">
         <Loaded from={found}>
           {({ balance }) => (
@@ -137,6 +137,7 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
           .map((it) => <OpenBallot key={it.id} treasury={treasury} ballot={it} member={member} />)}
       <Card title="In and out">
         <ComingCashOuts amounts={waiting.value ?? []} />
+        <StrayCashOuts account={account} withinMs={STRAY_MS} />
         <Entries member={member} before="now" />
       </Card>
       <nav class="actions">

@@ -1,30 +1,24 @@
-// The member who uses this browser, and sending for their account.
+// The member who uses this browser, and the keys that it has made.
 //
 // A membership is stored before its key becomes the account's, so that a page which is closed at any
-// moment loses no key. Until then it is *pending*, and does not replace the one in use.
+// moment loses no key. Until then it is *pending*, and does not replace the one in use. None is ever
+// forgotten, since the board may approve any key that it has been given.
 
-import {
-  type Action,
-  type Address,
-  addressBytes,
-  chainId,
-  Signer,
-  type SigningKey,
-  type TransactionInfo,
-} from "../../client/index.ts";
+import { type Address, addressBytes, type SigningKey } from "../../client/index.ts";
 import { useKey } from "../device.ts";
-import { node, sender } from "../node.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "../storage.ts";
 import { enrol, type Membership, unlock } from "./passkey.ts";
 
 const MEMBER = "marrowgate.member";
 const pendingName = (account: Address) => `marrowgate.pending.${account}`;
+const earlierName = (account: Address) => `marrowgate.earlier.${account}`;
 
-function parse(text: string): Membership {
-  const membership: Membership = JSON.parse(text);
+function checked(membership: Membership): Membership {
   [membership.account, membership.treasury, membership.key].forEach(addressBytes);
   return membership;
 }
+
+const parse = (text: string) => checked(JSON.parse(text));
 
 const current = new Watched(recall(MEMBER, parse));
 
@@ -43,9 +37,9 @@ export function useActor(): { address: Address } | null {
 
 export function signIn(membership: Membership): void {
   // Someone else's stays pending, since a key that is in this browser alone has no other record.
-  if (current.value) keep(pendingName(current.value.account), JSON.stringify(current.value));
+  if (current.value) note(current.value);
   keep(MEMBER, JSON.stringify(membership));
-  keep(pendingName(membership.account), JSON.stringify(membership));
+  note(membership);
   current.value = membership;
 }
 
@@ -54,8 +48,23 @@ export function signOut(): void {
   current.value = null;
 }
 
-/** The key that this browser last made for an account, whether or not the account has it. */
-export const madeFor = (account: Address) => recall(pendingName(account), parse);
+/** The keys that this browser has made for an account, whether or not the account has them. The latest first. */
+export function madeFor(account: Address): Membership[] {
+  const latest = recall(pendingName(account), parse);
+  const earlier = recall<Membership[]>(earlierName(account), (text) =>
+    JSON.parse(text).map(checked),
+  );
+  return [...(latest ? [latest] : []), ...(earlier ?? [])];
+}
+
+/** Makes it the latest. Returns whether the browser allowed that. */
+function note(made: Membership): boolean {
+  const earlier = madeFor(made.account).filter(({ key }) => key !== made.key);
+  return (
+    keep(earlierName(made.account), JSON.stringify(earlier)) &&
+    keep(pendingName(made.account), JSON.stringify(made))
+  );
+}
 
 /** Makes a key for an account, and stores how to find it again. */
 export async function makeKey(
@@ -64,7 +73,7 @@ export async function makeKey(
   name: string,
 ): Promise<Membership> {
   const made = await enrol(account, treasury, name);
-  if (!keep(pendingName(account), JSON.stringify(made))) {
+  if (!note(made)) {
     throw new Error("this browser lets the page store nothing: leave private mode, and try again");
   }
   return made;
@@ -73,21 +82,4 @@ export async function makeKey(
 /** The member's key, once they have confirmed, if `account` is theirs. */
 export async function keyFor(account: Address): Promise<SigningKey | null> {
   return current.value?.account === account ? unlock(current.value) : null;
-}
-
-/** Signs for an account and waits until that is final. It throws unless that succeeded. */
-export async function sendFor(
-  account: Address,
-  key: SigningKey,
-  action: Action,
-  nonce?: number,
-): Promise<TransactionInfo> {
-  const signer = new Signer(chainId(await node.genesis()), key, nonce).forAccount(account);
-  const info = await sender.send(await signer.signAsync(action));
-  if (info.failure) throw new Error(info.failure.message);
-  return info;
-}
-
-export async function sendAs(member: Membership, action: Action, nonce?: number) {
-  return sendFor(member.account, await unlock(member), action, nonce);
 }

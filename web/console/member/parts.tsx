@@ -80,14 +80,15 @@ export async function idOf(treasury: Address, account: Address): Promise<string 
 }
 
 async function signInWithPasskey(): Promise<void> {
-  const { number, treasury, key, passkey } = await recognise();
+  const { number, treasury, keys, passkey } = await recognise();
   const register = (await node.contract(treasury))?.info.reads[0];
   if (!register) throw new Error("that passkey is for another cooperative's chain");
   const account = memberAddress(register, number);
-  const made = madeFor(account);
-  const derived = key && { account, treasury, key, passkey, isLocal: false };
-  const membership = made?.passkey === passkey ? made : derived;
-  if (!membership || !(await confirmed.accountKeys(account)).keys.includes(membership.key)) {
+  const made = madeFor(account).filter((it) => it.passkey === passkey);
+  const derived = keys.map((key) => ({ account, treasury, key, passkey, isLocal: false }));
+  const held = (await confirmed.accountKeys(account)).keys;
+  const membership = [...made, ...derived].find(({ key }) => held.includes(key));
+  if (!membership) {
     throw new Error(
       "that passkey does not open your account here. Add this device from one that does, or ask the cooperative for a new key",
     );

@@ -1,9 +1,13 @@
 // A member's key, behind a passkey.
 //
-// Where the passkey has WebAuthn's PRF extension, that yields the key's seed. Nothing secret is then
-// stored, and the key follows the passkey to the member's other devices. Otherwise the browser makes a
-// key that it will not export, and the passkey only confirms that its owner is present.
+// The key follows from the passkey, so the browser stores nothing secret, loses nothing with its data,
+// and the key follows the passkey to the member's other devices. Where the passkey has WebAuthn's PRF
+// extension, that yields the key's seed. Otherwise the seed is the hash of its *user handle*, which holds
+// 28 random bytes and never leaves the page. journal/keys-from-passkeys.md compares the two.
+//
+// Release 0.4.0 kept a *local* key in the browser instead. Those still sign, and no more are made.
 
+import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
   type Address,
@@ -16,6 +20,10 @@ import {
 
 /** Every key that a passkey has yielded depends on this text, so it never changes. */
 const PRF = { eval: { first: copy(utf8ToBytes("marrowgate member key 1")) } };
+/** The same holds for this one. */
+const HANDLE_DOMAIN = utf8ToBytes("marrowgate member key from handle 1");
+/** The handles of release 0.4.0 are shorter, and yield no key. */
+const HANDLE_BYTES = { present: 64, earlier: 52 };
 const [ED25519, ES256, RS256] = [-8, -7, -257];
 
 /** Who a member is, and how this browser signs for them. It holds nothing secret. */
@@ -23,7 +31,7 @@ export interface Membership {
   account: Address;
   treasury: Address;
   key: Address;
-  /** The passkey's id. It is null in a browser that has no passkeys. */
+  /** The passkey's id. Only a local key may have none. */
   passkey: Hex | null;
   /** Whether the key is in this browser alone, and not derived from the passkey. */
   isLocal: boolean;
@@ -39,6 +47,22 @@ const challenge = () => crypto.getRandomValues(new Uint8Array(32));
 function derivedKey(credential: PublicKeyCredential): Key | null {
   const seed = credential.getClientExtensionResults().prf?.results?.first;
   return seed ? new Key(new Uint8Array(seed as ArrayBuffer)) : null;
+}
+
+const handleKey = (handle: Uint8Array) => new Key(sha256(concatBytes(HANDLE_DOMAIN, handle)));
+
+function handleOf({ response }: PublicKeyCredential): Uint8Array {
+  return new Uint8Array((response as AuthenticatorAssertionResponse).userHandle ?? []);
+}
+
+/** Both, since a passkey may have PRF on one device and lack it on the one that made it. */
+function keysOf(used: PublicKeyCredential): Key[] {
+  const handle = handleOf(used);
+  const keys = [
+    derivedKey(used),
+    handle.length === HANDLE_BYTES.present ? handleKey(handle) : null,
+  ];
+  return keys.filter((key) => key !== null);
 }
 
 async function prompt(request: Promise<Credential | null>): Promise<PublicKeyCredential> {
@@ -66,31 +90,26 @@ function confirm(id: Hex | null): Promise<PublicKeyCredential> {
   return prompt(navigator.credentials.get({ publicKey }));
 }
 
-function inStore<T>(work: (keys: IDBObjectStore) => IDBRequest<T>): Promise<T> {
+function localKey(address: Address): Promise<CryptoKey | undefined> {
   return new Promise((resolve, reject) => {
     const opening = indexedDB.open("marrowgate.keys");
     opening.onupgradeneeded = () => opening.result.createObjectStore("keys");
     opening.onerror = () => reject(opening.error);
     opening.onsuccess = () => {
-      const transaction = opening.result.transaction("keys", "readwrite", { durability: "strict" });
-      const request = work(transaction.objectStore("keys"));
-      transaction.oncomplete = () => resolve(request.result);
-      transaction.onabort = () => reject(transaction.error);
+      const request = opening.result.transaction("keys").objectStore("keys").get(address);
+      request.onsuccess = () => resolve(request.result);
+      request.onerror = () => reject(request.error);
       opening.result.close();
     };
   });
 }
 
-async function makeLocalKey(): Promise<Address> {
-  const pair = await crypto.subtle.generateKey("Ed25519", false, ["sign"]).catch(() => {
-    throw new Error("this browser is too old to keep a key: update it, or use another");
-  });
-  const { privateKey, publicKey } = pair as CryptoKeyPair;
-  const address = addressOf(new Uint8Array(await crypto.subtle.exportKey("raw", publicKey)));
-  await inStore((keys) => keys.put(privateKey, address));
-  // Otherwise a browser that is short of room may delete it.
-  navigator.storage?.persist?.();
-  return address;
+/** Why no passkey can be made here, if none can. */
+export function obstacleToPasskeys(): string | null {
+  if (!isSecureContext) return "passkeys need HTTPS: tell the cooperative";
+  return "PublicKeyCredential" in window
+    ? null
+    : "this browser has no passkeys, as is usual inside an app. Open this link in your device's own browser";
 }
 
 /** Makes a passkey and a key for an account. `name` is what the member's passkey manager shows. */
@@ -99,16 +118,14 @@ export async function enrol(
   treasury: Address,
   name: string,
 ): Promise<Membership> {
-  if (!isSecureContext) throw new Error("passkeys need HTTPS: tell the cooperative");
-  if (!("PublicKeyCredential" in window)) {
-    return { account, treasury, key: await makeLocalKey(), passkey: null, isLocal: true };
-  }
+  const obstacle = obstacleToPasskeys();
+  if (obstacle) throw new Error(obstacle);
   // A new passkey replaces one with the same user, whose key may still be the account's. So the
   // user is the account's number, its treasury and chance.
   const id = concatBytes(
     addressBytes(account).slice(28),
     addressBytes(treasury),
-    challenge().slice(16),
+    crypto.getRandomValues(new Uint8Array(HANDLE_BYTES.present - 36)),
   );
   const publicKey: PublicKeyCredentialCreationOptions = {
     rp: { name: location.hostname },
@@ -116,25 +133,27 @@ export async function enrol(
     challenge: challenge(),
     pubKeyCredParams: [ED25519, ES256, RS256].map((alg) => ({ type: "public-key", alg })),
     authenticatorSelection: { residentKey: "required", userVerification: "required" },
-    extensions: { prf: PRF },
+    // The policy keeps a security key from showing the handle to someone who lacks its PIN.
+    extensions: { prf: PRF, credentialProtectionPolicy: "userVerificationRequired" },
   };
   const made = await prompt(navigator.credentials.create({ publicKey }));
   const passkey = bytesToHex(new Uint8Array(made.rawId));
   // Some authenticators give the seed only when the passkey is used.
   const mayDerive = made.getClientExtensionResults().prf?.enabled;
   const key = derivedKey(made) ?? (mayDerive ? derivedKey(await confirm(passkey)) : null);
-  return { account, treasury, key: key?.address ?? (await makeLocalKey()), passkey, isLocal: !key };
+  return { account, treasury, key: (key ?? handleKey(id)).address, passkey, isLocal: false };
 }
 
-/** Asks for any passkey of this site's. Its `key` is null unless it has the PRF extension. */
+/** Asks for any passkey of this site's. `keys` are those that follow from it. */
 export async function recognise() {
   const used = await confirm(null);
-  const user = (used.response as AuthenticatorAssertionResponse).userHandle;
-  if (user?.byteLength !== 52) throw new Error("that passkey is not for a member's account");
+  const handle = handleOf(used);
+  if (!Object.values(HANDLE_BYTES).includes(handle.length))
+    throw new Error("that passkey is not for a member's account");
   return {
-    number: new DataView(user).getUint32(0),
-    treasury: addressOf(new Uint8Array(user, 4, 32)),
-    key: derivedKey(used)?.address ?? null,
+    number: new DataView(handle.buffer).getUint32(0),
+    treasury: addressOf(handle.slice(4, 36)),
+    keys: keysOf(used).map(({ address }) => address),
     passkey: bytesToHex(new Uint8Array(used.rawId)),
   };
 }
@@ -143,11 +162,14 @@ export async function recognise() {
 export async function unlock({ key: address, passkey, isLocal }: Membership): Promise<SigningKey> {
   const used = passkey ? await confirm(passkey) : null;
   if (!isLocal) {
-    const key = used && derivedKey(used);
-    if (key?.address === address) return key;
+    const keyIn = (it: PublicKeyCredential) => keysOf(it).find((key) => key.address === address);
+    // A passkey need show its handle only when the request names no passkey.
+    const key =
+      used && (keyIn(used) ?? (handleOf(used).length ? null : keyIn(await confirm(null))));
+    if (key) return key;
     throw new Error("the passkey did not give your key on this device: try the one that made it");
   }
-  const secret = await inStore<CryptoKey | undefined>((keys) => keys.get(address));
+  const secret = await localKey(address);
   if (!secret) throw new Error("this browser has lost your key: ask the cooperative for a new one");
   const sign = async (message: Uint8Array) =>
     bytesToHex(new Uint8Array(await crypto.subtle.sign("Ed25519", secret, copy(message))));

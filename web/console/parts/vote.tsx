@@ -17,7 +17,7 @@ import {
 } from "../../client/index.ts";
 import { count, share } from "../format.ts";
 import { confirmed, node, SLOW, useChain, useLoad } from "../node.ts";
-import { type Attempt, signAndSend, useAttempts } from "../sent.ts";
+import { type Attempt, isOver, signAndSend, useAttempts } from "../sent.ts";
 import { AccountLink, Coins, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
 import { Choice, Choices, isSame } from "./choices.tsx";
 import { Deliberate } from "./deliberate.tsx";
@@ -39,7 +39,6 @@ interface Props {
 
 const marksOf = (attempt?: Attempt) =>
   attempt?.choice === undefined ? null : [attempt.choice].flat();
-const isOver = ({ refusal, info }: Attempt) => refusal !== undefined || info?.final === true;
 const failure = ({ refusal, info }: Attempt) => refusal ?? info?.failure?.message;
 
 /**

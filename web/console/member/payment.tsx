@@ -1,0 +1,144 @@
+// One payment: its terms, whether it has been made, and the button that makes it.
+//
+// Its link is its name, so it is paid once. Paying again takes a new link, and a press of its own.
+
+import { useRef } from "preact/hooks";
+import { moment } from "../format.ts";
+import { confirmed, SLOW, useChain, useLoad } from "../node.ts";
+import { Card, Coins, Fact, Notice, Text } from "../parts/basics.tsx";
+import { Deliberate } from "../parts/deliberate.tsx";
+import { routes } from "../routes.ts";
+import { isOver, signAndSend, troubleOf } from "../sent.ts";
+import { useWatched, Watched } from "../storage.ts";
+import { doneBy, type Once, SendOnce, useOnce } from "./once.tsx";
+import {
+  type Bill,
+  type BillRecord,
+  nameOf,
+  newOccasion,
+  recordOf,
+  referenceIn,
+  TWIN_MS,
+} from "./payments.ts";
+
+const AGAIN = "Pay it a second time";
+
+/** The link that the member has chosen to pay although they know of a payment like it. */
+const meantAgain = new Watched("");
+
+const Receipt = ({ id }: { id: string }) => <a href={routes.transaction(id)}>See the receipt</a>;
+
+/** Why a link that has not been paid may ask for what has. */
+function suspicion({ series, attempts, own }: Once<BillRecord>, now: number) {
+  const { twin, isStartSent } = series.value ?? {};
+  if (typeof twin === "object") {
+    return (
+      <>
+        You paid the same amount to this address, with the same reference, on {moment(twin.time)}.{" "}
+        <Receipt id={twin.transaction ?? ""} />.
+      </>
+    );
+  }
+  const sent = attempts.findLast(
+    (it) =>
+      !own.includes(it) && (!isOver(it) || (!troubleOf(it) && now - (it.time ?? 0) < TWIN_MS)),
+  );
+  if (sent) {
+    return (
+      <>
+        This may have been paid. You sent the same amount to this address, with the same reference,
+        on {moment(sent.time ?? 0)}. <a href={sent.link}>See that payment</a>.
+      </>
+    );
+  }
+  return isStartSent
+    ? "This may have been paid, with only the start of its reference. See your list, or ask the payee."
+    : null;
+}
+
+export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
+  const [{ status }, { account, to, amount, parts }] = [useChain(), bill];
+  const [memo, name, link] = [referenceIn(parts), nameOf(bill), routes.pay(to, coins, ...parts)];
+  const subject = `${status.chain} pay ${account} ${to} ${amount} ${memo}`;
+  const time = status.confirmed?.time ?? 0;
+  const once = useOnce(subject, name, () => recordOf(bill, time));
+  const record = once.series.value;
+  const wasUnpaid = useRef(false);
+  wasUnpaid.current ||= !!record && !doneBy(record);
+  const balance = useLoad(() => confirmed.account(account), [account], SLOW).value?.balance;
+  const isUnsent = record?.user === null && !once.isBehind && once.own.every(isOver);
+  const isShort = isUnsent && balance !== undefined && BigInt(balance) < BigInt(amount);
+  const isMeant = useWatched(meantAgain) === link;
+  const warning = isUnsent && !isMeant && suspicion(once, time);
+  const action = { type: "transfer", to, amount, ...(memo && { memo }) } as const;
+  const sign = (nonce: number) =>
+    signAndSend(account, action, { subject, name, link, time }, { nonce });
+  const payBy = (link: string) => {
+    meantAgain.value = link;
+    location.replace(link);
+  };
+  const past = (record: BillRecord) => {
+    const paid = doneBy(record);
+    if (!paid)
+      return (
+        <Notice tone="warn">You sent this long ago. See your list before you pay it again.</Notice>
+      );
+    const date = record.time === undefined ? "long ago" : `on ${moment(record.time)}`;
+    // A link with no reference may hang beside a till, and serve every sale.
+    return memo || wasUnpaid.current ? (
+      <Notice tone="good">
+        You have paid this. That was {date}. <Receipt id={paid.id} />.
+      </Notice>
+    ) : (
+      <Notice tone="warn">
+        You paid by this link {date}. <Receipt id={paid.id} />. It has no reference, so a new
+        purchase takes a new payment.
+      </Notice>
+    );
+  };
+  return (
+    <Card title="Payment">
+      <p class="large">
+        <Coins amount={amount} />
+      </p>
+      <dl>
+        <Fact name="To">
+          <span class="mono">{to}</span>
+        </Fact>
+        {memo && (
+          <Fact name="Reference">
+            <Text>{memo}</Text>
+          </Fact>
+        )}
+      </dl>
+      {isShort && !warning && (
+        <Notice tone="warn">
+          You have only <Coins amount={balance} />.
+        </Notice>
+      )}
+      {isUnsent && record.twin === "forgotten" && record.failures.length > once.own.length && (
+        <Notice tone="warn">
+          This node cannot tell whether you have paid by another link since. Ask the payee first.
+        </Notice>
+      )}
+      {warning ? (
+        <>
+          <Notice tone="warn">{warning}</Notice>
+          <Deliberate press={() => payBy(link)}>{AGAIN}</Deliberate>
+        </>
+      ) : (
+        <SendOnce primary once={once} done="paid" button="Pay" sign={sign} disabled={isShort}>
+          {(record) => (
+            <>
+              {past(record)}
+              <Deliberate press={() => payBy(routes.pay(to, coins, memo, newOccasion()))}>
+                {AGAIN}
+              </Deliberate>
+            </>
+          )}
+        </SendOnce>
+      )}
+      <a href={routes.member}>Back to your money</a>
+    </Card>
+  );
+}
