@@ -158,6 +158,23 @@ for (const isDelivered of [true, false]) {
   });
 }
 
+test("a second payment by one link that may be lost is named before a third", async (t) => {
+  const { page, openAnew, see, press, pay } = await customer(t);
+  await openAnew("3");
+  await pay();
+  await press(AGAIN);
+  await page.route(SENDING, (route) => route.abort());
+  await Promise.all([page.waitForRequest(SENDING), press(/^Pay$/)]);
+  await openAnew("3");
+  await press(AGAIN);
+  await page
+    .getByRole("button", { name: /^Pay$/ })
+    .or(page.getByText("See that payment"))
+    .waitFor();
+  assert.equal(await page.getByRole("button", { name: /^Pay$/ }).count(), 0);
+  await see("This may have been paid");
+});
+
 test("a refusal of a second copy does not deny the first, which is then paid", async (t) => {
   const { page, openAnew, see, miss, press, references } = await customer(t);
   await openAnew("5", "late");

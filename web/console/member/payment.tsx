@@ -8,7 +8,7 @@ import { confirmed, SLOW, useChain, useLoad } from "../node.ts";
 import { Card, Coins, Fact, Notice, Text } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { routes } from "../routes.ts";
-import { isOver, signAndSend, troubleOf } from "../sent.ts";
+import { type Attempt, isOver, signAndSend, troubleOf } from "../sent.ts";
 import { useWatched, Watched } from "../storage.ts";
 import { doneBy, type Once, SendOnce, useOnce } from "./once.tsx";
 import {
@@ -23,37 +23,43 @@ import {
 
 const AGAIN = "Pay it a second time";
 
-/** The link that the member has chosen to pay although they know of a payment like it. */
-const meantAgain = new Watched("");
+/** The link that the member has chosen to pay, and the payments like it that they had been shown. */
+const meantAgain = new Watched({ link: "", shown: [] as string[] });
 
 const Receipt = ({ id }: { id: string }) => <a href={routes.transaction(id)}>See the receipt</a>;
 
-/** Why a link that has not been paid may ask for what has. */
-function suspicion({ series, attempts, own }: Once<BillRecord>, now: number) {
+/** The payments that an unpaid link may ask for again, each with an id and what to say of it. */
+function* likePayments({ series, attempts, own }: Once<BillRecord>, now: number) {
   const { twin, isStartSent } = series.value ?? {};
-  if (typeof twin === "object") {
-    return (
-      <>
-        You paid the same amount to this address, with the same reference, on {moment(twin.time)}.{" "}
-        <Receipt id={twin.transaction ?? ""} />.
-      </>
-    );
-  }
-  const sent = attempts.findLast(
-    (it) =>
-      !own.includes(it) && (!isOver(it) || (!troubleOf(it) && now - (it.time ?? 0) < TWIN_MS)),
-  );
-  if (sent) {
-    return (
+  const others = attempts.filter((it) => !own.includes(it));
+  const noted = ({ id, time = 0, link }: Attempt) => ({
+    id,
+    words: (
       <>
         This may have been paid. You sent the same amount to this address, with the same reference,
-        on {moment(sent.time ?? 0)}. <a href={sent.link}>See that payment</a>.
+        on {moment(time)}. <a href={link}>See that payment</a>.
+      </>
+    ),
+  });
+  yield* others.filter((it) => !isOver(it)).map(noted);
+  if (typeof twin === "object") {
+    const id = twin.transaction ?? "";
+    const words = (
+      <>
+        You paid the same amount to this address, with the same reference, on {moment(twin.time)}.{" "}
+        <Receipt id={id} />.
       </>
     );
+    yield { id, words };
+  } else {
+    const isPaid = (it: Attempt) => isOver(it) && !troubleOf(it) && now - (it.time ?? 0) < TWIN_MS;
+    yield* others.filter(isPaid).slice(-1).map(noted);
   }
-  return isStartSent
-    ? "This may have been paid, with only the start of its reference. See your list, or ask the payee."
-    : null;
+  if (isStartSent) {
+    const words =
+      "This may have been paid, with only the start of its reference. See your list, or ask the payee.";
+    yield { id: "start", words };
+  }
 }
 
 export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
@@ -68,14 +74,19 @@ export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
   const balance = useLoad(() => confirmed.account(account), [account], SLOW).value?.balance;
   const isUnsent = record?.user === null && !once.isBehind && once.own.every(isOver);
   const isShort = isUnsent && balance !== undefined && BigInt(balance) < BigInt(amount);
-  const isMeant = useWatched(meantAgain) === link;
-  const warning = isUnsent && !isMeant && suspicion(once, time);
+  const meant = useWatched(meantAgain);
+  const shown = meant.link === link ? meant.shown : [];
+  const warning = isUnsent && [...likePayments(once, time)].find(({ id }) => !shown.includes(id));
   const action = { type: "transfer", to, amount, ...(memo && { memo }) } as const;
   const sign = (nonce: number) =>
     signAndSend(account, action, { subject, name, link, time }, { nonce });
-  const payBy = (link: string) => {
-    meantAgain.value = link;
+  const payAgain = (record: BillRecord) => {
+    const link = routes.pay(to, coins, memo, newOccasion());
+    meantAgain.value = { link, shown: [doneBy(record)?.id ?? ""] };
     location.replace(link);
+  };
+  const payDespite = (id: string) => {
+    meantAgain.value = { link, shown: [...shown, id] };
   };
   const past = (record: BillRecord) => {
     const paid = doneBy(record);
@@ -123,17 +134,15 @@ export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
       )}
       {warning ? (
         <>
-          <Notice tone="warn">{warning}</Notice>
-          <Deliberate press={() => payBy(link)}>{AGAIN}</Deliberate>
+          <Notice tone="warn">{warning.words}</Notice>
+          <Deliberate press={() => payDespite(warning.id)}>{AGAIN}</Deliberate>
         </>
       ) : (
         <SendOnce primary once={once} done="paid" button="Pay" sign={sign} disabled={isShort}>
           {(record) => (
             <>
               {past(record)}
-              <Deliberate press={() => payBy(routes.pay(to, coins, memo, newOccasion()))}>
-                {AGAIN}
-              </Deliberate>
+              <Deliberate press={() => payAgain(record)}>{AGAIN}</Deliberate>
             </>
           )}
         </SendOnce>
