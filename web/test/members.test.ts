@@ -39,7 +39,7 @@ async function invite(member: string, ...options: string[]): Promise<string> {
 }
 
 const shownLink = async ({ page }: Visit) =>
-  (await page.locator(".qr").getAttribute("data-link")) ?? "";
+  (await page.locator('.qr:has(path[d^="M"])').getAttribute("data-link")) ?? "";
 const balance = async (address: string) => (await net.client.account(address)).balance;
 
 for (const [member, hasPrf] of [

@@ -1,7 +1,9 @@
-// Finding a QR code in a camera's picture. It is built as a file of its own and fetched only for a
-// scan, because its size would hold up a phone's first view of the balance.
+// Making a QR code, and finding one in a camera's picture. It is built as a file of its own and fetched
+// only for that, because its size would hold up a phone's first view of the balance.
 
 import decodeQR from "qr/decode.js";
+
+export { default as encodeQR } from "qr";
 
 export function codeIn(video: HTMLVideoElement, canvas: HTMLCanvasElement): string | null {
   [canvas.width, canvas.height] = [video.videoWidth, video.videoHeight];

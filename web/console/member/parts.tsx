@@ -2,9 +2,8 @@
 
 import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
-import encodeQR from "qr";
 import { type Address, memberAddress, messageOf, Treasury } from "../../client/index.ts";
-import { confirmed, node } from "../node.ts";
+import { confirmed, node, SETTLED, useLoad } from "../node.ts";
 import { Card, Notice, Reason } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { madeFor, signIn, useMembership } from "./membership.ts";
@@ -41,8 +40,10 @@ export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text
 /** A page of this console, as a QR code that a phone's camera opens, and as a link to copy. */
 export function SharedLink({ route, label }: { route: string; label: string }) {
   const link = new URL(route, location.href).href;
-  const data = encodeQR(link, "raw", { border: 4, ecc: "low" });
-  const size = data.length;
+  const encode = async () =>
+    (await import("./decoder.js")).encodeQR(link, "raw", { border: 4, ecc: "low" });
+  const { value: data = [], error } = useLoad(encode, [link], SETTLED);
+  const size = data.length || 1;
   const squares = data.flatMap((row, y) =>
     row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : "")),
   );
@@ -57,6 +58,7 @@ export function SharedLink({ route, label }: { route: string; label: string }) {
       >
         <path d={squares.join("")} />
       </svg>
+      {error && <Notice tone="bad">The code could not be drawn. Reload the page.</Notice>}
       <Copy text={link}>Copy the link</Copy>
     </>
   );
