@@ -56,6 +56,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [import-review](import-review.md) | How do the other officers see what an import changes? |
 | [daily-changes](daily-changes.md) | How are a few rows changed without the whole sheet or the whole board? |
 | [lapsing-approvals](lapsing-approvals.md) | When must an approval stop counting? |
+| [approvals-and-terms](approvals-and-terms.md) | How are the ledger's approvals tied to one board, and how was room made in the fund? |
 | [calls-with-context](calls-with-context.md) | Why does an approval or a vote say what its signer had seen? |
 | [record-dates](record-dates.md) | How does a pending dividend survive changes of the register? |
 | [dividend-rows](dividend-rows.md) | Where are the rows of a past dividend kept? |
@@ -106,6 +107,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [restart](restart.md) | When may a restarted producer vote again? |
 | [old-disks](old-disks.md) | How does a producer recognise that its disk is a copy? |
 | [marks-and-one-verdict](marks-and-one-verdict.md) | How does it notice a snapshot of its whole volume? |
+| [absence-proves-nothing](absence-proves-nothing.md) | What may a start conclude from a lost mark, or from empty disks? |
 | [epochs](epochs.md) | Which part of the code owns the committee, the parameters and the slots? |
 | [handover](handover.md) | How does a running chain pass to other producers? |
 | [emergency-restart](emergency-restart.md) | How does a chain go on when a third of its producers are gone? |
@@ -143,6 +145,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [bundles](bundles.md) | How do history's files stay few? |
 | [restore](restore.md) | Why is a restore an offline command, and how do nodes know who holds what? |
 | [continuous-backup](continuous-backup.md) | How does a backup stay within seconds of the chain, without holding it up? |
+| [checked-backups](checked-backups.md) | How does a continuous backup promise only what restores? |
 | [versions](versions.md) | How do the rules change while old blocks still replay? |
 | [rules-5](rules-5.md) | How do new chains begin on mended rules, while running ones keep theirs until they move? |
 | [room-in-the-formats](room-in-the-formats.md) | How were the encodings made ready for new kinds of transaction? |

@@ -207,6 +207,7 @@ impl Syncer {
         let above = around.chain.confirmed().block.height;
         let begin = move || {
             let target = target.or_unfinished(&*disk, above)?;
+            store.make_room_for_sync(target.bytes)?;
             Ok((store.sync(target.certificate.block.state_root), target))
         };
         around.run(JobKind::Import, begin, |syncer, around, (state, target)| {
