@@ -126,6 +126,11 @@ impl<'a> Values<'a> {
         held.map(|()| value)
     }
 
+    /// Whether a value has found no room.
+    pub(super) fn is_full(&self) -> bool {
+        self.used_bytes > self.room_bytes
+    }
+
     fn method(&self, name: &str) -> Option<&'a Method> {
         self.interface?.method(name).ok()
     }

@@ -7,7 +7,9 @@ use marrowgate_api::limits::PAGE_ENTRIES;
 use marrowgate_api::{
     AccountHistory, Bytes, ContractEvents, ErrorCode, LandedEvent, Level, schema,
 };
-use marrowgate_index::{EventCursor, EventQuery, IndexError, ListedEvent, Statements};
+use marrowgate_index::{
+    Cursor, CursorError, EventQuery, IndexError, ListedEvent, Position, Statements,
+};
 use marrowgate_types::{Address, Height, Timestamp};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -25,8 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 #[into_params(parameter_in = Query)]
 pub(super) struct Page {
     /// The `cursor` of the last page. Without it, the history starts at the genesis.
-    #[param(value_type = Option<String>)]
-    cursor: Option<u64>,
+    cursor: Option<String>,
     /// Without a `cursor`, start at the first block of this time or later, in milliseconds since 1970.
     from_time: Option<u64>,
     /// Give the latest entries before this cursor instead, or the latest of all for `now`. The reply's
@@ -45,32 +46,58 @@ pub(super) async fn history(
     Query(Page { cursor, from_time, before, limit }): Query<Page>,
 ) -> Reply {
     let limit = checked(limit)?;
-    let before = before.map(|it| if it == "now" { Ok(u64::MAX) } else { it.parse() }).transpose();
-    let before = before.map_err(|_| Refused::bad_request("`before` must be a cursor, or `now`"))?;
-    if [cursor, from_time, before].iter().flatten().count() > 1 {
+    if [cursor.is_some(), from_time.is_some(), before.is_some()]
+        .into_iter()
+        .filter(|&it| it)
+        .count()
+        > 1
+    {
         return Err(Refused::bad_request("give only one of `cursor`, `from_time` and `before`"));
     }
+    let (cursor, is_latest) = (parsed(cursor)?, before.is_some());
+    let before = before.filter(|it| it != "now").map(|it| it.parse()).transpose();
+    let before = before.map_err(|_| Refused::bad_request("`before` must be a cursor, or `now`"))?;
     let statements = final_index(&api).await?;
     api.read_in(&api.lanes.old_blocks, api.snapshot()?, move |api, _| {
-        let blocks = api.node.blocks();
+        let (blocks, height) = (api.node.blocks(), statements.height);
+        let start = position(api, &statements, cursor)?;
+        let end = before.map_or(Ok(u64::MAX), |it| position(api, &statements, it))?;
         let read = || {
-            let (from, earlier) = match (before, from_time) {
-                (Some(before), _) => statements.start_of_latest(address, before, limit)?,
-                (None, Some(time)) => (statements.cursor_at(blocks, Timestamp(time))?, false),
-                (None, None) => (cursor.unwrap_or(0), false),
+            let (from, has_earlier) = match from_time {
+                Some(time) => (statements.position_at(blocks, Timestamp(time))?, false),
+                None if is_latest => statements.start_of_latest(address, end, limit)?,
+                None => (start, false),
             };
-            let page = statements.page(blocks, address, from..before.unwrap_or(u64::MAX), limit)?;
-            Ok::<_, IndexError>((page, earlier.then(|| from.to_string())))
+            let (entries, next, more) = statements.page(blocks, address, from..end, limit)?;
+            let text = |position| statements.cursor(blocks, position).map(|it| it.to_string());
+            let (cursor, earlier) = (text(next)?, has_earlier.then(|| text(from)).transpose()?);
+            Ok(json(&AccountHistory { height, address, entries, cursor, more, earlier }))
         };
-        match read() {
-            Ok(((entries, cursor, more), earlier)) => {
-                let (height, cursor) = (statements.height, cursor.to_string());
-                Ok(json(&AccountHistory { height, address, entries, cursor, more, earlier }))
-            }
-            Err(error) => Err(refusal(api, error)),
-        }
+        read().map_err(|error| refusal(api, error))
     })
     .await
+}
+
+fn parsed<P: Position + Default>(cursor: Option<String>) -> Reply<Cursor<P>> {
+    let cursor = cursor.map_or(Ok(Cursor::default()), |it| it.parse());
+    cursor.map_err(|_| Refused::bad_request("`cursor` must be that of a page"))
+}
+
+fn position<P: Position>(api: &Api, statements: &Statements, cursor: Cursor<P>) -> Reply<P> {
+    const REMEDY: &str = "read again without a cursor, and compare that with what you have kept";
+    statements.position(api.node.blocks(), cursor).map_err(|error| match error {
+        CursorError::Ahead(height) => freshness::not_ready(&format!(
+            "the cursor is of block {height}, and this node's list ends at {}. If the chain has \
+             been restored from a backup, {REMEDY}. If not, the node is behind",
+            statements.height
+        ))
+        .into(),
+        CursorError::Undone(height) => Refused::bad_request(format!(
+            "the cursor is of a block {height} that this chain does not have, as after a restore \
+             from a backup. What was read up to it may be undone: {REMEDY}"
+        )),
+        CursorError::Index(error) => refusal(api, error),
+    })
 }
 
 /// The index, once it has reached the final block.
@@ -118,29 +145,35 @@ pub(super) async fn events(
     Query(EventPage { name, from, to, cursor, limit }): Query<EventPage>,
 ) -> Reply {
     let limit = checked(limit)?;
-    let cursor = cursor.map_or(Ok(EventCursor::default()), |it| it.parse());
-    let cursor = cursor.map_err(|_| Refused::bad_request("`cursor` must be that of a page"))?;
+    let cursor = parsed(cursor)?;
     let heights = (Height(from.unwrap_or(0)), Height(to.unwrap_or(u64::MAX)));
-    let (query, statements) =
-        (EventQuery { contract, name, heights, cursor, limit }, final_index(&api).await?);
+    let statements = final_index(&api).await?;
     api.read_in(&api.lanes.old_blocks, api.snapshot()?, move |api, snapshot| {
         let state = &snapshot.confirmed.state;
         contracts::existing(state, contract)?;
-        let (listed, cursor, more) = statements.events(&query).map_err(|it| refusal(api, it))?;
+        let position = position(api, &statements, cursor)?;
+        let query = EventQuery { contract, name, heights, position, limit };
+        let (listed, mut next, mut more) =
+            statements.events(&query).map_err(|it| refusal(api, it))?;
         let (mut values, mut interfaces) =
             (Values::of_large(None, api.lanes.json_memory.share()), Interfaces::default());
         let mut events = Vec::new();
-        for call in listed.chunk_by(|a, b| a.transaction == b.transaction) {
+        'page: for call in listed.chunk_by(|a, b| a.transaction == b.transaction) {
             let interface = interfaces.of(state, contract, call[0].transaction, call[0].height)?;
-            for &ListedEvent { height, transaction, number, ref event } in call {
+            for &ListedEvent { height, transaction, number, ref event, position } in call {
                 let (value, name, data) = (
                     values.event(interface, event)?,
                     event.name.clone(),
                     Bytes(event.data.clone()),
                 );
+                if values.is_full() && !events.is_empty() {
+                    (next, more) = (position, true);
+                    break 'page;
+                }
                 events.push(LandedEvent { height, transaction, number, name, data, value });
             }
         }
+        let cursor = statements.cursor(api.node.blocks(), next).map_err(|it| refusal(api, it))?;
         Ok(json(&ContractEvents {
             height: statements.height,
             events,

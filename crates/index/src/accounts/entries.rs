@@ -95,8 +95,8 @@ pub struct Statements {
 }
 
 impl Statements {
-    /// The cursor of the first block whose time is `time` or later.
-    pub fn cursor_at(&self, reader: &BlockReader, time: Timestamp) -> Result<u64, IndexError> {
+    /// The position of the first block whose time is `time` or later.
+    pub fn position_at(&self, reader: &BlockReader, time: Timestamp) -> Result<u64, IndexError> {
         if time <= self.state.ledger().genesis().time {
             return Ok(0);
         }
@@ -107,7 +107,7 @@ impl Statements {
         Ok(Location { height: Height(height), ordinal: 0 }.pack())
     }
 
-    /// The cursor from which one page holds an account's latest entries `before` another, and whether
+    /// The position from which one page holds an account's latest entries `before` another, and whether
     /// it has any earlier ones. `limit` is at least 1. The index reads only forwards, so the place is found by halving.
     pub fn start_of_latest(
         &self,
@@ -178,13 +178,13 @@ impl Statements {
         Ok((places, paid))
     }
 
-    /// The entries of up to `limit` transactions, between two cursors. Then the cursor at
-    /// which to go on, now or later, and whether there may be more now.
+    /// The entries of up to `limit` transactions, between two positions. Then the position just
+    /// after them, at which to go on now or later, and whether there may be more now.
     pub fn page(
         &self,
         reader: &BlockReader,
         address: Address,
-        cursors: Range<u64>,
+        positions: Range<u64>,
         limit: usize,
     ) -> Result<(Vec<AccountEntry>, u64, bool), IndexError> {
         let recall = |height| {
@@ -193,7 +193,7 @@ impl Statements {
             lines.extend(Line::income(&block, &self.state));
             Ok((block.block.time, lines))
         };
-        self.page_with(&recall, address, cursors, limit)
+        self.page_with(&recall, address, positions, limit)
     }
 
     pub(super) fn page_with(
@@ -209,7 +209,9 @@ impl Statements {
         let mut lines = LineReader::new(&*self.lines, &self.payments, recall);
         let cuts = [places.iter().nth(limit).copied(), self.old_blocks(&places).nth(PAGE_BLOCKS)];
         let rest = cuts.into_iter().flatten().min();
+        let mut next = from.max(Location { height: Height(1), ordinal: 0 }.pack());
         for &place in places.range(..rest.unwrap_or(end)) {
+            next = place.pack() + 1;
             let Some((time, line)) = lines.at(place)? else { continue };
             let (transaction, memo) = match line {
                 Line::Ended { id, memo, .. } => (Some(*id), memo.as_ref()),
@@ -235,7 +237,7 @@ impl Statements {
                 AccountEntry { height, time, transaction, reason, amount, counterparty, memo }
             }));
         }
-        Ok((entries, rest.unwrap_or(end).pack().max(from), rest.is_some()))
+        Ok((entries, next, rest.is_some()))
     }
 
     fn allocations(&self, address: Address) -> Vec<AccountEntry> {

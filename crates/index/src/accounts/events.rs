@@ -11,6 +11,7 @@ use marrowgate_ledger::{Event, EventLog, Receipt};
 use marrowgate_state::Value;
 use marrowgate_types::{Address, Height, TxId, encode};
 
+use super::cursor::Position;
 use super::entries::Statements;
 use super::keys::{Rows, place_of};
 use crate::IndexError;
@@ -48,22 +49,28 @@ pub(super) fn rows(
 
 /// Where a listing goes on: at a call's place in the chain, and at this number among its events.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct EventCursor(u64, u64);
+pub struct EventPosition(u64, u64);
 
-impl EventCursor {
+impl EventPosition {
     /// The beginning of a block.
     fn at(height: Height) -> Self {
         Self(Location { height, ordinal: 0 }.pack(), 0)
     }
 }
 
-impl fmt::Display for EventCursor {
+impl Position for EventPosition {
+    fn last_height(self) -> Height {
+        if self.1 == 0 { self.0.last_height() } else { Location::unpack(self.0).height }
+    }
+}
+
+impl fmt::Display for EventPosition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.0, self.1)
     }
 }
 
-impl FromStr for EventCursor {
+impl FromStr for EventPosition {
     type Err = std::num::ParseIntError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -82,7 +89,7 @@ pub struct EventQuery {
     /// The first and the last height.
     pub heights: (Height, Height),
     /// Where the last page ended.
-    pub cursor: EventCursor,
+    pub position: EventPosition,
     /// The most on the page.
     pub limit: usize,
 }
@@ -98,18 +105,21 @@ pub struct ListedEvent {
     pub number: u64,
     /// The event.
     pub event: Event,
+    /// Where a listing that begins with it starts.
+    pub position: EventPosition,
 }
 
 impl Statements {
-    /// A page of events. Then the cursor at which to go on, now or later, and whether there may be more now.
+    /// A page of events. Then the position just after all that were read, at which to go on now or
+    /// later, and whether there may be more now.
     pub fn events(
         &self,
         query: &EventQuery,
-    ) -> Result<(Vec<ListedEvent>, EventCursor, bool), IndexError> {
-        let &EventQuery { contract, ref name, heights: (first, last), cursor, limit } = query;
-        let start = cursor.max(EventCursor::at(first.min(self.height.next())));
-        let (end, rows) = (EventCursor::at(last.min(self.height).next()), Rows::Events(contract));
-        let (mut page, mut reads, mut bytes) = (Vec::new(), 0, 0);
+    ) -> Result<(Vec<ListedEvent>, EventPosition, bool), IndexError> {
+        let &EventQuery { contract, ref name, heights: (first, last), position, limit } = query;
+        let start = position.max(EventPosition::at(first.min(self.height.next())));
+        let (end, rows) = (EventPosition::at(last.min(self.height).next()), Rows::Events(contract));
+        let (mut page, mut reads, mut bytes, mut next) = (Vec::new(), 0, 0, start);
         for row in self.payments.range(&rows.prefix(), &rows.key(Location::unpack(start.0))) {
             let (key, value) = row?;
             let row = place_of(&key).map(Location::pack).zip(borsh::from_slice(&value.bytes).ok());
@@ -132,17 +142,19 @@ impl Statements {
             for found in own.chain(more) {
                 let ((number, event), is_own) = found?;
                 if page.len() == limit || reads == PAGE_READS || bytes >= PAGE_BYTES {
-                    return Ok((page, EventCursor(place, number), true));
+                    return Ok((page, next, true));
                 }
                 reads += 1;
+                next = EventPosition(place, number + 1);
                 if is_own && name.as_ref().is_none_or(|name| *name == event.name) {
                     bytes += event.data.len();
                     let (height, event) =
                         (Location::unpack(place).height, Event { callee: None, ..event });
-                    page.push(ListedEvent { height, transaction, number, event });
+                    let position = EventPosition(place, number);
+                    page.push(ListedEvent { height, transaction, number, event, position });
                 }
             }
         }
-        Ok((page, end.max(cursor), false))
+        Ok((page, next, false))
     }
 }

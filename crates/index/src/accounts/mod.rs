@@ -4,6 +4,7 @@
 //! genesis, on a state of its own. That gives the same index whether it saw a block being made or
 //! fetched it later, and no block waits for it. All of it can be made again from the blocks.
 
+mod cursor;
 mod entries;
 mod events;
 mod keys;
@@ -22,8 +23,9 @@ use marrowgate_state::StateError;
 use marrowgate_types::{Genesis, Height};
 use tokio::sync::{Notify, watch};
 
+pub use self::cursor::{Cursor, CursorError, Position};
 pub use self::entries::Statements;
-pub use self::events::{EventCursor, EventQuery, ListedEvent};
+pub use self::events::{EventPosition, EventQuery, ListedEvent};
 use self::replay::Replayer;
 use super::{BlockReader, IndexError, blocking};
 
