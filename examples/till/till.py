@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A shop's till: it follows one address, and books each payment to it exactly once.
 
-The node gives an account's history in pages, each with a cursor that is valid for good. The till
+The node gives an account's history in pages, each with a cursor from which to go on. The till
 saves a page's payments and its cursor in one database transaction. So wherever it is stopped, it
-neither misses a payment nor books one twice. The history holds only what is final.
+neither misses a payment nor books one twice. The history holds only what is final. If a restore from
+a backup undoes some of it all the same, the node refuses the cursor, and the till books no more.
 """
 
 import argparse
@@ -30,18 +31,27 @@ create table if not exists payments (
 PAUSE_S = 1.0
 
 
+def words_of(refusal: urllib.error.HTTPError) -> str:
+    try:
+        return refusal.read().decode(errors="replace")
+    except (OSError, HTTPException) as error:
+        return str(error)
+
+
 def fetch(api: str, address: str, cursor: str) -> dict[str, Any]:
     """The page that begins at the cursor. It waits for as long as the node cannot answer."""
-    url = f"{api}/v1/accounts/{address}/history?cursor={cursor}"
+    # Without an age, a node that is cut off would answer with what little it has.
+    url = f"{api}/v1/accounts/{address}/history?cursor={cursor}&max_age_ms=0"
     while True:
         try:
             with urllib.request.urlopen(url, timeout=30) as reply:
                 page: dict[str, Any] = json.load(reply)
                 return page
         except urllib.error.HTTPError as refusal:
+            why = words_of(refusal)
             if refusal.code < 500 and refusal.code != 429:
-                sys.exit(f"the node refuses: {refusal.read().decode()}")
-            print(f"the node is not ready ({refusal.code})", file=sys.stderr)
+                sys.exit(f"the node refuses: {why}")
+            print(f"the node is not ready ({refusal.code}): {why}", file=sys.stderr)
         except (OSError, HTTPException) as error:
             print(f"the node does not answer ({error})", file=sys.stderr)
         time.sleep(PAUSE_S)
