@@ -341,12 +341,14 @@ pub(super) async fn hold_to<F: Future<Output = Response>>(
     answer: impl FnOnce() -> F,
 ) -> Reply {
     let (freshness, trails) = await_demand(api, asked, came).await?;
-    let ages = [freshness, freshness.at(Level::Final)].map(|it| (it, it.health()));
+    // Judged now, since the answer may be held for longer than this freshness lasts.
+    let ages =
+        [freshness, freshness.at(Level::Final)].map(|it| (it, it.health(), it.shows_stale()));
     let mut response = answer().await;
     let denies_finality = response.extensions().get::<DeniesFinality>().is_some();
-    let (freshness, health) = ages[usize::from(denies_finality)];
+    let (freshness, health, shows_stale) = ages[usize::from(denies_finality)];
     label_age(Health { stale: health.stale || trails, ..health }, response.headers_mut());
-    let is_stale = freshness.shows_stale() || trails || (denies_finality && health.stale);
+    let is_stale = shows_stale || trails || (denies_finality && health.stale);
     if !is_stale {
         return Ok(response);
     }

@@ -4,7 +4,9 @@ use std::fmt::Display;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, MatchedPath, Request};
-use axum::http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{
+    ACCEPT, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, X_CONTENT_TYPE_OPTIONS,
+};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
@@ -240,6 +242,8 @@ pub(super) async fn finish(api: App, request: Request, next: Next) -> Response {
 pub(super) async fn complete(api: &Api, route: &str, response: Response) -> Response {
     let mut response = charge(response, &api.lanes.replies).await.into_response();
     response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    // A proxy may keep a reply that says nothing of caches, and pass it off as current.
+    response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     freshness::label(api, response.headers_mut());
     api.metrics.count_request(route, response.status());
     response
