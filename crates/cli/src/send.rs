@@ -15,13 +15,14 @@ use anyhow::{Context, bail};
 use marrowgate_client::api::{Bytes, CallRequest, ErrorCode, Level, TransactionInfo, TxStatus};
 use marrowgate_client::{Client, Error, Signer, Wait, most_fees, with_margin};
 use marrowgate_types::{
-    Action, Amount, Call, Height, NONCE_WORD_UNITS, Params, Transaction, TxId, Units,
+    Action, Amount, Call, Height, NONCE_WORD_UNITS, Nonce, Params, Transaction, TxId, Units,
 };
 use serde_json::Value;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
 pub(crate) use self::connect::{connect, connect_to_show, showing_stale};
+pub(crate) use self::named::is_cancel;
 pub(crate) use self::notes::Note;
 pub(crate) use self::payment::{NameArgs, Unnamed, parse_title};
 use crate::long_json::LongJson;
@@ -223,13 +224,29 @@ impl<'a> Session<'a> {
                     _ => transaction.body().nonce,
                 };
                 eprintln!(
-                    "to settle it through any node, though a cancel may come too late: \
-                     marrowgate cancel --nonce {nonce}"
+                    "to settle it through any node{}, though a cancel may come too late: {}",
+                    if self.global.api_is_typed { " (name one with --api)" } else { "" },
+                    self.cancel_command(nonce)
                 );
                 Err(error.into())
             }
             followed => Ok(followed?),
         }
+    }
+
+    /// The command that cancels one of this account's nonces. Without the account it would cancel the
+    /// same nonce of whichever account its key or its environment names.
+    fn cancel_command(&self, nonce: Nonce) -> String {
+        let key = self
+            .global
+            .key
+            .iter()
+            .map(|it| format!(" --key {}", show::quoted(&it.to_string_lossy())));
+        format!(
+            "marrowgate cancel --nonce {nonce} --account {}{}",
+            self.signer.address(),
+            String::from_iter(key)
+        )
     }
 
     /// The start of a sentence on why a member's sponsor does not pay this transaction's fees.
@@ -391,7 +408,7 @@ impl<'a> Session<'a> {
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_types::{ChainId, Nonce, SecretKey};
+    use marrowgate_types::{ChainId, SecretKey};
 
     use super::*;
 

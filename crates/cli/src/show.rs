@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 use marrowgate_client::api::{ContractEvent, Failure, StopCount, TransactionInfo, TxStatus};
-use marrowgate_types::Amount;
+use marrowgate_types::{Address, Amount};
 use serde_json::Value;
 
 /// Lines of a name and a value, with the values in one column.
@@ -104,6 +104,20 @@ pub(crate) fn printable(text: &str) -> String {
 /// A contract's value as JSON if its interface describes it, or else in hexadecimal.
 pub(crate) fn value(json: Option<&Value>, bytes: &[u8]) -> Option<String> {
     (!bytes.is_empty()).then(|| json.map_or_else(|| hex::encode(bytes), Value::to_string))
+}
+
+/// `word` as a shell takes it whole.
+pub(crate) fn quoted(word: &str) -> String {
+    let is_plain = word.chars().all(|c| c.is_alphanumeric() || "-_./".contains(c));
+    if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
+}
+
+/// What to do so that a command signs for `account`.
+pub(crate) fn how_to_sign_for(account: Address) -> String {
+    match account.as_member() {
+        Some(_) => format!("give --account {account} and one of its keys"),
+        None => format!("use the key of {account}"),
+    }
 }
 
 /// An estimate, in whole seconds.

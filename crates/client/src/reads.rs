@@ -18,6 +18,8 @@ use crate::{Client, Result};
 const BALANCE_ADDRESSES: usize = 30_000;
 /// The most nodes that a balancer is taken to have.
 const BALANCED_NODES: usize = 64;
+/// The wait before a node that is behind is asked for the chain again.
+const CHAIN_RETRY: Duration = Duration::from_millis(100);
 /// A simulation runs a whole long call at low priority.
 const RUN_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -69,6 +71,24 @@ impl Client {
 
     /// The chain's producers, parameters and rules as they are now, and the changes to them.
     pub async fn chain(&self) -> Result<marrowgate_api::ChainInfo> {
+        // Any node serves the chain, however far behind, so a route that takes demands sets the bar.
+        let Activity { height, .. } = self.get("/v1/activity?limit=1").await?;
+        let start = Instant::now();
+        loop {
+            let chain = self.last_known_chain().await?;
+            if chain.height >= height {
+                return Ok(chain);
+            }
+            if start.elapsed() >= self.patience {
+                let cause = format!("the node is behind: at block {}, not {height}", chain.height);
+                return Err(Problem::new(ErrorCode::NotReady, cause).into());
+            }
+            tokio::time::sleep(CHAIN_RETRY).await;
+        }
+    }
+
+    /// The same as one node last knew it, even if that is cut off or not ready. Decide nothing by it.
+    pub async fn last_known_chain(&self) -> Result<marrowgate_api::ChainInfo> {
         self.get("/v1/chain").await
     }
 

@@ -104,7 +104,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let (mut text, mut extra) = (show::transaction(&sent, session.params.decimals), json!({}));
     if sent.status.has_ended() {
         let now = session.client.at(Level::Confirmed).account_keys(account, None).await?;
-        describe(&now, &mut text);
+        describe(session.signer.address(), &now, &mut text);
         extra = json!({ "keys": now.keys, "waiting_changes": now.waiting });
     }
     session.report_as(&sent, extra, text)
@@ -115,14 +115,14 @@ async fn show_keys(client: &Client, address: Address, global: &Global) -> anyhow
         (client.account_keys(address, None).await?, client.params().await?.decimals);
     let mut text = show::Fields::default();
     text.add("account", address).add_each("guardian", found.guardian);
-    describe(&found, &mut text);
+    describe(address, &found, &mut text);
     text.add("delay", humantime::format_duration(std::time::Duration::from_millis(found.delay_ms)));
     text.add("sponsor pays up to", found.sponsorship.to_coins(decimals));
     global.print(&found, text)
 }
 
 /// Adds the account's keys, and the changes to them that wait.
-pub(super) fn describe(account: &AccountKeys, text: &mut show::Fields) {
+pub(super) fn describe(address: Address, account: &AccountKeys, text: &mut show::Fields) {
     text.add_each("key", &account.keys);
     text.add_each(
         "key",
@@ -136,7 +136,9 @@ pub(super) fn describe(account: &AccountKeys, text: &mut show::Fields) {
         };
         text.add(
             "waiting",
-            format_args!("{what} at {due}, unless a key runs `marrowgate account object`"),
+            format_args!(
+                "{what} at {due}, unless a key runs `marrowgate account object --account {address}`"
+            ),
         );
     }
     text.add_each(

@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_client::api::TransactionInfo;
+use marrowgate_client::api::{TransactionInfo, TxStatus};
 use marrowgate_client::{Client, NonceUse};
 use marrowgate_types::{Action, Address, Nonce, TxId};
 use serde_json::json;
 
 use crate::commands::status::look_up;
-use crate::send::{Note, Session, WaitArgs};
+use crate::send::{Note, Session, WaitArgs, is_cancel};
 use crate::{Global, show};
 
 /// A node that cannot tell what became of a nonce still takes its cancel.
@@ -38,7 +38,7 @@ pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyh
         (None, nonce) => nonce.context("name a transaction, or give --nonce")?,
     };
     match client.nonce_use(session.signer.address(), nonce).await {
-        Ok(NonceUse::By(user)) if user.nonce != nonce || was_cancelled(&user) => {
+        Ok(NonceUse::By(user)) if is_void(&client, &user, nonce).await => {
             return report_earlier(&session, nonce, &user, global).await;
         }
         Ok(NonceUse::By(user)) => refuse_if_ended(&user)?,
@@ -52,7 +52,7 @@ pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyh
     if cancel.failure.is_some()
         && let Ok(NonceUse::By(user)) = client.nonce_use(cancel.sender, nonce).await
     {
-        if user.nonce != nonce || was_cancelled(&user) {
+        if is_void(&client, &user, nonce).await {
             return report_earlier(&session, nonce, &user, global).await;
         }
         ended = refuse_if_ended(&user);
@@ -84,7 +84,11 @@ async fn nonce_of(
         (Err(error), None) => bail!("{error:#}. Any node takes `cancel --nonce N`"),
     };
     // A cancel names a nonce of its own sender, so another key would cancel something else.
-    ensure!(owner == sender, "only its sender can cancel a transaction: use the key of {owner}");
+    ensure!(
+        owner == sender,
+        "only its sender can cancel a transaction: {}",
+        show::how_to_sign_for(owner)
+    );
     Ok(nonce)
 }
 
@@ -92,23 +96,38 @@ fn was_cancelled(call: &TransactionInfo) -> bool {
     call.failure.as_ref().is_some_and(|failure| failure.code == "cancelled")
 }
 
-/// Prints an earlier cancel that has used `nonce`, or the call that one has ended, whose failure is
-/// what this command was asked for.
+/// Whether `user` has spent `nonce` to no effect: it is a cancel of that nonce, or it has failed.
+async fn is_void(client: &Client, user: &TransactionInfo, nonce: Nonce) -> bool {
+    user.status == TxStatus::Failed || is_cancel(client, user, nonce).await
+}
+
+/// Prints an earlier cancel that has used `nonce`, or the transaction that has failed with it, which is
+/// all that this command was asked for.
 async fn report_earlier(
     session: &Session<'_>,
     nonce: Nonce,
     user: &TransactionInfo,
     global: &Global,
 ) -> anyhow::Result<()> {
-    eprintln!("nonce {nonce} was cancelled before");
-    if user.nonce != nonce {
-        return report(session, nonce, &session.join(user.id).await?);
+    let client = session.client.allow_stale().with_patience(LOOK_PATIENCE);
+    let is_cancel = is_cancel(&client, user, nonce).await;
+    if is_cancel || was_cancelled(user) {
+        eprintln!("nonce {nonce} was cancelled before");
     }
-    let call = session.join(user.id).await?;
-    ensure!(was_cancelled(&call), "nothing was cancelled: {}", show::standing(&call));
-    let mut json = serde_json::to_value(&call)?;
+    let user = session.join(user.id).await?;
+    if is_cancel {
+        return report(session, nonce, &user);
+    }
+    ensure!(user.status == TxStatus::Failed, "nothing was cancelled: {}", show::standing(&user));
+    let mut json = serde_json::to_value(&user)?;
     json["cancelled"] = true.into();
-    global.print(&json, show::transaction(&call, session.params.decimals))
+    let mut text = show::transaction(&user, session.params.decimals);
+    text.add("cancel", settled(user.sender, nonce));
+    global.print(&json, text)
+}
+
+fn settled(account: Address, nonce: Nonce) -> String {
+    format!("nothing with nonce {nonce} can take effect any more for the account {account}")
 }
 
 fn refuse_if_ended(user: &TransactionInfo) -> anyhow::Result<()> {
@@ -129,7 +148,7 @@ fn report(session: &Session<'_>, nonce: Nonce, cancel: &TransactionInfo) -> anyh
     text.add(
         "cancel",
         match cancelled {
-            Some(true) => format!("nothing with nonce {nonce} can take effect any more"),
+            Some(true) => settled(cancel.sender, nonce),
             Some(false) => "nothing was cancelled".into(),
             None => format!(
                 "it may still lose to the transaction: `marrowgate status {}` will tell",

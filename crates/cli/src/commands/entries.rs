@@ -1,6 +1,7 @@
 //! `marrowgate history ADDRESS`: all that changed a balance, as CSV.
 
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -26,19 +27,21 @@ pub(crate) struct Entries {
 #[derive(clap::Args)]
 pub(crate) struct Dates {
     /// The first day, such as 2027-01-31, or a time such as 2027-01-31T12:00:00Z. Days are in UTC
-    #[arg(long, value_name = "DATE", value_parser = |text: &str| parse_date(text, 0))]
+    #[arg(long, value_name = "DATE", value_parser = |text: &str| parse_date(text).map(|it| *it.start()))]
     pub(crate) from: Option<Timestamp>,
     /// The last day or time
-    #[arg(long, value_name = "DATE", value_parser = |text: &str| parse_date(text, DAY_MS - 1))]
+    #[arg(long, value_name = "DATE", value_parser = |text: &str| parse_date(text).map(|it| *it.end()))]
     pub(crate) to: Option<Timestamp>,
 }
 
-/// A time, or the moment `into_day_ms` into a day.
-fn parse_date(text: &str, into_day_ms: u64) -> Result<Timestamp, &'static str> {
+/// The milliseconds that `text` names: all those of a day or of a second, or one if it has a fraction.
+fn parse_date(text: &str) -> Result<RangeInclusive<Timestamp>, &'static str> {
     let in_ms = |time: SystemTime| Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64);
     let time = |text: &str| humantime::parse_rfc3339(text).ok().and_then(in_ms).map(Timestamp);
-    let day = || Some(time(&format!("{text}T00:00:00Z"))?.after_ms(into_day_ms));
+    let lasting = |ms: u64| move |start: Timestamp| start..=start.after_ms(ms - 1);
+    let day = || time(&format!("{text}T00:00:00Z")).map(lasting(DAY_MS));
     time(text)
+        .map(lasting(if text.contains('.') { 1 } else { 1_000 }))
         .or_else(day)
         .ok_or("write a day such as 2027-01-31, or a time such as 2027-01-31T12:00:00Z")
 }

@@ -10,7 +10,7 @@ use crate::show::printable;
 
 pub(crate) async fn run(global: &Global) -> anyhow::Result<()> {
     let client = connect(global).await?;
-    let (producers, chain) = (client.producers().await?, client.chain().await?);
+    let (producers, chain) = (client.producers().await?, client.last_known_chain().await?);
     let mut shown = producers.clone();
     let names = distinct_names(producers.producers.iter().map(|it| &it.name));
     shown.producers.iter_mut().zip(names).for_each(|(it, name)| it.name = name);

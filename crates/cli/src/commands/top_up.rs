@@ -31,8 +31,8 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     // A top-up names a nonce of its own sender, so another key would raise something else.
     ensure!(
         call.sender == session.signer.address(),
-        "only its sender can top up a call: use the key of {}",
-        call.sender
+        "only its sender can top up a call: {}",
+        show::how_to_sign_for(call.sender)
     );
     let (had_units, had_tip) = match (&call.progress, &call.waiting) {
         (Some(live), _) => (live.max_units, live.tip),

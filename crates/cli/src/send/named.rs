@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use marrowgate_client::NonceUse;
-use marrowgate_client::api::{ErrorCode, Level, TransactionInfo, TxStatus, Verdict};
+use marrowgate_client::api::{ErrorCode, JsonAction, Level, TransactionInfo, TxStatus, Verdict};
+use marrowgate_client::{Client, NonceUse};
 use marrowgate_ledger::NONCE_WORD_UNITS;
 use marrowgate_treasury::{check_new_name, likeness, spaced_skeleton};
 use marrowgate_types::{
@@ -59,7 +59,18 @@ fn mark_of(name: &str) -> Timestamp {
     derive(&folded(name), 0).1
 }
 
-/// Whether `user`, which used `nonce`, shows for good that nothing was paid with it.
+/// Whether `user`, which used `nonce`, is a cancel of that nonce.
+pub(crate) async fn is_cancel(client: &Client, user: &TransactionInfo, nonce: Nonce) -> bool {
+    // Only a cancel uses up a nonce that is not its own, but one may name its own.
+    if user.nonce != nonce {
+        return true;
+    }
+    let signed = client.signed_transaction(user.id).await.ok().flatten();
+    let action = signed.map(|it| it.transaction.action);
+    matches!(action, Some(JsonAction::Cancel { nonce: named }) if named == nonce)
+}
+
+/// Whether the status of `user`, which used `nonce`, shows for good that nothing was paid with it.
 pub(super) fn paid_nothing(user: &TransactionInfo, nonce: Nonce) -> bool {
     let is_cancel = user.nonce != nonce;
     user.r#final && (user.status == TxStatus::Failed || is_cancel)
@@ -139,7 +150,8 @@ impl Session<'_> {
             bail!(
                 "nothing was sent: no block holds a payment named {name:?}, and the id {why}. Put \
                  other words in --title. If an earlier release sent this payment and did not see \
-                 it end, run `marrowgate cancel --nonce {nonce}` before you give it another id"
+                 it end, run `{}` before you give it another id",
+                self.cancel_command(nonce)
             );
         }
         let payment = self.sign_named(name, nonce, complete(terms.clone()).await?).await?;
@@ -307,7 +319,11 @@ impl Session<'_> {
                 (count, borrowed) = (count + 1, None);
                 continue;
             }
-            match self.message_in(&self.body_of(name, &user).await?) {
+            let body = self.body_of(name, &user).await?;
+            match self.message_in(&body) {
+                None if user.r#final && body.action == (Action::Cancel { nonce }) => {
+                    (count, borrowed) = (count + 1, None)
+                }
                 Some(_) if !user.r#final => {
                     let settled = self.follow(user.id, None, Until::Final).await;
                     settled.context("nothing was sent, since the id's record is not final yet")?;

@@ -15,7 +15,7 @@ use marrowgate_treasury::{check_label, check_title};
 use marrowgate_types::{Action, Transaction};
 use serde_json::json;
 
-use super::named::paid_nothing;
+use super::named::{is_cancel, paid_nothing};
 use super::notes::{Intent, Note, Noted, Payment};
 use super::{Session, Until};
 use crate::show;
@@ -57,24 +57,6 @@ pub(crate) struct Unnamed {
     pub(crate) name: String,
     title: Option<String>,
     intent: Intent,
-}
-
-/// The refusal of a payment that is like the one in `note`, with the two ways on.
-fn unresolved(note: &Note, cause: impl Display) -> anyhow::Error {
-    let Payment { id, nonce, intent, name, title } = &note.payment;
-    let title = title.as_ref().map(|title| format!(", {title:?}")).unwrap_or_default();
-    let to_see = match name {
-        Some(name) => format!("run this command with --id {name} to finish it and see its outcome"),
-        None => format!("see `marrowgate status {id}`, and then delete {:?}", note.path()),
-    };
-    anyhow!(
-        "nothing was sent, because the same payment is unresolved: transaction {id} ({}{title}) \
-         was sent from this machine, and its outcome has not been shown ({cause}).\n\
-         - If you mean that payment, {to_see}. Until it ends, `marrowgate cancel --nonce {nonce}` \
-         can try to stop it.\n\
-         - If you mean another payment, give --id and a new name.",
-        intent.words
-    )
 }
 
 impl Session<'_> {
@@ -149,7 +131,7 @@ impl Session<'_> {
         let payment = Payment { id, nonce, intent, name: Some(name.clone()), title };
         let note = match Note::keep(self.global, payment)? {
             Noted::New(note) => note,
-            Noted::Behind(like) => bail!(unresolved(&like, STILL_RUNNING)),
+            Noted::Behind(like) => bail!(self.unresolved(&like, STILL_RUNNING)),
         };
         let advice =
             format!("to repeat this from any machine without paying twice, add --id {name}");
@@ -174,6 +156,27 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// The refusal of a payment that is like the one in `note`, with the two ways on.
+    fn unresolved(&self, note: &Note, cause: impl Display) -> anyhow::Error {
+        let Payment { id, nonce, intent, name, title } = &note.payment;
+        let title = title.as_ref().map(|title| format!(", {title:?}")).unwrap_or_default();
+        let to_see = match name {
+            Some(name) => {
+                format!("run this command with --id {name} to finish it and see its outcome")
+            }
+            None => format!("see `marrowgate status {id}`, and then delete {:?}", note.path()),
+        };
+        anyhow!(
+            "nothing was sent, because the same payment is unresolved: transaction {id} ({}{title}) \
+             was sent from this machine, and its outcome has not been shown ({cause}).\n\
+             - If you mean that payment, {to_see}. Until it ends, `{}` \
+             can try to stop it.\n\
+             - If you mean another payment, give --id and a new name.",
+            intent.words,
+            self.cancel_command(*nonce)
+        )
+    }
+
     async fn intent(&self, words: String) -> anyhow::Result<Intent> {
         let chain = self.client.genesis().await.context("nothing was sent")?.chain();
         Ok(Intent { chain, sender: self.signer.address(), words })
@@ -182,12 +185,17 @@ impl Session<'_> {
     /// The transaction which shows that the payment in `note` will never be made.
     async fn require_unpaid(&self, note: &Note) -> anyhow::Result<Box<TransactionInfo>> {
         if note.is_in_hand() {
-            bail!(unresolved(note, STILL_RUNNING));
+            bail!(self.unresolved(note, STILL_RUNNING));
         }
         let (client, nonce) =
             (self.client.clone().with_patience(LOOK_PATIENCE), note.payment.nonce);
         let cause = match client.nonce_use(self.signer.address(), nonce).await {
-            Ok(NonceUse::By(user)) if paid_nothing(&user, nonce) => return Ok(user),
+            Ok(NonceUse::By(user))
+                if paid_nothing(&user, nonce)
+                    || user.r#final && is_cancel(&client, &user, nonce).await =>
+            {
+                return Ok(user);
+            }
             Ok(NonceUse::By(user)) => show::standing(&user),
             Ok(NonceUse::Unused) => "no block holds it yet".into(),
             Ok(NonceUse::Forgotten) => format!(
@@ -196,6 +204,6 @@ impl Session<'_> {
             ),
             Err(error) => error.to_string(),
         };
-        Err(unresolved(note, cause))
+        Err(self.unresolved(note, cause))
     }
 }

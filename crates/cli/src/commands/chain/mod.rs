@@ -79,14 +79,25 @@ struct Propose {
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     match args.command {
-        Command::Show => {
-            let chain = connect(global).await?.chain().await?;
-            global.print(&chain, Report(&chain))
-        }
+        Command::Show => show(global).await,
         Command::Propose(args) => propose(args, global).await,
         Command::Approve { proposal, wait } => approve(proposal, &wait, global).await,
         Command::Restart(command) => restart::run(command, global),
     }
+}
+
+/// It works in a halt too, and then says that it is stale.
+async fn show(global: &Global) -> anyhow::Result<()> {
+    let client = connect(global).await?;
+    let status = client.status().await?;
+    let chain = if status.stale { client.last_known_chain().await } else { client.chain().await }?;
+    let mut json = serde_json::to_value(&chain)?;
+    let mut mark = "";
+    if status.stale {
+        (json["stale"], json["age_ms"]) = (true.into(), status.age_ms.into());
+        mark = "STALE: the node is not current, so the chain may have changed since.\n";
+    }
+    global.print(&json, format_args!("{mark}{}", Report(&chain)))
 }
 
 fn seat_named<'a>(

@@ -166,7 +166,7 @@ pub(super) async fn replace_key(args: ReplaceKey, global: &Global) -> anyhow::Re
     let mut notes = board.propose(Order::ReplaceKeys { member, key }).await?;
     let now = client.account_keys(address, None).await?;
     notes.add("account", address.to_string());
-    account::describe(&now, &mut notes.text);
+    account::describe(address, &now, &mut notes.text);
     notes
         .json
         .extend([("keys".into(), json!(now.keys)), ("waiting_changes".into(), json!(now.waiting))]);

@@ -10,6 +10,8 @@ use marrowgate_treasury::sheet::changes::{self, Wished};
 use marrowgate_treasury::sheet::{self, Options, SheetErrors, Stated};
 use marrowgate_treasury::{Former, IdSet, Roster, Totals};
 
+use crate::show::quoted;
+
 #[derive(clap::Args)]
 pub(super) struct Sheet {
     /// ALL the members, unless --changes is given, as CSV or .xlsx with the columns member, shares and, if any have one, address
@@ -171,12 +173,6 @@ fn answer<T: FromStr>(question: &str, terminal: &mut impl BufRead) -> anyhow::Re
             },
         }
     }
-}
-
-/// `word` as a shell takes it whole.
-fn quoted(word: &str) -> String {
-    let is_plain = word.chars().all(|c| c.is_alphanumeric() || "-_./".contains(c));
-    if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
 }
 
 #[cfg(test)]
