@@ -1,7 +1,8 @@
-// JSON to borsh, by a contract's interface. Nothing is rounded, guessed or ignored.
+// JSON to borsh and back, by a contract's interface. Nothing is rounded, guessed or ignored.
 
-import { addressBytes } from "./address.ts";
-import type { Field, Method, Type } from "./api.ts";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { addressBytes, addressOf } from "./address.ts";
+import type { Field, Json, Method, Type } from "./api.ts";
 import {
   type Bytes,
   fromHex,
@@ -9,6 +10,7 @@ import {
   join,
   list,
   option,
+  Reader,
   sized,
   string,
   variant,
@@ -44,6 +46,60 @@ export function encodeValue(type: Type, value: unknown): Bytes {
   if ("list" in type) return list([...value], (item, index) => within(index, type.list, item));
   if (value.length !== type.tuple.length) expected(`an array of ${type.tuple.length} items`);
   return join(type.tuple.map((item, index) => within(index, item, value[index])));
+}
+
+/** The JSON that a node gives for these bytes, when it has room for it. */
+export function decodeValue(type: Type, bytes: Bytes): Json {
+  const reader = new Reader(bytes);
+  const value = read(type, reader);
+  if (!reader.done) throw new RangeError(`${reader.left} bytes are left over`);
+  return value;
+}
+
+const UTF8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+function read(type: Type, reader: Reader): Json {
+  switch (type) {
+    case "unit":
+      return null;
+    case "bool":
+      return oneOf([false, true], reader);
+    case "string":
+      return UTF8.decode(reader.take(reader.count(4)));
+    case "bytes":
+      return bytesToHex(reader.take(reader.count(4)));
+    case "address":
+      return addressOf(reader.take(32));
+    case "amount":
+      return read("u128", reader);
+  }
+  if (typeof type === "string") {
+    const bits = Number(type.slice(1));
+    const unsigned = reader.unsigned(bits / 8);
+    const number = type[0] === "u" ? unsigned : BigInt.asIntN(bits, unsigned);
+    return bits < 64 ? Number(number) : `${number}`;
+  }
+  if ("fixed_bytes" in type) return bytesToHex(reader.take(type.fixed_bytes));
+  if ("option" in type) return read("bool", reader) ? read(heldBy(type), reader) : null;
+  if ("list" in type) {
+    const length = reader.count(4);
+    // Items of no size could otherwise fill any memory from four bytes.
+    if (length > reader.left) throw new RangeError("a list has more items than bytes");
+    return Array.from({ length }, () => read(type.list, reader));
+  }
+  if ("tuple" in type) return type.tuple.map((item) => read(item, reader));
+  if ("struct" in type) {
+    return Object.fromEntries(type.struct.map((field) => [field.name, read(field.type, reader)]));
+  }
+  const chosen = oneOf(type.enum, reader);
+  return chosen.type === "unit" ? chosen.name : read({ struct: [chosen] }, reader);
+}
+
+function oneOf<T>(variants: T[], reader: Reader): T {
+  const index = reader.count(1);
+  const chosen = variants[index];
+  if (chosen === undefined) throw new RangeError(`there is no variant ${index}`);
+  return chosen;
 }
 
 /** What a full option is in JSON: its value, in an array if that could itself be `null`. */

@@ -3,6 +3,7 @@
 import { addressBytes } from "./address.ts";
 import type * as api from "./api.ts";
 import { Contract } from "./contract.ts";
+import { copy } from "./copy.ts";
 import { Delivery, transactionPath, type WaitOptions } from "./delivery.ts";
 import { Refused, unlessNotFound } from "./errors.ts";
 import { chainId } from "./genesis.ts";
@@ -10,9 +11,10 @@ import type { SigningKey } from "./key.ts";
 import { Nodes } from "./nodes.ts";
 import { type VerifiedBalance, verifyBalance } from "./proof.ts";
 import { randomWord, Signer } from "./transaction.ts";
-import { Transport } from "./transport.ts";
+import { pause, Transport } from "./transport.ts";
 
 const PATIENCE_MS = 30_000;
+const CHAIN_RETRY_MS = 100;
 
 export interface ClientOptions {
   /** The block that reads describe. By default, the latest final one. */
@@ -78,8 +80,22 @@ export class Client {
   }
 
   /** The producers, parameters and rules as they are now. They may change, so each call asks. */
-  chain(signal?: AbortSignal): Promise<api.ChainInfo> {
-    return this.#http.request("/v1/chain", { timeless: true, signal });
+  async chain(signal?: AbortSignal): Promise<api.ChainInfo> {
+    const ask = () => this.#http.request<api.ChainInfo>("/v1/chain", { timeless: true, signal });
+    if (this.#http.policy.allowStale) return ask();
+    // Any node serves the chain, however far behind, so a route that takes demands sets the bar.
+    const bar = await this.#http.request<api.Activity>("/v1/activity", {
+      query: { limit: 1 },
+      signal,
+    });
+    const deadline = performance.now() + this.#http.policy.patienceMs;
+    for (;;) {
+      const chain = await ask();
+      if (chain.height >= bar.height) return chain;
+      const message = `the node is behind: at block ${chain.height}, not ${bar.height}`;
+      if (performance.now() >= deadline) throw new Refused({ code: "not_ready", message });
+      await pause(CHAIN_RETRY_MS, signal);
+    }
   }
 
   block(height: number): Promise<api.BlockInfo> {
@@ -219,7 +235,7 @@ export class Client {
 
   /** Gives the transaction's id once a node has it on disk. */
   submit(transaction: api.Transaction, signal?: AbortSignal): Promise<api.Hex> {
-    return this.#delivery.submit(transaction, signal);
+    return this.#delivery.submit(copy(transaction), signal);
   }
 
   /** Submits a transaction and waits until it has succeeded or failed. */
@@ -227,16 +243,16 @@ export class Client {
     transaction: api.Transaction,
     options: WaitOptions = {},
   ): Promise<api.TransactionInfo> {
-    const id = await this.submit(transaction, options.signal);
-    return this.#delivery.watch(id, options, transaction);
+    const sent = copy(transaction);
+    return this.#delivery.watch(await this.submit(sent, options.signal), options, sent);
   }
 
   /**
    * Sends many short calls that are harmless to repeat, and waits until their success is confirmed.
-   * If it throws, any of them may still take effect.
+   * If it throws, any of them may still take effect, and so it never throws `Refused`.
    */
   sendAll(transactions: api.Transaction[]): Promise<void> {
-    return this.#delivery.sendAll(transactions);
+    return this.#delivery.sendAll(copy(transactions));
   }
 
   /**

@@ -1,13 +1,14 @@
 // Calling and viewing a contract through the interface that its module carries.
 
-import { bytesToHex } from "@noble/hashes/utils.js";
-import { encodeInput } from "./abi.ts";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { decodeValue, encodeInput } from "./abi.ts";
 import type {
   Address,
   Amount,
   Call,
   ContractEvents,
   ContractInfo,
+  Hex,
   Json,
   Level,
   Method,
@@ -16,6 +17,9 @@ import type {
 } from "./api.ts";
 import { BadValue, WouldFail } from "./errors.ts";
 import type { Transport } from "./transport.ts";
+
+/** The only outputs whose JSON is `null`: nothing, and an empty option. */
+const NULLS = ["", "00"];
 
 export interface CallOptions {
   /** Money for the contract, returned if the call fails. */
@@ -52,7 +56,15 @@ export class Contract {
 
   /** Runs a view on the latest block at `level`. `T` is the caller's word for the type of its result. */
   async view<T = Json>(method: string, args: object = {}, level = this.#level): Promise<T> {
-    return (await this.#run<{ result: T }>("view", level, { method, args })).result;
+    type View = { result: T; output: Hex };
+    const { result, output } = await this.#run<View>("view", level, { method, args });
+    if (result !== null || NULLS.includes(output)) return result;
+    // The node had no room for the JSON. An upgrade may have changed what the bytes mean.
+    const path = `/v1/contracts/${this.info.address}`;
+    const now = await this.#http.request<ContractInfo>(path, { query: { at: level } });
+    const value = new Contract(now, this.#http, level).#decode(method, output);
+    if (value === undefined) throw new BadValue(`the result of "${method}" does not have its type`);
+    return value as T;
   }
 
   /** A page of its final events, oldest first, from an archive. `from` and `to` are heights. */
@@ -79,12 +91,7 @@ export class Contract {
     maxUnits: Whole,
     { value = "0", tip = "0", max_memory_mib }: CallOptions = {},
   ): Call {
-    const method = this.methods.find((known) => known.name === name);
-    if (!method) {
-      const known = JSON.stringify(this.methods.map((known) => known.name));
-      throw new BadValue(`the contract describes no method "${name}", only ${known}`);
-    }
-    const input = bytesToHex(encodeInput(method, args));
+    const input = bytesToHex(encodeInput(this.#method(name), args));
     return {
       type: "call",
       contract: this.info.address,
@@ -108,14 +115,33 @@ export class Contract {
     options: CallOptions = {},
   ): Promise<PreparedCall> {
     const call = this.call(method, args, 0, options);
-    const simulation = await this.simulate(caller, method, args, options);
+    // The very bytes that will be signed. The node might encode `args` by a later interface.
+    const request = { caller, method, input: call.input, ...options };
+    const simulation = await this.#run<Simulation>("simulate", "confirmed", request);
     if (simulation.failure) throw new WouldFail(simulation.failure);
+    simulation.result = this.#decode(method, simulation.output) ?? null;
     const max_units = simulation.units + Math.floor(simulation.units / 10) + 100;
     const { max_memory_mib } = simulation;
     return {
       action: { ...call, max_units, ...(max_memory_mib ? { max_memory_mib } : {}) },
       simulation,
     };
+  }
+
+  #method(name: string): Method {
+    const method = this.methods.find((known) => known.name === name);
+    if (method) return method;
+    const known = JSON.stringify(this.methods.map((known) => known.name));
+    throw new BadValue(`the contract describes no method "${name}", only ${known}`);
+  }
+
+  /** A method's output as JSON, if it has the method's type. */
+  #decode(method: string, output: Hex): Json | undefined {
+    try {
+      return decodeValue(this.#method(method).output, hexToBytes(output));
+    } catch {
+      return undefined;
+    }
   }
 
   #run<T>(how: "view" | "simulate", at: Level, body: object): Promise<T> {

@@ -23,6 +23,16 @@ const holds = { free: "document" in globalThis ? 3 : Number.POSITIVE_INFINITY };
 const MAX_REMEMBERED = 65_536;
 /** This many calls of 4 KB fit the 1 MB that nginx lets a request have by default. */
 const LIST_LENGTH = 100;
+/** The most ids that a node takes in one request for outcomes. */
+const OUTCOME_IDS = 10_000;
+
+/** What this client has sent of one transaction. */
+interface Copies {
+  /** The submissions that have begun to leave, less those that were refused for certain. */
+  count: number;
+  /** The signed form that a node has acknowledged. */
+  acknowledged?: Transaction;
+}
 
 export interface WaitOptions {
   /** How firmly the chain must hold the outcome. By default, final. */
@@ -45,7 +55,7 @@ export class Delivery {
   readonly #http: Transport;
   readonly #funds: Funds;
   /** The latest transactions that a node may have, until they are seen to end. */
-  readonly #abroad: Map<Hex, { transaction: Transaction; isAcknowledged: boolean }>;
+  readonly #abroad: Map<Hex, Copies>;
 
   constructor(http: Transport, like?: Delivery) {
     // Sending decides things, so it takes no stale answer.
@@ -56,30 +66,31 @@ export class Delivery {
 
   async submit(transaction: Transaction, signal?: AbortSignal): Promise<Hex> {
     const id = transactionId(transaction);
-    const earlier = this.#abroad.get(id)?.transaction;
-    const doubts = { count: Number(earlier?.signature === transaction.signature) };
-    let shortage: Refused | null = null;
-    let hasLeft = false;
+    const copies = this.#copies(id);
+    if (copies.count === 0) {
+      const fault = await this.#fault(id, transaction, signal);
+      // If another submission has left meanwhile, that may take effect whatever was found.
+      if (fault && copies.count === 0) throw fault;
+    }
+    const doubts = { count: 0 };
+    copies.count += 1;
     try {
-      if (doubts.count === 0) {
-        [shortage] = await Promise.all([
-          this.#funds.shortage(transaction, signal),
-          checkRecipient(this.#http, transaction.action, signal),
-        ]);
-      }
-      if (shortage) throw shortage;
-      hasLeft = true;
       await this.#post(id, transaction, doubts, signal);
     } catch (error) {
-      const code = error instanceof Refused ? error.code : null;
-      const refusal = refusalOf(error);
-      const certain = refusal === "hopeless" || (refusal === "declined" && doubts.count === 0);
-      if (certain || shortage || error instanceof BadValue) throw error;
-      if (hasLeft) this.#remember(id, transaction);
-      if (code !== "nonce_used") throw new OutcomeUnknown(id, error);
+      const [refusal, isOnlyCopy] = [refusalOf(error), doubts.count === 0 && copies.count === 1];
+      if (
+        refusal === "hopeless" ||
+        (refusal === "declined" && isOnlyCopy) ||
+        error instanceof BadValue
+      ) {
+        copies.count -= 1;
+        throw error;
+      }
+      const isNonceUsed = error instanceof Refused && error.code === "nonce_used";
+      if (!isNonceUsed) throw new OutcomeUnknown(id, error);
       if ((await this.#winner(id, transaction, signal)) !== id) throw error;
     }
-    this.#remember(id, transaction, true);
+    copies.acknowledged ??= transaction;
     return id;
   }
 
@@ -88,8 +99,7 @@ export class Delivery {
    * signed bytes: `sent`, or those that a node has acknowledged to this client.
    */
   async watch(id: Hex, options: WaitOptions, sent?: Transaction): Promise<TransactionInfo> {
-    const known = this.#abroad.get(id);
-    const resend = sent ?? (known?.isAcknowledged ? known.transaction : undefined);
+    const resend = sent ?? this.#abroad.get(id)?.acknowledged;
     const { level = "final", signal, onProgress } = options;
     const path = transactionPath(id);
     const began = performance.now();
@@ -128,16 +138,23 @@ export class Delivery {
     type Outcomes = { outcomes: (Pick<TransactionInfo, "id" | "status"> | null)[] };
     let open = transactions.map((body) => ({ id: transactionId(body), body }));
     let [unknown, lastProgress] = [open, performance.now()];
+    const ask = <T>(path: string, request: Request) =>
+      this.#http.request<T>(path, request).catch((error) => {
+        throw new OutcomeUnknown(open[0]?.id ?? "", error);
+      });
     while (open.length > 0) {
       let refusal: Partial<Problem> | undefined;
       for (let at = 0; at < unknown.length && !refusal; at += LIST_LENGTH) {
         const body = unknown.slice(at, at + LIST_LENGTH).map((it) => it.body);
-        const reply = await this.#http.request<Verdicts>("/v1/transactions", { body });
+        const reply = await ask<Verdicts>("/v1/transactions", { body });
         refusal = reply.transactions.find(({ code }) => code !== undefined);
       }
       await pause(LOOK_MS.pending);
-      const asked = { query: LATEST, body: { ids: open.map(({ id }) => id) } };
-      const { outcomes } = await this.#http.request<Outcomes>("/v1/outcomes", asked);
+      const outcomes: Outcomes["outcomes"] = [];
+      for (let at = 0; at < open.length; at += OUTCOME_IDS) {
+        const body = { ids: open.slice(at, at + OUTCOME_IDS).map(({ id }) => id) };
+        outcomes.push(...(await ask<Outcomes>("/v1/outcomes", { query: LATEST, body })).outcomes);
+      }
       const failed = outcomes.find((it) => it?.status === "failed");
       if (failed) {
         const { failure } = await this.watch(failed.id, { level: "confirmed" });
@@ -179,12 +196,27 @@ export class Delivery {
 
   /** Behind a balancer one node may decline what another holds, so that alone ends no wait. */
   async #resend(id: Hex, transaction: Transaction, lastKnown: number, signal?: AbortSignal) {
-    this.#remember(id, transaction);
+    // It has left before, even if that has been forgotten.
+    this.#copies(id).count ||= 1;
     await this.submit(transaction, signal).catch((error) => {
       const patient = performance.now() - lastKnown < this.#http.policy.patienceMs;
       if (!(patient && error instanceof OutcomeUnknown && error.cause instanceof Refused))
         throw error;
     });
+  }
+
+  /** Why the transaction is not to be sent, if it is not. */
+  async #fault(id: Hex, transaction: Transaction, signal?: AbortSignal): Promise<unknown> {
+    try {
+      const [shortage] = await Promise.all([
+        this.#funds.shortage(transaction, signal),
+        checkRecipient(this.#http, transaction.action, signal),
+      ]);
+      return shortage;
+    } catch (error) {
+      const isOwn = error instanceof BadValue || refusalOf(error) === "declined";
+      return isOwn ? error : new OutcomeUnknown(id, error);
+    }
   }
 
   async #post(id: Hex, body: Transaction, doubts: { count: number }, signal?: AbortSignal) {
@@ -209,11 +241,11 @@ export class Delivery {
     }
   }
 
-  #remember(id: Hex, transaction: Transaction, isAcknowledged = false): void {
-    if (!this.#abroad.get(id)?.isAcknowledged)
-      this.#abroad.set(id, { transaction, isAcknowledged });
-    const [oldest = id] = this.#abroad.keys();
+  #copies(id: Hex): Copies {
+    const copies = this.#abroad.get(id) ?? { count: 0 };
+    const [oldest = id] = this.#abroad.set(id, copies).keys();
     if (this.#abroad.size > MAX_REMEMBERED) this.#abroad.delete(oldest);
+    return copies;
   }
 
   #settle({ id, ended_height }: TransactionInfo): void {

@@ -39,7 +39,8 @@ export interface Standing {
 
 export interface Question {
   path: string;
-  query: Record<string, string | number>;
+  /** A parameter without a value is left out. */
+  query: Record<string, string | number | null | undefined>;
   /** JSON, which makes it a POST. */
   body?: string;
   signal: AbortSignal;
@@ -140,7 +141,9 @@ export class Endpoint {
     const url = new URL(this.#url);
     url.pathname = url.pathname.replace(/\/*$/, path);
     // Appended as text, so that a key in the query keeps its exact spelling.
-    const pairs = Object.entries(query).map(([name, value]) => `${name}=${value}`);
+    const pairs = Object.entries(query).flatMap(([name, value]) =>
+      value === undefined || value === null ? [] : [`${name}=${encodeURIComponent(value)}`],
+    );
     url.search = [url.search, ...pairs].filter(Boolean).join("&");
     const headers = { ...this.#headers, ...(body && { "content-type": "application/json" }) };
     const ended = new AbortController();

@@ -14,6 +14,7 @@ import type {
   Whole,
 } from "./api.ts";
 import * as borsh from "./borsh.ts";
+import { copy } from "./copy.ts";
 import { holds, type Key, type SigningKey, statement } from "./key.ts";
 import { encodeKeyChange, encodeMotion, invites } from "./members.ts";
 
@@ -246,7 +247,7 @@ export class Signer<K extends SigningKey = Key> {
       nonce: whole(this.#nonce++),
       expires: expires !== null ? whole(expires) : pays(action) ? this.#salt : null,
       ...(this.#account ? { key: this.#key.address } : {}),
-      action,
+      action: copy(action),
     };
   }
 }

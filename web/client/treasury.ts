@@ -382,9 +382,7 @@ export class Treasury {
   ): Promise<PreparedCall> {
     replaces ??= await this.#earlierVotes(voter, ballot);
     const marks = [choice].flat().sort((one, other) => one - other);
-    return marks.length === 1
-      ? this.ballotBox.prepare(voter, "cast_vote", { ballot, choice: marks[0], replaces })
-      : this.ballotBox.prepare(voter, "cast_marks", { ballot, marks, replaces });
+    return this.ballotBox.prepare(voter, "cast_marks", { ballot, marks, replaces });
   }
 
   /** A key's vote that stands, and then its latest that wait. */

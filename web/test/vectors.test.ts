@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { inspect } from "node:util";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { decodeValue } from "../client/abi.ts";
 import * as mg from "../client/index.ts";
 import { ROOT } from "./devnet.ts";
 
@@ -62,6 +63,18 @@ test("text and values become the listed bytes", () => {
       JSON.stringify([type, value]),
     );
   }
+});
+
+test("the bytes of each value are read as JSON that has the same bytes", () => {
+  for (const [type, , bytes] of vectors.values) {
+    if (bytes === null) continue;
+    const value = decodeValue(type, hexToBytes(bytes));
+    assert.equal(bytesToHex(mg.encodeValue(type, value)), bytes, JSON.stringify([type, value]));
+  }
+  const type: mg.Type = { tuple: ["i32", "i64", { enum: [{ name: "Open", type: "unit" }] }] };
+  assert.deepEqual(decodeValue(type, hexToBytes(`${"ff".repeat(12)}00`)), [-1, "-1", "Open"]);
+  assert.throws(() => decodeValue("u8", hexToBytes("0000")), /left over/);
+  assert.throws(() => decodeValue({ list: "unit" }, hexToBytes("ffffffff")), /more items/);
 });
 
 test("a bad address is told its own fault", () => {
