@@ -79,6 +79,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [members-accounts](members-accounts.md) | How can a member be paid before they have a key, and after they lose it? |
 | [console](console.md) | How does the console stay light, hold a key, and show strangers' text safely? |
 | [board-in-the-console](board-in-the-console.md) | What does an officer read and sign in a browser? |
+| [console-sending](console-sending.md) | How does the console send, so that no page forgets what may have been paid? |
+| [keys-from-passkeys](keys-from-passkeys.md) | How does every member's key follow from their passkey? |
 | [large-imports-in-the-console](large-imports-in-the-console.md) | How can a browser check and load a large import? |
 | [elections-on-a-phone](elections-on-a-phone.md) | How do elections, cash-outs and QR codes fit a phone? |
 
@@ -91,6 +93,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [paying-once](paying-once.md) | How can a payment's command be run again safely? |
 | [payment-names](payment-names.md) | Why does every payment have a plain name? |
 | [freshness](freshness.md) | How does a node know that its answer is not stale? |
+| [cursors](cursors.md) | How does a cursor name its block, so that a restore skips nothing? |
 | [failover](failover.md) | How does the Rust client leave a node that has failed? |
 | [typescript-failover](typescript-failover.md) | How does the TypeScript client do so? |
 | [client-legs](client-legs.md) | Which of a client's round trips could be saved? |
