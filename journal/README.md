@@ -159,6 +159,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | --- | --- |
 | [bench](bench.md) | How is a sender's wait measured without adding to the load? |
 | [baseline](baseline.md) | What are later versions measured against? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What have the fixes since 0.4.0 cost in speed? |
 | [against-the-releases](against-the-releases.md) | What did 0.4.0 make slower or larger at 400,000 members? |
 | [signatures](signatures.md) | What is the cheapest way to check every signature? |
 | [throughput](throughput.md) | How many transactions a second can two cores carry? |

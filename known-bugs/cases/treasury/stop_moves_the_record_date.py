@@ -14,8 +14,9 @@ net, leaver = coop.net, coop.account(1002)
 (ann, _), (bob, _), (_key, new_address) = net.board(coop.at, 3, 2)
 dividend, said = ("dividend", 10_000, "--id", "dividend-2026"), ""
 coop.do(*dividend, key=ann)
+today = file("today.csv", "member,shares\n1002,remove\n90001,10\n")
 for officer in ann, bob:
-    coop.do("import", file("today.csv", "member,shares\n1002,remove\n90001,10\n"), "--changes", key=officer)
+    coop.do("import", today, "--changes", "--new-people", key=officer)
 payout = net.begin("running", *coop.words(*dividend), key=bob)
 if not CONTROL:
     for words in ("stop",), ("move", 1001, new_address), dividend:

@@ -1,0 +1,21 @@
+# What the fixes since 0.4.0 cost
+
+Each bug's file says what its fix costs by design. This entry has what was timed.
+
+## After the first fixes
+
+Release 0.4.0 (e834ca3f) and commit af4af293 ran in turn, three times each, on a 32-core AMD EPYC that ran nothing else. That commit has rules 5, and the first fixes of the engine's memory,
+the index, recovery, backups, approvals and payments. The method is `scenarios/compare` with `quick` and `peak`.
+
+| Figure | 0.4.0 | af4af293 |
+| --- | --- | --- |
+| Loading 400,000 members, in s | 25.6, 25.3, 25.5 | 25.4, 25.2, 26.1 |
+| A dry run of their dividend, in s | 2.5, 2.6, 2.3 | 2.7, 2.5, 3.2 |
+| The dividend, in s | 1.5, 1.5, 1.4 | 1.8, 1.5, 1.8 |
+| Its export, in s | 2.4, 2.7, 2.2 | 3.0, 2.4, 3.1 |
+| A killed producer is ready again, in s | 0.9, 0.9, 1.0 | **1.8, 1.5, 1.7** |
+| Transfers a second at one producer's peak | 96,258, 91,809, 93,780 | 98,247, 100,964, 88,193 |
+
+The restart is slower in every run, by about 0.8 s. Its cause has not been traced. The dividend took one more block of 300 ms in two runs. The other ranges overlap.
+
+Not timed: dividend day, a continuous backup's check of each state, the header that forbids caching, blocks with very large outcomes, and `pay` and `bank export` at 400,000 members.
