@@ -29,6 +29,8 @@ pub(crate) enum Disk {
     Good,
     /// Rolled back to its backup, with no sign of that.
     Old,
+    /// The same, but its mark is gone.
+    Unproven,
     /// Rolled back to its backup, and known to be a copy.
     Copy,
     /// The same, and started on the operator's word. That word ends only the wait for votes above
@@ -52,6 +54,8 @@ pub(crate) enum Input {
     Learn(usize),
     /// It has waited for as long as the operator's word asks it to, and nobody else can lead.
     LastCall,
+    /// An unproven producer's wait for followers is over.
+    NoFollower,
     /// Its operator stops it, pledges for the emergency restart if that is allowed, and starts it.
     Pledge,
     /// It takes the emergency restart.
@@ -221,6 +225,7 @@ impl Producer {
                     match disk {
                         Disk::Good => {}
                         Disk::Old => self.record = Some(self.backup.clone()),
+                        Disk::Unproven => self.record = Some(self.backup.clone().unproven()),
                         Disk::Copy | Disk::TrustedCopy => {
                             self.record = Some(self.backup.clone().copied())
                         }
@@ -228,13 +233,14 @@ impl Producer {
                     }
                     let trust_disk = *disk == Disk::TrustedCopy;
                     self.start(world, trust_disk);
-                    self.machine.set_awaiting_followers(trust_disk);
+                    self.machine.set_awaiting_blocks(trust_disk || *disk == Disk::Unproven);
                 }
+                Input::NoFollower => self.machine.set_awaiting_blocks(false),
                 Input::LastCall => {
                     self.machine.committee().ids().for_each(|peer| self.machine.lost(peer));
                     self.settle(world, &mut outputs);
                     self.now = self.now.after_ms(LONG_MS);
-                    self.machine.set_awaiting_followers(false);
+                    self.machine.set_awaiting_blocks(false);
                 }
             }
         }
