@@ -59,8 +59,9 @@ impl Consensus {
         self.record.unproven && !self.record.behind && self.is_stalled()
     }
 
-    /// Reports whether a later block than any producer has may yet turn up. Meanwhile only witnesses
-    /// end a recovery: the operator's word does not, and nor does the lack of any sign.
+    /// Reports whether a later block than any producer has may yet turn up. Meanwhile neither the
+    /// operator's word nor the lack of any sign ends a recovery. With that word, witnesses end it only
+    /// if a majority is making blocks, since they may have gone on from old disks themselves.
     pub fn set_awaiting_blocks(&mut self, is_awaiting: bool) {
         self.is_awaiting_blocks = is_awaiting;
     }
@@ -74,12 +75,13 @@ impl Consensus {
         let is_about_to_trust = self.is_about_to_trust();
         self.due.overrule.take_if(|_| !is_about_to_trust);
         let Holding::Held { block, .. } = tip else { return };
-        if self.restart.finish(&self.certified.finalized, &mut self.record) {
+        let must_wait = is_about_to_trust && self.is_awaiting_blocks;
+        if !must_wait && self.restart.finish(&self.certified.finalized, &mut self.record) {
             self.unsaved.get_or_insert_default();
         } else if is_about_to_trust {
             let wait_ms = if self.committee().size() == 1 { 0 } else { LAST_CALL_MS };
             let due = *self.due.overrule.get_or_insert(self.clock.ms + wait_ms);
-            if self.reached(due) && !self.is_awaiting_blocks {
+            if self.reached(due) && !must_wait {
                 self.restart.overrule(self.round(), &mut self.record);
                 self.unsaved.get_or_insert_default();
                 self.actions.push(Action::Trusted(block));

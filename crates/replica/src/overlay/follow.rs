@@ -18,6 +18,7 @@ use marrowgate_types::{Block, BlockRef, Round};
 use rand::RngExt;
 
 use super::search::{Backoff, Leads, Need};
+use super::seekers::Named;
 use super::watch::Watch;
 use super::{Around, Feed, Tending, Waiting, choice};
 use crate::limits::heartbeat_ms;
@@ -51,6 +52,7 @@ pub(crate) struct Follower {
     move_ms: Option<u64>,
     backoff: Backoff,
     leads: Leads,
+    pub(crate) seekers: Named,
     /// The seeds that it reached while it was asking another, and has yet to ask.
     unasked: BTreeSet<Peer>,
     watch: Watch,
@@ -109,6 +111,7 @@ impl Follower {
     /// Does what is due.
     pub(crate) fn pass(&mut self, around: &mut Around<'_>, feed: &Feed, waiting: Waiting) {
         self.has_unkept = waiting.has_unkept;
+        self.seekers.dial(around);
         match self.watch.upstream_to_leave(around, waiting) {
             Some(upstream) if around.position().is_outlet(&around.peers.links[&upstream]) => {
                 Self::keep_as_spare(around, upstream);
@@ -255,9 +258,10 @@ impl Follower {
     fn leave(&mut self, around: &mut Around<'_>, peer: Peer) {
         let Some(link) = around.peers.links.get_mut(&peer) else { return };
         link.gets = Place::None;
-        match link.gives {
-            Place::None => around.disconnect(peer, "it has no place to give that this node needs"),
-            _ => around.io.send(vec![peer], &Message::Join(Place::None)),
+        if link.gives == Place::None && !link.status.seeks_chain {
+            around.disconnect(peer, "it has no place to give that this node needs");
+        } else {
+            around.io.send(vec![peer], &Message::Join(Place::None));
         }
     }
 

@@ -6,12 +6,14 @@
 //! | `search` | whom it tries next, and how soon |
 //! | `watch`, `choice` | when it leaves its upstream, and for which spare |
 //! | `places`, `feed` | the upper end: giving places, and feeding those who hold one |
+//! | `seekers` | how followers find the producers that are being restored, with or without a place |
 
 mod choice;
 mod feed;
 mod follow;
 pub(crate) mod places;
 mod search;
+pub(crate) mod seekers;
 mod watch;
 
 use marrowgate_types::{Height, Params};

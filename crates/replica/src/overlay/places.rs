@@ -6,10 +6,9 @@
 use rand::seq::SliceRandom;
 
 use super::{Around, Position};
-use crate::io::Io;
 use crate::limits::{MAX_DEPTH, MAX_REFERRALS};
 use crate::peers::Link;
-use crate::{Message, Peer, Place, Settings, Status, Tip};
+use crate::{Message, Peer, Place, Settings, Status};
 
 /// A follower that feeds any feeds this many, and so do the producers between them. With one, the
 /// tree would be a line whose only free place is under its last node, which might be a liar.
@@ -147,15 +146,4 @@ fn tell_place(around: &mut Around<'_>, status: &Status, peer: Peer, asked: Place
     // The status goes first, so that the follower never judges a new upstream by an old one.
     around.io.send(vec![peer], &Message::Status(status.clone()));
     around.io.send(vec![peer], &Message::Placed { place, referrals });
-}
-
-/// A follower's answer to the status of a producer. One that seeks the chain is shown the certificates
-/// of these `tips`, and keeps its link.
-pub(crate) fn offer_chain(io: &mut Io<'_>, link: &mut Link, to: Peer, tips: [&Tip; 2]) {
-    let shown = tips.into_iter().filter(|_| link.status.seeks_chain);
-    let shown: Vec<_> = shown.filter_map(|tip| tip.certificate.clone()).collect();
-    link.gives = if shown.is_empty() { Place::None } else { Place::Spare };
-    for certificate in shown {
-        io.send(vec![to], &Message::Certified { certificate, block: None });
-    }
 }

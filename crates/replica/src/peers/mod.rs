@@ -3,8 +3,9 @@
 mod heartbeat;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use marrowgate_types::{Address, Params};
+use marrowgate_types::{Address, Certificate, Params};
 
 pub(crate) use self::heartbeat::Heartbeat;
 use crate::io::Io;
@@ -62,6 +63,8 @@ pub(crate) struct Link {
     pub(crate) round_trip_ms: Option<u64>,
     /// The recent batches that it says it has, until it is fed.
     pub(crate) holds: Option<Vec<u64>>,
+    /// The last certificates that it has shown to this follower, for producers that seek the chain.
+    pub(crate) offers: Vec<Arc<Certificate>>,
     /// What this node gives the peer.
     pub(crate) gives: Place,
     /// What the peer gives this node.

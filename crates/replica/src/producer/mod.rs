@@ -17,6 +17,7 @@ use marrowgate_types::{
 use parking_lot::Mutex;
 
 use self::abridge::Abridger;
+use self::restore::Arrivals;
 use crate::chain::Chain;
 use crate::chain::tree::Tree;
 use crate::health::Health;
@@ -54,6 +55,7 @@ pub(crate) struct Producer {
     trust: Trust,
     /// Whether it looks for later blocks among the followers before it goes on from an old disk.
     pub(crate) asks_followers: bool,
+    arrivals: Arrivals,
     /// Whether it is to go on from what the running nodes hold, and has yet to find any block.
     lacks_first_block: bool,
     /// Whether it began on an old disk with its operator's word, until it is known to have gone on.
@@ -170,6 +172,7 @@ impl Producer {
             asks_followers: config.trust_disk && !config.ignore_followers
                 || trust == Trust::Unproven,
             lacks_first_block: config.trust_disk && !config.from_genesis,
+            arrivals: Arrivals::default(),
             turn: None,
             hindered: None,
         })

@@ -1,8 +1,8 @@
 //! The guard against going on from old or empty disks while a follower holds later blocks.
 //!
 //! A producer on `--trust-disk` or on an unproven disk may go on with no witness. So it *seeks* the chain
-//! until it votes, and says so in its status. A follower that hears this shows its last certificates and
-//! keeps the link. If they are of later blocks, consensus gets them, and goes on from nothing earlier.
+//! until it votes, and says so in its status. Followers then find it and show their last certificates
+//! (`overlay/seekers.rs`). If they are of later blocks, consensus gets them, and goes on from nothing earlier.
 //!
 //! The producer then catches up from that follower as from any peer, but never in a way that skips a
 //! block which nobody could fetch later. Otherwise it waits, and the follower keeps its blocks since the
@@ -10,12 +10,46 @@
 //!
 //! If it finds no block at all, it has learnt nothing, not even who the producers are. It then waits too.
 
+use std::collections::BTreeSet;
+
 use marrowgate_types::{BlockRef, Height};
 
 use super::{Around, Producer};
-use crate::limits::heartbeat_ms;
+use crate::limits::{MAX_DEPTH, heartbeat_ms};
 use crate::overlay::LONGEST_PAUSE_BEATS;
 use crate::{Peer, Place};
+
+/// The nodes that have turned up while a producer seeks the chain. Each may be the seed of followers
+/// that hear of the search only when they next dial it. Times are uptimes.
+#[derive(Default)]
+pub(super) struct Arrivals {
+    met: BTreeSet<Peer>,
+    last_ms: u64,
+    last_producer_ms: u64,
+}
+
+impl Arrivals {
+    /// Whether followers have had two turns to dial since a majority was linked, and since the last new node
+    /// turned up. Anyone can make new followers, so those count only for as long as the deepest tree needs.
+    fn have_ended(&mut self, around: &mut Around<'_>) -> bool {
+        let turn_ms = u64::from(LONGEST_PAUSE_BEATS) * heartbeat_ms(around.io.params);
+        let now_ms = around.io.uptime_ms;
+        for &peer in around.peers.links.keys() {
+            let is_producer = peer.producer().is_some();
+            let counts = is_producer || now_ms < self.last_producer_ms + MAX_DEPTH as u64 * turn_ms;
+            if counts && self.met.insert(peer) {
+                self.last_ms = now_ms;
+                if is_producer {
+                    self.last_producer_ms = now_ms;
+                }
+            }
+        }
+        if around.peers.producers().len() < around.io.producers / 2 {
+            self.last_ms = now_ms;
+        }
+        around.io.reached(self.last_ms + 2 * turn_ms)
+    }
+}
 
 impl Producer {
     pub(crate) fn seeks_chain(&self) -> bool {
@@ -27,12 +61,11 @@ impl Producer {
         !self.has_old_disk() && std::mem::take(&mut self.is_going_back)
     }
 
-    /// Keeps a producer that seeks the chain from going on until a follower that is running has had
-    /// two turns to dial. One that no longer seeks it lets the followers go.
+    /// Keeps a producer that seeks the chain from going on until every running follower has had
+    /// the time to find it. One that no longer seeks it lets the followers go.
     pub(crate) fn await_followers(&mut self, around: &mut Around<'_>) {
         self.lacks_first_block &= around.chain.confirmed().block.height == Height::ZERO;
-        let patience_ms = 2 * u64::from(LONGEST_PAUSE_BEATS) * heartbeat_ms(around.io.params);
-        let may_come = self.seeks_chain() && !around.io.reached(patience_ms);
+        let may_come = self.seeks_chain() && !self.arrivals.have_ended(around);
         if self.asks_followers && !self.seeks_chain() {
             around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
         }
@@ -52,8 +85,9 @@ impl Producer {
             && std::mem::replace(&mut link.gets, Place::Spare) == Place::None
         {
             tracing::warn!(
-                "{from} holds block {} ({}), which this disk lacks, so the chain goes on from no \
-                 earlier one. If this producer does not catch up, make a `backup --partial` of that \
+                "{from}, or a follower linked to it, holds block {} ({}), which this disk lacks, so \
+                 the chain goes on from no earlier one. \
+                 If this producer does not catch up, make a `backup --partial` of that \
                  follower and `restore` it here together with your latest full backup. To give those \
                  blocks up, start the producers with --trust-disk --ignore-followers",
                 theirs.height,

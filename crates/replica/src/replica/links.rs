@@ -32,8 +32,8 @@ impl Replica {
     pub(super) fn beat(&mut self) {
         let (path, refuses_cancels) = (self.position().path(), self.refuses_cancels());
         if self.heartbeat.beat(&mut self.port.io(), &self.peers, path, refuses_cancels) {
-            let seeks_chain = self.seeks_chain();
-            let is_needed = |peer| seeks_chain || self.role.is_asking(peer);
+            let awaits_offers = self.seeks_chain() || self.wants_offers() && self.stands_still();
+            let is_needed = |peer| awaits_offers || self.role.is_asking(peer);
             self.peers.expire(&mut self.port.io(), &mut self.counters, is_needed);
             self.forget_closed();
             self.send_status(self.peers.matching(|_, _| true));

@@ -309,7 +309,7 @@ impl Replica {
                 self.succession.met.extend(met.map(|endpoint| (from, endpoint)));
                 (link.status, link.wants_handovers) = (status, true);
                 self.note_holdings(from);
-                self.offer_chain(from);
+                self.help_seekers(from);
             }
             Message::Pulse(pulse) => self.hear_pulse(from, pulse),
             Message::UpToDate => {
@@ -335,6 +335,13 @@ impl Replica {
             {
                 self.take_offer(from, certificate);
             }
+            Message::Certified { certificate, block: None }
+                if from.producer().is_none()
+                    && link.gets == crate::Place::None
+                    && !self.role.is_asking(from) =>
+            {
+                crate::overlay::seekers::note_offer(link, certificate);
+            }
             Message::Certified { certificate, block } => {
                 block.into_iter().for_each(|block| self.chain.tree.add_certified(block));
                 self.certify(&certificate);
@@ -355,8 +362,8 @@ impl Replica {
             Message::Tending(Tending::Move) => self.join(from, crate::Place::Fed, true),
             Message::Tending(Tending::Holds(names)) => link.holds = Some(names),
             Message::Tending(Tending::Proposed(block)) if from_upstream => self.foresee(block),
-            Message::Tending(Tending::Leads(leads)) if from_upstream => self.take_leads(&leads),
-            Message::Tending(Tending::Beat | Tending::Proposed(_) | Tending::Leads(_)) => {}
+            Message::Tending(Tending::Leads(leads)) => self.hear_leads(&leads, from_upstream),
+            Message::Tending(Tending::Beat | Tending::Proposed(_)) => {}
             Message::Placed { place, referrals } => self.placed(from, place, referrals),
             Message::Ask { id, request } => {
                 self.with_syncer(|syncer, around| syncer.serve(around, from, id, request))

@@ -7,8 +7,11 @@ use marrowgate_types::Block;
 use super::{Replica, Role};
 use crate::chain::tree::Tree;
 use crate::io::Port;
-use crate::overlay::{Around, Feed, Follower, Headway, Position, Waiting, places};
-use crate::{Endpoint, Peer, Place};
+use crate::overlay::{Around, Feed, Follower, Headway, Position, Waiting, places, seekers};
+use crate::{Activity, Endpoint, Peer, Place};
+
+/// A chain stands still once it has had no block for this many slots.
+const STILL_SLOTS: u64 = 2;
 
 impl Replica {
     fn with_overlay<T>(
@@ -112,12 +115,27 @@ impl Replica {
         });
     }
 
-    /// A follower's answer to the status of a producer.
-    pub(super) fn offer_chain(&mut self, to: Peer) {
-        let is_upward = to.producer().is_some() && !self.role.is_producer();
-        if let Some(link) = self.peers.links.get_mut(&to).filter(|_| is_upward) {
-            let tips = [self.chain.finalized(), self.chain.confirmed()];
-            places::offer_chain(&mut self.port.io(), link, to, tips);
+    pub(super) fn stands_still(&self) -> bool {
+        let age_ms = self.port.now.ms_since(self.chain.confirmed().state.time());
+        self.activity() != Activity::Current
+            || age_ms > STILL_SLOTS * self.port.epoch.params.block_time_ms
+    }
+
+    /// Answers the status of `peer`, if that can bring a follower and a seeker of the chain together.
+    pub(super) fn help_seekers(&mut self, peer: Peer) {
+        let own = [self.chain.finalized(), self.chain.confirmed()].map(|it| it.certificate.clone());
+        self.with_follower(|_, _, around| seekers::offer_chain(around, peer, own));
+        if self.stands_still() {
+            self.with_overlay(|_, _, _, around| seekers::name_seekers(around, peer));
+        }
+    }
+
+    pub(super) fn hear_leads(&mut self, leads: &[Endpoint], from_upstream: bool) {
+        if from_upstream {
+            self.take_leads(leads);
+        }
+        if self.stands_still() {
+            self.with_follower(|follower, _, around| follower.seekers.add(around, leads));
         }
     }
 

@@ -7,6 +7,7 @@ use marrowgate_types::{Certificate, ProducerId};
 
 use super::Replica;
 use crate::chain::Naming;
+use crate::overlay::seekers::has_seeking_producer;
 use crate::producer::{Around, Producer};
 use crate::{Halt, Peer};
 
@@ -38,6 +39,11 @@ impl Replica {
 
     pub(super) fn seeks_chain(&self) -> bool {
         self.role.producer().is_some_and(Producer::seeks_chain)
+    }
+
+    /// Whether it seeks the chain, or is a follower that does so on a producer's behalf.
+    pub(super) fn wants_offers(&self) -> bool {
+        self.seeks_chain() || !self.role.is_producer() && has_seeking_producer(&self.peers)
     }
 
     pub(super) fn votes_saved(&mut self) {

@@ -59,7 +59,7 @@ impl Replica {
                 || !self.peers.toward_archives().is_empty(),
             is_rebuilding: self.archive.is_rebuilding(),
             holdings: self.archive.holdings().into(),
-            seeks_chain: self.seeks_chain(),
+            seeks_chain: self.wants_offers(),
             way_ms: self
                 .peers
                 .upstream()

@@ -52,7 +52,7 @@ pub enum Message {
     Batches(Vec<HeldBatch>),
     /// Up the follower tree.
     Transactions(Vec<Transaction>),
-    /// Down the follower tree, or up to a producer that seeks the chain: a block is confirmed or final.
+    /// Down the follower tree, or to a node that seeks the chain: a block is confirmed or final.
     Certified {
         /// The proof.
         certificate: Arc<Certificate>,
@@ -144,7 +144,8 @@ pub struct Status {
     pub is_rebuilding: bool,
     /// The history that it holds.
     pub holdings: Box<crate::Holdings>,
-    /// Whether it is a producer that is about to go on from an old or empty disk.
+    /// Whether it is a producer that is about to go on from an old or empty disk, or a follower that is
+    /// linked to one.
     pub seeks_chain: bool,
     /// The sum of the round trips of the far links on that path.
     pub way_ms: u16,

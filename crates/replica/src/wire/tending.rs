@@ -20,5 +20,6 @@ pub enum Tending {
     /// run, to be ready when its certificate comes.
     Proposed(Arc<Block>),
     /// Down a feed: where the sender has newly reached nodes that have blocks, as when one has moved.
+    /// On any link, while the chain stands still: where it has reached nodes that seek the chain.
     Leads(Vec<Endpoint>),
 }

@@ -25,6 +25,7 @@ mod restored_archives;
 mod restored_followers;
 mod restores;
 mod seeds;
+mod seekers;
 mod unreadable;
 
 use marrowgate_types::Address;
