@@ -20,6 +20,9 @@ const LEAF_PLACES: usize = 16;
 const SPARE_PLACES: usize = 8;
 /// How many followers without a place may hand over their transactions at once.
 const MAX_VISITORS: usize = 2;
+/// How many *guests* a node that gets no blocks takes beside its places. One producer may be the only way
+/// up for the followers of all.
+const MAX_GUESTS: usize = 64;
 /// The most other producers that a referral names.
 const REFERRED_PRODUCERS: usize = 2;
 /// A follower that asks for a place more often than this in a heartbeat loses its link, since each
@@ -57,7 +60,10 @@ pub(crate) fn join(
         around.disconnect(peer, "it keeps asking for a place");
         return false;
     }
-    let held = link.gives;
+    if link.is_guest {
+        link.gives = Place::None;
+    }
+    let (held, mut is_guest) = (link.gives, false);
     let is_welcome = asked != Place::None && (!can_wait || status.vacancies > 0);
     let place = match (asked, held) {
         (Place::Visit, _) if may_visit(around, status) => Place::Visit,
@@ -66,10 +72,17 @@ pub(crate) fn join(
         (Place::Fed, Place::Spare) => Place::Spare,
         // With no blocks to give, it still takes transactions and gives old blocks.
         (Place::Spare, Place::Fed | Place::Spare) if !status.outlet.is_empty() => Place::Spare,
-        (Place::Fed, _) if is_outlet_for(around, status, peer) => Place::Spare,
+        (Place::Fed, _) if is_outlet_for(around, status, peer) => {
+            is_guest = true;
+            Place::Spare
+        }
         _ => Place::None,
     };
-    around.peers.links.entry(peer).and_modify(|link| link.gives = place);
+    around
+        .peers
+        .links
+        .entry(peer)
+        .and_modify(|link| (link.gives, link.is_guest) = (place, is_guest));
     if asked != Place::None {
         tell_place(around, status, peer, asked, place);
     }
@@ -82,13 +95,26 @@ fn may_visit(around: &Around<'_>, status: &Status) -> bool {
 }
 
 fn is_outlet_for(around: &Around<'_>, status: &Status, peer: Peer) -> bool {
-    let (most, spares) = capacity(around, peer);
     let leads_up = (1..MAX_DEPTH).contains(&status.outlet.len()) && !status.outlet.contains(&peer);
-    leads_up && placed(around) < most + spares
+    leads_up && around.peers.matching(|_, link| link.is_guest).len() < MAX_GUESTS
+}
+
+/// Dismisses the guests that are fed elsewhere, and all of them if the halt `is_over`.
+pub(crate) fn dismiss_guests(around: &mut Around<'_>, is_over: bool) {
+    for (&peer, link) in &mut around.peers.links {
+        if link.is_guest && (is_over || !link.status.path.is_empty()) {
+            (link.gives, link.is_guest) = (Place::None, false);
+            let notice = Message::Placed { place: Place::None, referrals: Vec::new() };
+            around.io.send(vec![peer], &notice);
+        }
+    }
 }
 
 fn placed(around: &Around<'_>) -> usize {
-    around.peers.matching(|_, link| matches!(link.gives, Place::Spare | Place::Fed)).len()
+    around
+        .peers
+        .matching(|_, it| matches!(it.gives, Place::Spare | Place::Fed) && !it.is_guest)
+        .len()
 }
 
 /// How many followers this node feeds, and how many it takes as spares, if the next is `peer`.

@@ -25,6 +25,11 @@ pub(crate) struct Heartbeat {
 }
 
 impl Heartbeat {
+    /// Whether the last beat said that blocks reach this node.
+    pub(crate) fn has_sent_path(&self) -> bool {
+        !self.path.is_empty()
+    }
+
     /// Brings the next beat forward if it is half due, so that it shares the packets of a message that
     /// is going to every producer now. Says whether it did.
     pub(crate) fn bring_forward(&mut self, io: &Io<'_>) -> bool {

@@ -67,6 +67,8 @@ pub(crate) struct Link {
     pub(crate) offers: Vec<Arc<Certificate>>,
     /// What this node gives the peer.
     pub(crate) gives: Place,
+    /// Whether that is only a way up for as long as this node gets no blocks, with no right to be fed.
+    pub(crate) is_guest: bool,
     /// What the peer gives this node.
     pub(crate) gets: Place,
     /// How many of its requests are being read from disk.

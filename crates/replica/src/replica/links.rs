@@ -31,7 +31,10 @@ impl Replica {
 
     pub(super) fn beat(&mut self) {
         let (path, refuses_cancels) = (self.position().path(), self.refuses_cancels());
+        // Guests get one heartbeat in which to ask for a place.
+        let is_halt_over = !path.is_empty() && self.heartbeat.has_sent_path();
         if self.heartbeat.beat(&mut self.port.io(), &self.peers, path, refuses_cancels) {
+            self.dismiss_guests(is_halt_over);
             let awaits_offers = self.seeks_chain() || self.wants_offers() && self.stands_still();
             let is_needed = |peer| awaits_offers || self.role.is_asking(peer);
             self.peers.expire(&mut self.port.io(), &mut self.counters, is_needed);

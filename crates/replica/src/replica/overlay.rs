@@ -115,6 +115,10 @@ impl Replica {
         });
     }
 
+    pub(super) fn dismiss_guests(&mut self, is_over: bool) {
+        self.with_overlay(|_, _, _, around| places::dismiss_guests(around, is_over));
+    }
+
     pub(super) fn stands_still(&self) -> bool {
         let age_ms = self.port.now.ms_since(self.chain.confirmed().state.time());
         self.activity() != Activity::Current

@@ -42,6 +42,31 @@ fn in_a_halt_a_cancel_reaches_a_producer_from_every_follower() {
 }
 
 #[test]
+fn in_a_halt_the_last_producer_takes_the_cancels_of_more_followers_than_it_would_feed() {
+    let mut net = Net::set_up(4, 12, |setup| {
+        (setup.seeds, setup.settings.max_followers) = (4, Settings::default().max_followers);
+    });
+    (4..16).for_each(|at| net.kill(at));
+    for at in 4..16 {
+        net.nodes[at].config.advertise = None;
+        net.start(at);
+        net.until("it is fed", 30_000, |net| !related(net, at, Relation::Upstream).is_empty());
+    }
+    net.run_slots(10);
+    (1..4).for_each(|at| net.kill(at));
+    net.run_ms(10_000);
+    for at in 4..16 {
+        let cancel = net.sign(Action::Cancel { nonce: Nonce(1_000 + at as u64) });
+        assert_eq!(net.submit(at, vec![cancel.clone()]), [Ok(())]);
+        net.until("the producer has it", 500, |net| net.replica(0).pool().contains(cancel.id()));
+    }
+    (1..4).for_each(|at| net.start(at));
+    net.pay(0, ALICE, 1);
+    net.until_paid(ALICE, 1);
+    assert!(related(&net, 0, Relation::Downstream).len() <= 6);
+}
+
+#[test]
 fn in_a_halt_a_follower_gives_old_blocks_even_if_it_starts_only_then() {
     let mut net = frugal(4, 1);
     [2, 3, 4].into_iter().for_each(|at| net.kill(at));
