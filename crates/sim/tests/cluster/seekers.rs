@@ -92,11 +92,13 @@ fn so_they_do_if_the_others_have_met_that_producer_before() {
 fn witnesses_that_have_just_gone_on_do_not_end_a_producers_wait() {
     let mut net = Net::with(4, 0, |params, _| params.block_time_ms = 4_000);
     net.run_slots(3);
+    net.mid_slot();
     (0..4).for_each(|at| net.kill(at));
-    for at in 1..3 {
-        net.replace_disk(at, MemDisk::new());
+    for at in 0..3 {
+        let copy = net.nodes[at].disk.copy();
+        net.replace_disk(at, copy);
         let config = &mut net.nodes[at].config;
-        (config.trust_disk, config.ignore_followers) = (true, at == 1);
+        (config.trust_disk, config.ignore_followers) = (true, at < 2);
     }
     start_and_run(&mut net, 0..3, 15_900);
     assert!(!net.replica(1).has_old_disk() && net.replica(2).has_old_disk());
