@@ -23,7 +23,7 @@ const MAX_VISITORS: usize = 2;
 /// How many *guests* a node that gets no blocks takes beside its places. One producer may be the only way
 /// up for the followers of all.
 const MAX_GUESTS: usize = 64;
-/// The most other producers that a refusal names.
+/// The most other producers that a referral names.
 const REFERRED_PRODUCERS: usize = 2;
 /// A follower that asks for a place more often than this in a heartbeat loses its link, since each
 /// answer may carry two blocks.
@@ -160,15 +160,13 @@ fn tell_place(around: &mut Around<'_>, status: &Status, peer: Peer, asked: Place
     producers.shuffle(around.random);
     // A spare is as good at any depth, so the search for one should not linger at the top.
     let for_spare = usize::from(around.io.me.producer().is_some());
-    let referred = if asked == Place::Fed { REFERRED_PRODUCERS } else { for_spare };
-    let other_producers = producers.split_off(referred.min(producers.len()));
+    producers.truncate(if asked == Place::Fed { REFERRED_PRODUCERS } else { for_spare });
     let mut referrals = peers.endpoints(|other, link| other != peer && link.gives == Place::Fed);
     referrals.append(&mut producers);
     referrals.shuffle(around.random);
     if place == Place::Fed {
         // Its search is over, so these cannot lead it upward. They are for when this node is gone.
         referrals.splice(..0, peers.endpoints(|_, link| link.gets != Place::None));
-        referrals.extend(other_producers);
     }
     referrals.truncate(MAX_REFERRALS);
     // The status goes first, so that the follower never judges a new upstream by an old one.

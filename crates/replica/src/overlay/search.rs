@@ -9,13 +9,12 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::Around;
-use crate::limits::{MAX_REFERRALS, heartbeat_ms};
+use crate::limits::heartbeat_ms;
 use crate::{Endpoint, Place};
 
 /// The most endpoints that are remembered for trying.
 const MAX_LEADS: usize = 64;
-/// Beside its own seeds, which may all move, a follower walks from this many that its upstreams have named.
-/// It keeps more for a halt, when any one producer may be the last.
+/// Beside its own seeds, which may all move, a follower keeps this many that its upstreams have named.
 const MORE_SEEDS: usize = 4;
 /// Referrals can go round in a circle of full nodes, so the seeds get another turn after this many.
 const WALK_STEPS: u32 = 16;
@@ -123,10 +122,7 @@ impl Leads {
     /// What an upstream named comes first once that upstream is gone, since a seed may be the very
     /// node that was left.
     fn start_again(&mut self, around: &mut Around<'_>) {
-        let (mut seeds, more) = (
-            around.config.seeds.clone(),
-            self.more_seeds.iter().take(MORE_SEEDS).cloned().collect(),
-        );
+        let (mut seeds, more) = (around.config.seeds.clone(), self.more_seeds.clone());
         seeds.shuffle(around.random);
         let is_fed = around.peers.upstream().is_some();
         self.endpoints.extend(if is_fed { [seeds, more] } else { [more, seeds] }.concat());
@@ -151,7 +147,7 @@ impl Leads {
         let older = std::mem::take(&mut self.more_seeds);
         for endpoint in referrals.iter().chain(&older) {
             let known = seeds.contains(endpoint) || self.more_seeds.contains(endpoint);
-            if !known && self.more_seeds.len() < MAX_REFERRALS && Some(endpoint) != own {
+            if !known && self.more_seeds.len() < MORE_SEEDS && Some(endpoint) != own {
                 self.more_seeds.push(endpoint.clone());
             }
         }

@@ -48,8 +48,7 @@ fn in_a_halt_the_last_producer_takes_the_cancels_of_more_followers_than_it_would
     });
     (4..16).for_each(|at| net.kill(at));
     for at in 4..16 {
-        let config = &mut net.nodes[at].config;
-        (config.advertise, config.seeds) = (None, vec![(at % 4).to_string()]);
+        net.nodes[at].config.advertise = None;
         net.start(at);
         net.until("it is fed", 30_000, |net| !related(net, at, Relation::Upstream).is_empty());
     }
