@@ -110,6 +110,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [restart](restart.md) | When may a restarted producer vote again? |
 | [old-disks](old-disks.md) | How does a producer recognise that its disk is a copy? |
 | [marks-and-one-verdict](marks-and-one-verdict.md) | How does it notice a snapshot of its whole volume? |
+| [finding-followers](finding-followers.md) | How do restored producers find the followers that have later blocks? |
 | [absence-proves-nothing](absence-proves-nothing.md) | What may a start conclude from a lost mark, or from empty disks? |
 | [epochs](epochs.md) | Which part of the code owns the committee, the parameters and the slots? |
 | [handover](handover.md) | How does a running chain pass to other producers? |
