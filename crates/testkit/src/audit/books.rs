@@ -6,16 +6,18 @@
 //! The times on the first and last lines say what must be there. The closing height excuses only the rest
 //! of its own second, which is where books end that were printed before their period was over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use marrowgate_client::api::{AccountEntry, Change, Reason};
-use marrowgate_ledger::{CallReceipt, Event, Outcome, Receipt, Result, State, Status};
+use marrowgate_ledger::{CallReceipt, Event, Ledger, Outcome, Receipt, Result, State, Status};
 use marrowgate_treasury::books::{
     Booked, Books, CLOSING, Cell, HEADINGS, Line, OPENING, Period, names_of_taken_back,
 };
 use marrowgate_treasury::totals::{self, MemberTotals};
 use marrowgate_treasury::{Page, Payment, Row, Traced, printed_rows};
 use marrowgate_types::{Action, Address, Amount, Height, Timestamp, Transaction, TxId};
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::Check;
@@ -47,7 +49,11 @@ pub struct Accounts {
     payments: Option<Vec<Booked>>,
     /// The time of the block at `height`, if that lies in the period's last second.
     cut_at: Option<Timestamp>,
+    memos: Arc<Mutex<Memos>>,
 }
+
+/// The callees that paid the fund with a memo, in each call whose block is not checked yet.
+type Memos = BTreeMap<TxId, BTreeSet<(Address, String)>>;
 
 /// What the books, and the totals with them, were checked for.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -151,7 +157,22 @@ impl Accounts {
             totals,
             payments: None,
             cut_at: None,
+            memos: Arc::default(),
         })
+    }
+
+    /// Learns callees' memos from the replay's `ledger`, since a receipt holds only a call's first events.
+    pub(super) fn watch(&self, ledger: &Ledger) {
+        let (fund, memos) = (self.fund, self.memos.clone());
+        ledger.watch_landings(move |landing| {
+            for paid in landing.payments {
+                if let Some(memo) = paid.memo
+                    && paid.credits.iter().any(|it| it.0 == fund)
+                {
+                    memos.lock().entry(landing.call).or_default().insert((paid.payer, memo));
+                }
+            }
+        });
     }
 
     pub(super) fn follow(
@@ -162,6 +183,9 @@ impl Accounts {
         found: &mut Findings,
     ) -> Result<()> {
         self.check_block(states, transactions, outcome, found)?;
+        for receipt in outcome.receipts.iter().filter(|it| it.ended()) {
+            self.memos.lock().remove(&receipt.id);
+        }
         if after.height() == self.height { self.confirm_names(after) } else { Ok(()) }
     }
 
@@ -281,9 +305,12 @@ impl Accounts {
             return self.fund == after.ledger().genesis().fee_account
                 && is(None, Reason::Fees, None);
         };
+        let memos = self.memos.lock();
         let is_of_callee = |&callee: &Address| {
+            let landed = memos.get(&id).into_iter().flatten().filter(|it| it.0 == callee);
             let own = call.events.iter().filter(|it| it.callee() == Some(callee));
             own.map(Event::memo)
+                .chain(landed.map(|it| Some(&*it.1)))
                 .chain([None])
                 .any(|memo| is(Some((id, callee)), Reason::Payment, memo))
         };

@@ -83,7 +83,7 @@ impl Replay {
 
     /// Also checks these, from the first block on.
     pub fn check_accounts(&mut self, accounts: Option<Accounts>) {
-        self.promises.accounts = accounts;
+        self.promises.accounts = accounts.inspect(|it| it.watch(self.state.ledger()));
     }
 
     /// Checks the next block, and says whether the replay can go on.
