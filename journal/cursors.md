@@ -16,5 +16,7 @@ reader has seen is still in the chain, and going on is right. Both indexes are o
 
 A listing that began at a time or a height, and has read nothing yet, names the block before its start.
 
+The index keeps those 64 bits for every block, since [the block itself may be given up](bugs/cursor-needs-a-given-up-block.md).
+
 Cursors of 0.4.0 have no hash, and are taken as they are. One that was given out before a restore cannot be told from a good one once the chain has passed its height.
 Archives of 0.4.0 parse a cursor as numbers, so they refuse the new form with 400. No form that they accept has room for a hash.

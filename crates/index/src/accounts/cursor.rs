@@ -31,6 +31,7 @@ impl Position for u64 {
 pub struct Cursor<P> {
     position: P,
     /// The start of its last block's hash. The genesis needs none, and releases up to 0.4.0 gave none.
+    /// Nor is one known for a given-up block that 0.4.0 indexed.
     block: Option<u64>,
 }
 
@@ -75,8 +76,11 @@ impl Statements {
         if height == Height::ZERO {
             return Ok(Cursor { position, block: None });
         }
-        let (block, _) = reader.reference(height)?.ok_or(IndexError::Fetching(height))?;
-        Ok(Cursor { position, block: Some(u64::from_be_bytes(block.hash.0.as_chunks().0[0])) })
+        let block = match self.stamp(reader, height) {
+            Err(IndexError::Fetching(_)) if reader.store.given_up()?.contains(height.0) => None,
+            stamp => Some(stamp?.hash),
+        };
+        Ok(Cursor { position, block })
     }
 
     /// The position of a cursor, if what was read up to it is part of this chain.
@@ -89,8 +93,9 @@ impl Statements {
         if height > self.height {
             return Err(CursorError::Ahead(height));
         }
-        if block.is_some()
-            && block != self.cursor(reader, position).map_err(CursorError::Index)?.block
+        if let Some(block) = block
+            && (height == Height::ZERO
+                || block != self.stamp(reader, height).map_err(CursorError::Index)?.hash)
         {
             return Err(CursorError::Undone(height));
         }

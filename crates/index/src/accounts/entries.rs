@@ -101,8 +101,7 @@ impl Statements {
             return Ok(0);
         }
         let height = first_of(1..self.height.0 + 1, |height| {
-            let found = reader.reference(Height(height))?;
-            Ok(found.ok_or(IndexError::Fetching(Height(height)))?.1 >= time)
+            Ok(self.stamp(reader, Height(height))?.time >= time)
         })?;
         Ok(Location { height: Height(height), ordinal: 0 }.pack())
     }

@@ -24,7 +24,7 @@ const PAGE_BYTES: usize = 1 << 20;
 
 /// The call, the contract that it called, how many events its receipt has, and this contract's among
 /// them with their numbers.
-type Row = (TxId, Address, u64, Vec<(u64, Event)>);
+pub(super) type Row = (TxId, Address, u64, Vec<(u64, Event)>);
 
 pub(super) fn rows(
     receipt: &Receipt,

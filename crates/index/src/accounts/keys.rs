@@ -20,10 +20,12 @@ pub(super) enum Rows {
     Payouts,
     /// Their groups of credits.
     Credits,
+    /// Each block's [stamp](super::stamps).
+    Stamps,
 }
 
-/// The key of the last block that was saved. It changes with what the tree holds, so that the index
-/// of an earlier release is made again.
+/// The key of the last block that was saved. It changes with what the tree holds, and each change needs a
+/// [migration](super::migrate), since an archive that has given up blocks cannot make its index again.
 pub(super) const TIP: &[u8] = b"\0tip 6";
 
 impl Rows {
@@ -35,6 +37,7 @@ impl Rows {
             Self::Lines => vec![3],
             Self::Payouts => vec![4],
             Self::Credits => vec![5],
+            Self::Stamps => vec![6],
         }
     }
 
@@ -64,6 +67,7 @@ mod tests {
                 Rows::Lines,
                 Rows::Payouts,
                 Rows::Credits,
+                Rows::Stamps,
             ]
             .map(|rows| rows.prefix()[0])
         };

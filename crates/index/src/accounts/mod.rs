@@ -2,15 +2,18 @@
 //!
 //! No block says whom a contract paid, so the archive runs the final chain a second time, from the
 //! genesis, on a state of its own. That gives the same index whether it saw a block being made or
-//! fetched it later, and no block waits for it. All of it can be made again from the blocks.
+//! fetched it later, and no block waits for it. All of it can be made again from the blocks, unless
+//! some have been given up.
 
 mod cursor;
 mod entries;
 mod events;
 mod keys;
 mod lines;
+mod migrate;
 mod payouts;
 mod replay;
+mod stamps;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,20 +22,22 @@ use std::time::Duration;
 use marrowgate_disk::{Disk, DiskError, FsDisk, if_found};
 use marrowgate_ledger::Fault;
 use marrowgate_replica::Branch;
-use marrowgate_state::StateError;
+use marrowgate_state::{Options, StateError, Store};
 use marrowgate_types::{Genesis, Height};
 use tokio::sync::{Notify, watch};
 
 pub use self::cursor::{Cursor, CursorError, Position};
 pub use self::entries::Statements;
 pub use self::events::{EventPosition, EventQuery, ListedEvent};
-use self::replay::Replayer;
+use self::migrate::Migration;
+use self::replay::{Replayer, can_read};
 use super::{BlockReader, IndexError, blocking};
 
 /// The wait after a failure that starting afresh would not cure.
 const RETRY: Duration = Duration::from_secs(60);
 /// The index waits while less room than this is free, since it can be made later and the chain cannot.
 const LEAST_FREE_BYTES: u64 = 256 << 20;
+const CACHE_BYTES: u64 = 64 << 20;
 
 impl From<StateError> for IndexError {
     fn from(error: StateError) -> Self {
@@ -120,6 +125,9 @@ impl AccountIndex {
             (self.folder.clone(), genesis.clone(), reader.views.clone());
         let disk = FsDisk::new(&folder).map_err(DiskError::io(&folder.display().to_string()))?;
         await_room(&disk).await;
+        if !afresh {
+            migrate(folder.clone(), genesis.clone(), reader, &disk).await?;
+        }
         let mut replayer = blocking(move || open(&folder, &genesis, afresh)).await?;
         let mut damaged = std::pin::pin!(self.damaged.notified());
         loop {
@@ -150,6 +158,21 @@ impl AccountIndex {
     }
 }
 
+async fn migrate(
+    folder: PathBuf,
+    genesis: Genesis,
+    reader: &BlockReader,
+    disk: &FsDisk,
+) -> Result<(), IndexError> {
+    let mut left = blocking(move || Migration::begin(open_store(&folder)?, &genesis)).await?;
+    while let Some(migration) = left {
+        await_room(disk).await;
+        let blocks = reader.store.clone();
+        left = blocking(move || migration.advance(|height| can_read(&blocks, height))).await?;
+    }
+    Ok(())
+}
+
 async fn await_room(disk: &FsDisk) {
     while disk.free_bytes().is_some_and(|free| free < LEAST_FREE_BYTES) {
         tracing::warn!(
@@ -165,6 +188,16 @@ fn open(folder: &Path, genesis: &Genesis, afresh: bool) -> Result<Replayer, Inde
     if afresh {
         if_found(std::fs::remove_dir_all(folder)).map_err(DiskError::io(&name))?;
     }
-    let disk = |part| FsDisk::new(folder.join(part)).map(Arc::new).map_err(DiskError::io(&name));
-    Replayer::open(disk("state")?, disk("index")?, disk("lines")?, genesis)
+    Replayer::open(open_store(folder)?, part(folder, "index")?, part(folder, "lines")?, genesis)
+}
+
+fn open_store(folder: &Path) -> Result<Store, IndexError> {
+    let options = Options { cache_bytes: CACHE_BYTES, ..Options::default() };
+    Ok(Store::new(part(folder, "state")?, options)?)
+}
+
+fn part(folder: &Path, name: &str) -> Result<Arc<FsDisk>, DiskError> {
+    FsDisk::new(folder.join(name))
+        .map(Arc::new)
+        .map_err(DiskError::io(&folder.display().to_string()))
 }

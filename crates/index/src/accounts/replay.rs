@@ -16,7 +16,7 @@ use itertools::Itertools;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Landing, Ledger, Outcome, State};
 use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
-use marrowgate_state::{Options, Store, Tree, Value};
+use marrowgate_state::{Store, Tree, Value};
 use marrowgate_types::{BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode};
 use parking_lot::Mutex;
 
@@ -25,16 +25,16 @@ use super::events;
 use super::keys::{Rows, TIP};
 use super::lines::{Line, LineWriter, lines_of};
 use super::payouts::{self, LARGE_CREDITS};
+use super::stamps::Stamp;
 use crate::IndexError;
 use crate::index::{Index, Key, Location};
 use crate::permit::ReadPermit;
 
-const CACHE_BYTES: u64 = 64 << 20;
 /// The books are saved when this much has changed, or after this many blocks.
-const DIRTY_BYTES: u64 = 96 << 20;
+pub(super) const DIRTY_BYTES: u64 = 96 << 20;
 const SAVE_BLOCKS: u64 = 1_024;
 /// How long one call works, so that the node can stop during a long rebuild.
-const MAX_ADVANCE_TIME: Duration = Duration::from_millis(200);
+pub(super) const MAX_ADVANCE_TIME: Duration = Duration::from_millis(200);
 /// Past this many blocks to run, another thread reads the next meanwhile.
 const FEW_BLOCKS: u64 = 4;
 /// A row takes more memory on its way into the tree than in it, so a payout goes in by slices.
@@ -59,6 +59,11 @@ fn prepare(blocks: &BlockStore, height: Height) -> Result<Option<Prepared>, Inde
     let lines = lines_of(&logged);
     let digest = permit.is_some().then(|| digest_of(std::mem::take(&mut logged.outcome).as_ref()));
     Ok(Some(Prepared { logged, digest, keys: keys_of(&lines), lines }))
+}
+
+pub(super) fn can_read(blocks: &BlockStore, height: Height) -> Result<bool, IndexError> {
+    let _permit = ReadPermit::wait(height)?;
+    Ok(matches!(blocks.block(height)?, Lookup::Found(_)))
 }
 
 fn digest_of(Outcome { receipts, repeats }: &Outcome) -> Hash {
@@ -91,12 +96,11 @@ pub(super) struct Replayer {
 
 impl Replayer {
     pub(super) fn open(
-        states: Arc<dyn Disk>,
+        store: Store,
         hints: Arc<dyn Disk>,
         lines: Arc<dyn Disk>,
         genesis: &Genesis,
     ) -> Result<Self, IndexError> {
-        let store = Store::new(states, Options { cache_bytes: CACHE_BYTES, ..Options::default() })?;
         let (ledger, landings) =
             (Ledger::new(genesis, store.clone()), Arc::<Mutex<Vec<_>>>::default());
         let watched = landings.clone();
@@ -210,6 +214,7 @@ impl Replayer {
     ) -> Result<(), IndexError> {
         let height = self.tip.height;
         self.lines.append((height, time), lines, &mut self.payments)?;
+        self.payments.insert(&Stamp::key(height), encode(&Stamp::new(self.tip, time)))?;
         self.index.add_block(height, keys);
         self.index.maintain(height, &Ranges::default(), Height(1))?;
         if self.ledger.store().dirty_bytes() >= DIRTY_BYTES || height.0.is_multiple_of(SAVE_BLOCKS)
