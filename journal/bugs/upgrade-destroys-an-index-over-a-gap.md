@@ -14,4 +14,4 @@
 
 **Cost.** An archive reads its blocks once more at the upgrade. A conversion needs room for a second tree.
 
-**Left.** In a converted entry, a callee that gave different memos in one transaction shows none, and one that gave a single memo shows it on all its payments there. Release 0.4.0 discards a converted index. Damage to an index over a gap still costs all of it, as in 0.4.0, and no backup holds it.
+**Left.** In a converted entry, a callee that gave different memos in one transaction shows none, and one that gave a single memo shows it on all its payments there. A block that is lost for good between the reading and the new run stops that run. Release 0.4.0 discards a converted index. Damage to an index over a gap still costs all of it, as in 0.4.0, and no backup holds it.

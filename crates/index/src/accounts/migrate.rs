@@ -127,8 +127,7 @@ impl Migration {
             return Ok((under(rows, prefix.len()), value));
         };
         if let Some(&contract) = self.contracts.get::<[u8; 32]>(address)
-            && let Ok((_, called, ..)) = decoded::<Row>(&value)
-            && self.contracts.contains_key(&events_prefix(called))
+            && self.events_in(&value).is_some()
         {
             return Ok((under(Rows::Events(contract), address.len()), value));
         }
@@ -151,13 +150,17 @@ impl Migration {
         Ok((under(Rows::Payments(account), address.len()), Value::new(encode(&noted))))
     }
 
+    /// Nothing if the row is a payment, which anyone could make to the address of a contract's events.
+    fn events_in(&self, value: &Value) -> Option<Row> {
+        decoded::<Row>(value).ok().filter(|it| self.contracts.contains_key(&events_prefix(it.1)))
+    }
+
     /// The memo among a callee's events under `key`. If it gave several, nothing says which payment had which.
     fn only_memo(&self, callee: Address, key: &[u8]) -> Result<Option<String>, IndexError> {
         let Some(value) = self.old.get(key)? else { return Ok(None) };
-        let (_, called, _, own): Row = decoded(&value)?;
-        if called == callee {
+        let Some((.., own)) = self.events_in(&value).filter(|it| it.1 != callee) else {
             return Ok(None);
-        }
+        };
         let mut memos = Vec::from_iter(own.iter().filter_map(|it| it.1.memo().map(str::to_owned)));
         let log = (value.link_count() > 0).then(|| value.tree(0)).transpose()?.map(EventLog);
         for event in log.iter().flat_map(|log| log.from(0)) {
