@@ -346,11 +346,11 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let earlier = args.closed(&desk.books.reader).await?;
     let mut is_new = earlier.is_none();
     let past = if is_new {
-        Past::read(&desk.books.reader, &args.details, &args.id).await?
+        Past::read(&desk.books.reader, &args.details, &args.id, &waiting).await?
     } else {
         Past::default()
     };
-    if let Some(lost) = &past.lost {
+    if let Some(lost) = past.first_lost()? {
         return put_back(&args, &desk, lost).await;
     }
     ensure!(
@@ -478,11 +478,20 @@ fn add_cancels<'a>(
 /// Closes a run again that the chain has lost. It writes no file, since the bank has had that.
 async fn put_back(args: &Export, desk: &Desk<'_>, lost: &LostRun) -> anyhow::Result<()> {
     lost.require_named(&args.id)?;
-    let Reclosing { run, paid, to_cancel, unmatched } = lost.reclosing(&desk.books.reader).await?;
+    let Reclosing { run, mut paid, to_cancel, mut unmatched } =
+        lost.reclosing(&desk.books.reader).await?;
     if let Some(run) = run.as_ref().filter(|_| !args.dry_run) {
         check_closing(desk, run).await?;
         close(desk, run, to_cancel.iter()).await?;
         await_what_was_read(&desk.session, desk.books.client.height()).await?;
+        // A member's cancel may have been ahead of the closing in the fund's line.
+        let count = run.last - run.first + 1;
+        let closed = desk.books.reader.many_cash_outs(Some(run.first - 1), count).await?;
+        let kept =
+            closed.into_iter().map(|it| it.0).filter(|it| it.stage != CashOutStage::Cancelled);
+        let planned = std::mem::replace(&mut paid, kept.collect());
+        let is_gone = |number: &u64| paid.binary_search_by_key(number, |it| it.number).is_err();
+        unmatched.extend(planned.iter().map(|it| it.number).filter(is_gone));
     }
     let mut notes = Notes::default();
     notes.add("run", &*lost.run.id).add("put_back", run.is_some() && !args.dry_run);
@@ -502,7 +511,7 @@ async fn put_back(args: &Export, desk: &Desk<'_>, lost: &LostRun) -> anyhow::Res
     notes.json.insert("lost_requests".into(), references.into());
     notes.print(desk.global)?;
     // Last, so that an interruption cannot hide the lost requests.
-    if run.is_none() && !args.dry_run { lost.give_up() } else { Ok(()) }
+    if args.dry_run { Ok(()) } else { lost.settle(run.is_some()) }
 }
 
 fn closing(desk: &Desk<'_>, run: &BankRun) -> Call {

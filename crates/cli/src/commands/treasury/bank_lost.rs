@@ -3,22 +3,22 @@
 //!
 //! Their cash-outs wait again although the bank may have paid them. So no other run is closed until
 //! the treasurer has dealt with such a run. The requests that its record proves to be paid are put back
-//! under its old seal. If there are none, the record is renamed, and from then on only tells which
-//! numbers the bank has seen. Nothing is ever closed or cancelled because of a record of 0.4.0.
+//! under its old seal. If there are none, the record is renamed, and holds nothing up until such a
+//! request waits after all. Nothing is ever closed or cancelled because of a record of 0.4.0.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Reader};
+use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Reader, Traced};
 
 use super::bank_record::{LOST, Record, folder_of, run_id_in};
 
 /// What the records beside the bank details know, and the chain may not.
 #[derive(Default)]
 pub(super) struct Past {
-    /// The earliest run that the treasurer has yet to deal with.
-    pub(super) lost: Option<LostRun>,
+    /// The runs that the treasurer has yet to deal with, earliest first.
+    lost: Vec<LostRun>,
     /// The highest number that any file has had.
     pub(super) last_filed: u64,
 }
@@ -46,6 +46,7 @@ impl Past {
         reader: &Reader,
         details: &Path,
         new_id: &str,
+        waiting: &[Traced],
     ) -> anyhow::Result<Self> {
         // Listed first, so that a run which is closed meanwhile is not taken for lost.
         let folder = folder_of(details);
@@ -64,7 +65,8 @@ impl Past {
                 continue;
             }
             last_filed = last_filed.max(last);
-            if path.extension() == Some(LOST.as_ref()) {
+            let is_given_up = path.extension() == Some(LOST.as_ref());
+            if is_given_up && !waiting.iter().any(|(it, _)| record.pays(it)) {
                 ensure!(
                     record.treasury().is_none() || !id.eq_ignore_ascii_case(new_id),
                     "nothing was sent: the chain has lost the run {id:?} and all its cash-outs. Give a \
@@ -75,24 +77,31 @@ impl Past {
                 lost.push(LostRun { path, run, record });
             }
         }
-        Ok(Self { lost: lost.into_iter().min_by_key(|it| it.run.first), last_filed })
+        lost.sort_by_key(|it| it.run.first);
+        Ok(Self { lost, last_filed })
     }
-}
 
-impl LostRun {
-    /// Fails unless `id` names this run, and its record proves what it has paid.
-    pub(super) fn require_named(&self, id: &str) -> anyhow::Result<()> {
+    /// The run to put back first. Fails unless every record proves what it has paid.
+    pub(super) fn first_lost(&self) -> anyhow::Result<Option<&LostRun>> {
+        let unproven = self.lost.iter().filter(|it| it.record.treasury().is_none());
+        let unproven = Vec::from_iter(unproven.map(|it| it.path.display().to_string()));
         ensure!(
-            self.record.treasury().is_some(),
+            unproven.is_empty(),
             "nothing was sent: this treasury has no run for the record {}, and release 0.4.0 did not \
              note why.\n  \
              If that export failed, or the bank has not had its file, move the record to another folder.\n  \
              If it is another treasury's, keep each treasury's details and records in a folder of its own.\n  \
              If the bank has had its file and the chain was restored since, the paid cash-outs may wait \
-             again. Rename the record to end in .{LOST}. If `bank list` shows one as asked, with the \
-             file's member and amount, cancel all unpaid ones, export, and do NOT send that file",
-            self.path.display()
+             again. Rename the record to end in .{LOST}. If `bank list` shows one as asked, with any \
+             such file's member and amount, cancel all unpaid ones, export, and do NOT send that file",
+            unproven.join(", nor for ")
         );
+        Ok(self.lost.first())
+    }
+}
+
+impl LostRun {
+    pub(super) fn require_named(&self, id: &str) -> anyhow::Result<()> {
         ensure!(
             self.run.id.eq_ignore_ascii_case(id),
             "{}. If the bank has had its file, first export with --id {}, which puts the run back and \
@@ -130,9 +139,9 @@ impl LostRun {
         Ok(self.record.payee(number)?.parts()[0].into())
     }
 
-    /// Lets other runs be closed, although this one has nothing to put back.
-    pub(super) fn give_up(&self) -> anyhow::Result<()> {
-        fs::rename(&self.path, self.path.with_extension(LOST))
+    /// Names the record as that of a run which is back, or else of one that has been given up.
+    pub(super) fn settle(&self, is_back: bool) -> anyhow::Result<()> {
+        fs::rename(&self.path, self.path.with_extension(if is_back { "json" } else { LOST }))
             .with_context(|| format!("cannot rename {}", self.path.display()))
     }
 
