@@ -144,7 +144,7 @@ impl Home {
         self.0.join("settings.toml")
     }
 
-    fn key_file(&self) -> PathBuf {
+    pub(crate) fn key_file(&self) -> PathBuf {
         self.0.join("key.json")
     }
 

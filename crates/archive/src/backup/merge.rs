@@ -4,6 +4,7 @@
 //! pieces. They must all be of one branch, which the hashes of their blocks show.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use marrowgate_store::packing::unpack;
@@ -117,7 +118,7 @@ impl Merged {
     }
 
     /// The heights of a segment's blocks, up to the last.
-    pub(super) fn heights_of(&self, segment: u64) -> std::ops::RangeInclusive<u64> {
+    pub(super) fn heights_of(&self, segment: u64) -> RangeInclusive<u64> {
         let (first, last) = self.layout().heights_of(segment).into_inner();
         first..=last.min(self.last().0)
     }
@@ -148,6 +149,23 @@ impl Merged {
         let logged = self.certificates(height)?.into_iter();
         let true_ones = logged.map(|(source, it)| it.filter(|it| source.setup.holds(it)));
         Ok(true_ones.max_by_key(|it| it.as_ref().map(|it| it.phase)))
+    }
+
+    /// The certificate of the last block among `heights` that some source's log proves final.
+    pub(super) fn last_certified(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Result<Option<Arc<Certificate>>, Flaw> {
+        for height in heights.rev().map(Height) {
+            for (source, certificate) in self.certificates(height)? {
+                if let Some(proof) = certificate.filter(|it| source.setup.proves_final(it))
+                    && self.block(height)?.is_some_and(|it| it.block.reference == proof.block)
+                {
+                    return Ok(Some(proof));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Each source whose log has a block, with the certificate that it has for it.

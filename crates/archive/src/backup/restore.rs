@@ -107,7 +107,7 @@ impl Restore {
             forgotten,
         };
         let newest = restore.merged.last();
-        restore.choose_base();
+        restore.choose_base()?;
         match restore.check_complete(newest) {
             Err(flaw) if choices.is_partial => tracing::warn!("going on although {flaw}"),
             checked => checked?,
@@ -126,11 +126,14 @@ impl Restore {
     }
 
     /// Finds the latest certified block that some whole state leads to, and makes it the tip.
-    fn choose_base(&mut self) {
+    fn choose_base(&mut self) -> Result<(), Flaw> {
         let own = &self.merged.sources[0];
         let own_tip = own.start().ok().map(|_| own.last());
         let mut tips: Vec<_> =
             self.merged.sources.iter().flat_map(|it| it.certificates.clone()).collect();
+        for unbroken in self.inventory.blocks.ranges() {
+            tips.extend(self.merged.last_certified(unbroken)?);
+        }
         tips.sort_by_key(|tip| std::cmp::Reverse(tip.block.height));
         tips.dedup_by_key(|tip| tip.block.height);
         for tip in tips {
@@ -139,10 +142,11 @@ impl Restore {
             let base = if is_current { None } else { self.start_for(height, height) };
             if is_current || base.is_some() {
                 (self.merged.tip, self.base) = (Some(tip), base);
-                return;
+                return Ok(());
             }
         }
         self.merged.tip = None;
+        Ok(())
     }
 
     /// The latest whole state at `most` or before, from which every block up to `last` is here.

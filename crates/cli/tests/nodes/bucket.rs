@@ -1,5 +1,6 @@
 //! A real S3 server on loopback ports, with one bucket. It needs SeaweedFS's `weed` on the path.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::{Command, Stdio};
 
@@ -11,6 +12,8 @@ use crate::support::{Running, until};
 
 const IDENTITIES: &str = r#"{"identities": [{"name": "tests", "actions": ["Read", "Write", "List"],
     "credentials": [{"accessKey": "tests", "secretKey": "secret"}]}]}"#;
+/// Where the server keeps the objects of [`Bucket::URL`].
+const PLACE: &str = "/buckets/chain/backups/first";
 const SERVERS: [&str; 4] = ["master", "volume", "filer", "s3"];
 
 pub(crate) struct Bucket {
@@ -76,13 +79,31 @@ impl Bucket {
         ));
     }
 
-    fn administer(&self, lines: &str) {
+    /// The names of the objects that lie directly in a folder of the place, in order.
+    pub(crate) fn names_in(&self, folder: &str) -> BTreeSet<String> {
+        let listing = self.administer(&format!("fs.ls {PLACE}/{folder}"));
+        listing
+            .split_whitespace()
+            .filter(|it| it.contains('_'))
+            .map(|it| format!("{folder}/{it}"))
+            .collect()
+    }
+
+    /// An object of the place that holds JSON.
+    pub(crate) fn json(&self, name: &str) -> serde_json::Value {
+        let text = self.administer(&format!("fs.cat {PLACE}/{name}"));
+        serde_json::from_str(&text[text.find('{').unwrap()..=text.rfind('}').unwrap()]).unwrap()
+    }
+
+    fn administer(&self, lines: &str) -> String {
         let address = |at: usize| format!("127.0.0.1:{}.{}", self.ports[at], self.ports[at + 1]);
         let mut shell = Command::new("weed");
         shell.args(["shell", "-master", &address(0), "-filer", &address(4)]);
         shell.env("TMPDIR", self.dir.path());
-        let mut shell = shell.stdin(Stdio::piped()).spawn().unwrap();
+        let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         writeln!(shell.stdin.take().unwrap(), "{lines}").unwrap();
-        assert!(shell.wait().unwrap().success());
+        let output = shell.wait_with_output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stdout).unwrap()
     }
 }

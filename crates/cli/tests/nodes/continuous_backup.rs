@@ -398,8 +398,15 @@ fn a_real_bucket_that_is_full_stays_sound_and_catches_up_once_it_has_room() {
     until("the lag", || (chain.metric("lag_seconds") > 3.0).then_some(()));
     let full_at = chain.network.heights(0).1.0;
     chain.network.pay_through(0, Wait::FINAL);
+    let manifest = bucket.json(bucket.names_in("manifests").last().unwrap());
+    let promised = manifest["backup"]["contents"]["final_height"].as_u64().unwrap();
+    assert!(promised > 0);
+    assert_eq!(chain.metric("height"), promised as f64);
     // It may have taken a last parcel and refused its manifest.
-    assert!((chain.metric("height") as u64..=full_at).contains(&chain.verified_height()));
+    let end = |name: &String| name.split('_').nth(1).unwrap().parse::<u64>().unwrap();
+    let stored = bucket.names_in("blocks").iter().map(end).max().unwrap();
+    assert_eq!(chain.verified_height(), stored);
+    assert!((promised..=full_at).contains(&stored));
     bucket.set_quota(1_000);
     chain.recover(1);
 

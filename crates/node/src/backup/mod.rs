@@ -59,10 +59,13 @@ pub enum BackupError {
     NoFolder(PathBuf),
     #[error(
         "{place} no longer holds this node's backup: mount its volume. To begin a new backup there, \
-         delete {record}"
+         empty the folder and delete {record}"
     )]
     Vanished { place: PathBuf, record: PathBuf },
-    #[error("{0} holds no backup, as when its volume is not mounted or the bucket is another")]
+    #[error(
+        "{0} holds no backup, as when its volume is not mounted or the bucket is another. A new place \
+         looks the same, so name one only for a later start without --trust-disk"
+    )]
     Empty(PathBuf),
     #[error(
         "this node's own state after block {0} is damaged, so the backup keeps its earlier one"
@@ -167,14 +170,21 @@ fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
     move |source| BackupError::Io { path: path.into(), source }
 }
 
-/// Refuses to write as root to another user's home.
+/// Refuses to write as root to the home of a node that runs as another user.
 fn check_user(home: &Home) -> Result<()> {
-    match fs::metadata(home.path()).map(|it| it.uid()) {
-        Ok(owner) if owner != 0 && rustix::process::geteuid().is_root() => {
-            Err(BackupError::OtherUser(home.path().into(), owner))
+    match node_user(home) {
+        Some(user) if user != 0 && rustix::process::geteuid().is_root() => {
+            Err(BackupError::OtherUser(home.path().into(), user))
         }
         _ => Ok(()),
     }
+}
+
+/// The user who wrote the node's data, or else the only one who can read its key, or else the home's owner.
+fn node_user(home: &Home) -> Option<u32> {
+    let key = || fs::metadata(home.key_file()).ok().filter(|it| it.mode() & 0o044 == 0);
+    let owned = fs::metadata(home.chain_data()).ok().or_else(key);
+    owned.or_else(|| fs::metadata(home.path()).ok()).map(|it| it.uid())
 }
 
 /// What makes a backup a full one.

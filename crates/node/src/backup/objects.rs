@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
-use marrowgate_store::FileHash;
+use marrowgate_store::{BadManifest, FileHash};
 use marrowgate_types::Hash;
 use object_store::local::LocalFileSystem;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
+use super::continuous::catalog::{MANIFESTS, is_content};
 use super::{BackupError, Result, at, bucket};
 
 /// A request has failed once nothing has come for this long.
@@ -38,6 +39,10 @@ const SHORT_PAGES: usize = 8;
 const SHORT_PAGE_OBJECTS: usize = 16;
 /// No object has this name.
 const ABSENT: &str = "absent";
+/// An object is unreadable once it has failed this often in a row, each time just before the place
+/// answered another request. If so many tries do not show that, the fault is the place's.
+const LONE_FAILURES: usize = 3;
+const MOST_TRIES: usize = 12;
 
 /// Whether a place is named by a URL, and so is no folder.
 pub(super) fn is_url(place: &Path) -> bool {
@@ -155,6 +160,11 @@ impl Objects {
     pub(super) fn put(&self, name: &str, bytes: &[u8]) -> Result<FileHash> {
         // The library would make the folder anew under a volume that is no longer mounted.
         check_exists(&self.place)?;
+        // No backup could begin in a folder that has been emptied, if this were left there.
+        let is_emptied = || matches!(self.place.join(MANIFESTS).try_exists(), Ok(false));
+        if !is_url(&self.place) && is_content(name) && is_emptied() {
+            return Err(BackupError::Manifest(self.place.clone(), BadManifest::Missing));
+        }
         let file = FileHash { name: name.into(), bytes: bytes.len() as u64, hash: hash(bytes) };
         let (Learnt { wants_checksums, slowness, .. }, began) =
             (*self.learnt.lock(), Instant::now());
@@ -180,32 +190,44 @@ impl Objects {
 
     /// An object, if it exists.
     pub(super) fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        self.persist(|_| {
-            let Some(found) = if_found(self.within(SILENCE, self.store.get(&name.into())))? else {
-                return Ok(None);
-            };
-            // The library would stream a file in tiny steps, each on another thread.
-            if !is_url(&self.place) {
-                let limit = SILENCE + MOST_SLOWNESS * expected_time(found.meta.size);
-                return Ok(Some(self.within(limit, found.bytes())?.into()));
-            }
-            let (mut body, mut bytes) = (found.into_stream(), Vec::new());
-            while let Some(more) = self.within(SILENCE, body.try_next())? {
-                bytes.extend_from_slice(&more);
-            }
-            Ok(Some(bytes))
-        })
+        self.persist(|_| self.get_once(name))
+    }
+
+    fn get_once(&self, name: &str) -> Attempt<Option<Vec<u8>>> {
+        let Some(found) = if_found(self.within(SILENCE, self.store.get(&name.into())))? else {
+            return Ok(None);
+        };
+        // The library would stream a file in tiny steps, each on another thread.
+        if !is_url(&self.place) {
+            let limit = SILENCE + MOST_SLOWNESS * expected_time(found.meta.size);
+            return Ok(Some(self.within(limit, found.bytes())?.into()));
+        }
+        let (mut body, mut bytes) = (found.into_stream(), Vec::new());
+        while let Some(more) = self.within(SILENCE, body.try_next())? {
+            bytes.extend_from_slice(&more);
+        }
+        Ok(Some(bytes))
     }
 
     /// An object, unless it is missing or cannot be read. It fails if the fault is the whole place's.
     pub(super) fn get_readable(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        match self.get(name) {
-            Err(error) if self.get(ABSENT).is_ok() => {
-                tracing::warn!("{name} cannot be read, and counts as damaged: {error}");
-                Ok(None)
+        let error = match self.get(name) {
+            Err(error) if self.get(ABSENT).is_ok() => error,
+            read => return read,
+        };
+        // The place answers now, but an outage may just have ended.
+        let mut lone_failures = 0;
+        for _ in 0..MOST_TRIES {
+            if let Ok(found) = self.get_once(name) {
+                return Ok(found);
             }
-            read => read,
+            lone_failures = if self.get_once(ABSENT).is_ok() { lone_failures + 1 } else { 0 };
+            if lone_failures == LONE_FAILURES {
+                tracing::warn!("{name} cannot be read, and counts as damaged: {error}");
+                return Ok(None);
+            }
         }
+        Err(error)
     }
 
     /// The object that `file` describes, unless it is missing, changed or unreadable.

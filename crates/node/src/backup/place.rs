@@ -166,8 +166,11 @@ impl Place {
         if let Some((objects, _)) = &self.continuous {
             let path = self.path.clone();
             let has_begun = |it: &Contents| catalog::restorable(it).0 > 0;
-            return match catalog::latest(objects)?.map(|(_, manifest)| manifest) {
-                Some(found) if found.contents.as_ref().is_some_and(has_begun) => Ok(Some(found)),
+            return match catalog::latest(objects)?.map(|it| (it.manifest, it.is_damaged)) {
+                Some((found, _)) if found.contents.as_ref().is_some_and(has_begun) => {
+                    Ok(Some(found))
+                }
+                Some((_, true)) => Err(BackupError::Manifest(path, BadManifest::Damaged)),
                 Some(_) => Err(BackupError::NotBegun(path)),
                 None if objects.top()?.contains(&"blocks".into()) => {
                     Err(BackupError::Manifest(path, BadManifest::Missing))

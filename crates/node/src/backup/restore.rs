@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
 use marrowgate_disk::{if_found, replace_file, sync_name};
 
-use super::continuous::catalog::heights;
+use super::continuous::catalog::{heights, number};
 use super::place::Place;
 use super::{BackupError, Result, check_user};
 use crate::home::at;
@@ -79,7 +79,8 @@ fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<(Source, bool)
         if !files.is_empty() {
             let is_checked_later = manifest.contents.as_ref().is_some_and(|promised| {
                 let is_later = |name: &String| {
-                    heights(name).is_some_and(|it| *it.end() > promised.final_height.0)
+                    number(name).is_some()
+                        || heights(name).is_some_and(|it| *it.end() > promised.final_height.0)
                 };
                 !files.iter().any(is_later)
             });

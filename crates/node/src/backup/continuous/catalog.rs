@@ -9,15 +9,16 @@
 //! | `manifests/NUMBER_TAG` | a manifest of `genesis.json`, the latest list of each kind, and the later parcels |
 //! | `writer/KEY` | nothing. It says which node the place belongs to |
 //!
-//! The backup is what the manifest with the highest number leads to. That is put after all of it, so
+//! The backup is what the last sound manifest leads to. That is put after all of it, so
 //! a crash at any point leaves a sound backup. No name is used twice. So a request that timed out and
 //! arrives late overwrites nothing, and an object that has left the backup can be deleted at leisure.
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use marrowgate_archive::backup::Item;
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
-use marrowgate_types::Height;
+use marrowgate_types::{BlockRef, Height};
 
 use crate::backup::objects::{Listing, Objects};
 use crate::backup::{BackupError, Result};
@@ -32,6 +33,8 @@ const BLOCKS_IN_A_FOLDER: u64 = 50_000;
 pub(super) const MOST_UNLISTED: u64 = 32;
 /// How often the manifests are listed, if each listing names only deleted ones.
 const LISTINGS: usize = 5;
+/// How many manifests before a damaged one are tried.
+const MOST_EARLIER: usize = 32;
 
 /// Makes the names of one sender's objects.
 pub(super) struct Names {
@@ -103,7 +106,12 @@ pub(super) fn is_list(name: &str) -> bool {
 
 /// Whether some sender has made this name.
 pub(super) fn is_tagged(name: &str) -> bool {
-    is_list(name) || number(name).is_some() || heights(name).is_some() || part(name).is_some()
+    is_content(name) || number(name).is_some()
+}
+
+/// Whether this is the name of a parcel, a state's part or a list.
+pub(in crate::backup) fn is_content(name: &str) -> bool {
+    is_list(name) || heights(name).is_some() || part(name).is_some()
 }
 
 pub(super) fn manifest_stem(number: u64) -> String {
@@ -111,29 +119,93 @@ pub(super) fn manifest_stem(number: u64) -> String {
 }
 
 /// The number of the manifest of this name.
-pub(super) fn number(name: &str) -> Option<u64> {
+pub(in crate::backup) fn number(name: &str) -> Option<u64> {
     let digits = stem(name).strip_prefix(MANIFESTS)?.strip_prefix('/')?;
     digits.parse().ok().filter(|_| digits.len() == 12)
 }
 
-/// The latest manifest, with its name. A listing may be late, so it also asks for those that would follow.
-pub(in crate::backup) fn latest(objects: &Objects) -> Result<Option<(String, Manifest)>> {
+/// Where the manifests of a place end.
+pub(in crate::backup) struct Latest {
+    /// The name of the last one.
+    pub(super) name: String,
+    /// Whether that is damaged, so that `manifest` is an earlier one.
+    pub(in crate::backup) is_damaged: bool,
+    /// The last sound one.
+    pub(in crate::backup) manifest: Manifest,
+}
+
+/// Finds the latest manifest. A listing may be late, so it also asks for those that would follow.
+pub(in crate::backup) fn latest(objects: &Objects) -> Result<Option<Latest>> {
     let bad = |why| BackupError::Manifest(objects.place.clone(), why);
+    let if_sound = |json: Option<Vec<u8>>| match json.map(|it| Manifest::from_json(&it)) {
+        Some(Err(BadManifest::Damaged)) => Ok(None),
+        read => read.transpose().map_err(bad),
+    };
+    let (mut names, mut json) = (Vec::new(), None);
     for _ in 0..LISTINGS {
         let listed = objects.all_in(MANIFESTS)?.into_keys();
-        let Some((first, mut name)) = listed.filter_map(|it| Some((number(&it)?, it))).max() else {
+        names = listed.filter(|it| number(it).is_some()).collect();
+        let Some((first, name)) = names.last().and_then(|it| Some((number(it)?, it))) else {
             return Ok(None);
         };
-        let (tag, mut json) = (name[stem(&name).len()..].to_owned(), objects.get_readable(&name)?);
+        let tag = name[stem(name).len()..].to_owned();
+        json = objects.get_readable(name)?;
         for later in (first + 1..=first + MOST_UNLISTED).map(|it| manifest_stem(it) + &tag) {
             let Some(found) = objects.get(&later)? else { break };
-            (name, json) = (later, Some(found));
+            names.push(later);
+            json = Some(found);
         }
-        if let Some(json) = json {
-            return Ok(Some((name, Manifest::from_json(&json).map_err(bad)?)));
+        if json.is_some() {
+            break;
+        }
+    }
+    let name = names.pop().expect("a manifest was listed");
+    if let Some(manifest) = if_sound(json)? {
+        return Ok(Some(Latest { name, is_damaged: false, manifest }));
+    }
+    for earlier in names.iter().rev().take(MOST_EARLIER) {
+        if let Some(manifest) = if_sound(objects.get_readable(earlier)?)? {
+            return Ok(Some(Latest { name, is_damaged: true, manifest }));
         }
     }
     Err(bad(BadManifest::Damaged))
+}
+
+/// What the parcels of a place hold after a manifest's last final block.
+#[derive(Default)]
+pub(super) struct Beyond {
+    /// The last block that has a certificate.
+    pub(super) certified: Option<BlockRef>,
+    /// The last height of a parcel that cannot be read, or else 0.
+    pub(super) unread: Height,
+}
+
+impl Beyond {
+    pub(super) fn read(objects: &Objects, manifest: &Manifest) -> Result<Self> {
+        let mut reached = manifest.contents.as_ref().map_or(0, |it| it.final_height.0);
+        // A later parcel may have been joined with those that the manifest itself names.
+        let first = manifest.files.iter().filter_map(|it| Some(*heights(&it.name)?.start())).min();
+        let from = first.map(|it| parcel_stem(&(it..=it)));
+        let mut beyond = Self::default();
+        for name in objects.all_after("blocks", from.as_deref())?.keys().rev() {
+            let Some(last) = heights(name).map(|it| *it.end()).filter(|&it| it > reached) else {
+                continue;
+            };
+            let Some(parcel) = objects.get_readable(name)? else {
+                beyond.unread = beyond.unread.max(Height(last));
+                continue;
+            };
+            for item in Item::all_in(&parcel) {
+                if let Item::Block { hash, certificate: Some(proof), .. } = item
+                    && proof.block.hash == hash
+                    && (reached + 1..=last).contains(&proof.block.height.0)
+                {
+                    (reached, beyond.certified) = (proof.block.height.0, Some(proof.block));
+                }
+            }
+        }
+        Ok(beyond)
+    }
 }
 
 /// Whether an object of this name belongs to a state.

@@ -11,7 +11,7 @@ use marrowgate_store::{Contents, Manifest};
 use marrowgate_types::{Address, Hash, Height, Ranges};
 
 use super::Origin;
-use super::catalog::{self, Names, WRITER};
+use super::catalog::{self, Latest, Names, WRITER};
 use crate::backup::objects::{Objects, is_url};
 use crate::backup::place::{GENESIS, check_outside, is_clutter};
 use crate::backup::{BackupError, Result, at};
@@ -36,7 +36,7 @@ pub(super) fn open(origin: &Origin, place: &Path) -> Result<Objects> {
     Objects::open(place)
 }
 
-/// The latest manifest of `objects` with its name. If the place is new and empty, it makes the first.
+/// The last manifest's name, and the last sound manifest. If the place is new and empty, it makes the first.
 pub(super) fn adopt(
     origin: &Origin,
     objects: &Objects,
@@ -49,10 +49,10 @@ pub(super) fn adopt(
     let is_recorded =
         folder.is_some() && if_found(fs::read(&record)).map_err(at(&record))? == folder;
     let latest = match catalog::latest(objects)? {
-        Some((_, found)) if found.genesis != origin.genesis.hash() => {
+        Some(found) if found.manifest.genesis != origin.genesis.hash() => {
             Err(BackupError::OtherChain(place))
         }
-        Some(found) => claim(origin, objects).map(|()| found),
+        Some(Latest { name, manifest, .. }) => claim(origin, objects).map(|()| (name, manifest)),
         None if is_recorded => Err(BackupError::Vanished { place, record: record.clone() }),
         None => begin(origin, objects, names),
     }?;

@@ -120,22 +120,23 @@ impl Fetch<'_> {
 
     fn download(&self, manifest: &mut Manifest) -> Result<BTreeSet<String>> {
         let mut attempts = 1..ATTEMPTS;
-        if let Some((_, later)) = catalog::latest(self.objects)? {
-            *manifest = later;
-        }
+        let mut latest = catalog::latest(self.objects)?;
         loop {
+            if let Some(latest) = &latest {
+                manifest.clone_from(&latest.manifest);
+            }
             // The manifest's own parcels are the first to be replaced.
             self.download_all(&manifest.files)?;
             let Catalog { files, .. } = Catalog::read(self.objects, manifest.files.clone())?;
-            let damaged = self.download_all(&files)?;
+            let mut damaged = self.download_all(&files)?;
             let may_retry = !damaged.is_empty() && attempts.next().is_some();
-            let later =
-                if may_retry { catalog::latest(self.objects)?.map(|it| it.1) } else { None };
-            let Some(later) = later.filter(|later| later != manifest) else {
+            let later = if may_retry { catalog::latest(self.objects)? } else { None };
+            if later.as_ref().is_none_or(|later| later.manifest == *manifest) {
                 manifest.files = files;
+                damaged.extend(latest.filter(|it| it.is_damaged).map(|it| it.name));
                 return Ok(damaged);
-            };
-            *manifest = later;
+            }
+            latest = later;
         }
     }
 

@@ -34,6 +34,7 @@ use marrowgate_types::{Address, Genesis, Height};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
+use self::catalog::Beyond;
 use self::progress::Progress;
 use self::sender::Sender;
 use super::objects::{Objects, is_url};
@@ -62,9 +63,12 @@ pub(crate) fn destination(home: &Home, to: &Path) -> Result<PathBuf> {
 
 /// Fails unless `place` is seen to hold a backup of this chain that has no later final block than `own`.
 pub(crate) fn check_not_ahead(place: &Path, genesis: &Genesis, own: Height) -> Result<()> {
-    let latest = catalog::latest(&Objects::open(place)?)?;
-    let (_, manifest) = latest.ok_or_else(|| BackupError::Empty(place.into()))?;
-    match manifest.contents.map_or(Height::ZERO, |it| it.final_height) {
+    let objects = Objects::open(place)?;
+    let latest = catalog::latest(&objects)?;
+    let manifest = latest.ok_or_else(|| BackupError::Empty(place.into()))?.manifest;
+    let Beyond { certified, unread } = Beyond::read(&objects, &manifest)?;
+    let promised = manifest.contents.map_or(Height::ZERO, |it| it.final_height);
+    match certified.map_or(promised, |it| it.height).max(unread) {
         _ if manifest.genesis != genesis.hash() => Err(BackupError::OtherChain(place.into())),
         saved if saved > own => Err(BackupError::Unrestored { place: place.into(), saved, own }),
         _ => Ok(()),

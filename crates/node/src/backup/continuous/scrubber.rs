@@ -3,6 +3,9 @@
 //! Each round lists the whole place, which shows an object that is gone or cut. It also reads some
 //! objects back, each in its turn. An object counts as damaged by the same test as in `verify` and
 //! `restore`. The backup promises nothing until a round has found it whole.
+//!
+//! A round begins with the latest manifest, which is the last thing written. While that cannot be read
+//! back, nothing else is sent again, since it would fare no better.
 
 use std::collections::BTreeSet;
 use std::sync::mpsc;
@@ -10,7 +13,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use marrowgate_process::Priority;
-use marrowgate_store::{Contents, FileHash, Manifest};
+use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
 use marrowgate_types::{Hash, Height, Ranges};
 use tokio::sync::watch;
 
@@ -24,6 +27,8 @@ use crate::backup::{BackupError, Result};
 /// The least pause between rounds. It is also this many times as long as listing the place took.
 const PAUSE: Duration = Duration::from_secs(30);
 const IDLE_FACTOR: u32 = 20;
+/// While each round finds new damage, mending is of no use, and the pause doubles up to this.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
 /// How many bytes are read back in a round. A bucket charges for them.
 const BUCKET_BYTES: i64 = 1 << 20;
 const FOLDER_BYTES: i64 = 32 << 20;
@@ -33,18 +38,25 @@ const FIRST_BYTES: i64 = 7 << 20;
 /// The sender's latest manifest.
 #[derive(Clone)]
 pub(super) struct Committed {
+    pub(super) name: String,
     pub(super) manifest: Manifest,
     /// Whether the node is known to be on the backup's branch, so that its blocks may mend it.
     pub(super) is_own_branch: bool,
 }
 
-/// What has been sent again. The sender drops it once a manifest has it.
+/// What has been sent again, if anything. The sender drops it once it has put a new manifest.
 pub(super) struct Repair {
     pub(super) added: Vec<FileHash>,
     /// The damaged objects that those make up for in full.
     pub(super) obsolete: BTreeSet<String>,
     pub(super) unverified: Ranges,
     _pending: mpsc::Sender<()>,
+}
+
+impl Repair {
+    pub(super) fn changes_files(&self) -> bool {
+        !self.added.is_empty() || !self.obsolete.is_empty()
+    }
 }
 
 /// What a manifest promises and the place does not have.
@@ -66,6 +78,8 @@ pub(super) struct Scrubber<'a> {
     allowance: i64,
     /// The pause that the size of the place calls for.
     rest: Duration,
+    /// The pause after the next round that finds new damage.
+    backoff: Duration,
 }
 
 impl<'a> Scrubber<'a> {
@@ -88,6 +102,7 @@ impl<'a> Scrubber<'a> {
             cursor,
             allowance: FIRST_BYTES,
             rest: Duration::ZERO,
+            backoff: RETRY,
         })
     }
 
@@ -111,7 +126,18 @@ impl<'a> Scrubber<'a> {
 
     /// Checks and mends the backup once, and returns the pause until the next time.
     fn round(&mut self) -> Result<Duration> {
-        let Committed { manifest, is_own_branch } = self.committed.borrow().clone();
+        let Committed { name, manifest, is_own_branch } = self.committed.borrow().clone();
+        let (stored, known) = (self.objects.get_readable(&name)?, self.progress.damaged());
+        if stored.is_none_or(|it| Manifest::from_json(&it).ok().as_ref() != Some(&manifest)) {
+            self.progress.checked(false, known);
+            self.progress.warn(&BackupError::Manifest(self.progress.place(), BadManifest::Damaged));
+            if is_own_branch {
+                self.hand_over(Vec::new(), BTreeSet::new(), Ranges::default());
+            }
+            // Another manifest costs little.
+            self.backoff = self.backoff.min(PAUSE);
+            return Ok(self.back_off());
+        }
         let contents = manifest.contents.expect("a sender's manifest has contents");
         let damage = self.check(manifest.files, &contents)?;
         let is_whole = damage.objects.is_empty() && damage.blocks.is_empty();
@@ -124,12 +150,22 @@ impl<'a> Scrubber<'a> {
         }
         let history = self.origin.views.borrow().history.clone();
         let returned = history.shared.with(&history.blocks).within(&contents.holes);
+        let is_new = !damage.objects.is_subset(&known);
         let is_mended = is_own_branch && self.mend(damage, &returned, contents)?;
+        if is_whole {
+            self.backoff = RETRY;
+        }
+        let retry = if is_new { self.back_off() } else { RETRY };
         Ok(match (is_mended, is_whole) {
-            (true, _) => RETRY,
-            (false, false) => RETRY.max(self.rest),
+            (true, _) => retry,
+            (false, false) => retry.max(self.rest),
             (false, true) => PAUSE.max(self.rest),
         })
+    }
+
+    fn back_off(&mut self) -> Duration {
+        let next = LONGEST_BACKOFF.min(2 * self.backoff);
+        std::mem::replace(&mut self.backoff, next)
     }
 
     fn check(&mut self, files: Vec<FileHash>, contents: &Contents) -> Result<Damage> {
@@ -199,14 +235,14 @@ impl<'a> Scrubber<'a> {
         if added.is_empty() && obsolete.is_empty() {
             return Ok(false);
         }
-        let (_pending, taken) = mpsc::channel();
-        _ = self.repairs.send(Repair {
-            added,
-            obsolete,
-            unverified: contents.unverified,
-            _pending,
-        });
-        _ = taken.recv();
+        self.hand_over(added, obsolete, contents.unverified);
         Ok(true)
+    }
+
+    /// Gives the sender a repair, and waits for its manifest.
+    fn hand_over(&self, added: Vec<FileHash>, obsolete: BTreeSet<String>, unverified: Ranges) {
+        let (_pending, taken) = mpsc::channel();
+        _ = self.repairs.send(Repair { added, obsolete, unverified, _pending });
+        _ = taken.recv();
     }
 }

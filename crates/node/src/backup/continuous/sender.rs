@@ -10,10 +10,12 @@ use std::time::{Duration, Instant};
 
 use marrowgate_archive::backup::Item;
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
-use marrowgate_types::{BlockHash, Height};
+use marrowgate_types::{BlockHash, BlockRef, Height, Ranges};
 use tokio::sync::watch;
 
-use super::catalog::{self, BLOCK_LIST, Catalog, MANIFESTS, Names, STATE_LIST, heights, stem};
+use super::catalog::{
+    self, BLOCK_LIST, Beyond, Catalog, MANIFESTS, Names, STATE_LIST, heights, stem,
+};
 use super::packer::{Packer, Parcel};
 use super::scrubber::{Committed, Repair, Scrubber};
 use super::upkeep::{Commit, SentState, Upkeep};
@@ -74,6 +76,27 @@ fn last_block(
     Ok(Item::all_in(&parcel).filter_map(hash).last().map_or(proved, |hash| (Height(height), hash)))
 }
 
+/// Waits until the node has come as far as a `block` of the place, and fails if it has another there.
+fn check_branch(
+    origin: &Origin,
+    progress: &Progress,
+    block: BlockRef,
+    mut contents: Contents,
+) -> Result<()> {
+    let mut packer = Packer::new(origin, progress, Height(block.height.0 - 1), None);
+    loop {
+        if origin.views.borrow().finalized.block.height < block.height {
+            progress.warn(&BackupError::Ahead(progress.place()));
+        } else if packer.pack(block.height, &mut contents)?.is_some() || packer.is_given_up()? {
+            return match packer.parent.is_none_or(|own| own == block.hash) {
+                true => Ok(()),
+                false => Err(BackupError::OtherBranch(progress.place())),
+            };
+        }
+        sleep(POLL);
+    }
+}
+
 fn number_of(manifest: &str) -> u64 {
     catalog::number(manifest).expect("it is a manifest")
 }
@@ -92,10 +115,16 @@ impl Sender<'_> {
             .clone()
             .ok_or(BackupError::Manifest(objects.place.clone(), BadManifest::Damaged))?;
         let (last, hash) = last_block(objects, &committed, &contents)?;
+        if let Some(block) = Beyond::read(objects, &committed)?.certified {
+            check_branch(origin, progress, block, contents.clone())?;
+        }
         let ((commits, heard), (sent, states)) = (mpsc::channel(), mpsc::channel());
         let upkeep = Upkeep::new(origin, progress, names, &committed, sent)?;
-        let (told, watched) =
-            watch::channel(Committed { manifest: committed.clone(), is_own_branch: false });
+        let (told, watched) = watch::channel(Committed {
+            name: committed_name.clone(),
+            manifest: committed.clone(),
+            is_own_branch: false,
+        });
         let (mended, repairs) = mpsc::channel();
         let scrubber = Scrubber::new(origin, progress, names, watched, mended)?;
         let helpers = Helpers { commits, states, committed: told, repairs };
@@ -141,13 +170,15 @@ impl Sender<'_> {
                 self.take_state(state);
             }
             let repair = helpers.repairs.try_recv().ok();
-            if let Some(repair) = &repair {
+            if let Some(repair) = repair.as_ref().filter(|it| it.changes_files()) {
                 self.take_repair(repair)?;
             }
-            if self.files != self.committed.files {
+            if self.files != self.committed.files || repair.is_some() {
                 // Without the upkeep, the blocks still make a sound backup.
                 _ = helpers.commits.send(self.commit()?);
-                helpers.committed.send_modify(|it| it.manifest = self.committed.clone());
+                helpers.committed.send_modify(|it| {
+                    (it.name, it.manifest) = (self.committed_name.clone(), self.committed.clone());
+                });
             }
             drop(repair);
             let is_at_tip = self.packer.parent == Some(tip.hash);
@@ -295,6 +326,7 @@ impl Sender<'_> {
         Ok(Commit {
             final_height: self.contents.final_height,
             checkpoint_height: self.contents.checkpoint_height,
+            blocks: Ranges::from(1..=self.contents.final_height.0).without(&self.contents.holes),
             is_restorable: catalog::restorable(&self.contents) > Height::ZERO,
             replaced: std::mem::take(&mut self.replaced),
         })

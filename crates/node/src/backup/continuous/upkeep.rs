@@ -2,7 +2,8 @@
 //!
 //! An object is deleted well after it has left the backup, since somebody may be reading an earlier
 //! manifest. Another sender's object counts as a stray only if this one has gone on putting
-//! manifests since it saw that object, and so has not lost the place to the other.
+//! manifests since it saw that object, and so has not lost the place to the other. A stray parcel
+//! stays until the backup has all its blocks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use marrowgate_disk::{Disk, FsDisk, Overlay};
 use marrowgate_process::Priority;
 use marrowgate_state::{Options, Store};
 use marrowgate_store::{CheckpointList, FileHash, Manifest};
-use marrowgate_types::{BlockRef, Hash, Height};
+use marrowgate_types::{BlockRef, Hash, Height, Ranges};
 
 use super::catalog::{self, Catalog, FOLDERS, Names, STATE_LIST, stem};
 use super::{Origin, Progress};
@@ -36,6 +37,8 @@ const TURN: Duration = Duration::from_secs(5);
 pub(super) struct Commit {
     pub(super) final_height: Height,
     pub(super) checkpoint_height: Height,
+    /// The heights of the final blocks that it leads to.
+    pub(super) blocks: Ranges,
     pub(super) is_restorable: bool,
     /// The objects that have left the backup.
     pub(super) replaced: Vec<String>,
@@ -99,7 +102,7 @@ impl<'a> Upkeep<'a> {
         Priority::Background.assume();
         while let Ok(first) = commits.recv() {
             let is_state_lost = self.progress.damaged().iter().any(|it| catalog::holds_state(it));
-            let mut is_state_due = false;
+            let (mut is_state_due, mut blocks) = (false, Ranges::default());
             for commit in [first].into_iter().chain(commits.try_iter()) {
                 let step = if self.list.is_some() && commit.is_restorable && !is_state_lost {
                     self.origin.state_blocks
@@ -110,11 +113,14 @@ impl<'a> Upkeep<'a> {
                     && commit.final_height.0
                         >= self.height.max(self.refused).0.saturating_add(step);
                 self.discard(commit.replaced);
+                blocks = commit.blocks;
             }
             // Commits that have queued up count as one, since they may be older than the listing.
             self.strays.1 = self.strays.1.saturating_sub(1);
             if self.strays.1 == 0 {
-                let strays = std::mem::take(&mut self.strays.0);
+                let is_spare =
+                    |it: &mut String| catalog::heights(it).is_none_or(|it| blocks.covers(it));
+                let strays = self.strays.0.extract_if(.., is_spare).collect();
                 self.discard(strays);
             }
             // Deleting goes on where sending fails, since it may make the room for that.
@@ -184,7 +190,12 @@ impl<'a> Upkeep<'a> {
             return Ok(());
         };
 
-        let earlier = Catalog::read(&self.objects, Vec::from_iter(self.list.clone()))?.files;
+        let Catalog { files: earlier, damaged: unread } =
+            Catalog::read(&self.objects, Vec::from_iter(self.list.clone()))?;
+        // Only the scrubber can tell a lost list from a place that gives nothing back.
+        if unread.iter().any(|it| !damaged.contains(it)) {
+            return Ok(());
+        }
         let (lost, earlier): (Vec<_>, Vec<_>) =
             earlier.iter().partition(|it| damaged.contains(&it.name));
         if block.height == self.height && lost.is_empty() {
