@@ -40,5 +40,6 @@ None of this was timed.
 
 - The metric is too hopeful between some damage and the check that finds it.
 - A copy whose parcels and manifests both end early is a sound, older backup, and nothing in it can show otherwise.
-- The guard of `--trust-disk` reads only the manifest, and not the parcels beyond it.
+- The parcels behind a lost list are deleted only after the node's next start.
+- A backup with no sound manifest at all is not carried on.
 - A lost state is sent again only once a further block is final.

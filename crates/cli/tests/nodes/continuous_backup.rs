@@ -245,6 +245,30 @@ fn a_node_leaves_alone_a_place_with_another_branch_or_other_files() {
 }
 
 #[test]
+fn a_node_leaves_alone_another_branch_that_no_manifest_names() {
+    let mut chain = BackedUp::begin(launch(1, 0), "../backup", Vec::new());
+    chain.catch_up();
+    let early = files_in(&chain.folder().join("manifests"));
+    chain.network.devnet.node(0).save().unwrap();
+    chain.network.pay_through(0, Wait::FINAL);
+    chain.catch_up();
+    let node = chain.network.devnet.node(0);
+    node.kill().unwrap();
+    let manifests = || files_in(&chain.folder().join("manifests"));
+    for late in manifests().iter().filter(|it| !early.contains(it)) {
+        fs::remove_file(late).unwrap();
+    }
+    let (left, saved) = (manifests(), chain.verified_height());
+    node.roll_back().unwrap();
+    name_place(node, None);
+    node.start_trusting_disk().unwrap();
+    until("the new branch", || node.status().filter(|it| it.final_height.0 > saved));
+    send_backup(node, "../backup");
+    chain.until_logged("holds another branch");
+    assert_eq!((manifests(), chain.verified_height()), (left, saved));
+}
+
+#[test]
 fn an_empty_producer_is_not_trusted_while_its_backup_has_blocks_or_cannot_be_read() {
     let chain = BackedUp::begin(launch(1, 0), "../backup", Vec::new());
     chain.catch_up();
@@ -404,7 +428,7 @@ fn a_real_bucket_that_is_full_stays_sound_and_catches_up_once_it_has_room() {
     assert_eq!(chain.metric("height"), promised as f64);
     // It may have taken a last parcel and refused its manifest.
     let end = |name: &String| name.split('_').nth(1).unwrap().parse::<u64>().unwrap();
-    let stored = bucket.names_in("blocks").iter().map(end).max().unwrap();
+    let stored = bucket.names_in("blocks/000000").iter().map(end).max().unwrap();
     assert_eq!(chain.verified_height(), stored);
     assert!((promised..=full_at).contains(&stored));
     bucket.set_quota(1_000);
