@@ -226,6 +226,18 @@ pub enum Hindrance {
     )]
     Unproven { missing: usize },
     #[error(
+        "this producer's disk cannot be told from an old copy. All the others are up, but {doubtful} \
+         of them cannot vouch for it, as on an empty or restored disk. If the chain stands still, \
+         waiting will not help. Put back their own disks. If those are gone, {LAST_RESORT}"
+    )]
+    Unprovable { doubtful: usize },
+    #[error(
+        "this producer's disk cannot be told from a copy made before the chain had other producers, \
+         so it does not vote until every node in `peers.seeds` has answered. Start them. If they are \
+         gone for good, {LAST_RESORT}"
+    )]
+    SilentSeeds,
+    #[error(
         "this producer's log has lost block {height}, which it is locked on, and no other producer \
          has given it back. Start the others. If none has it, {LAST_RESORT}"
     )]

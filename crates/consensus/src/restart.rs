@@ -198,7 +198,11 @@ impl Restart {
     pub(crate) fn hindrance(&self, record: &Record) -> Option<Hindrance> {
         if record.unproven && !record.behind {
             let missing = self.committee.size() - self.with_itself(&self.greeted);
-            return (missing > 0).then_some(Hindrance::Unproven { missing });
+            let all_replied = self.with_itself(&self.replied) == self.committee.size();
+            return (missing > 0).then_some(match all_replied {
+                true => Hindrance::Unprovable { doubtful: missing },
+                false => Hindrance::Unproven { missing },
+            });
         }
         let (answered, needed) = self.shortfall()?;
         let waits = matches!(self.state, State::Bounding(_) | State::Waiting(_));

@@ -8,8 +8,9 @@
 //! saves it ahead of its next vote record.
 //!
 //! A handover proves that a change was final, but not that its branch still stands. A producer that has
-//! *gone back* to an old disk on its operator's word may have given that change up. So it leaves that epoch
-//! only by its own blocks, or at the word of one who has a seat on either branch.
+//! *gone back* to an old disk on its operator's word may have given that change up. So from then on it leaves
+//! an epoch only by its own blocks, or at the word of one who has a seat on either branch. So does any producer
+//! whose committee is making blocks, since it may have joined after the others went back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -120,8 +121,7 @@ impl Succession {
     pub(crate) fn may_be_given_up(&self, from: Peer, handovers: &[Arc<Handover>]) -> bool {
         let Peer::Follower(key) = from else { return false };
         let epoch = self.committees.latest().epoch();
-        self.gone_back_to == Some(epoch)
-            && handovers.iter().any(|it| it.epoch() > epoch)
+        handovers.iter().any(|it| it.epoch() > epoch)
             && handovers.iter().all(|it| it.decision.change.newcomer() != Some(key))
     }
 

@@ -37,8 +37,8 @@ pub enum Trust {
     Sound,
     /// It cannot be told from a copy. Its producer votes once every other has answered.
     Unproven,
-    /// Its votes are whole, but its log has lost this block, which its producer is locked on. It
-    /// answers as little as a copy does until it has the block again.
+    /// Its log has lost this block, which its producer is locked on. It answers as little as a copy
+    /// does until it has the block again. Its record is sound, or says that it is unproven.
     LacksBlock(BlockRef),
     /// It may lack what its node has voted for or shown, so the node recovers first.
     Old(Sign),
@@ -183,7 +183,7 @@ pub fn judge_producer(
     if start.trust_disk {
         record = record.without(lost);
     }
-    if let (Trust::Sound, Some(block)) = (trust, lost_lock) {
+    if let (Trust::Sound | Trust::Unproven, Some(block)) = (trust, lost_lock) {
         trust =
             if start.trust_disk { Trust::Old(Sign::LostBlock) } else { Trust::LacksBlock(block) };
     }

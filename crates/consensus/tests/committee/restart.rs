@@ -227,6 +227,23 @@ fn unproven_disks_go_on_by_themselves_once_all_are_up_or_on_the_operators_word()
 }
 
 #[test]
+fn unproven_disks_beside_an_empty_one_say_that_waiting_will_not_help() {
+    let mut sim = Sim::running(4, SLOT_MS, 14);
+    let disks = [sim.empty_disk(), unproven(&sim, 1), unproven(&sim, 2)];
+    // The only sound disk sees nothing of the blocks that the other three go on to forget.
+    sim.stop(3);
+    confirm_more(&mut sim, 3, 20 * SLOT_MS);
+    (0..3).for_each(|index| sim.stop(index));
+    sim.run(SLOT_MS);
+    disks.into_iter().enumerate().for_each(|(index, disk)| sim.restart_on(index, disk));
+    sim.restart(3);
+    sim.run(20 * SLOT_MS);
+    for index in [1, 2] {
+        assert_eq!(hindrance(&sim, index), Some(Hindrance::Unprovable { doubtful: 1 }));
+    }
+}
+
+#[test]
 fn an_unproven_disk_joins_a_running_chain_though_another_producer_is_down() {
     let mut sim = Sim::running(7, SLOT_MS, 13);
     sim.stop(6);

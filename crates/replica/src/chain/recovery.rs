@@ -21,6 +21,10 @@ use marrowgate_types::{Block, BlockRef, Certificate, Height, ProducerId};
 use crate::chain::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
 use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
 
+/// In a committee up to this size, one fault elsewhere leaves a producer no peer to fetch a state from.
+/// So it replays its own history.
+pub(crate) const SELF_MENDING_PRODUCERS: usize = 2;
+
 /// What a disk held.
 pub(crate) struct Recovered {
     pub(crate) ledger: Ledger,
@@ -224,8 +228,9 @@ fn replay(
     settings: &Settings,
 ) -> Result<u64, Halt> {
     let (log, mut bytes) = (blocks.log(), 0);
-    // One vote makes a block final only in a committee of one.
-    let ends_alone = last_final_certificate(log)?.is_some_and(|it| it.votes().count() == 1);
+    // Without a state, only the number of votes tells how small the last committee is.
+    let ends_small =
+        last_final_certificate(log)?.is_some_and(|it| it.votes().count() <= SELF_MENDING_PRODUCERS);
     loop {
         let Tip { block: parent, state, .. } = chain.confirmed().clone();
         if let Some(entry) = log.entry(parent.height)?.filter(|it| it.block == parent)
@@ -235,10 +240,10 @@ fn replay(
         }
         let entry = log.entry(parent.height.next())?;
         let logged = entry.map(|entry| load_child(log, entry.body, parent)).transpose()?.flatten();
-        // A lone producer has no peer to give it a state, or a block that its log has lost.
+        // There may be no peer to give it a state, or a block that its log has lost.
         let archived = || {
-            let alone = ends_alone || state.epoch().committee.size() == 1;
-            let found = (alone && parent.height < log.finalized())
+            let is_small = ends_small || state.epoch().committee.size() <= SELF_MENDING_PRODUCERS;
+            let found = (is_small && parent.height < log.finalized())
                 .then(|| blocks.archived(parent.height.next()))?
                 .ok()?;
             Some((found.reference, (found.block, found.batches)))

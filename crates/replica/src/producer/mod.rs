@@ -140,6 +140,8 @@ impl Producer {
         {
             tracing::warn!("{sign}, so this producer recovers before it votes");
         }
+        let is_unproven =
+            record.as_ref().is_some_and(Record::is_unproven) && !matches!(trust, Trust::Old(_));
         let mut consensus = Consensus::new(
             consensus::Config {
                 committees: succession.committees().clone(),
@@ -169,10 +171,9 @@ impl Producer {
             votes: Arc::new(Mutex::new(votes)),
             unsaved_handovers: succession.last_two(),
             trust,
-            asks_followers: config.trust_disk && !config.ignore_followers
-                || trust == Trust::Unproven,
+            asks_followers: config.trust_disk && !config.ignore_followers || is_unproven,
             lacks_first_block: config.trust_disk && !config.from_genesis,
-            arrivals: Arrivals::default(),
+            arrivals: Arrivals::expecting(if is_unproven { &config.seeds } else { &[] }),
             turn: None,
             hindered: None,
         })
@@ -191,6 +192,9 @@ impl Producer {
         self.consensus.hindrance().or(match self.trust {
             Trust::LacksBlock(BlockRef { height, .. }) if self.consensus.is_stalled() => {
                 Some(Hindrance::LostBlock { height })
+            }
+            _ if self.consensus.is_awaiting_proof() && self.arrivals.awaited_seeds().is_some() => {
+                Some(Hindrance::SilentSeeds)
             }
             _ => None,
         })
@@ -235,6 +239,7 @@ impl Producer {
                 let sign = if let Trust::Old(sign) = self.trust { Some(sign) } else { None };
                 tracing::error!(
                     waiting_for = awaited.map(tracing::field::debug),
+                    silent_seeds = self.arrivals.awaited_seeds().map(tracing::field::debug),
                     here = sign.map(tracing::field::display),
                     "{hindrance}"
                 );

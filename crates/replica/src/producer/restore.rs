@@ -9,6 +9,9 @@
 //! chain stands still, until the operator has brought them over with `backup` and `restore`.
 //!
 //! If it finds no block at all, it has learnt nothing, not even who the producers are. It then waits too.
+//!
+//! Unproven disks may all be from before the chain had its present producers. So unless one producer is
+//! free of that doubt, they also wait until each of their seeds has answered.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +20,7 @@ use marrowgate_types::{BlockRef, Height};
 use super::{Around, Producer};
 use crate::limits::{MAX_DEPTH, heartbeat_ms};
 use crate::overlay::LONGEST_PAUSE_BEATS;
-use crate::{Peer, Place};
+use crate::{Action, Endpoint, Peer, Place};
 
 /// The nodes that have turned up while a producer seeks the chain. Each may be the seed of followers
 /// that hear of the search only when they next dial it. Times are uptimes.
@@ -26,11 +29,43 @@ pub(super) struct Arrivals {
     met: BTreeSet<Peer>,
     last_ms: u64,
     last_producer_ms: u64,
+    /// The seeds that an unproven producer has not reached in this run.
+    silent_seeds: BTreeSet<Endpoint>,
+    dial_due_ms: u64,
+    /// Whether a linked producer has blocks, and does not seek the chain itself.
+    has_settled_peer: bool,
 }
 
 impl Arrivals {
-    /// Whether followers have had two turns to dial since a majority was linked, and since the last new node
-    /// turned up. Anyone can make new followers, so those count only for as long as the deepest tree needs.
+    pub(super) fn expecting(seeds: &[Endpoint]) -> Self {
+        Self { silent_seeds: seeds.iter().cloned().collect(), ..Self::default() }
+    }
+
+    pub(super) fn awaited_seeds(&self) -> Option<&BTreeSet<Endpoint>> {
+        Some(&self.silent_seeds).filter(|it| !it.is_empty() && !self.has_settled_peer)
+    }
+
+    /// Dials the awaited seeds once a turn, since the mesh does not say which of them it has reached.
+    fn call_seeds(&mut self, around: &mut Around<'_>, turn_ms: u64) {
+        let links = &around.peers.links;
+        self.silent_seeds
+            .retain(|seed| links.values().all(|it| it.status.endpoint.as_ref() != Some(seed)));
+        self.has_settled_peer = links.iter().any(|(peer, it)| {
+            peer.producer().is_some()
+                && it.status.confirmed > Height::ZERO
+                && !it.status.seeks_chain
+        });
+        if let Some(seeds) = self.awaited_seeds()
+            && around.io.reached(self.dial_due_ms)
+        {
+            seeds.iter().for_each(|seed| around.io.act(Action::Dial(seed.clone())));
+            self.dial_due_ms = around.io.uptime_ms + turn_ms;
+        }
+    }
+
+    /// Whether followers have had two turns to dial since a majority and the seeds were reached, and since the
+    /// last new node turned up.
+    /// Anyone can make new followers, so those count only for as long as the deepest tree needs.
     fn have_ended(&mut self, around: &mut Around<'_>) -> bool {
         let turn_ms = u64::from(LONGEST_PAUSE_BEATS) * heartbeat_ms(around.io.params);
         let now_ms = around.io.uptime_ms;
@@ -44,7 +79,10 @@ impl Arrivals {
                 }
             }
         }
-        if around.peers.producers().len() < around.io.producers / 2 {
+        self.call_seeds(around, turn_ms);
+        if around.peers.producers().len() < around.io.producers / 2
+            || self.awaited_seeds().is_some()
+        {
             self.last_ms = now_ms;
         }
         around.io.reached(self.last_ms + 2 * turn_ms)
@@ -54,6 +92,10 @@ impl Arrivals {
 impl Producer {
     pub(crate) fn seeks_chain(&self) -> bool {
         self.asks_followers && self.has_old_disk()
+    }
+
+    pub(crate) fn note_reached(&mut self, endpoint: &Endpoint) {
+        self.arrivals.silent_seeds.remove(endpoint);
     }
 
     /// Says once that a recovery on the operator's word has ended.

@@ -14,6 +14,7 @@ impl Replica {
             }
         }
         if let Some(endpoint) = dialled {
+            self.with_producer(|producer, _| producer.note_reached(&endpoint));
             self.dial_ended(&endpoint, Some(peer));
         }
     }

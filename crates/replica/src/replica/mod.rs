@@ -73,6 +73,8 @@ pub struct Replica {
     heartbeat: Heartbeat,
     /// A conflict of final blocks that has been found, and the uptime at which to stop for it.
     conflict: Option<(Halt, u64)>,
+    /// Damage to the state that a restart could not mend yet.
+    damage: Option<Halt>,
 }
 
 impl Replica {
@@ -107,6 +109,7 @@ impl Replica {
             readiness: Readiness::open(&*disk, &config, me, now)?,
             succession,
             conflict: None,
+            damage: None,
             syncer: Syncer::open(&*disk)?,
             health: Health::new(committees.latest(), tree.trunk.confirmed().block, now),
             verifier: Verifier {

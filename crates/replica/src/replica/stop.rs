@@ -2,8 +2,10 @@
 //! the others can notice too.
 
 use marrowgate_consensus::Message::Proofs;
+use marrowgate_types::Height;
 
 use super::Replica;
+use crate::chain::recovery::SELF_MENDING_PRODUCERS;
 use crate::{Halt, Message, Peer, Update};
 
 /// How long a producer that has found a conflict still serves its side of it to the others.
@@ -21,14 +23,31 @@ impl Replica {
         }
     }
 
-    /// Fails if anyone, even a client, has met damaged state, so that the next start mends it. A lone
-    /// producer can do that only from every block. Without them it goes on for as long as it can.
-    pub(super) fn check_state(&self) -> Result<(), Halt> {
-        let Some(damage) = self.chain.ledger.store().take_damage() else { return Ok(()) };
-        let is_alone = self.role.is_producer() && self.port.committees.latest().size() == 1;
+    /// Fails if anyone, even a client, has met damaged state, so that the next start mends it. Until
+    /// that start could do so, the node goes on for as long as it can.
+    pub(super) fn check_state(&mut self) -> Result<(), Halt> {
+        let met = || self.chain.ledger.store().take_damage().map(Halt::from);
+        let Some(damage) = self.damage.take().or_else(met) else { return Ok(()) };
+        if self.can_mend_state() {
+            return Err(damage);
+        }
+        self.damage = Some(damage);
+        Ok(())
+    }
+
+    /// A producer needs every block, or else a majority that keeps the state while it is away.
+    fn can_mend_state(&self) -> bool {
+        let committee = self.port.committees.latest();
         let held = self.archive.holdings().blocks;
         let has_all = held.contains(1) && held.ranges().len() == 1;
-        if is_alone && !has_all { Ok(()) } else { Err(damage.into()) }
+        let keepers = self.peers.matching(|peer, link| {
+            peer.producer().is_some()
+                && link.is_heard(&self.port.epoch.params, self.port.uptime_ms)
+                && link.status.checkpoint > Height::ZERO
+        });
+        !self.role.is_producer()
+            || has_all && committee.size() <= SELF_MENDING_PRODUCERS
+            || keepers.len() >= committee.majority()
     }
 
     fn linger(&mut self, halt: Halt) {

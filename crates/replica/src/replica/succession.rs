@@ -20,7 +20,12 @@ impl Replica {
         handovers: Vec<Arc<Handover>>,
         settled: Option<Arc<Certificate>>,
     ) -> Result<(), Halt> {
-        if !self.has_old_disk() && self.succession.may_be_given_up(from, &handovers) {
+        let has_gone_back = self.succession.gone_back_to.is_some();
+        let is_wary = self
+            .role
+            .producer()
+            .is_some_and(|it| !it.has_old_disk() && (has_gone_back || !it.consensus.is_stalled()));
+        if is_wary && self.succession.may_be_given_up(from, &handovers) {
             return Ok(());
         }
         self.succession.take(&self.config, handovers)?;
