@@ -10,6 +10,6 @@
 
 **Test.** The case `starts/reads_stop_both_producers`, which fails without the fix.
 
-**Cost.** One of two producers now replays its whole history even where its peer could have sent a few chunks. The same may happen with three, or on a follower of such a chain that holds its early blocks.
+**Cost.** One of two producers now replays its whole history even where its peer could have sent a few chunks. The same may happen with three.
 
 **Left.** The producers do not agree on who stops. If all of four meet damage before any sees another go, all stop.

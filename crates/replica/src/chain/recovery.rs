@@ -110,7 +110,8 @@ pub(crate) fn recover(
     ledger.store().take_damage();
     reads.follow(&chain, config);
     reads.check()?;
-    let replayed_bytes = replay(&mut chain, ledger, &blocks, &manifest, settings)?;
+    let small_size = if archive.me.is_some() { SELF_MENDING_PRODUCERS } else { 1 };
+    let replayed_bytes = replay(&mut chain, ledger, &blocks, &manifest, settings, small_size)?;
     reads.follow(&chain, config);
     restore_finality(&mut chain, ledger, &log)?;
     // Dead state may fill the disk, and the log's next write comes before any checkpoint.
@@ -220,17 +221,19 @@ fn chain_blocks(
 }
 
 /// Extends the chain by the blocks that the log has confirmed, and gives the size of their batches.
+/// It reads the archive too if the committee has at most `small_size` producers.
 fn replay(
     chain: &mut Trunk,
     ledger: &Ledger,
     blocks: &BlockStore,
     manifest: &CheckpointList,
     settings: &Settings,
+    small_size: usize,
 ) -> Result<u64, Halt> {
     let (log, mut bytes) = (blocks.log(), 0);
     // Without a state, only the number of votes tells how small the last committee is.
     let ends_small =
-        last_final_certificate(log)?.is_some_and(|it| it.votes().count() <= SELF_MENDING_PRODUCERS);
+        last_final_certificate(log)?.is_some_and(|it| it.votes().count() <= small_size);
     loop {
         let Tip { block: parent, state, .. } = chain.confirmed().clone();
         if let Some(entry) = log.entry(parent.height)?.filter(|it| it.block == parent)
@@ -242,7 +245,7 @@ fn replay(
         let logged = entry.map(|entry| load_child(log, entry.body, parent)).transpose()?.flatten();
         // There may be no peer to give it a state, or a block that its log has lost.
         let archived = || {
-            let is_small = ends_small || state.epoch().committee.size() <= SELF_MENDING_PRODUCERS;
+            let is_small = ends_small || state.epoch().committee.size() <= small_size;
             let found = (is_small && parent.height < log.finalized())
                 .then(|| blocks.archived(parent.height.next()))?
                 .ok()?;

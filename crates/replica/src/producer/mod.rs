@@ -173,7 +173,11 @@ impl Producer {
             trust,
             asks_followers: config.trust_disk && !config.ignore_followers || is_unproven,
             lacks_first_block: config.trust_disk && !config.from_genesis,
-            arrivals: Arrivals::expecting(if is_unproven { &config.seeds } else { &[] }),
+            arrivals: if is_unproven {
+                Arrivals::expecting_seeds(config)
+            } else {
+                Arrivals::default()
+            },
             turn: None,
             hindered: None,
         })

@@ -20,7 +20,7 @@ use marrowgate_types::{BlockRef, Height};
 use super::{Around, Producer};
 use crate::limits::{MAX_DEPTH, heartbeat_ms};
 use crate::overlay::LONGEST_PAUSE_BEATS;
-use crate::{Action, Endpoint, Peer, Place};
+use crate::{Action, Config, Endpoint, Peer, Place};
 
 /// The nodes that have turned up while a producer seeks the chain. Each may be the seed of followers
 /// that hear of the search only when they next dial it. Times are uptimes.
@@ -37,8 +37,9 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
-    pub(super) fn expecting(seeds: &[Endpoint]) -> Self {
-        Self { silent_seeds: seeds.iter().cloned().collect(), ..Self::default() }
+    pub(super) fn expecting_seeds(config: &Config) -> Self {
+        let others = config.seeds.iter().filter(|&it| Some(it) != config.advertise.as_ref());
+        Self { silent_seeds: others.cloned().collect(), ..Self::default() }
     }
 
     pub(super) fn awaited_seeds(&self) -> Option<&BTreeSet<Endpoint>> {
