@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_ledger::{Entry, Kind, Outcome, Receipt, Result, State, Status};
+use marrowgate_ledger::{BadUpgrade, Cause, Entry, Kind, Outcome, Receipt, Result, State, Status};
 use marrowgate_types::{Action, Address, Body, Transaction, TxId};
 
 use super::Check;
@@ -81,7 +81,7 @@ impl Reruns {
 
     fn conclude(&mut self, receipt: &Receipt, found: &mut Findings) -> Result<()> {
         let start = self.live.remove(&receipt.id);
-        if receipt.failure().is_some_and(|it| it.cause.is_interruption()) {
+        if receipt.failure().is_some_and(|it| comes_from_outside(&it.cause)) {
             return Ok(());
         }
         self.ended += 1;
@@ -98,6 +98,11 @@ impl Reruns {
         found.require(same, Check::P6, format_args!("{} ends otherwise in one piece", receipt.id));
         Ok(())
     }
+}
+
+/// Whether a later transaction caused the failure, which a call in one piece would never meet.
+fn comes_from_outside(cause: &Cause) -> bool {
+    cause.is_interruption() || *cause == Cause::CannotUpgrade(BadUpgrade::AuthorityChanged)
 }
 
 /// Whether a call to `contract` was cancelled after the block had taken the call `id`. Its origin then
