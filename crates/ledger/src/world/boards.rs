@@ -1,7 +1,7 @@
 //! Who holds a contract's authority, and for how long they have.
 //!
 //! A *term* lasts from one change of an authority's holder, members or threshold to the next. Every
-//! approval that the ledger counts belongs to one term. No term of a board comes twice, even if the
+//! approval that the ledger counts belongs to one term. No term of a watched board comes twice, even if the
 //! board itself returns.
 //!
 //! A board lies in a contract's storage, so the ledger compares it before and after each call that
@@ -10,7 +10,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Tree;
-use marrowgate_types::Address;
+use marrowgate_types::{Address, Hash, encode};
 
 use crate::Result;
 use crate::world::World;
@@ -18,7 +18,7 @@ use crate::world::contracts::ContractRow;
 use crate::world::storage::Space;
 use crate::world::terms::{Board, BoardPlace};
 
-/// One more ends the term of the lent board that has been watched for longest.
+/// Any more are known by their contents alone, so their terms return if the very same board does.
 const MAX_LENT_BOARDS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +35,7 @@ enum Kept {
     Nowhere,
     AsItsOwn { changes: u64 },
     Lent { number: u64 },
+    Unwatched { board: Hash },
 }
 
 /// What a contract's row holds about terms.
@@ -91,20 +92,21 @@ impl ContractRow {
     }
 
     /// Makes sure that a change of the board in this place of its storage will be noticed.
-    fn watch(&mut self, place: BoardPlace) -> Kept {
+    fn watch(&mut self, place: BoardPlace) -> Result<Kept> {
         if self.own_board().is_some_and(|own| own.spot() == place.spot()) {
-            return Kept::AsItsOwn { changes: self.board_changes() };
+            return Ok(Kept::AsItsOwn { changes: self.board_changes() });
         }
         let log = self.board_log_mut();
         if let Some(&(_, number)) = log.lent.iter().find(|(it, _)| it.spot() == place.spot()) {
-            return Kept::Lent { number };
+            return Ok(Kept::Lent { number });
         }
         if log.lent.len() == MAX_LENT_BOARDS {
-            log.lent.remove(0);
+            let Board { members, threshold, .. } = place.read(&self.storage)?;
+            return Ok(Kept::Unwatched { board: Hash::of(&encode(&(members, threshold))) });
         }
         log.last_number += 1;
         log.lent.push((place, log.last_number));
-        Kept::Lent { number: log.last_number }
+        Ok(Kept::Lent { number: log.last_number })
     }
 }
 
@@ -145,7 +147,7 @@ impl World {
         let Some(holder) = holder else { return Ok(None) };
         let changes = self.contracts.get(holder.0)?.map_or(0, ContractRow::board_changes);
         let kept = match self.board_place(holder)? {
-            Some((Some(keeper), place)) => self.contract_mut(keeper)?.watch(place),
+            Some((Some(keeper), place)) => self.contract_mut(keeper)?.watch(place)?,
             _ => Kept::Nowhere,
         };
         Ok(Some(Term { holder, changes, kept }))
