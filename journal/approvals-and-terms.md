@@ -16,6 +16,7 @@ A board is a value in a contract's storage, and the ledger is not told when it c
 So the ledger reads the board before and after each call that lands in the contract which stores it. A board that only other contracts declare
 there is watched from its first approval on, and at most 8 are, so that nobody can make a contract's calls dear. Each has a number of its own.
 With one count for all, a stranger who found bytes that read as a board could lapse the real one's approvals.
+Any further board is [known by its hash](bugs/stranger-lapses-a-lent-board.md).
 
 ## Revocations
 
@@ -27,7 +28,7 @@ An approval of an upgrade or a stop has no such field, so one that arrives late 
 ## The move from rules 4
 
 Open motions lapse, and so do approvals of upgrades and stops, since nothing says which board gave them. Revocations, voids and the expiries of
-batches carry over. The move reads each row of the guardians' table once.
+batches carry over. The move itself reads none of the guardians' rows: [each guardian catches up by itself](bugs/invitations-kill-the-move.md).
 
 ## The model
 

@@ -234,6 +234,10 @@ pub enum BadKeyChange {
         "this has lapsed, because the officers or the chain's rules have changed: propose it again"
     )]
     OtherTerm,
+    #[error(
+        "the board's decisions under earlier rules are still being read, a part with each approval, so approve again"
+    )]
+    CatchingUp,
 }
 
 /// Why a step towards a change of the chain cannot be taken.

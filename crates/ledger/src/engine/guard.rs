@@ -28,6 +28,9 @@ impl Block {
         };
         let (threshold, moved) = (board.threshold, Vec::new());
         let term = self.world.term(motion.guardian)?.ok_or(Fault::Corrupt("authority"))?;
+        if !self.world.guardians.catch_up(motion.guardian, self.world.time)? && approval.is_some() {
+            return Ok(Err(Cause::Keys(BadKeyChange::CatchingUp)));
+        }
         // Even if this motion is over, a copy of the approval may be on its way in another.
         if approval.is_none() {
             self.world.guardians.revoke(OrderId::of(motion), sender, 1)?;

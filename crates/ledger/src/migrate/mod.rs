@@ -41,9 +41,6 @@ pub(crate) fn migrate(
     if to.charges_large_losers && !from.charges_large_losers && world.height.0 > 0 {
         world.paid.keep_earlier_nonces(&mut world.accounts)?;
     }
-    if to.has_terms && !from.has_terms {
-        world.guardians.take_over_from_rules_4(world.time)?;
-    }
     let (store, mut addresses, mut replaced) = (world.facts.0.store().clone(), vec![], vec![]);
     for row in world.contracts.rows(&[]) {
         let (address, mut row) = row?;

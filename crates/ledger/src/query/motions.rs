@@ -66,6 +66,10 @@ impl Present {
         if world.contracts.get(guardian.0)?.is_none() {
             return Ok(Self { world, officers: Vec::new(), term: None });
         }
+        if world.rulebook.has_terms {
+            // The next approval takes this step too, and must name the revocations that it finds.
+            world.guardians.catch_up(guardian, world.time)?;
+        }
         let (holder, term) = (world.authority(guardian)?, world.term(guardian)?);
         Ok(Self { officers: world.deciders(holder)?.members, term, world })
     }

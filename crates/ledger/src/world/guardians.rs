@@ -3,6 +3,7 @@
 //! A row's key begins as those accounts' addresses do, so a member's transaction finds its allowance
 //! and its invitation without knowing the guardian.
 
+mod catch_up;
 mod expiries;
 pub(crate) mod motions;
 
@@ -58,13 +59,15 @@ pub(crate) enum Decision {
     Allowance(FeeAllowance),
     Batch(Batch),
     Termless(Termless),
-    /// The motion has been carried out.
+    /// The motion has been carried out, or the guardian has caught up.
     Done,
     Pending(Pending),
     /// A number of an officer's revocations.
     Count(u32),
     Proposed(Height),
     Ranges(Vec<InvitedRange>),
+    /// The row at which catching up goes on.
+    Unread(Key),
 }
 plain_row!(Decision);
 
@@ -81,6 +84,8 @@ enum Subject {
     Inviter,
     /// The invited ranges that are filed under it.
     Span,
+    /// How far the rows of rules 4 have been read.
+    CatchUp,
 }
 
 /// The part of a member's address that is before its number.

@@ -11,6 +11,8 @@ use crate::Result;
 
 /// With more in one span, the two that expire first become one. That can only delay a take-back.
 const MAX_RANGES: usize = 16;
+/// A batch with more ranges is filed with its narrowest gaps closed. That too can only delay one.
+const MAX_ROWS_OF_A_BATCH: usize = 4;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct InvitedRange {
@@ -33,6 +35,23 @@ fn span(member: Address, bits: u32, number: u32) -> Key {
     key(member, Subject::Span, name)
 }
 
+/// A few ranges that hold all of these, and leave out their widest gaps.
+fn outline(ranges: &[(u32, u32)]) -> Vec<(u32, u32)> {
+    let mut ranges = Vec::from_iter(ranges.iter().copied().filter(|(first, last)| first <= last));
+    ranges.sort_unstable();
+    let Some(&(start, mut end)) = ranges.first() else { return ranges };
+    let mut gaps = Vec::new();
+    for (first, last) in ranges {
+        gaps.extend((first.saturating_sub(end) > 1).then_some((end, first)));
+        end = end.max(last);
+    }
+    gaps.sort_by_key(|(before, after)| std::cmp::Reverse(after - before));
+    gaps.truncate(MAX_ROWS_OF_A_BATCH - 1);
+    gaps.sort_unstable();
+    let firsts = std::iter::once(start).chain(gaps.iter().map(|gap| gap.1));
+    firsts.zip(gaps.iter().map(|gap| gap.0).chain([end])).collect()
+}
+
 impl Guardians {
     /// Files the ranges of a batch that the board has approved.
     pub(crate) fn file_ranges(
@@ -41,7 +60,7 @@ impl Guardians {
         batch: &Batch,
         now: Timestamp,
     ) -> Result<()> {
-        for &(first, last) in batch.members.iter().filter(|(first, last)| first <= last) {
+        for (first, last) in outline(&batch.members) {
             let new = InvitedRange { first, last, expires: batch.expires };
             let key = span(member, u32::BITS - (first ^ last).leading_zeros(), first);
             let mut ranges = self.ranges(key)?.to_vec();

@@ -5,9 +5,9 @@
 //! and a later revocation of its order voids it, whether it has arrived by then or not.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Hash, Height, Motion, Order, Timestamp, encode};
+use marrowgate_types::{Address, Hash, Motion, Timestamp, encode};
 
-use super::{Decision, Guardians, Key, SHARED_BYTES, Subject, key};
+use super::{Decision, Guardians, Key, Subject, key};
 use crate::Result;
 use crate::world::boards::Term;
 
@@ -124,29 +124,5 @@ impl Guardians {
             approvers.extend(stands.then_some(officer));
         }
         Ok(approvers)
-    }
-
-    /// Adds the rows that rules 4 did not keep, from the committed ones that they did.
-    pub(crate) fn take_over_from_rules_4(&mut self, now: Timestamp) -> Result<()> {
-        for row in self.0.rows(&[]) {
-            let ((key, decision), mut sponsor) = (row?, Address([0; 32]));
-            sponsor.0[..SHARED_BYTES].copy_from_slice(&key[..SHARED_BYTES]);
-            match decision {
-                Decision::Batch(batch) if now <= batch.expires => {
-                    self.file_ranges(sponsor, &batch, now)?;
-                }
-                Decision::Termless(Termless { motion, words }) => {
-                    for (officer, times, _) in words.into_iter().filter(|word| word.1 > 0) {
-                        self.revoke(OrderId::of(&motion), officer, times)?;
-                    }
-                    // Nothing says when its links were made, so every voiding counts against them.
-                    if let Order::Invite { inviter, .. } = motion.order {
-                        self.date_batch(sponsor, inviter, Height(1))?;
-                    }
-                }
-                _ => {}
-            }
-        }
-        Ok(())
     }
 }

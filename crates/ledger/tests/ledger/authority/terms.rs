@@ -159,21 +159,23 @@ fn a_program_that_names_no_term_needs_enough_officers_and_its_order_is_carried_o
     let mut coop = Coop::under(Rules::CURRENT);
     let (sponsor, to) = (Address::of_member(coop.keeper, 0), Sandbox::user(99));
     let motion = coop.motion(Order::EmptySponsor { to });
-    let mut say = |officer, approval| {
+    let say = |coop: &mut Coop, officer, approval| {
         coop.chain.fund(sponsor, Amount(1));
         coop.say(officer, Action::Guard { motion: motion.clone(), approval })
     };
-    assert_eq!(say(DAN, Some(0)), Err(Cause::NotAuthority));
+    assert_eq!(say(&mut coop, DAN, Some(0)), Err(Cause::NotAuthority));
     for (officer, approval) in [(ANN, Some(0)), (ANN, Some(0)), (ANN, None), (BEN, Some(0))] {
-        assert_eq!(say(officer, approval), Ok(false));
+        assert_eq!(say(&mut coop, officer, approval), Ok(false));
     }
     for revocations in [0, 2] {
-        assert_eq!(say(ANN, Some(revocations)), refused(BadKeyChange::Revoked));
+        assert_eq!(say(&mut coop, ANN, Some(revocations)), refused(BadKeyChange::Revoked));
     }
+    assert_eq!(coop.chain.state().guardian(coop.keeper, None).unwrap().motions.len(), 1);
     for officer in [ANN, ANN, CAT] {
-        assert_eq!(say(officer, Some(1)), Ok(true));
+        assert_eq!(say(&mut coop, officer, Some(1)), Ok(true));
     }
     assert_eq!([to, sponsor].map(|it| coop.chain.balance(it)), [Amount(8), Amount(2)]);
+    assert_eq!(coop.chain.state().guardian(coop.keeper, None).unwrap().motions, []);
 }
 
 #[test]
@@ -392,4 +394,23 @@ fn every_motion_is_listed_and_found_however_many_there_are() {
     assert_eq!(pages.map(|it| it.motions.len()).sum::<usize>(), 10_051);
     let Fate::Later(from) = coop.fate(&last) else { panic!("one search has read them all") };
     assert_eq!(state.fate(keeper, last.id(), Some(from)).unwrap(), Fate::Pending);
+}
+
+#[test]
+fn a_guardian_with_many_batches_of_rules_4_catches_up_in_steps_and_misses_none() {
+    let mut coop = Coop::under(Rules::FOURTH);
+    coop.carry_out(coop.invitation(1000, (1, 9000), 1));
+    for at in 0..600 {
+        let (inviter, expires) = (Sandbox::user(at.into()), coop.later(9));
+        let members = Vec::from_iter([9, 1, 5, 3, 7].map(|it| (10 * at + it, 10 * at + it)));
+        coop.carry_out(Order::Invite { inviter, members, expires, delay_ms: 0 });
+    }
+    coop.chain.upgrade();
+    coop.pass(2);
+    assert_eq!(coop.approve(ANN, &coop.motion(new_key())), refused(BadKeyChange::CatchingUp));
+    for number in (1..6000).step_by(6) {
+        let taking = coop.motion(take_back(1000, number));
+        assert_eq!(coop.approve(ANN, &taking), refused(BadKeyChange::TooEarly));
+    }
+    coop.carry_out(take_back(1000, 10));
 }
