@@ -21,6 +21,10 @@ use marrowgate_types::{Block, BlockRef, Certificate, Height, ProducerId};
 use crate::chain::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
 use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
 
+/// In a committee up to this size, one fault elsewhere leaves a producer no peer to fetch a state from.
+/// So it replays its own history.
+pub(crate) const SELF_MENDING_PRODUCERS: usize = 2;
+
 /// What a disk held.
 pub(crate) struct Recovered {
     pub(crate) ledger: Ledger,
@@ -106,7 +110,8 @@ pub(crate) fn recover(
     ledger.store().take_damage();
     reads.follow(&chain, config);
     reads.check()?;
-    let replayed_bytes = replay(&mut chain, ledger, &blocks, &manifest, settings)?;
+    let small_size = if archive.me.is_some() { SELF_MENDING_PRODUCERS } else { 1 };
+    let replayed_bytes = replay(&mut chain, ledger, &blocks, &manifest, settings, small_size)?;
     reads.follow(&chain, config);
     restore_finality(&mut chain, ledger, &log)?;
     // Dead state may fill the disk, and the log's next write comes before any checkpoint.
@@ -216,16 +221,19 @@ fn chain_blocks(
 }
 
 /// Extends the chain by the blocks that the log has confirmed, and gives the size of their batches.
+/// It reads the archive too if the committee has at most `small_size` producers.
 fn replay(
     chain: &mut Trunk,
     ledger: &Ledger,
     blocks: &BlockStore,
     manifest: &CheckpointList,
     settings: &Settings,
+    small_size: usize,
 ) -> Result<u64, Halt> {
     let (log, mut bytes) = (blocks.log(), 0);
-    // One vote makes a block final only in a committee of one.
-    let ends_alone = last_final_certificate(log)?.is_some_and(|it| it.votes().count() == 1);
+    // Without a state, only the number of votes tells how small the last committee is.
+    let ends_small =
+        last_final_certificate(log)?.is_some_and(|it| it.votes().count() <= small_size);
     loop {
         let Tip { block: parent, state, .. } = chain.confirmed().clone();
         if let Some(entry) = log.entry(parent.height)?.filter(|it| it.block == parent)
@@ -235,10 +243,10 @@ fn replay(
         }
         let entry = log.entry(parent.height.next())?;
         let logged = entry.map(|entry| load_child(log, entry.body, parent)).transpose()?.flatten();
-        // A lone producer has no peer to give it a state, or a block that its log has lost.
+        // There may be no peer to give it a state, or a block that its log has lost.
         let archived = || {
-            let alone = ends_alone || state.epoch().committee.size() == 1;
-            let found = (alone && parent.height < log.finalized())
+            let is_small = ends_small || state.epoch().committee.size() <= small_size;
+            let found = (is_small && parent.height < log.finalized())
                 .then(|| blocks.archived(parent.height.next()))?
                 .ok()?;
             Some((found.reference, (found.block, found.batches)))
