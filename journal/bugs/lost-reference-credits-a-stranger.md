@@ -13,3 +13,5 @@
 **Wrong guess.** The fix of F1095 made only the message id new.
 
 **Cost.** It needs the lost run's record beside the details. Nothing else knows that a number was used.
+
+The longer reference at first passed ISO's 35 letters for the highest numbers, which the test against the schemas caught. It is now cut there.

@@ -83,11 +83,14 @@ impl Treasury {
 
     /// What the file of `run` calls a cash-out. No other file calls a payment so.
     pub fn reference_in(&self, run: &BankRun, number: u64) -> String {
-        let reference = self.bank_reference(number);
-        match run.seal.ends_with(&REUSING) {
-            true => format!("{reference}-{:08X}", u32::from_be_bytes(run.seal.as_chunks().0[0])),
-            false => reference,
+        /// ISO 20022 allows no longer one. Even the highest number leaves five digits of the seal.
+        const MOST_LETTERS: usize = 35;
+        let mut reference = self.bank_reference(number);
+        if run.seal.ends_with(&REUSING) {
+            reference += &format!("-{:08X}", u32::from_be_bytes(run.seal.as_chunks().0[0]));
+            reference.truncate(MOST_LETTERS);
         }
+        reference
     }
 
     /// The number in a cash-out's reference, unless that is no reference of this treasury.
