@@ -1,7 +1,8 @@
 """Release 0.4.0 pays Ada in May's run and Ben in June's. The chain is restored from a backup with both
 requests and neither run, and upgraded. The refusal names only May's record. The manual's steps for it say to
 compare May's file with `bank list`, and to "cancel every other request that waits". That refunds Ben, whom
-the bank has paid. Only then does the command mention June's record. With --control the new release wrote both.
+the bank has paid. Only then does the command mention June's record. With --control the new release wrote
+both.
 """
 
 import re

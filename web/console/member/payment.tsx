@@ -76,7 +76,11 @@ export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
   const isShort = isUnsent && balance !== undefined && BigInt(balance) < BigInt(amount);
   const meant = useWatched(meantAgain);
   const shown = meant.link === link ? meant.shown : [];
-  const warning = isUnsent && [...likePayments(once, time)].find(({ id }) => !shown.includes(id));
+  // A try that is in doubt is safe to send again only while no twin has paid the bill.
+  const isOvertaken = record?.user === null && typeof record.twin === "object";
+  const warning =
+    (isUnsent || isOvertaken) &&
+    [...likePayments(once, time)].find(({ id }) => !shown.includes(id));
   const action = { type: "transfer", to, amount, ...(memo && { memo }) } as const;
   const sign = (nonce: number) =>
     signAndSend(account, action, { subject, name, link, time }, { nonce });

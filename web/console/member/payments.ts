@@ -4,7 +4,13 @@
 // made by another link. It may be the same debt: typed anew, or tried again under release 0.4.0.
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import type { AccountEntry, Address, Amount, TransactionInfo } from "../../client/index.ts";
+import {
+  type AccountEntry,
+  type Address,
+  type Amount,
+  Refused,
+  type TransactionInfo,
+} from "../../client/index.ts";
 import { node, unlessForgotten } from "../node.ts";
 import { doneBy, type Series, seriesOf } from "./once.tsx";
 
@@ -58,11 +64,17 @@ export async function recordOf(bill: Bill, now: number): Promise<BillRecord> {
     name.length > 4 ? await seriesOf({ account, name: name.slice(0, 4), isMeant }) : null;
   const failedAt = series.failures[0]?.height ?? Number.POSITIVE_INFINITY;
   const isInReach = ({ time, height }: AccountEntry) => time > now - TWIN_MS || height >= failedAt;
-  const twin = await unlessForgotten(twinOf(bill, isInReach));
+  const twin = await unlessForgotten(twinOf(bill, isInReach)).catch(unlessIndexLags);
   // The link itself may have been paid between the two reads.
   if (typeof twin === "object" && (await node.transactionByNonce(account, series.nonce)))
     return recordOf(bill, now);
   return { ...series, twin, isStartSent: !!start?.user };
+}
+
+/** An index can be behind for hours, and its node must meanwhile serve as well as one that has none. */
+function unlessIndexLags(error: unknown): "forgotten" {
+  if (error instanceof Refused && error.code === "not_ready") return "forgotten";
+  throw error;
 }
 
 async function twinOf(bill: Bill, isInReach: (entry: AccountEntry) => boolean) {

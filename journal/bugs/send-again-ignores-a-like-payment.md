@@ -1,0 +1,18 @@
+# F1621: send again ignores a like payment
+
+**Found by** an independent, model-run test of the fixes of the console and the clients.
+
+**How it showed.** The page calls it safe to send a payment again, and pays twice if the same bill has been paid since.
+
+A member types a payment on their phone, whose connection fails before the request arrives. They type the
+same address, amount and reference on their laptop, which knows of no earlier try, and pay. Back on the phone,
+the reloaded page says "It is safe to send it again", and nothing of the final like payment, though the node
+is an archive. One press pays twice. With --control the phone only reviews the payment, and then it warns.
+
+**Cause.** The warning of a like payment was shown only while the link had no try in doubt.
+
+**Fix.** A final like payment stands in place of the button until the link itself is paid.
+
+**Test.** [`pages/send_again_ignores_a_like_payment`](../../known-bugs/cases/pages/send_again_ignores_a_like_payment.py).
+
+**Cost.** The page then hides its own try until the member has chosen to pay a second time.
