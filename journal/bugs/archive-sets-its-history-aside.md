@@ -1,0 +1,18 @@
+# F1219: archive sets its history aside
+
+**Found by** an independent, model-run test of the follower tree and catching up.
+
+**How it showed.** A sound archive that is 14 blocks behind sets all its history aside, because its upstream got a new disk.
+
+The archive reaches the producer only through one follower. That one loses its disk, and fetches a state in
+the middle of a segment, as busy nodes have them. It cannot name the archive's last block, and nothing asks
+further up for a block whose segment has no seal yet. After 20 s the archive decides that nobody can tell,
+although the producer has every block. It renames all its segments, drops its indexes and fetches them anew.
+
+With --control the follower keeps its disk.
+
+**Cause,** from reading the code. The upstream cannot confirm the archive's branch before the doubt's time runs out.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`peers/archive_sets_its_history_aside`](../../known-bugs/cases/peers/archive_sets_its_history_aside.py), which is expected to fail.

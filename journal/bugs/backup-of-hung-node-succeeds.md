@@ -1,0 +1,16 @@
+# F1232: backup of hung node succeeds
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**How it showed.** `backup` exits with 0 for a running node that does not answer, however far behind that is.
+
+docs/reference/backups.md: "A running node must be current within 10 s", and the backup has "every block that
+was final when the command began". A follower is paused, a payment becomes final, and a nightly job backs the
+follower up. The command takes a silent API for a stopped node, though the home is locked. It adds a remark
+and succeeds, without the payment. With --control the follower is not paused.
+
+**Cause,** from reading the code. Any failure of the API is taken for a stopped node.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`upkeep/backup_of_hung_node_succeeds`](../../known-bugs/cases/upkeep/backup_of_hung_node_succeeds.py), which is expected to fail.

@@ -1,0 +1,14 @@
+# F1004: client deploys a shared prefix
+
+**Found by** an independent, model-run review of the project's own records.
+
+**How it showed.** A contract whose two collections share a prefix is deployed through the API, and a debt reads as a deposit.
+
+It is built with plain `cargo build`, and only the command `contract deploy` would have checked it. With
+--control the prefixes differ.
+
+**Cause,** from reading the code. Only `contract build` and `contract deploy` check the module's records of its collections.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`admitted/client_deploys_a_shared_prefix`](../../known-bugs/cases/admitted/client_deploys_a_shared_prefix.py), which is expected to fail.

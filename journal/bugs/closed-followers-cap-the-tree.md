@@ -1,0 +1,18 @@
+# F1227: closed followers cap the tree
+
+**Found by** an independent, model-run test of the follower tree and catching up.
+
+**How it showed.** Four followers that advertise an address but feed nobody keep every later follower out for good.
+
+They have `max_followers = 0`, as the settings allow. Each of four producers feeds one follower, and makes
+room for one that can feed others only if its present one has no address. So a follower with default
+settings, which could feed three, finds no place.
+
+With --firewalled the four have default settings, but nothing answers at their addresses.
+The control leaves `max_followers` at its default.
+
+**Cause,** from reading the code. Having an address is taken for being able to feed.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`peers/closed_followers_cap_the_tree`](../../known-bugs/cases/peers/closed_followers_cap_the_tree.py), which is expected to fail.

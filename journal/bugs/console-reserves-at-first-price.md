@@ -1,0 +1,15 @@
+# F1037: console reserves at first price
+
+**Found by** an independent, model-run test of changes of the chain.
+
+**How it showed.** After a change of `unit_price`, the console misstates what a call that has not ended has reserved.
+
+The producers raise the price from 1 to 10. A holder of 2,000 coins then sends a long call, which sets 1,000
+aside. Her account's page works that out at the genesis's price, and shows 100 reserved beside a balance of
+about 1,000. With --control the genesis has the price of 10.
+
+**Cause,** from reading the code. `OpenCalls` multiplies by the genesis's price.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`changes/console_reserves_at_first_price`](../../known-bugs/cases/changes/console_reserves_at_first_price.py), which is expected to fail.

@@ -1,0 +1,16 @@
+# F1203: corrected id takes a leavers vote
+
+**Found by** an independent, model-run test of the SDK, ballots and the clients.
+
+**How it showed.** A leaver loses their vote when a newcomer who has their key gets another id, or leaves.
+
+Ann leaves after a ballot has opened. Her partner Eve joins, and is moved to the household's key, which Ann
+left with. Eve has no vote in that ballot, so the key still votes for Ann. Then a slip in Eve's id is
+corrected. That overwrites the record of who left the key last, and Ann's vote is refused.
+With --control the id is not corrected.
+
+**Cause,** from reading the code. The register keeps only the last departure from an address.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`authors/corrected_id_takes_a_leavers_vote`](../../known-bugs/cases/authors/corrected_id_takes_a_leavers_vote.py), which is expected to fail.

@@ -1,0 +1,19 @@
+# F1106: denied payment gets a second end
+
+**Found by** an independent, model-run test of clients' records.
+
+**How it showed.** After a state sync, a node gives a denied transaction another final status than the other nodes do.
+
+A member's key drops itself, so its payment is denied in block h, and the key pays the fee. A follower that
+was cut off holds a copy, and later syncs past h. A denied transaction uses no nonce, so the follower takes it
+for pending, and it goes into a second block as a repeat. The member then pays with their other key, under the
+nonce that is still free. `first_repeat` in crates/index/src/snapshot.rs now takes the repeat for the end of a
+nonce's loser: it is `final` with another height, cause and fee, and names a winner that came after it.
+
+With --control the follower runs the blocks instead of syncing.
+
+**Cause,** from reading the code. `first_repeat` takes every repeat for the loser of a nonce.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`record/denied_payment_gets_a_second_end`](../../known-bugs/cases/record/denied_payment_gets_a_second_end.py), which is expected to fail.

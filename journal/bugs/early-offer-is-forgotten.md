@@ -1,0 +1,17 @@
+# F1630: early offer is forgotten
+
+**Found by** an independent, model-run test of the fixes of restores beside followers.
+
+**How it showed.** A restored producer forgets the later final block that a follower showed it before a majority was up.
+
+Producer 0 is restored first. Its follower links to it and shows a later final block with every heartbeat for
+8 s. `take_offer` drops each, with no word in the log, since no majority has replied yet. The follower is then
+paused for 13 s while the other producers start. They go on from the backup, and replace that block.
+
+With --control the follower is paused 2 s after they have started.
+
+**Cause,** from reading the code. `take_offer` drops a certificate until a majority has replied.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`branches/early_offer_is_forgotten`](../../known-bugs/cases/branches/early_offer_is_forgotten.py), which is expected to fail.

@@ -1,0 +1,14 @@
+# F1088: event source dies at a restart
+
+**Found by** an independent, model-run test of outside services, formats and devices.
+
+**How it showed.** A page follows /v1/events with the browser's EventSource. The nodes restart, and this one is up before the
+others. It answers the reconnection with 503, after which the standard has a browser give up for good. So the
+page gets no more blocks, and the manual does not say so. With --control this node starts last, so it is ready
+at once.
+
+**Cause,** from reading the code. The route answers 503 while the node is not ready, and a browser does not try again after that.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`outside/event_source_dies_at_a_restart`](../../known-bugs/cases/outside/event_source_dies_at_a_restart.py), which is expected to fail.

@@ -1,0 +1,17 @@
+# F1229: follower calls a lost branch current
+
+**Found by** an independent, model-run test of the follower tree and catching up.
+
+**How it showed.** After a restore, a follower calls abandoned confirmed blocks current, and denies those of the live chain.
+
+Two of five producers are down, so blocks are confirmed but not final. The other three lose their disks, and
+are restored from a backup that has every final block. A follower is down meanwhile. When it returns, its own
+rounds are higher than the new ones, so it takes every word for one that it has reached.
+
+With --control the follower goes down at the start of the stall.
+
+**Cause,** from reading the code. A word of freshness names only rounds, and a restore takes the rounds back.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`peers/follower_calls_a_lost_branch_current`](../../known-bugs/cases/peers/follower_calls_a_lost_branch_current.py), which is expected to fail.

@@ -1,0 +1,17 @@
+# F1204: going back migrates again
+
+**Found by** an independent, model-run test of the SDK, ballots and the clients.
+
+**How it showed.** Going back to the last version of a contract runs its migration a second time, unasked.
+
+Version 2 has a migration that turns a debt in euros into cents. Version 3 leaves it out, as `contract
+upgrade` would otherwise stop to ask. Version 3 is faulty, so the author goes back with the same command
+that installed version 2. That compares the file only with the present code, though the chain keeps every
+replaced module, and it does not print which migration it runs. A debt of 500 cents becomes 50,000.
+With --control version 3 keeps the migration, so that the command asks.
+
+**Cause,** from reading the code. The command compares the module only with the present code, and not with the replaced ones.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`authors/going_back_migrates_again`](../../known-bugs/cases/authors/going_back_migrates_again.py), which is expected to fail.

@@ -1,0 +1,18 @@
+# F1632: hidden producers outrun the search
+
+**Found by** an independent, model-run test of the fixes of restores beside followers.
+
+**How it showed.** Producers that followers cannot dial go on while the search for followers is still under way.
+
+Only producer 0 is open to followers. A line of them, each the seed of the next, ends in an archive. All but
+the archive lose their disks, and all run before the producers are restored together. Word of the search takes
+up to a turn for each level, and only producer 0 sees the new nodes, so only its wait begins again. The other
+three go on after their first two turns, and are a final quorum.
+
+With --control every producer is open.
+
+**Cause,** from reading the code. Only that producer's wait begins again with each new node.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`branches/hidden_producers_outrun_the_search`](../../known-bugs/cases/branches/hidden_producers_outrun_the_search.py), which is expected to fail.

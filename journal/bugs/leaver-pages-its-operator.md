@@ -1,0 +1,12 @@
+# F1090: leaver pages its operator
+
+**Found by** an independent, model-run test of outside services, formats and devices.
+
+**How it showed.** A producer is removed as the manual says, and keeps running as a follower. The shipped alerts page at once,
+and say that its key.json is not the one in the genesis. With --control the change is of a price.
+
+**Cause,** from reading the code. The alert's rule does not know that a producer can leave.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`outside/leaver_pages_its_operator`](../../known-bugs/cases/outside/leaver_pages_its_operator.py), which is expected to fail.

@@ -1,0 +1,15 @@
+# F1123: lost blocks raise no alert
+
+**Found by** an independent, model-run test of storage and resources.
+
+**How it showed.** A chain has lost final blocks, its only producer knows that, and neither its health nor any alert shows it.
+
+The file of one old segment is lost. The producer answers 410 for those blocks, lists them as missing and
+counts them in `marrowgate_lacking_segments`. But it is ready and healthy, and no rule of deploy/alerts.yml
+reads that metric. So nobody is told while a backup could still bring them back. --control keeps the file.
+
+**Cause,** from reading the code. No rule reads `marrowgate_lacking_segments`.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`stress/lost_blocks_raise_no_alert`](../../known-bugs/cases/stress/lost_blocks_raise_no_alert.py), which is expected to fail.

@@ -1,0 +1,18 @@
+# F1110: new key is denied
+
+**Found by** an independent, model-run test of clients' records.
+
+**How it showed.** A follower that is a block behind answers `denied` to a key that a final block has given the account.
+
+A member claims their account, and pays as soon as that is final, through a follower whose link is 300 ms
+slow. The answer is 403, which tells a program to give up on that key, and of which the manual says that the
+transaction can never take effect. The same bytes then succeed. F15 was this fault for `cannot_pay`, but
+`reconsider` in crates/http/src/submit/funds.rs waits for the newest blocks before no other refusal.
+
+With --control the follower has caught up first.
+
+**Cause,** from reading the code. Only `cannot_pay` is judged again after the node has caught up.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`record/new_key_is_denied`](../../known-bugs/cases/record/new_key_is_denied.py), which is expected to fail.

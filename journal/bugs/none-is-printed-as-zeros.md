@@ -1,0 +1,15 @@
+# F1213: none is printed as zeros
+
+**Found by** an independent, model-run test of the SDK, ballots and the clients.
+
+**How it showed.** `contract view` prints `00` for an option that is empty, which reads as the number zero.
+
+The view gives the lowest bid, as an `Option<u32>`. The manual says that none is `null`. The command takes the
+node's `"result": null` for a value that was not decoded, and prints its one byte in hexadecimal.
+With --control the view gives `Some(0)`.
+
+**Cause,** from reading the code. The API's `null` means both "none" and "not decoded".
+
+**Fix.** None has been tried yet.
+
+**Test.** [`authors/none_is_printed_as_zeros`](../../known-bugs/cases/authors/none_is_printed_as_zeros.py), which is expected to fail.

@@ -1,0 +1,16 @@
+# F1237: price rise passes max fee
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**How it showed.** A dividend costs its officer many times its printed greatest fee, if the price changes meanwhile.
+
+docs/reference/treasury.md: the command "first prints the most that this can be". It works that out at the
+price of the moment, and the signed call names no price. Here a rise from 1 to 100 is decided, and `chain
+show` lists it, but it has yet to take effect. The officer's follower accepts the call, and its link to the
+producer stalls for three seconds. With --control the rise has taken effect before the command begins.
+
+**Cause,** from reading the code. The command takes today's price, and a transaction signs no greatest price.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`upkeep/price_rise_passes_max_fee`](../../known-bugs/cases/upkeep/price_rise_passes_max_fee.py), which is expected to fail.

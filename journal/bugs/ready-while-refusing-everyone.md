@@ -1,0 +1,16 @@
+# F1128: ready while refusing everyone
+
+**Found by** an independent, model-run test of storage and resources.
+
+**How it showed.** While a node makes its index of receipts again it refuses every read and payment, but `marrowgate_ready` is
+1.
+
+The index of an archive is lost, and its disk takes 10 ms for a read, which stands in for a long history. The
+metric comes from the chain alone, while the status and the health check also ask the index. So no rule of
+deploy/alerts.yml can fire, however many hours the node serves nobody. --control keeps the index.
+
+**Cause,** from reading the code. The metric asks only the replica.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`stress/ready_while_refusing_everyone`](../../known-bugs/cases/stress/ready_while_refusing_everyone.py), which is expected to fail.

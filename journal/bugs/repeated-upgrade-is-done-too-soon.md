@@ -1,0 +1,15 @@
+# F1216: repeated upgrade is done too soon
+
+**Found by** an independent, model-run test of the SDK, ballots and the clients.
+
+**How it showed.** A repeated `contract upgrade` says "upgraded" while the upgrade is not final.
+
+Two of five producers are down, so blocks are confirmed but not final. The first run times out and calls the
+outcome unknown. The second finds the new code in the confirmed state, and exits with 0 and `"upgraded": true`
+at once, although it was asked to wait until final. With --control the producers are back for the second run.
+
+**Cause,** from reading the code. It compares with the confirmed code, and does not wait for what it has read.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`authors/repeated_upgrade_is_done_too_soon`](../../known-bugs/cases/authors/repeated_upgrade_is_done_too_soon.py), which is expected to fail.

@@ -1,0 +1,18 @@
+# F1224: restart loses old blocks
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**How it showed.** A loss that the chain is said to survive takes final blocks with it, if another producer was down before.
+
+Four founders have added a fifth producer. One is down for a while, on a sound disk. The others give its piece
+to a stand-in, and delete their full copies. Two producers are then lost for good, which five survive with an
+emergency restart that keeps the chain's "history". The absent one returns, and the three restart the chain.
+But the newcomer doubles a founder's piece, and for some segments the stand-in was among the lost. So one
+piece is left of the two that are needed. Seven founders fare alike with two down and three lost. With
+--control the absent one returns before the loss.
+
+**Cause,** from reading the code. Full copies go once a final quorum holds its pieces, which does not leave enough different pieces in every majority.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`upkeep/restart_loses_old_blocks`](../../known-bugs/cases/upkeep/restart_loses_old_blocks.py), which is expected to fail.

@@ -1,0 +1,14 @@
+# F1011: retired keys vote counts
+
+**Found by** an independent, model-run review of the project's own records.
+
+**How it showed.** A vote by a stolen key counts although it was sent after the board's move of its member.
+
+A tally locks the ballots. The move and then the thief's vote reach one block, the vote waits in line, and it
+is counted later. With --control the vote comes a block after the move.
+
+**Cause,** from reading the code. A contract sees only the block's time, and not the register's revision when the call was parked.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`admitted/retired_keys_vote_counts`](../../known-bugs/cases/admitted/retired_keys_vote_counts.py), which is expected to fail.

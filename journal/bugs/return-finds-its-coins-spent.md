@@ -1,0 +1,15 @@
+# F1012: return finds its coins spent
+
+**Found by** an independent, model-run review of the project's own records.
+
+**How it showed.** A dividend spends the coins of a cash-out that is in a bank run, so its return cannot be credited.
+
+Ann hands in 500 coins, and the run is exported. The board shares out what the treasury shows as free. The
+bank then returns Ann's payment, and she has neither the money nor the coins. With --control the board shares
+out only its own 1,000 coins.
+
+**Cause,** from reading the code. The fund sets the coins aside only until the run is closed.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`admitted/return_finds_its_coins_spent`](../../known-bugs/cases/admitted/return_finds_its_coins_spent.py), which is expected to fail.

@@ -1,0 +1,15 @@
+# F1061: rust client leaves the archive
+
+**Found by** an independent, model-run test of clients under faults.
+
+**How it showed.** With an archive and another node in `--api`, a short pause of the archive makes `history` fail.
+
+The Rust client moves to the other node, takes its 410 for the answer, and asks no further. With the archive
+alone it waits and succeeds, and so does the TypeScript client with both. If the other node is named first,
+`history` always fails. With --control both nodes are archives.
+
+**Cause,** from reading the code. `at_fit_node` takes any coded refusal for a sound answer, and asks no other node.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`connectors/rust_client_leaves_the_archive`](../../known-bugs/cases/connectors/rust_client_leaves_the_archive.py), which is expected to fail.

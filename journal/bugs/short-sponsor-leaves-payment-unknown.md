@@ -1,0 +1,17 @@
+# F1063: short sponsor leaves payment unknown
+
+**Found by** an independent, model-run test of clients under faults.
+
+**How it showed.** With a nearly empty sponsor, a payment that cannot be made is called unknown, and cannot be settled.
+
+A named payment, as every `transfer` is, opens a word of nonces for 12 units. The clients' check of the funds
+counts those only if the nonce is a multiple of 256. So if the sponsor holds the fee for the size but not
+those 12, a member's payment of their whole balance is sent, refused, and reported as "unknown". Nothing names
+the sponsor, and the note stops the same command after the sponsor is filled. With --control the sponsor holds
+too little for the size.
+
+**Cause,** from reading the code. `find_shortage` misses that every named nonce opens a new word.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`connectors/short_sponsor_leaves_payment_unknown`](../../known-bugs/cases/connectors/short_sponsor_leaves_payment_unknown.py), which is expected to fail.

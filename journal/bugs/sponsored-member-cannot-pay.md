@@ -1,0 +1,20 @@
+# F1117: sponsored member cannot pay
+
+**Found by** an independent, model-run test of clients' records.
+
+**How it showed.** A follower that is a block behind refuses a member as `cannot_pay`, though a final block has let them pay.
+
+A node is to say `cannot_pay` only with all that was confirmed when the request came. It does wait for those
+blocks, but then keeps its first judgement if the sender's *balance* is unchanged (`stands` in
+crates/http/src/submit/funds.rs). A member's fees come from the sponsor, so their balance shows nothing.
+
+1. The board raises the allowance. Once that is final, the member sends through the follower.
+2. A member with 5 coins pays 4 and cancels that. Once the cancel is final, they pay 4 again.
+
+The follower's link is 300 ms slow. With --control it has caught up first.
+
+**Cause,** from reading the code. The refusal stands if the sender's balance is unchanged, and sponsored fees never change it.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`record/sponsored_member_cannot_pay`](../../known-bugs/cases/record/sponsored_member_cannot_pay.py), which is expected to fail.

@@ -1,0 +1,14 @@
+# F1099: synced phone cannot be removed
+
+**Found by** an independent, model-run test of outside services, formats and devices.
+
+**How it showed.** A member's passkey is synced, which the manual calls the usual case, so their phone and laptop have one
+key. They lose the phone, and follow the manual on the laptop. No key has a Remove button. Nor can the laptop
+make another key, even after signing out: that page just signs them in again. With --control the phone had a
+key of its own.
+
+**Cause,** from reading the code. Both devices have one key, and the page hides **Remove** for the key in use.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`outside/synced_phone_cannot_be_removed`](../../known-bugs/cases/outside/synced_phone_cannot_be_removed.py), which is expected to fail.

@@ -1,0 +1,16 @@
+# F1218: upgrade blanks its blocks events
+
+**Found by** an independent, model-run test of the SDK, ballots and the clients.
+
+**How it showed.** The results and events of every call in the block of a short upgrade are `null`, for good.
+
+A contract is in use while its code is replaced, with the very same interface. The calls that share the
+upgrade's block succeed, but their `result` and each event's `value` are null, in the receipt and in the
+archive's list. For an option, null is the JSON of "none". `Past::code_of` cannot tell on which side of the
+upgrade a call ran, though it has the upgrade's position. With --control the calls pause for the upgrade.
+
+**Cause,** from reading the code. `Past::code_of` is not given the receipt's position in the block.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`authors/upgrade_blanks_its_blocks_events`](../../known-bugs/cases/authors/upgrade_blanks_its_blocks_events.py), which is expected to fail.
