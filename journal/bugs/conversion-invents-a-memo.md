@@ -1,0 +1,16 @@
+# F1646: conversion invents a memo
+
+**Found by** an independent, model-run test of the conversion of an index.
+
+**How it showed.** The conversion gives a payment the memo of another payment, to somebody else.
+
+In one transaction a callee is called twice. It pays Ann with the memo "inv7", and then Bob with none. The
+archive of 0.4.0 has lost one segment when it is upgraded, and fetches it from the producer within seconds.
+Nothing is given up, but the index is converted, and never made again. Bob's history now says "inv7" for
+good, while another archive says that there was no memo. With --control no segment is lost.
+
+**Cause,** from reading the code. The old rows do not say which call made each payment, so the conversion gives them the callee's one memo in that transaction. It came with the fix of F1290, whose loss was worse.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`converts/conversion_invents_a_memo`](../../known-bugs/cases/converts/conversion_invents_a_memo.py), which is expected to fail.

@@ -1,0 +1,15 @@
+# F1649: converted index refuses a period
+
+**Found by** an independent, model-run test of the conversion of an index.
+
+**How it showed.** A converted index cannot give a history from a time, even one long after its gap.
+
+An archive of 0.4.0 gives up a segment in the middle of its chain, and is upgraded. The conversion writes no
+stamps. So the search for `from_time` reads blocks, and fails once its halving meets a given-up one, although
+the time that was asked for lies after the upgrade. With --control no segment is lost.
+
+**Cause,** from reading the code. The conversion stores no times for old blocks.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`converts/converted_index_refuses_a_period`](../../known-bugs/cases/converts/converted_index_refuses_a_period.py), which is expected to fail.

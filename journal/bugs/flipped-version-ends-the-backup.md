@@ -1,0 +1,14 @@
+# F1642: flipped version ends the backup
+
+**Found by** an independent, model-run test of the second fixes of recovery and backups.
+
+**How it showed.** One bit flips in the newest manifest of a continuous backup, in the digit of its version. That is read
+before the checksum, so the manifest counts as one of another release and is not passed over. The node
+backs up no more blocks, though sound manifests and every parcel are there. With --control the bit flips
+in the middle of the manifest.
+
+**Cause,** from reading the code. The manifest passes for a later release's, and not for damaged.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`mends/flipped_version_ends_the_backup`](../../known-bugs/cases/mends/flipped_version_ends_the_backup.py), which is expected to fail.

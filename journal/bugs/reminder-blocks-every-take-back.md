@@ -1,0 +1,15 @@
+# F1663: reminder blocks every take back
+
+**Found by** an independent, model-run test of the second fixes of approvals and bank runs.
+
+**How it showed.** Twenty members never claim their dividend, and all their links expire. The board invites five scattered
+ones again. `take-back --all` should then empty the other fifteen. The ledger holds up one account in a gap
+of the new batch, which the command does not know. So the whole order fails as too early, for 90 days, also
+for the fourteen that nothing holds up, and nothing says which account is the cause.
+With --control four are invited again.
+
+**Cause,** from reading the code. Since the fix of F1281, which kept a stranger from killing nodes, the ledger files an invitation as at most four ranges. The command still goes by the exact ones.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`moves/reminder_blocks_every_take_back`](../../known-bugs/cases/moves/reminder_blocks_every_take_back.py), which is expected to fail.

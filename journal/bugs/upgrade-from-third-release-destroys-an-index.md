@@ -1,0 +1,14 @@
+# F1651: upgrade from third release destroys an index
+
+**Found by** an independent, model-run test of the conversion of an index.
+
+**How it showed.** An archive of 0.3.0 that lacks a segment loses all histories and books at the upgrade.
+
+Its index is whole, and answers. Only an index of 0.4.0 is converted, so this one is thrown away, and the new
+one waits at the gap for ever. With --control no segment is lost.
+
+**Cause,** from reading the code. Only an index of 0.4.0 is converted. Any other is discarded before it is known that it can be made again.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`converts/upgrade_from_third_release_destroys_an_index`](../../known-bugs/cases/converts/upgrade_from_third_release_destroys_an_index.py), which is expected to fail.
