@@ -9,10 +9,10 @@ use crate::engine::block::Block;
 use crate::engine::upgrades::Change;
 use crate::failure::{BadCall, BadUpgrade};
 use crate::rules::Rulebook;
-use crate::runtime::execution::{Ending, Execution, frozen_effects};
+use crate::runtime::execution::{Ending, Execution, frozen_effects, frozen_input};
 use crate::runtime::host::{Effects, Host};
 use crate::runtime::nest::{Nest, Nested, Staged};
-use crate::world::Location;
+use crate::world::cancels::{Cancelled, MOST_AHEAD};
 use crate::world::layers::{MAX_DIRECT_CREDITS, Stage};
 use crate::world::lines::{Lane, NO_LINE, Turn};
 use crate::world::parked::Parked;
@@ -21,6 +21,7 @@ use crate::world::request::Request;
 use crate::world::schedule::{Group, Live};
 use crate::world::storage::far;
 use crate::world::table::{decode, numbered};
+use crate::world::{Location, World};
 use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
 
 /// A run that must wait for a callee is not paid for. So that no upgrades by turns can have it run
@@ -171,7 +172,11 @@ impl Block {
                     .board(call.contract)?
                     .is_some_and(|board| board.members.contains(&sender))
                 {
-                    self.count_cancel(call.contract)?;
+                    self.count_cancel(call.contract, |world| {
+                        let lane = world.lines.calls(contract, Lane::of(ticket))?;
+                        let (parked, ahead) = lane.with_those_ahead(ticket, MOST_AHEAD)?;
+                        Ok(Some(Cancelled::new(&call, &parked.input()?, Some(&ahead))))
+                    })?;
                 }
                 let was_first = self.world.lines.remove(contract, ticket)?;
                 (self.procedures.refile)(&mut self.world, contract, was_first)?;
@@ -184,7 +189,10 @@ impl Block {
             }
             Some(Location::Running { contract }) => {
                 let live = self.world.schedule.live(contract)?.clone();
-                self.count_cancel(contract)?;
+                self.count_cancel(contract, |_| match cause {
+                    Cause::Stopped { .. } => Ok(None),
+                    _ => Ok(Some(Cancelled::new(&live.call, &frozen_input(&live.frozen)?, None))),
+                })?;
                 // Otherwise one member could send again what the board has just stopped.
                 if live.call.needs.is_upgrade {
                     self.world.contract_mut(contract)?.traits.approvals.clear();
@@ -198,9 +206,19 @@ impl Block {
         Ok(Some(call.id))
     }
 
-    fn count_cancel(&mut self, contract: Address) -> Result<()> {
-        if let Some(standing) = &mut self.world.contract_mut(contract)?.standing {
-            standing.cancels += 1;
+    fn count_cancel(
+        &mut self,
+        contract: Address,
+        record: impl FnOnce(&mut World) -> Result<Option<Cancelled>>,
+    ) -> Result<()> {
+        let Some(standing) = &mut self.world.contract_mut(contract)?.standing else {
+            return Ok(());
+        };
+        let count = standing.cancels;
+        standing.cancels += 1;
+        if self.world.rulebook.has_terms {
+            let record = record(&mut self.world)?;
+            self.world.facts.add_cancel(contract, count, record)?;
         }
         Ok(())
     }

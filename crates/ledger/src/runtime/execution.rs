@@ -57,6 +57,12 @@ pub(crate) struct Execution {
     pub(crate) host: Host,
 }
 
+/// The input of a frozen call.
+pub(crate) fn frozen_input(frozen: &Tree) -> Result<Vec<u8>> {
+    let (_, _, input): (Hash, Context, _) = decode(&entry(frozen, START)?.bytes)?;
+    Ok(input)
+}
+
 fn entry(frozen: &Tree, key: &[u8]) -> Result<Value> {
     frozen.get(key)?.ok_or(Fault::Corrupt("frozen state"))
 }

@@ -20,6 +20,7 @@ use crate::runtime::footprint::Footprint;
 use crate::runtime::lookups::{Lookups, Mark};
 use crate::runtime::nest::{Exchange, Invocation, Staged};
 use crate::runtime::stores::{OWN_STORE, Stores};
+use crate::world::cancels;
 use crate::world::facts::Facts;
 use crate::world::layers::Credits;
 use crate::world::storage::Space;
@@ -381,7 +382,15 @@ impl Host {
         }
         let depth = self.stores.excess_depth(store, Space::Data, &key)?;
         guest.charge(self.prices().read_per_branch.times(depth))?;
-        let Some(value) = self.stores.get(store, &key)? else { return Ok(ABSENT) };
+        let cancel = match (cancels::count_in(&key), &self.outlook) {
+            (Some(count), Some(outlook)) if store == OWN_STORE => {
+                outlook.facts.cancel(self.context.contract, count)?
+            }
+            _ => None,
+        };
+        let Some(value) = cancel.as_deref().or(self.stores.get(store, &key)?) else {
+            return Ok(ABSENT);
+        };
         guest.charge(self.rulebook.prices.read.of_bytes(value.len()))?;
         if value.len() <= cap as usize {
             guest.write(out, value)?;

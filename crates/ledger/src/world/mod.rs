@@ -4,6 +4,7 @@
 
 pub(crate) mod accounts;
 pub(crate) mod boards;
+pub(crate) mod cancels;
 pub(crate) mod changes;
 pub(crate) mod charter;
 pub(crate) mod contracts;

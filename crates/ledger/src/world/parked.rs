@@ -125,6 +125,23 @@ impl Calls {
         Ok(Parked::from_value(&self.committed(ticket)?)?.call)
     }
 
+    /// A call that is known to be there, and those that have one of the `most` tickets before its own.
+    pub(crate) fn with_those_ahead(
+        &mut self,
+        ticket: u64,
+        most: u64,
+    ) -> Result<(Parked, Vec<Prepaid>)> {
+        self.commit()?;
+        let mut ahead = Vec::new();
+        for next in read(&self.tree, ticket.saturating_sub(most)) {
+            match next? {
+                (found, parked) if found == ticket => return Ok((parked, ahead)),
+                (_, parked) => ahead.push(parked.call),
+            }
+        }
+        Err(Fault::Corrupt("ticket"))
+    }
+
     fn committed(&self, ticket: u64) -> Result<Value> {
         self.tree.get(&ticket.to_be_bytes())?.ok_or(Fault::Corrupt("ticket"))
     }

@@ -1,0 +1,70 @@
+//! The latest cancels that each contract has counted. A cancel undoes its call's writes, so this is how the
+//! contract learns which call that was.
+//!
+//! They lie among the [facts](super::facts), since the contract's storage may be locked. A contract reads one
+//! as if it were in its storage, so that the same module can be deployed under rules 4, where it finds none.
+
+use borsh::BorshSerialize;
+use marrowgate_state::Value;
+use marrowgate_types::{Address, Height, Nonce, encode};
+
+use crate::world::facts::Facts;
+use crate::world::prepaid::Prepaid;
+
+type Result<T> = marrowgate_state::Result<T>;
+
+const CANCEL: u8 = 8;
+/// What comes before a count in the key by which a contract asks.
+const KEY: &[u8] = b"\0cancel";
+const REMEMBERED: u64 = 64;
+const INPUT_BYTES: usize = 128;
+/// How many of the calls before a waiting one are looked at.
+pub(crate) const MOST_AHEAD: u64 = 8;
+
+/// The SDK's `Cancelled`.
+#[derive(BorshSerialize)]
+pub(crate) struct Cancelled {
+    was_running: bool,
+    held: Height,
+    ahead: Vec<(Address, Nonce)>,
+    method: String,
+    input: Vec<u8>,
+}
+
+impl Cancelled {
+    /// `ahead` has the calls just before it in its lane, unless it was running.
+    pub(crate) fn new(call: &Prepaid, input: &[u8], ahead: Option<&[Prepaid]>) -> Self {
+        let of_its_block = ahead.into_iter().flatten().filter(|it| it.held == call.held);
+        Self {
+            was_running: ahead.is_none(),
+            held: call.held,
+            ahead: of_its_block.map(|it| (it.sender, it.nonce)).collect(),
+            method: call.method.clone(),
+            input: input[..input.len().min(INPUT_BYTES)].to_vec(),
+        }
+    }
+}
+
+/// The count that a key of a contract's storage asks about, if it is such a key.
+pub(crate) fn count_in(key: &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(key.strip_prefix(KEY)?.try_into().ok()?))
+}
+
+impl Facts {
+    /// Records what has raised a contract's cancels from `count`. A stop has no record.
+    pub(crate) fn add_cancel(
+        &mut self,
+        contract: Address,
+        count: u64,
+        call: Option<Cancelled>,
+    ) -> Result<()> {
+        let key = |count: u64| encode(&(CANCEL, contract, count));
+        let forgotten = count.checked_sub(REMEMBERED).map(|old| (key(old), None));
+        let new = call.map(|call| (key(count), Some(Value::new(encode(&call)))));
+        self.0.update(forgotten.into_iter().chain(new))
+    }
+
+    pub(crate) fn cancel(&self, contract: Address, count: u64) -> Result<Option<Vec<u8>>> {
+        Ok(self.0.get(&encode(&(CANCEL, contract, count)))?.map(|value| value.bytes))
+    }
+}
