@@ -17,7 +17,6 @@ class Delayed:
     due: int
     dropped_by: str | None
     """None if the board is making the key the only one."""
-    is_extended: bool = False
 
 
 @dataclass
@@ -27,6 +26,8 @@ class Account:
     waiting: list[Delayed] = field(default_factory=list)
     delay_ms: int = 0
     has_objected: bool = False
+    parties: set[str] = field(default_factory=set)
+    """The keys whose dispute keeps it frozen."""
     sponsored: int = 0
     invitations: dict[str, Json] = field(default_factory=dict)
     """The orders that invite it and are not void, by inviter."""
@@ -34,6 +35,22 @@ class Account:
 
     def keep(self, keys: frozenset[str]) -> None:
         self.former, self.keys = self.former | (self.keys - keys), keys
+        self.waiting = [it for it in self.waiting if not it.dropped_by or (it.key in keys and len(keys) > 1)]
+
+    def is_leaving(self, key: str | None) -> bool:
+        return any(each.dropped_by and each.key == key for each in self.waiting)
+
+    def is_defended_by(self, signer: str | None, change: Json) -> bool:
+        """Such a change is free, and a frozen account allows no other."""
+        if change["type"] == "object":
+            others = any(each.dropped_by != signer for each in self.waiting)
+            return signer not in self.parties if self.parties else others
+        return (
+            change["type"] == "drop"
+            and not (self.parties or self.is_leaving(signer))
+            and change["key"] in self.keys - {signer}
+            and all((each.dropped_by, each.key) != (signer, change["key"]) for each in self.waiting)
+        )
 
 
 class Accounts:
@@ -48,13 +65,15 @@ class Accounts:
         self.time, count = time, 0
         for account in self.of.values():
             for change in list(account.waiting):
-                if halted_since is not None and halted_since <= change.due < time and not change.is_extended:
-                    change.due, change.is_extended = change.due + time - halted_since, True
-                if change.due <= time:
+                if halted_since is not None and halted_since <= change.due < time:
+                    change.due += time - halted_since
+                if change.due <= time and change in account.waiting:
                     account.waiting.remove(change)
                     account.keep(
                         account.keys - {change.key} if change.dropped_by else frozenset({change.key})
                     )
+                    if account.parties:
+                        account.parties, account.has_objected = set(), False
                     count += 1
         return count
 
@@ -63,7 +82,8 @@ class Accounts:
         if isinstance(action, api.Keys) and action.change["type"] == "claim":
             invitation = account.invitations.get(action.change["inviter"])
             return bool(not account.keys and invitation and self.time <= invitation["expires"])
-        return transaction.key in account.keys
+        is_defence = isinstance(action, api.Keys) and account.is_defended_by(transaction.key, action.change)
+        return transaction.key in account.keys and (is_defence or not account.parties)
 
     def change(self, transaction: api.Transaction, change: Json) -> bool:
         """Returns whether it succeeds."""
@@ -72,15 +92,22 @@ class Accounts:
             case "claim":
                 account.keys = frozenset({key})
                 account.delay_ms = account.invitations[change["inviter"]]["delay_ms"]
-            case "add" if key not in account.former:
+            case "add" if key in account.keys:
+                pass
+            case "add" if key not in account.former and not account.is_leaving(transaction.key):
                 account.keys |= {key}
             case "drop" if key == transaction.key and len(account.keys) > 1:
                 account.keep(account.keys - {key})
-            case "drop" if key != transaction.key and key in account.keys:
+            case "drop" if account.is_defended_by(transaction.key, change):
                 account.waiting.append(Delayed(key, self.time + account.delay_ms, transaction.key))
-            case "object" if account.waiting:
-                account.has_objected |= any(not each.dropped_by for each in account.waiting)
-                account.waiting.clear()
+            case "object" if account.parties and transaction.key:
+                account.parties.add(transaction.key)
+            case "object" if transaction.key:
+                others = [each.dropped_by for each in account.waiting if each.dropped_by != transaction.key]
+                account.has_objected |= None in others
+                account.waiting = [each for each in account.waiting if each.dropped_by == transaction.key]
+                if any(others):
+                    account.parties, account.waiting = {transaction.key, *filter(None, others)}, []
             case _:
                 return False
         return True
@@ -97,10 +124,10 @@ class Accounts:
             return any(not 0 < account.invited_until < self.time for account in named)
         if order["type"] == "invite":
             return bool(order["expires"] < self.time)
-        return (
-            order["type"] == "replace_keys"
-            and self.of[member_account(guardian, order["member"])].has_objected
-        )
+        if order["type"] == "replace_keys":
+            account = self.of[member_account(guardian, order["member"])]
+            return account.has_objected and not account.parties
+        return False
 
     def carry_out(self, guardian: str, order: Json) -> list[str]:
         """Returns the accounts that it empties."""
@@ -110,7 +137,7 @@ class Accounts:
             case "invite":
                 for number in (n for first, last in order["members"] for n in range(first, last + 1)):
                     account = self.of[member_account(guardian, number)]
-                    account.invitations[order["inviter"]] = order
+                    account.invitations = {order["inviter"]: order}
                     account.invited_until = max(account.invited_until, order["expires"])
             case "void_invitations":
                 for number in order["members"]:

@@ -44,7 +44,7 @@ class Holders:
     def order(self, type: str, **terms: Json) -> list[Signed]:
         """The two approvals that it needs."""
         order = {"type": type, **terms}
-        motion = {"guardian": self.guardian, "until": self.sender.time_ms + DAY_MS, "order": order}
+        motion = {"guardian": self.guardian, "until": self.sender.time_ms + 30 * DAY_MS, "order": order}
         return [key.sign(api.Guard(motion, 0)) for key in self.rng.sample(self.society.officers, 2)]
 
     def key(self, account: str | None = None) -> Signer:
@@ -111,6 +111,8 @@ class Holders:
             await race(*(change(key, "drop", key) for key in both), *map(pay, both * 3))
         else:
             await race(*(change(tablet, "drop", key) for key in both))
+            if self.rng.random() < 0.3:
+                await race(*(change(key, "object") for key in both))
             await self.pay_through_a_delay(*both)
         await race(*(change(tablet, "add", key) for key in both))
         await race(*self.order("replace_keys", member=active, key=heir.own_address))

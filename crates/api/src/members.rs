@@ -28,6 +28,14 @@ pub struct AccountKeys {
     pub delay_ms: u64,
     /// Whether the member has stopped the board from replacing the keys.
     pub has_objected: bool,
+    /// The keys whose dispute keeps it frozen. While there are any, it can send nothing.
+    #[serde(default)]
+    #[schema(value_type = Vec<schema::Address>)]
+    pub frozen_by: Vec<Address>,
+    /// The last 32 keys that it has lost, which it never takes again.
+    #[serde(default)]
+    #[schema(value_type = Vec<schema::Address>)]
+    pub former_keys: Vec<Address>,
     /// The most fees that its sponsor would pay for it now.
     #[schema(value_type = schema::Amount)]
     pub sponsorship: Amount,

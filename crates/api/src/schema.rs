@@ -90,10 +90,13 @@ pub enum KeyChange {
     Add { key: Address },
     /// Drops a key: at once if it is the one that signs, and otherwise after the account's delay.
     Drop { key: Address },
-    /// Ends every change that waits. If one was the board's, the board can begin no other.
+    /// Ends every waiting change but the signer's own. If one was the board's, the board can begin no
+    /// other. If one was another key's, the account is frozen until the keys agree or the board decides.
     Object,
-    /// Lets the board replace the keys again.
+    /// Lets the board replace the keys again or, in a frozen account, gives up this key's side of the dispute.
     WithdrawObjection,
+    /// Takes back the signer's request to drop a key. It needs rules 5.
+    Keep { key: Address },
 }
 
 /// What a guardian's board decides about its members' accounts. Each is named by its number.

@@ -44,11 +44,11 @@ pub fn most_fees(
 impl Client {
     /// Why `transaction` need not be sent, if a current node shows that its sender is short.
     pub(crate) async fn shortage(&self, transaction: &Transaction) -> Option<Problem> {
-        // A cancel may be paid from what it frees, a step towards a change is free, and an objection may be.
-        if matches!(
-            transaction.body().action,
-            Action::Cancel { .. } | Action::Change(_) | Action::Keys(KeyChange::Object)
-        ) {
+        // A cancel may be paid from what it frees, a step towards a change is free, and a defence may be.
+        let action = &transaction.body().action;
+        if matches!(action, Action::Cancel { .. } | Action::Change(_))
+            || matches!(action, Action::Keys(change) if change.is_defence())
+        {
             return None;
         }
         let once = self.at(Level::Confirmed).allow_stale().with_patience(Duration::ZERO);
@@ -64,7 +64,10 @@ impl Client {
             let found: AccountKeys =
                 self.get(&format!("/v1/accounts/{sender}/keys{demand}")).await?;
             let is_claim = matches!(body.action, Action::Keys(KeyChange::Claim { .. }));
-            Ok((found.sponsorship, !is_claim && !found.keys.contains(&key)))
+            Ok((
+                found.sponsorship,
+                !is_claim && (!found.keys.contains(&key) || !found.frozen_by.is_empty()),
+            ))
         };
         let cost = |unit_price, nonce_units, sponsorship| {
             cost(transaction, unit_price, nonce_units, sponsorship).unwrap_or(Amount(u128::MAX))

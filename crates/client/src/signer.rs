@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use marrowgate_types::{Action, Address, Amount, Body, ChainId, Nonce, Oversized};
+use marrowgate_types::{APPROVAL_MS, Action, Address, Amount, Body, ChainId, Nonce, Oversized};
 use marrowgate_types::{COUNTED_NONCES, NONCES_PER_WORD, SecretKey, Timestamp, Transaction, Units};
 
 use crate::{Client, NonceUse, Result};
@@ -71,6 +71,13 @@ impl Signer {
             other => other.payment().is_some(),
         };
         self.sign_until(nonce, self.salt.filter(|_| pays), action)
+    }
+
+    /// The same for a stop, an upgrade or the approval of one, when the chain's time is `now`. It then
+    /// counts for nothing if it arrives after a withdrawal or a change of the board.
+    pub fn sign_approval(&self, now: Timestamp, action: Action) -> Result<Transaction, Oversized> {
+        let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
+        self.sign_until(nonce, Some(now.after_ms(APPROVAL_MS)), action)
     }
 
     /// The same with a given nonce, for transactions of which only one may take effect.

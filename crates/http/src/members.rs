@@ -39,8 +39,17 @@ pub(super) async fn keys(
             let message = format!("{address} is not a member's account, so its only key is itself");
             Refused::new(ErrorCode::NotFound, message)
         };
-        let MemberAccount { guardian, number, keys, waiting, delay_ms, has_objected, sponsorship } =
-            state.member_account(address)?.ok_or_else(not_a_member)?;
+        let MemberAccount {
+            guardian,
+            number,
+            keys,
+            waiting,
+            delay_ms,
+            has_objected,
+            frozen_by,
+            former_keys,
+            sponsorship,
+        } = state.member_account(address)?.ok_or_else(not_a_member)?;
         let waiting = waiting.iter().map(|it| WaitingChange {
             dropped_by: it.dropped_by,
             key: it.key,
@@ -55,6 +64,8 @@ pub(super) async fn keys(
             waiting: waiting.collect(),
             delay_ms,
             has_objected,
+            frozen_by,
+            former_keys,
             sponsorship,
             denial: denial.map(|it| Denial { code: it.code().into(), message: it.to_string() }),
         }))

@@ -116,6 +116,12 @@ pub enum Cause {
          recurse less deeply", size(*max_bytes)
     )]
     OutOfStack { max_bytes: u64 },
+    #[error(
+        "it may have been signed before its sender withdrew an approval, or before the board or the \
+         chain's rules changed. Run this release's command again, or sign it again to expire 30 days \
+         after the chain's time"
+    )]
+    Overtaken,
 }
 
 /// Why one contract's call of another fails the whole transaction.
@@ -187,17 +193,26 @@ pub enum Denial {
     Expired,
     #[error("the cooperative has voided the invitation: ask it for a new one")]
     Void,
+    #[error(
+        "the cooperative has made a later invitation: use its link, or ask the cooperative for it"
+    )]
+    Superseded,
+    #[error(
+        "the account is frozen, because one of its keys objected to what another asked for. Ask the \
+         cooperative to replace the keys, or withdraw the objection with each of those keys"
+    )]
+    Frozen,
 }
 
 impl Denial {
     /// A name for programs.
     pub fn code(self) -> &'static str {
         match self {
-            Self::NotAKey => "not_a_key",
+            Self::NotAKey | Self::Frozen => "not_a_key",
             Self::NotInvited => "not_invited",
             Self::Claimed => "invitation_used",
             Self::Expired => "invitation_expired",
-            Self::Void => "invitation_void",
+            Self::Void | Self::Superseded => "invitation_void",
         }
     }
 }
@@ -228,7 +243,9 @@ pub enum BadKeyChange {
     PastExpiry,
     #[error("money can be taken back only from accounts whose invitation has expired unused")]
     TooEarly,
-    #[error("the officer has revoked this order since they signed the approval")]
+    #[error(
+        "since the officer signed this approval, they have revoked its order or it has been carried out"
+    )]
     Revoked,
     #[error(
         "this has lapsed, because the officers or the chain's rules have changed: propose it again"
@@ -238,6 +255,13 @@ pub enum BadKeyChange {
         "the board's decisions under earlier rules are still being read, a part with each approval, so approve again"
     )]
     CatchingUp,
+    #[error(
+        "the key that signed is being removed, so it can add or drop no other. If you did not ask for \
+         that removal, object to it now"
+    )]
+    Leaving,
+    #[error("{most} keys have dropped themselves within one delay: have another key drop this one")]
+    TooOften { most: u8 },
 }
 
 /// Why a step towards a change of the chain cannot be taken.
@@ -314,6 +338,7 @@ impl Cause {
             Self::CannotUpgrade(_) => "cannot_upgrade",
             Self::CannotChange(_) => "cannot_change",
             Self::CannotCall(_) => "cannot_call",
+            Self::Overtaken => "overtaken",
             Self::OutOfStack { .. } => "out_of_stack",
         }
     }

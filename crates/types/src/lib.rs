@@ -40,7 +40,9 @@ pub use genesis::{Allocation, BadGenesis, Genesis, MAX_PRODUCERS, Params, Produc
 pub use handover::{BadWarrant, FinalDecision, Handover, Locks, Pledge, Pledges, Warrant};
 pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode, sha256};
 pub use lanes::hash_each;
-pub use member::{GuardianTag, KeyChange, MAX_ORDER_MEMBERS, Motion, Order, invitation};
+pub use member::{
+    APPROVAL_MS, GuardianTag, KeyChange, MAX_ORDER_MEMBERS, Motion, Order, invitation,
+};
 pub use numbers::{
     COUNTED_NONCES, FUEL_PER_UNIT, Fuel, Height, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce,
     ProducerId, Round, Timestamp, Units,

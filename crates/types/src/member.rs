@@ -14,6 +14,9 @@ use crate::{Address, Amount, ChainId, Hash, Signature, Statement, Timestamp};
 /// other order does.
 pub const MAX_ORDER_MEMBERS: usize = 256;
 
+/// How long an approval of a motion, an upgrade or a stop lasts. Its expiry therefore says when it was signed.
+pub const APPROVAL_MS: u64 = 30 * 86_400_000;
+
 /// The first bytes of a guardian's address, which its members' addresses repeat.
 pub type GuardianTag = [u8; 18];
 
@@ -82,10 +85,23 @@ pub enum KeyChange {
         /// The key.
         key: Address,
     },
-    /// Ends every change that waits. If one was the board's, the board can begin no other.
+    /// Ends every waiting change but the signer's own. If one was the board's, the board can begin no
+    /// other. If one was another key's, the account is frozen until the keys agree or the board decides.
     Object,
-    /// Lets the board replace the keys again.
+    /// Lets the board replace the keys again or, in a frozen account, gives up this key's side of the dispute.
     WithdrawObjection,
+    /// Takes back the signer's request to drop a key. It needs rules 5.
+    Keep {
+        /// The key.
+        key: Address,
+    },
+}
+
+impl KeyChange {
+    /// Whether it is of a kind that can be free, so that a thief cannot stop it by emptying the account.
+    pub fn is_defence(&self) -> bool {
+        matches!(self, Self::Drop { .. } | Self::Object | Self::WithdrawObjection)
+    }
 }
 
 /// What an inviter signs, so that `one_time_key` may claim `account`.

@@ -34,9 +34,12 @@ enum Command {
     AddKey(WithKey),
     /// Take a key away: at once if it is the one that signs, and otherwise after a delay
     DropKey(WithKey),
-    /// Stop every change of your keys that waits. If one is the board's, it can begin no other
+    /// Take back this key's request to drop another
+    KeepKey(WithKey),
+    /// Stop every waiting change that this key did not ask for. If one is the board's, it can begin no
+    /// other. If one is another key's, the account is frozen until the board replaces the keys or both withdraw
     Object(WaitArgs),
-    /// Let the board replace your keys again
+    /// Let the board replace your keys again or, in a frozen account, give up this key's side of the dispute
     WithdrawObjection(WaitArgs),
 }
 
@@ -61,19 +64,36 @@ pub(crate) async fn claim(args: Claim, global: &Global) -> anyhow::Result<()> {
     let advice = format!("give --account {account} with this key to any command that sends");
     let latest = session.client.at(Level::Confirmed);
     let found = latest.account_keys(account, Some(invitation.inviter)).await?;
-    if found.keys.contains(&key) {
-        super::treasury::await_what_was_read(&session, found.height).await?;
+    let report_earlier = async |session: &Session<'_>, found: AccountKeys| {
+        super::treasury::await_what_was_read(session, found.height).await?;
         let mut text = show::Fields::default();
         text.add("account", account)
             .add("claimed", "before, with this key")
-            .add("to use it", advice);
-        return global.print(&json!({ "account": account, "claimed_before": true }), text);
+            .add("to use it", &advice);
+        global.print(&json!({ "account": account, "claimed_before": true }), text)
+    };
+    if found.keys.contains(&key) {
+        return report_earlier(&session, found).await;
     }
     if let Some(denial) = found.denial {
         bail!("nothing was sent, because {}", denial.message);
     }
     session.signer = invitation.signer(chain);
-    let sent = session.send(invitation.claim(key)).await.map_err(|error| {
+    let sent = session.send(invitation.claim(key)).await;
+    let is_denied = match &sent {
+        Ok(sent) => sent.failure.is_some(),
+        Err(error) => {
+            error.downcast_ref().and_then(marrowgate_client::Error::code) == Some(ErrorCode::Denied)
+        }
+    };
+    // An earlier run's claim may have been on its way, and have won.
+    if is_denied {
+        let found = latest.account_keys(account, None).await?;
+        if found.keys.contains(&key) {
+            return report_earlier(&session, found).await;
+        }
+    }
+    let sent = sent.map_err(|error| {
         match error.downcast_ref().and_then(marrowgate_client::Error::code) {
             Some(ErrorCode::CannotPay) => error.context(
                 "nobody pays the claim's fee yet: ask the cooperative to run `treasury sponsor`",
@@ -82,7 +102,7 @@ pub(crate) async fn claim(args: Claim, global: &Global) -> anyhow::Result<()> {
         }
     })?;
     let mut text = show::transaction(&sent, session.params.decimals);
-    text.add("account", account).add_each("to use it", sent.failure.is_none().then_some(advice));
+    text.add("account", account).add_each("to use it", sent.failure.is_none().then_some(&advice));
     session.report_as(&sent, json!({ "account": account, "claimed_before": false }), text)
 }
 
@@ -95,6 +115,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         }
         Command::AddKey(WithKey { other, wait }) => (KeyChange::Add { key: other }, wait),
         Command::DropKey(WithKey { other, wait }) => (KeyChange::Drop { key: other }, wait),
+        Command::KeepKey(WithKey { other, wait }) => (KeyChange::Keep { key: other }, wait),
         Command::Object(wait) => (KeyChange::Object, wait),
         Command::WithdrawObjection(wait) => (KeyChange::WithdrawObjection, wait),
     };
@@ -105,7 +126,8 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     if sent.status.has_ended() {
         let now = session.client.at(Level::Confirmed).account_keys(account, None).await?;
         describe(session.signer.address(), &now, &mut text);
-        extra = json!({ "keys": now.keys, "waiting_changes": now.waiting });
+        extra =
+            json!({ "keys": now.keys, "waiting_changes": now.waiting, "frozen_by": now.frozen_by });
     }
     session.report_as(&sent, extra, text)
 }
@@ -131,16 +153,23 @@ pub(super) fn describe(address: Address, account: &AccountKeys, text: &mut show:
     for change in &account.waiting {
         let (key, due) = (change.key, show::time(change.due));
         let what = match change.dropped_by {
-            Some(_) => format!("{key} is dropped"),
+            Some(asker) => format!("{key} is dropped, as {asker} has asked,"),
             None => format!("the board makes {key} the only key"),
         };
-        text.add(
-            "waiting",
-            format_args!(
-                "{what} at {due}, unless a key runs `marrowgate account object --account {address}`"
-            ),
-        );
+        let unless = match account.frozen_by.is_empty() {
+            true => {
+                format!(", unless another key runs `marrowgate account object --account {address}`")
+            }
+            false => String::new(),
+        };
+        text.add("waiting", format_args!("{what} at {due}{unless}"));
     }
+    text.add_each("frozen by", &account.frozen_by).add_each(
+        "to thaw it",
+        (!account.frozen_by.is_empty()).then_some(
+            "the board runs `treasury replace-key`, or each of those keys runs `account withdraw-objection`",
+        ),
+    );
     text.add_each(
         "objection",
         account.has_objected.then_some("the board cannot replace these keys"),

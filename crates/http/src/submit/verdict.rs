@@ -195,6 +195,7 @@ fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {
         CannotPay { .. } | AmountOverflow => ErrorCode::CannotPay,
         BadModule(_) => ErrorCode::BadModule,
         CannotChange(_) | BadChange(_) => ErrorCode::CannotChange,
+        NotInRules => ErrorCode::BadRequest,
         StepsPending => ErrorCode::Busy,
         Denied(_) => ErrorCode::Denied,
     }

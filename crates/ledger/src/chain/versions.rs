@@ -4,7 +4,7 @@ use marrowgate_types::Rules;
 
 use crate::Result;
 use crate::engine::procedures::Procedures;
-use crate::legacy::{rules1, rules2, rules3, rules4_motions};
+use crate::legacy::{rules1, rules2, rules3, rules4_keys, rules4_motions};
 use crate::migrate::{migrate, to_rules_3, to_rules_4, to_rules_5};
 use crate::rules::{BAD_RULES, Rulebook};
 use crate::runtime::modules::Modules;
@@ -16,7 +16,11 @@ pub(super) fn procedures(rules: Rules) -> Result<&'static Procedures> {
         Rules::SECOND => Ok(&rules2::PROCEDURES),
         Rules::THIRD => Ok(const { &rules3::procedures(to_rules_3::SUCCESSION) }),
         Rules::FOURTH => Ok(const {
-            &Procedures { guard: rules4_motions::guard, ..Procedures::with(to_rules_4::SUCCESSION) }
+            &Procedures {
+                guard: rules4_motions::guard,
+                change_keys: rules4_keys::change,
+                ..Procedures::with(to_rules_4::SUCCESSION)
+            }
         }),
         Rules::FIFTH => Ok(const { &Procedures::with(to_rules_5::SUCCESSION) }),
         #[cfg(debug_assertions)]

@@ -101,7 +101,12 @@ impl Block {
             Ok(holder) if holder != Some(sender) => return Ok(Err(Cause::NotAuthority)),
             Ok(_) => {}
         }
-        self.world.contract_mut(contract)?.standing.get_or_insert_default().authority = next;
+        let (now, has_terms) = (self.world.time, self.world.rulebook.has_terms);
+        let row = self.world.contract_mut(contract)?;
+        row.standing.get_or_insert_default().authority = next;
+        if has_terms && next != Some(sender) {
+            row.note_handover(now);
+        }
         Ok(Ok(()))
     }
 

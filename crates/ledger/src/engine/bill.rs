@@ -58,8 +58,7 @@ impl Bill {
                 units = if world.is_free(body.sender, step)? { Units::ZERO } else { units };
                 Some(Amount::ZERO)
             }
-            // The board decides what the sponsor pays, so it could otherwise silence a member with no coins.
-            Action::Keys(KeyChange::Object) if world.faces_replacement(body.sender)? => {
+            Action::Keys(_) if world.is_free_defence(body)? => {
                 units = Units::ZERO;
                 Some(Amount::ZERO)
             }

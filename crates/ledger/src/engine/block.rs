@@ -102,7 +102,13 @@ impl Block {
 
     /// The halt that this block ends, if it has that `time`.
     pub(crate) fn halt_before(&self, time: Timestamp) -> Option<Halt> {
-        Halt::between(self.parent_time?, time, &self.world.charter.params)
+        let (from, params) = (self.parent_time?, &self.world.charter.params);
+        let halt = Halt::between(from, time, params)?;
+        // The parent's slot may be longer than this block's, and all of it passes with no block.
+        let first_slot = self.world.epochs.current().slots.next_start(from);
+        let as_if_short = Timestamp(first_slot.0.saturating_sub(params.block_time_ms));
+        let has_missed_slots = Halt::between(as_if_short, time, params).is_some();
+        (has_missed_slots || !self.world.rulebook.follows_new_params).then_some(halt)
     }
 
     /// Pays the fee account, and gives the world after the block.

@@ -8,6 +8,8 @@ use marrowgate_types::{Address, Amount, Motion, Order};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
+use crate::world::boards::signed_at;
+use crate::world::guardians::invited::Invited;
 use crate::world::guardians::motions::{Basis, OrderId, Pending};
 use crate::world::guardians::{Batch, Decision, FeeAllowance};
 use crate::{BadKeyChange, Cause, Fault, GuardReceipt, Result};
@@ -28,17 +30,18 @@ impl Block {
         };
         let (threshold, moved) = (board.threshold, Vec::new());
         let term = self.world.term(motion.guardian)?.ok_or(Fault::Corrupt("authority"))?;
-        if !self.world.guardians.catch_up(motion.guardian, self.world.time)? && approval.is_some() {
+        let (height, now) = (self.world.height, self.world.time);
+        if !self.world.guardians.catch_up(motion.guardian, height, now)? && approval.is_some() {
             return Ok(Err(Cause::Keys(BadKeyChange::CatchingUp)));
         }
         // Even if this motion is over, a copy of the approval may be on its way in another.
         if approval.is_none() {
             self.world.guardians.revoke(OrderId::of(motion), sender, 1)?;
         }
-        let mut pending = match self.world.guardians.motion(motion)? {
-            None => Pending { motion: motion.clone(), term, approvals: Vec::new() },
-            Some(Decision::Pending(pending)) if pending.term == term => pending.clone(),
-            Some(Decision::Done) => {
+        let round = self.world.guardians.round(OrderId::of(motion))?;
+        let mut pending = match self.world.guardians.motion(motion)?.clone() {
+            None => Pending { motion: motion.clone(), term, round, approvals: Vec::new() },
+            Some(row) if self.world.guardians.is_done(&row)? => {
                 return Ok(Ok(GuardReceipt {
                     is_done: true,
                     approvals: threshold,
@@ -46,11 +49,12 @@ impl Block {
                     moved,
                 }));
             }
+            Some(Decision::Pending(pending)) if pending.term == term => pending,
             Some(_) if approval.is_some() => return Ok(Err(Cause::Keys(BadKeyChange::OtherTerm))),
             Some(_) => return Ok(Ok(GuardReceipt { threshold, ..GuardReceipt::default() })),
         };
         if let Some(basis) = approval.map(Basis) {
-            let fault = self.fault_of(sender, basis, &pending)?;
+            let fault = self.fault_of(sender, basis, threshold, &pending)?;
             if let Some(why) = fault.or(self.obstacle(motion)?) {
                 return Ok(Err(Cause::Keys(why)));
             }
@@ -65,8 +69,10 @@ impl Block {
         let approvals = self.world.guardians.approvers(&pending)?.len();
         let approvals = u8::try_from(approvals).unwrap_or(u8::MAX);
         let is_done = approval.is_some() && approvals >= threshold;
-        let row = if is_done { Decision::Done } else { Decision::Pending(pending) };
-        *self.world.guardians.motion(motion)? = Some(row);
+        match is_done {
+            true => self.world.guardians.conclude(&pending)?,
+            false => *self.world.guardians.motion(motion)? = Some(Decision::Pending(pending)),
+        }
         let moved = if is_done { self.carry_out(motion)? } else { moved };
         Ok(Ok(GuardReceipt { is_done, approvals, threshold, moved }))
     }
@@ -76,15 +82,20 @@ impl Block {
         &mut self,
         officer: Address,
         basis: Basis,
+        threshold: u8,
         Pending { motion, term, .. }: &Pending,
     ) -> Result<Option<BadKeyChange>> {
-        if !basis.allows(*term) {
-            return Ok(Some(BadKeyChange::OtherTerm));
-        }
+        let is_in_term = match basis.names_a_term() {
+            true => basis.names(*term),
+            false => term.includes(signed_at(motion.until), threshold),
+        };
         let guardians = &mut self.world.guardians;
         let least = guardians.last_revocation(OrderId::of(motion), officer)?;
         let most = guardians.revocations(Address::of_member(motion.guardian, 0), officer)?;
-        Ok((!(least..=most).contains(&basis.revocations())).then_some(BadKeyChange::Revoked))
+        if !(least..=most).contains(&basis.revocations()) {
+            return Ok(Some(BadKeyChange::Revoked));
+        }
+        Ok((!is_in_term).then_some(BadKeyChange::OtherTerm))
     }
 
     /// Why the order cannot be carried out now, if it cannot.
@@ -103,7 +114,9 @@ impl Block {
             Order::ReplaceKeys { member, key } => {
                 let ring = self.world.keyring(sponsor.with_number(member), now)?;
                 let ring = ring.cloned().unwrap_or_default();
-                ring.has_objected.then_some(BadKeyChange::Objected).or(ring.would_take(key).err())
+                ring.bars_the_board()
+                    .then_some(BadKeyChange::Objected)
+                    .or(ring.would_take(key).err())
             }
             Order::TakeBack { inviter, ref members, .. } => {
                 let Some(batch) = self.world.guardians.batch(sponsor, inviter)? else {
@@ -125,7 +138,11 @@ impl Block {
     fn is_any_invited(&mut self, sponsor: Address, numbers: &[u32]) -> Result<bool> {
         for account in numbers.iter().map(|&number| sponsor.with_number(number)) {
             if self.is_unclaimed(account)?
-                && self.world.guardians.is_invited(account, self.world.time)?
+                && self
+                    .world
+                    .guardians
+                    .invited(account)?
+                    .is_some_and(|it| self.world.time <= it.expires)
             {
                 return Ok(true);
             }
@@ -149,7 +166,8 @@ impl Block {
                         Batch { inviter, members, expires, delay_ms, since, is_void: false };
                     if world.rulebook.has_terms {
                         batch.since = world.guardians.date_batch(sponsor, inviter, height)?;
-                        world.guardians.file_ranges(sponsor, &batch, now)?;
+                        let invited = Invited { since: batch.since, expires };
+                        world.guardians.note_invited(sponsor, &batch.members, invited)?;
                     }
                     world.guardians.set_batch(sponsor, batch);
                 }

@@ -6,7 +6,6 @@ use marrowgate_types::{Action, Address, Body, KeyChange, Timestamp};
 
 use crate::engine::block::Block;
 use crate::world::World;
-use crate::world::keyrings::{Keyring, MAX_KEYS, WaitingChange};
 use crate::{BadKeyChange, Denial, Result};
 
 type Verdict = std::result::Result<(), BadKeyChange>;
@@ -19,8 +18,27 @@ impl World {
         if let Action::Keys(KeyChange::Claim { inviter, .. }) = body.action {
             return self.invitation_denial(body.sender, inviter, now);
         }
-        let is_its_own = self.keyring(body.sender, now)?.is_some_and(|it| it.keys.contains(&key));
-        Ok((!is_its_own).then_some(Denial::NotAKey))
+        let ring = self.keyring(body.sender, now)?.filter(|it| it.keys.contains(&key));
+        Ok(match (ring, &body.action) {
+            (None, _) => Some(Denial::NotAKey),
+            (Some(ring), Action::Keys(change)) if ring.is_defended_by(key, change) => None,
+            (Some(ring), _) => ring.is_frozen().then_some(Denial::Frozen),
+        })
+    }
+
+    /// Whether the transaction is a change of keys that costs nothing. A thief can empty an account, and
+    /// the board decides what the sponsor pays, so either could otherwise silence a member.
+    pub(crate) fn is_free_defence(&mut self, body: &Body) -> Result<bool> {
+        let (Some(key), Action::Keys(change)) = (body.key, &body.action) else { return Ok(false) };
+        let has_disputes = self.rulebook.has_disputes;
+        let Some(ring) = self.keyring(body.sender, self.time)? else { return Ok(false) };
+        Ok(match has_disputes {
+            true => ring.is_defended_by(key, change),
+            false => {
+                *change == KeyChange::Object
+                    && ring.waiting.iter().any(|it| it.dropped_by.is_none())
+            }
+        })
     }
 
     /// Why an invitation that `inviter` has signed cannot claim the account, if it cannot.
@@ -31,6 +49,7 @@ impl World {
         now: Timestamp,
     ) -> Result<Option<Denial>> {
         let Some((_, number)) = account.as_member() else { return Ok(Some(Denial::NotInvited)) };
+        let latest = self.guardians.invited(account)?.map(|it| it.since);
         let ring = self.keyrings.get(account.0)?;
         Ok(match self.guardians.batch(account, inviter)?.filter(|batch| batch.covers(number)) {
             None => Some(Denial::NotInvited),
@@ -38,53 +57,9 @@ impl World {
             Some(batch) if batch.is_void || ring.is_some_and(|it| it.voided_at >= batch.since) => {
                 Some(Denial::Void)
             }
+            Some(batch) if latest > Some(batch.since) => Some(Denial::Superseded),
             Some(batch) => (now > batch.expires).then_some(Denial::Expired),
         })
-    }
-}
-
-impl Keyring {
-    /// Whether `key` may become one of the account's.
-    pub(super) fn would_take(&self, key: Address) -> Verdict {
-        if self.has_had(key) {
-            Err(BadKeyChange::Former)
-        } else if !key.can_sign() || key.as_member().is_some() {
-            Err(BadKeyChange::CannotSign)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Begins the wait for a change. Asking again for one that waits does not put it off.
-    pub(super) fn begin(&mut self, dropped_by: Option<Address>, key: Address, now: Timestamp) {
-        let is_alike = |it: &WaitingChange| it.dropped_by.is_some() == dropped_by.is_some();
-        if !self.waiting.iter().any(|it| is_alike(it) && it.key == key) {
-            self.waiting.retain(|it| dropped_by.is_some() || !is_alike(it));
-            let due = Timestamp(now.0.saturating_add(self.delay_ms()));
-            self.waiting.push(WaitingChange { dropped_by, key, due });
-        }
-    }
-
-    fn add(&mut self, key: Address) -> Verdict {
-        self.would_take(key)?;
-        if !self.keys.contains(&key) {
-            if self.keys.len() == usize::from(MAX_KEYS) {
-                return Err(BadKeyChange::TooMany { most: MAX_KEYS });
-            }
-            self.keys.push(key);
-        }
-        Ok(())
-    }
-
-    fn drop_key(&mut self, key: Address, signer: Address, now: Timestamp) -> Verdict {
-        match self.keys.contains(&key) {
-            false if self.has_had(key) => {}
-            false => return Err(BadKeyChange::Unknown),
-            true if self.keys.len() == 1 => return Err(BadKeyChange::Last),
-            true if key == signer => self.remove(key),
-            true => self.begin(Some(signer), key, now),
-        }
-        Ok(())
     }
 }
 
@@ -93,23 +68,12 @@ impl Block {
     pub(super) fn change_keys(&mut self, body: &Body, change: &KeyChange) -> Result<Verdict> {
         let (account, now) = (body.sender, self.world.time);
         let Some(signer) = body.key else { return Ok(Err(BadKeyChange::NotAMember)) };
-        Ok(match *change {
-            KeyChange::Claim { inviter, key, .. } => {
-                let delay_ms = self.world.guardians.batch(account, inviter)?.map(|it| it.delay_ms);
-                let ring = self.world.keyring_mut(account)?;
-                ring.add(key).map(|()| ring.delay_ms = delay_ms)
-            }
-            KeyChange::Add { key } => self.world.keyring_mut(account)?.add(key),
-            KeyChange::Drop { key } => self.world.keyring_mut(account)?.drop_key(key, signer, now),
-            KeyChange::Object => {
-                let ring = self.world.keyring_mut(account)?;
-                ring.has_objected |= ring.waiting.drain(..).any(|it| it.dropped_by.is_none());
-                Ok(())
-            }
-            KeyChange::WithdrawObjection => {
-                self.world.keyring_mut(account)?.has_objected = false;
-                Ok(())
-            }
-        })
+        let mut delay_ms = None;
+        if let KeyChange::Claim { inviter, .. } = *change {
+            delay_ms = self.world.guardians.batch(account, inviter)?.map(|it| it.delay_ms);
+        }
+        let ring = self.world.keyring_mut(account)?;
+        let verdict = (self.procedures.change_keys)(ring, signer, change, now);
+        Ok(verdict.map(|()| ring.delay_ms = delay_ms.or(ring.delay_ms)))
     }
 }

@@ -3,6 +3,7 @@
 //! This is the engine of the current rules. Where an earlier version ran other code, a block calls
 //! it through its [`Procedures`](procedures::Procedures).
 
+mod approvals;
 pub(crate) mod authority;
 pub(crate) mod bill;
 pub(crate) mod block;

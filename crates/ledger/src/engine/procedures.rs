@@ -3,7 +3,7 @@
 //! The engine lies below the migrations and the earlier versions, so it reaches them through this
 //! table. A difference that a number or a flag can express belongs in the `Rulebook`.
 
-use marrowgate_types::{Address, Hash, Motion, Params, Transaction, Units};
+use marrowgate_types::{Address, Hash, KeyChange, Motion, Params, Timestamp, Transaction, Units};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
@@ -12,10 +12,11 @@ use crate::engine::scheduler::{places, queues, release, shares};
 use crate::rules::Rulebook;
 use crate::runtime::modules::{BadModule, Modules};
 use crate::world::World;
+use crate::world::keyrings::Keyring;
 use crate::world::prepaid::{Flags, Prepaid};
 use crate::world::schedule::Live;
 use crate::world::terms::{Standing, declared_types, is_callable};
-use crate::{GuardReceipt, Result};
+use crate::{BadKeyChange, GuardReceipt, Result};
 
 /// What a module that may be deployed declares.
 #[derive(Default)]
@@ -28,6 +29,8 @@ pub(crate) struct Declared {
 
 pub(crate) type Accepted = std::result::Result<Declared, BadModule>;
 
+type ChangeKeys =
+    fn(&mut Keyring, Address, &KeyChange, Timestamp) -> std::result::Result<(), BadKeyChange>;
 type Guard = fn(&mut Block, Address, &Motion, Option<u32>) -> Result<Verdict<GuardReceipt>>;
 
 /// How one version of the rules replaces the treasury modules of earlier releases.
@@ -64,6 +67,8 @@ pub(crate) struct Procedures {
     pub(crate) refile: fn(&mut World, Address, bool) -> Result<()>,
     /// Records an officer's approval of a motion, or else their revocation.
     pub(crate) guard: Guard,
+    /// Makes a change of an account's keys, given the key that has signed it.
+    pub(crate) change_keys: ChangeKeys,
 }
 
 impl Procedures {
@@ -80,6 +85,7 @@ impl Procedures {
             hold: release::hold,
             refile: |world, contract, _| queues::refile(world, contract, 0),
             guard: Block::guard,
+            change_keys: Keyring::change,
         }
     }
 }

@@ -95,7 +95,7 @@ impl Block {
                 self.deploy(body, code, reads, true)?
             }
             (None, &Action::ApproveUpgrade { contract, digest }) => {
-                self.approve_upgrade(sender, contract, digest)?
+                self.approve_upgrade(body, contract, digest)?
             }
             (
                 None,
@@ -236,6 +236,9 @@ impl Block {
         let body = transaction.body();
         if let Some(at) = body.expires.filter(|&at| self.world.time > at) {
             return Ok(Some(Cause::Expired { at }));
+        }
+        if let Some(cause) = self.overtaken(body)? {
+            return Ok(Some(cause));
         }
         let Some(debits) = bill.debits else { return Ok(Some(Cause::AmountOverflow)) };
         let Some(needed) = bill.sponsored() else { return debits.take(&mut self.world.accounts) };

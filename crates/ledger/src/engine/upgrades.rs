@@ -6,7 +6,7 @@
 //! It lands only in the term in which it began.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Action, Address, Call, Hash};
+use marrowgate_types::{APPROVAL_MS, Action, Address, Body, Call, Hash};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
@@ -15,7 +15,7 @@ use crate::failure::BadUpgrade;
 use crate::world::contracts::Code;
 use crate::world::prepaid::Prepaid;
 use crate::world::terms::{Board, declared_types};
-use crate::world::upgrades::{APPROVAL_MS, Approval};
+use crate::world::upgrades::Approval;
 use crate::{Cause, Entry, Fault, Result};
 
 /// What an upgrade has in place of a call's input, until it begins.
@@ -51,7 +51,7 @@ impl Block {
     /// Replaces the sender's approval, and drops those of former members.
     pub(crate) fn approve_upgrade(
         &mut self,
-        member: Address,
+        &Body { sender: member, expires, .. }: &Body,
         contract: Address,
         digest: Option<Hash>,
     ) -> Result<Verdict> {
@@ -59,8 +59,21 @@ impl Block {
             Ok(board) => board,
             Err(cause) => return Ok(Err(cause)),
         };
-        let until = self.world.time.after_ms(APPROVAL_MS);
-        let approvals = &mut self.world.contract_mut(contract)?.traits.approvals;
+        let (now, has_terms) = (self.world.time, self.world.rulebook.has_terms);
+        let (mut until, row) = (now.after_ms(APPROVAL_MS), self.world.contract_mut(contract)?);
+        if has_terms {
+            until = expires.map_or(until, |it| it.min(until));
+            let own = row.traits.approvals.iter().find(|it| it.member == member);
+            if let Some(later) = own.filter(|it| digest.is_some() && it.until > until) {
+                return Ok((digest == Some(later.digest)).then_some(()).ok_or(Cause::Overtaken));
+            }
+            if digest.is_none() || own.is_some_and(|it| Some(it.digest) != digest) {
+                let withdrawals = &mut row.board_log_mut().withdrawals;
+                withdrawals.retain(|it| it.0 != member && board.members.contains(&it.0));
+                withdrawals.push((member, now));
+            }
+        }
+        let approvals = &mut row.traits.approvals;
         approvals.retain(|it| it.member != member && board.members.contains(&it.member));
         approvals.extend(digest.map(|digest| Approval { member, digest, until }));
         Ok(Ok(()))
@@ -77,6 +90,9 @@ impl Block {
             Ok(board) => board,
             Err(cause) => return Ok(Err(cause)),
         };
+        if self.has_withdrawn(sender, contract, call.held_at)? {
+            return Ok(Err(Cause::Overtaken));
+        }
         let (now, rulebook) = (self.world.time, self.world.rulebook);
         let (row, new) = (self.world.contract(contract)?, Code::new(self.ledger.store(), code)?);
         if *replaces != row.code.hash {
@@ -114,14 +130,12 @@ impl Block {
         Ok(Ok(new))
     }
 
-    /// Whether the authority has changed since an upgrade began. Of one that began under rules 4, only
-    /// the sender is known.
+    /// Whether the authority has changed since an upgrade began.
     pub(super) fn has_outlived_its_term(&mut self, upgrade: &Prepaid) -> Result<bool> {
-        let &Prepaid { sender, contract, .. } = upgrade;
-        Ok(match self.world.contract(contract)?.board_log().and_then(|log| log.upgraded_in) {
-            None => self.world.rulebook.has_terms && self.deciders(sender, contract)?.is_err(),
-            began_in => began_in != self.world.term(contract)?,
-        })
+        let began_in =
+            self.world.contract(upgrade.contract)?.board_log().and_then(|log| log.upgraded_in);
+        let is_in_term = began_in.is_some() && began_in == self.world.term(upgrade.contract)?;
+        Ok(self.world.rulebook.has_terms && !is_in_term)
     }
 
     /// Puts the new code in the old one's place, once the migration's writes have landed.
@@ -131,13 +145,13 @@ impl Block {
         let declared = modules.board_of(&module).ok().zip(declared_types(&module).ok());
         let (board, types) = declared.ok_or(Fault::Corrupt("module"))?;
         let place = (self.world.height, self.outcome.receipts.len() as u32);
-        let row = self.world.contract_mut(call.contract)?;
+        let (now, row) = (self.world.time, self.world.contract_mut(call.contract)?);
         let replaced = std::mem::replace(&mut row.code, code);
         row.past.add(place, (call.id, entry == Entry::Updated), &replaced)?;
         let before = row.standing.get_or_insert_default().board.take();
         let [from, to] = [&before, &board].map(|it| it.as_ref().map(|it| (it.store, it.spot())));
         if rulebook.has_terms && from != to {
-            row.board_log_mut().changes += 1;
+            row.note_handover(now);
         }
         row.standing.get_or_insert_default().board = board;
         // The upgrade had the lock, so no frozen call needs the code that a move replaced.

@@ -6,4 +6,5 @@
 pub(crate) mod rules1;
 pub(crate) mod rules2;
 pub(crate) mod rules3;
+pub(crate) mod rules4_keys;
 pub(crate) mod rules4_motions;

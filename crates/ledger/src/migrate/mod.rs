@@ -4,6 +4,7 @@
 //! no open call, no account, and no storage but a little of a treasury's. Its time follows the number
 //! of contracts and lines, and of treasuries' payments and departures.
 
+mod first_term;
 mod released;
 mod take_over;
 pub(crate) mod to_rules_2;
@@ -78,6 +79,9 @@ pub(crate) fn migrate(
         for line in world.lines.rows.rows(&[]) {
             (procedures.refile)(world, Address(line?.0), false)?;
         }
+    }
+    if to.has_terms && !from.has_terms && world.height.0 > 0 {
+        first_term::begin(world)?;
     }
     world.commit().map(drop)
 }

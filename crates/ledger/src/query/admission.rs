@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use marrowgate_types::{
-    Action, Address, Amount, BadChange, ChainId, KeyChange, MAX_CODE_BYTES, Nonce, Timestamp,
+    Action, Address, Amount, BadChange, ChainId, MAX_CODE_BYTES, Nonce, Rules, Timestamp,
     Transaction, Units,
 };
 
 use crate::engine::bill::Bill;
+use crate::rules::Rulebook;
 use crate::world::World;
 use crate::{BadModule, Denial, Obstacle, Result, State};
 
@@ -38,6 +39,10 @@ pub enum Refusal {
     StepsPending,
     #[error("{0}")]
     Denied(Denial),
+    #[error(
+        "this chain's rules do not have that action yet: its producers must first move it to later ones"
+    )]
+    NotInRules,
 }
 
 /// Refuses a transaction that was not signed for the chain `expected`. It needs no state.
@@ -59,6 +64,9 @@ const MAX_REFUSED_CODE_BYTES: usize = 2 * MAX_CODE_BYTES;
 /// A step towards a change is free, so no balance bounds how many a stolen key could send. Each
 /// therefore counts as reserving one base unit, and a sender may have this much reserved.
 const MAX_PENDING_STEPS: Amount = Amount(8);
+
+/// A transaction that a node takes now is likely to be in a block within this time.
+const PLACING_MS: u64 = 60_000;
 
 /// Judges transactions against one state. It remembers the rows that it reads, so a sender's later
 /// transactions cost no walk through the tree.
@@ -93,6 +101,17 @@ impl Admission {
     /// moves as fast as blocks can fill it, so its calls are ordinary ones.
     pub fn would_wait(&mut self, contract: Address) -> Result<bool> {
         Ok(self.world.lock(contract)?.is_some())
+    }
+
+    /// Whether a waiting change may take the transaction's key away before a block holds it.
+    pub fn may_lose_key(&mut self, transaction: &Transaction) -> Result<bool> {
+        let (body, now) = (transaction.body(), self.state.time());
+        let Some(key) = body.key else { return Ok(false) };
+        let mut waiting =
+            self.world.keyring(body.sender, now)?.into_iter().flat_map(|it| &it.waiting);
+        Ok(waiting.any(|it| {
+            it.due <= now.after_ms(PLACING_MS) && (it.key == key || it.dropped_by.is_none())
+        }))
     }
 
     /// The position of the reservation that a call may use, which gives it a share of each block.
@@ -166,6 +185,9 @@ impl Admission {
         if let Err(refusal) = check_chain(ledger.chain(), transaction) {
             return Ok(Err(refusal));
         }
+        if !Rulebook::of(self.state.next_rules().max(Rules::FOURTH))?.has_action(&body.action) {
+            return Ok(Err(Refusal::NotInRules));
+        }
         let Some(bill) = Bill::of(ledger.genesis(), &mut self.world, transaction, now)? else {
             return Ok(Err(Refusal::NonceUsed { nonce: body.nonce }));
         };
@@ -187,8 +209,8 @@ impl Admission {
                 Ok(_) => Ok(Amount(1)),
             });
         }
-        if matches!(body.action, Action::Keys(KeyChange::Object)) && bill.units == Units::ZERO {
-            // Only one objection is free, so no balance stands behind a second.
+        if matches!(body.action, Action::Keys(_)) && bill.units == Units::ZERO {
+            // A defence is free only once, so no balance stands behind a second.
             let is_alone = reserved == Amount::ZERO;
             return Ok(is_alone.then_some(Amount(1)).ok_or(Refusal::StepsPending));
         }

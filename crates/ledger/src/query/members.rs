@@ -21,6 +21,10 @@ pub struct MemberAccount {
     pub delay_ms: u64,
     /// Whether the member has stopped the board from replacing the keys.
     pub has_objected: bool,
+    /// The keys whose dispute keeps it frozen, if it is.
+    pub frozen_by: Vec<Address>,
+    /// The last keys that it has lost, which it never takes again.
+    pub former_keys: Vec<Address>,
     /// The most fees that its sponsor would pay for it now.
     pub sponsorship: Amount,
 }
@@ -42,14 +46,19 @@ impl State {
         let Some((tag, number)) = address.as_member() else { return Ok(None) };
         let (mut world, now) = (self.world(), self.time());
         let contract = world.contracts.rows(&tag).next().transpose()?.map(|(key, _)| Address(key));
-        let ring = world.keyring(address, now)?.cloned().unwrap_or_default();
+        let mut ring = world.keyring(address, now)?.cloned().unwrap_or_default();
+        for change in ring.waiting.iter_mut().filter(|_| world.rulebook.has_disputes) {
+            change.due = world.facts.moved_deadline(change.due)?;
+        }
         Ok(Some(MemberAccount {
             guardian: contract.filter(|it| it.tag() == tag),
             number,
             delay_ms: ring.delay_ms(),
+            has_objected: ring.bars_the_board(),
+            frozen_by: ring.parties().to_vec(),
             keys: ring.keys,
+            former_keys: ring.former,
             waiting: ring.waiting,
-            has_objected: ring.has_objected,
             sponsorship: world.sponsorship(address, now)?,
         }))
     }

@@ -41,7 +41,7 @@ pub struct OpenMotion {
 pub enum Fate {
     /// Some officers approve it, but not enough.
     Pending,
-    /// It has been carried out.
+    /// Its order has been carried out, by it or by another motion.
     Done,
     /// Nobody approves it any longer.
     Revoked,
@@ -68,7 +68,7 @@ impl Present {
         }
         if world.rulebook.has_terms {
             // The next approval takes this step too, and must name the revocations that it finds.
-            world.guardians.catch_up(guardian, world.time)?;
+            world.guardians.catch_up(guardian, world.height.next(), world.time)?;
         }
         let (holder, term) = (world.authority(guardian)?, world.term(guardian)?);
         Ok(Self { officers: world.deciders(holder)?.members, term, world })
@@ -77,6 +77,7 @@ impl Present {
     /// The motion in a row, if it can still be approved.
     fn open(&mut self, row: Decision) -> Result<Option<OpenMotion>> {
         let mut open = match row {
+            _ if self.world.guardians.is_done(&row)? => return Ok(None),
             Decision::Pending(pending) if Some(pending.term) == self.term => {
                 let (guardians, order) = (&mut self.world.guardians, OrderId::of(&pending.motion));
                 let approvers = guardians.approvers(&pending)?;
@@ -129,7 +130,7 @@ impl State {
             return Ok(match row? {
                 (name, _) if count == SEARCHED_MOTIONS => Fate::Later(name),
                 (name, _) if undated(name) != undated(id) => continue,
-                (_, Decision::Done) => Fate::Done,
+                (_, row) if present.world.guardians.is_done(&row)? => Fate::Done,
                 (_, row) => match present.open(row)? {
                     None => Fate::Lapsed,
                     Some(open) if open.approvers.is_empty() => Fate::Revoked,

@@ -293,7 +293,9 @@ impl State {
     /// A call that is too large for any transaction has no size to pay for.
     fn size_units(&self, sender: Address, action: Action) -> Units {
         let chain = self.ledger().chain();
-        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, key: None, action };
+        // A member's transaction names its key, and any key is as long as this.
+        let key = sender.as_member().map(|_| sender);
+        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, key, action };
         Transaction::new(body, Signature::ZERO).map_or(Units::ZERO, |sized| sized.size_units())
     }
 

@@ -9,7 +9,7 @@ mod limits;
 pub(crate) mod memory;
 mod rates;
 
-use marrowgate_types::{Action, Rules, Units};
+use marrowgate_types::{Action, KeyChange, Rules, Units};
 use marrowgate_vm::Features;
 
 use self::costs::Prices;
@@ -62,8 +62,14 @@ pub(crate) struct Rulebook {
     /// Whether members' accounts have keys and sponsors, and are never namesakes.
     pub(crate) has_members: bool,
     /// Whether an approval holds only in its [term](crate::world::boards), and a declared board is always
-    /// the authority. A batch of invitations then dates from its proposal, and holds up every take-back.
+    /// the authority. A batch of invitations then dates from its proposal, voids earlier links, and holds up every take-back.
     pub(crate) has_terms: bool,
+    /// Whether keys that disagree [freeze their account](crate::world::keyrings), every defence of one is
+    /// free, and a key's delay follows every halt. Otherwise it follows the first.
+    pub(crate) has_disputes: bool,
+    /// Whether a new price leaves members the same units of their default allowance, and the last slot of an
+    /// earlier block time is no halt.
+    pub(crate) follows_new_params: bool,
 }
 
 const FIRST: Rulebook = Rulebook {
@@ -87,6 +93,8 @@ const FIRST: Rulebook = Rulebook {
     lists_payees: false,
     has_members: false,
     has_terms: false,
+    has_disputes: false,
+    follows_new_params: false,
 };
 
 const SECOND: Rulebook = Rulebook {
@@ -126,7 +134,13 @@ const FOURTH: Rulebook = Rulebook {
 };
 
 /// Not released yet, so it may still change.
-const FIFTH: Rulebook = Rulebook { rules: Rules::FIFTH, has_terms: true, ..FOURTH };
+const FIFTH: Rulebook = Rulebook {
+    rules: Rules::FIFTH,
+    has_terms: true,
+    has_disputes: true,
+    follows_new_params: true,
+    ..FOURTH
+};
 
 /// It raises one price, so that a node which ran a call under other rules would find another root.
 #[cfg(debug_assertions)]
@@ -173,6 +187,7 @@ impl Rulebook {
             | Action::Reserve { .. }
             | Action::Unreserve { .. }
             | Action::SetAuthority { .. } => Rules::SECOND,
+            Action::Keys(KeyChange::Keep { .. }) => Rules::FIFTH,
             Action::TransferWithMemo { .. } | Action::Keys(_) | Action::Guard { .. } => {
                 Rules::FOURTH
             }

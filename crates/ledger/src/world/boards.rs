@@ -2,7 +2,8 @@
 //!
 //! A *term* lasts from one change of an authority's holder, members or threshold to the next. Every
 //! approval that the ledger counts belongs to one term. No term of a watched board comes twice, even if the
-//! board itself returns.
+//! board itself returns. An approval's expiry [dates](signed_at) it, so one that arrives late is not taken
+//! for one of a later term.
 //!
 //! A board lies in a contract's storage, so the ledger compares it before and after each call that
 //! lands there. That is done for the board which the contract itself declares, and for each *lent*
@@ -10,7 +11,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Hash, encode};
+use marrowgate_types::{APPROVAL_MS, Address, Hash, Timestamp, encode};
 
 use crate::Result;
 use crate::world::World;
@@ -21,32 +22,65 @@ use crate::world::terms::{Board, BoardPlace};
 /// Any more are known by their contents alone, so their terms return if the very same board does.
 const MAX_LENT_BOARDS: usize = 8;
 
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Term {
-    holder: Address,
-    /// The holder's [`BoardLog::changes`].
-    pub(crate) changes: u64,
-    kept: Kept,
+/// The chain's time when an approval that lasts `until` then was signed.
+pub(crate) fn signed_at(until: Timestamp) -> Timestamp {
+    Timestamp(until.0.saturating_sub(APPROVAL_MS))
 }
 
-/// How far the contract that keeps a board has counted.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Kept {
-    Nowhere,
-    AsItsOwn { changes: u64 },
-    Lent { number: u64 },
-    Unwatched { board: Hash },
+pub(crate) struct Term {
+    /// The changes that the contract has counted, those that its authority's holder has, and those
+    /// of that holder's board.
+    counts: [u64; 3],
+    /// The members and threshold of a board whose changes nobody counts.
+    unwatched: Option<Hash>,
+    began: Timestamp,
+}
+
+impl Term {
+    /// A number that differs from those of the terms just before it.
+    pub(crate) fn number(self) -> u64 {
+        let unwatched = self.unwatched.map_or(0, |it| u64::from_be_bytes(it.0.as_chunks().0[0]));
+        self.counts.into_iter().fold(unwatched, u64::wrapping_add)
+    }
+
+    /// Whether what was `signed` then counts in this term. Whoever decides alone adds their word to
+    /// nobody's, so its date does not matter.
+    pub(crate) fn includes(self, signed: Timestamp, threshold: u8) -> bool {
+        threshold <= 1 || self.began <= signed
+    }
+}
+
+/// How often something that ends a term has happened, and when it last did.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Changes {
+    count: u64,
+    last: Timestamp,
+}
+
+impl Changes {
+    fn add(&mut self, now: Timestamp) {
+        *self = Self { count: self.count + 1, last: now };
+    }
+
+    /// A board with no members can have approved nothing, so it has no term to end.
+    fn compare(&mut self, before: &Board, after: &Board, now: Timestamp) {
+        if before != after && !before.members.is_empty() {
+            self.add(now);
+        }
+    }
 }
 
 /// What a contract's row holds about terms.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BoardLog {
-    /// How often the board that it both declares and keeps has changed, or an upgrade has declared
-    /// its board in another place.
-    pub(crate) changes: u64,
-    /// The lent boards that have not changed since they got their numbers, oldest first.
-    lent: Vec<(BoardPlace, u64)>,
-    last_number: u64,
+    /// Those of its authority's holder, and of the place in which it declares a board.
+    handovers: Changes,
+    /// Those of the board that it both declares and keeps.
+    own: Changes,
+    lent: Vec<(BoardPlace, Changes)>,
+    /// When each member last withdrew an approval to upgrade it, or replaced one.
+    pub(crate) withdrawals: Vec<(Address, Timestamp)>,
     /// The term of the approvals to upgrade it, and to stop its computation.
     pub(crate) approved_in: Option<Term>,
     /// The term in which its last upgrade began.
@@ -76,8 +110,16 @@ impl ContractRow {
         self.traits.board_log.0.get_or_insert_default()
     }
 
-    fn board_changes(&self) -> u64 {
-        self.board_log().map_or(0, |log| log.changes)
+    /// Ends the term, since the authority has another holder or the board another place.
+    pub(crate) fn note_handover(&mut self, now: Timestamp) {
+        let log = self.board_log_mut();
+        log.handovers.add(now);
+        // Other contracts may declare the place that was its own.
+        log.own.add(now);
+    }
+
+    fn handovers(&self) -> Changes {
+        self.board_log().map(|log| log.handovers).unwrap_or_default()
     }
 
     fn own_board(&self) -> Option<&BoardPlace> {
@@ -91,22 +133,18 @@ impl ContractRow {
         Ok((self.own_board().map(|place| place.read(&self.storage)).transpose()?, lent))
     }
 
-    /// Makes sure that a change of the board in this place of its storage will be noticed.
-    fn watch(&mut self, place: BoardPlace) -> Result<Kept> {
-        if self.own_board().is_some_and(|own| own.spot() == place.spot()) {
-            return Ok(Kept::AsItsOwn { changes: self.board_changes() });
-        }
+    /// The changes of the board in this place of its storage, which are counted from now on if there is room.
+    fn watch(&mut self, place: &BoardPlace) -> Option<Changes> {
+        let is_own = self.own_board().is_some_and(|own| own.spot() == place.spot());
         let log = self.board_log_mut();
-        if let Some(&(_, number)) = log.lent.iter().find(|(it, _)| it.spot() == place.spot()) {
-            return Ok(Kept::Lent { number });
+        if let Some(&(_, changes)) = log.lent.iter().find(|(it, _)| it.spot() == place.spot()) {
+            return Some(changes);
+        } else if !is_own && log.lent.len() == MAX_LENT_BOARDS {
+            return None;
         }
-        if log.lent.len() == MAX_LENT_BOARDS {
-            let Board { members, threshold, .. } = place.read(&self.storage)?;
-            return Ok(Kept::Unwatched { board: Hash::of(&encode(&(members, threshold))) });
-        }
-        log.last_number += 1;
-        log.lent.push((place, log.last_number));
-        Ok(Kept::Lent { number: log.last_number })
+        // It may have been the contract's own until now, so its count goes on from there.
+        log.lent.extend((!is_own).then(|| (place.clone(), log.own)));
+        Some(log.own)
     }
 }
 
@@ -145,12 +183,21 @@ impl World {
     pub(crate) fn term(&mut self, contract: Address) -> Result<Option<Term>> {
         let holder = self.authority(contract)?.filter(|_| self.rulebook.has_terms);
         let Some(holder) = holder else { return Ok(None) };
-        let changes = self.contracts.get(holder.0)?.map_or(0, ContractRow::board_changes);
-        let kept = match self.board_place(holder)? {
-            Some((Some(keeper), place)) => self.contract_mut(keeper)?.watch(place)?,
-            _ => Kept::Nowhere,
-        };
-        Ok(Some(Term { holder, changes, kept }))
+        let (mut of_board, mut unwatched) = (Changes::default(), None);
+        if let Some((Some(keeper), place)) = self.board_place(holder)? {
+            let row = self.contract_mut(keeper)?;
+            if let Some(changes) = row.watch(&place) {
+                of_board = changes;
+            } else {
+                let Board { members, threshold, .. } = place.read(&row.storage)?;
+                unwatched = Some(Hash::of(&encode(&(members, threshold))));
+            }
+        }
+        let of_holder = self.contracts.get(holder.0)?.map(ContractRow::handovers);
+        let all = [self.contract(contract)?.handovers(), of_holder.unwrap_or_default(), of_board];
+        let first = self.guardians.last_move()?.map_or(Timestamp::ZERO, |it| it.time.after_ms(1));
+        let began = all.iter().fold(first, |began, it| began.max(it.last));
+        Ok(Some(Term { counts: all.map(|it| it.count), unwatched, began }))
     }
 
     /// Whether the approvals to upgrade a contract, and to stop its computation, are of the present term.
@@ -166,7 +213,8 @@ impl World {
         contract: Address,
         write: impl FnOnce(&mut Tree) -> Result<()>,
     ) -> Result<u64> {
-        let (has_terms, row) = (self.rulebook.has_terms, self.contract_mut(contract)?);
+        let (has_terms, now) = (self.rulebook.has_terms, self.time);
+        let row = self.contract_mut(contract)?;
         if !has_terms {
             return write(&mut row.storage).map(|()| 0);
         }
@@ -174,9 +222,11 @@ impl World {
         write(&mut row.storage)?;
         let after = row.kept_boards()?;
         if before != after {
-            let (log, mut lent) = (row.board_log_mut(), before.1.iter().zip(&after.1));
-            log.changes += u64::from(before.0 != after.0);
-            log.lent.retain(|_| lent.next().is_some_and(|(before, after)| before == after));
+            let log = row.board_log_mut();
+            let counts = before.0.as_ref().map(|_| &mut log.own).into_iter();
+            let counts = counts.chain(log.lent.iter_mut().map(|(_, changes)| changes));
+            let boards = before.0.iter().chain(&before.1).zip(after.0.iter().chain(&after.1));
+            counts.zip(boards).for_each(|(it, (before, after))| it.compare(before, after, now));
         }
         Ok(after.1.len() as u64)
     }

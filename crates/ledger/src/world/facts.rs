@@ -88,6 +88,14 @@ impl Facts {
         self.0.range(&[HALT], &from).map(|entry| Ok(Halt::of_key(&entry?.0)))
     }
 
+    /// A deadline, moved by the length of each halt in which it falls, as a ballot's is.
+    pub(crate) fn moved_deadline(&self, mut deadline: Timestamp) -> Result<Timestamp> {
+        while let Some(Halt { from, until }) = self.halt_at(deadline)? {
+            deadline = deadline.after_ms(until.ms_since(from));
+        }
+        Ok(deadline)
+    }
+
     /// The halt that began no later than `time`, and ended after it.
     pub(crate) fn halt_at(&self, time: Timestamp) -> Result<Option<Halt>> {
         Ok(self.halts_after(time).next().transpose()?.filter(|halt| halt.from <= time))

@@ -3,15 +3,16 @@
 //! A row's key begins as those accounts' addresses do, so a member's transaction finds its allowance
 //! and its invitation without knowing the guardian.
 
-mod catch_up;
-mod expiries;
+pub(crate) mod catch_up;
+pub(crate) mod invited;
 pub(crate) mod motions;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount, Hash, Height, Params, Timestamp, Units};
 
-use self::expiries::InvitedRange;
+use self::catch_up::Move;
+use self::invited::Slots;
 use self::motions::{Pending, Termless};
 use crate::world::prepaid::plain_fee;
 use crate::world::table::{Table, plain_row};
@@ -62,12 +63,13 @@ pub(crate) enum Decision {
     /// The motion has been carried out, or the guardian has caught up.
     Done,
     Pending(Pending),
-    /// A number of an officer's revocations.
+    /// A number of an officer's revocations, or of the times that an order was carried out.
     Count(u32),
     Proposed(Height),
-    Ranges(Vec<InvitedRange>),
+    Invited(Slots),
     /// The row at which catching up goes on.
     Unread(Key),
+    Move(Move),
 }
 plain_row!(Decision);
 
@@ -82,10 +84,14 @@ enum Subject {
     Revocation,
     /// When its batch was first proposed.
     Inviter,
-    /// The invited ranges that are filed under it.
-    Span,
+    /// A node of the tree of invited accounts.
+    Invited,
     /// How far the rows of rules 4 have been read.
     CatchUp,
+    /// How often an order has been carried out.
+    Order,
+    /// The chain's move to rules 5. This row belongs to no guardian.
+    Move,
 }
 
 /// The part of a member's address that is before its number.
@@ -124,6 +130,11 @@ impl Guardians {
                 period_ms: DEFAULT_PERIOD_MS,
             },
         })
+    }
+
+    /// Whether the board has set an allowance in place of the default.
+    pub(crate) fn has_set_allowance(&mut self, member: Address) -> Result<bool> {
+        Ok(self.0.get(key(member, Subject::Allowance, [0; 32]))?.is_some())
     }
 
     pub(crate) fn set_allowance(&mut self, member: Address, allowance: FeeAllowance) {

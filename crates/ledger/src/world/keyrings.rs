@@ -4,13 +4,17 @@
 //! been taken away does not come back, so nothing that it signed becomes valid again. No transaction
 //! ends a wait: whoever reads the keys first [settles](World::keyring) the changes that are due.
 
+mod changes;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Amount, Body, Height, Timestamp};
 
+use self::changes::Defences;
 use crate::Result;
+use crate::rules::Rulebook;
 use crate::world::World;
 use crate::world::facts::Facts;
-use crate::world::table::plain_row;
+use crate::world::table::{Tail, plain_row};
 
 /// The most keys that an account has at once.
 pub const MAX_KEYS: u8 = 8;
@@ -26,7 +30,7 @@ pub struct WaitingChange {
     pub dropped_by: Option<Address>,
     /// The key that is to go, or to come.
     pub key: Address,
-    /// When it takes effect, unless that falls in a halt of the chain, whose length is then added.
+    /// When it takes effect, plus the length of each halt of the chain in which that falls.
     pub due: Timestamp,
 }
 
@@ -37,18 +41,31 @@ pub(crate) struct Keyring {
     period_ends: Timestamp,
     pub(crate) keys: Vec<Address>,
     /// The oldest first.
-    former: Vec<Address>,
-    /// In the order in which they are due: at most one for each key, and one of the board's.
+    pub(crate) former: Vec<Address>,
+    /// In the order in which they are due: at most one for each pair of keys, and one of the board's.
     pub(crate) waiting: Vec<WaitingChange>,
     /// Set by the claim, so that the board cannot shorten it afterwards.
     pub(crate) delay_ms: Option<u64>,
     pub(crate) has_objected: bool,
     /// The invitations that date from this block or an earlier one are void.
     pub(crate) voided_at: Height,
+    added: Tail<Added>,
 }
 plain_row!(Keyring);
 
+/// What rules 5 added to the row.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Added {
+    /// The price of a unit when the sponsor last paid.
+    unit_price: Option<Amount>,
+    defences: Defences,
+}
+
 impl Keyring {
+    fn added(&mut self) -> &mut Added {
+        self.added.0.get_or_insert_default()
+    }
+
     pub(crate) fn delay_ms(&self) -> u64 {
         self.delay_ms.unwrap_or(DEFAULT_DELAY_MS)
     }
@@ -59,21 +76,30 @@ impl Keyring {
 
     /// Takes a key away, with the changes that it has asked for or that concern it.
     pub(crate) fn remove(&mut self, key: Address) {
+        self.waiting.retain(|it| it.dropped_by != Some(key));
+        self.retire(key);
+    }
+
+    /// The same, except that the removals which it has asked for go on, unless they would leave no key.
+    fn retire(&mut self, key: Address) {
         self.keys.retain(|it| *it != key);
-        self.waiting.retain(|it| it.key != key && it.dropped_by != Some(key));
+        let has_spare = self.keys.len() > 1;
+        self.waiting.retain(|it| it.key != key && (has_spare || it.dropped_by.is_none()));
         if self.former.len() == MAX_FORMER_KEYS {
             self.former.remove(0);
         }
         self.former.push(key);
     }
 
-    fn is_due(&self, now: Timestamp, facts: &Facts) -> Result<bool> {
+    fn is_due(&self, now: Timestamp, facts: &Facts, rulebook: &Rulebook) -> Result<bool> {
         let Some(first) = self.waiting.first().filter(|it| it.due <= now) else { return Ok(false) };
+        if rulebook.has_disputes {
+            return Ok(facts.moved_deadline(first.due)? <= now);
+        }
         let halted_ms = facts.halt_at(first.due)?.map_or(0, |halt| halt.until.ms_since(halt.from));
         Ok(now.ms_since(first.due) >= halted_ms)
     }
 
-    /// The key that asked for a drop is still there, so neither change leaves the account without one.
     fn make_first_change(&mut self) {
         let WaitingChange { dropped_by, key, .. } = self.waiting.remove(0);
         if dropped_by.is_some() {
@@ -81,6 +107,7 @@ impl Keyring {
         }
         self.keys.clone().into_iter().filter(|it| *it != key).for_each(|it| self.remove(it));
         self.keys = vec![key];
+        self.decide_dispute();
     }
 
     fn sponsored_by(&self, now: Timestamp) -> Amount {
@@ -107,7 +134,11 @@ impl World {
 
     /// An account's keys as they are at `now`.
     pub(crate) fn keyring(&mut self, account: Address, now: Timestamp) -> Result<Option<&Keyring>> {
-        while self.keyrings.get(account.0)?.map_or(Ok(false), |it| it.is_due(now, &self.facts))? {
+        while self
+            .keyrings
+            .get(account.0)?
+            .map_or(Ok(false), |it| it.is_due(now, &self.facts, self.rulebook))?
+        {
             self.keyrings.slot(account.0)?.iter_mut().for_each(Keyring::make_first_change);
         }
         self.keyrings.get(account.0)
@@ -119,16 +150,28 @@ impl World {
         Ok(self.keyrings.slot(account.0)?.get_or_insert_default())
     }
 
-    /// Whether the board's replacement of the account's keys is waiting, by the chain's time.
-    pub(crate) fn faces_replacement(&mut self, account: Address) -> Result<bool> {
-        let ring = self.keyring(account, self.time)?;
-        Ok(ring.is_some_and(|ring| ring.waiting.iter().any(|it| it.dropped_by.is_none())))
+    /// How much of an account's allowance is used at `now`. The default allowance is a number of units,
+    /// so what was spent of it follows the price.
+    fn spent_allowance(&mut self, account: Address, now: Timestamp) -> Result<Amount> {
+        let Some(ring) = self.keyrings.get(account.0)? else { return Ok(Amount::ZERO) };
+        let (spent, noted) =
+            (ring.sponsored_by(now), ring.added.0.as_ref().and_then(|it| it.unit_price));
+        let price = self.charter.params.unit_price;
+        if !self.rulebook.follows_new_params
+            || noted == Some(price)
+            || self.guardians.has_set_allowance(account)?
+        {
+            return Ok(spent);
+        }
+        let earlier = noted.or(self.guardians.last_move()?.map(|it| it.unit_price));
+        let rescaled = earlier.and_then(|it| spent.0.saturating_mul(price.0).checked_div(it.0));
+        Ok(rescaled.map_or(spent, Amount))
     }
 
     /// The most that an account's sponsor would pay for it at `now`.
     pub(crate) fn sponsorship(&mut self, account: Address, now: Timestamp) -> Result<Amount> {
         let allowance = self.guardians.allowance(account, &self.charter.params)?.amount;
-        let spent = self.keyrings.get(account.0)?.map_or(Amount::ZERO, |it| it.sponsored_by(now));
+        let spent = self.spent_allowance(account, now)?;
         let (left, sponsor) = (allowance.saturating_sub(spent), account.sponsor());
         if self.accounts.row(sponsor)?.base >= left {
             return Ok(left);
@@ -139,8 +182,13 @@ impl World {
     /// Notes that the sponsor has paid a fee. A period begins with its first.
     pub(crate) fn spend_allowance(&mut self, account: Address, fee: Amount) -> Result<()> {
         let period_ms = self.guardians.allowance(account, &self.charter.params)?.period_ms;
+        let spent = self.spent_allowance(account, self.time)?;
+        let unit_price = self.rulebook.follows_new_params.then_some(self.charter.params.unit_price);
         let (now, ring) = (self.time, self.keyring_mut(account)?);
-        ring.sponsored = ring.sponsored_by(now) + fee;
+        ring.sponsored = spent + fee;
+        if unit_price.is_some() {
+            ring.added().unit_price = unit_price;
+        }
         if now >= ring.period_ends {
             ring.period_ends = Timestamp(now.0.saturating_add(period_ms));
         }

@@ -120,7 +120,7 @@ pub(crate) struct Prepaid {
     /// What it paid for when a block first held it.
     entry_units: Units,
     pub(crate) held: Height,
-    held_at: Timestamp,
+    pub(crate) held_at: Timestamp,
     /// A call that was held under rules 1 has none, and pays the prices of the genesis. The row that
     /// holds the call stores them.
     #[borsh(skip)]

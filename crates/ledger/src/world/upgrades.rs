@@ -8,9 +8,6 @@ use crate::Result;
 use crate::world::contracts::Code;
 use crate::world::table::decode;
 
-/// An approval that nobody has acted on is forgotten, and must not come back to life much later.
-pub(crate) const APPROVAL_MS: u64 = 30 * 24 * 3_600_000;
-
 /// A board member's approval of one upgrade. Each member has at most one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Approval {

@@ -1,5 +1,7 @@
 //! Members' accounts: claims, keys, sponsors and a board's orders.
 
+mod thieves;
+
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{Admission, BadKeyChange, Cause, Denial, Kind, Receipt, Refusal, Status};
 use marrowgate_types::{
@@ -23,6 +25,7 @@ fn inviter() -> Address {
 }
 
 /// A guardian whose authority is Alice, with members 1 to 9 invited for 30 days and a delay of a day.
+#[derive(Clone)]
 struct Coop {
     chain: Sandbox,
     guardian: Address,
@@ -30,7 +33,11 @@ struct Coop {
 
 impl Coop {
     fn new() -> Self {
-        let (chain, guardian) = one_puppet(1_000_000);
+        Self::on(Sandbox::new())
+    }
+
+    fn on(mut chain: Sandbox) -> Self {
+        let guardian = puppets(&mut chain, 1, 1_000_000)[0];
         let mut coop = Self { chain, guardian };
         coop.chain.fund(coop.account(0), Amount(10_000_000));
         coop.invite(inviter());
@@ -152,8 +159,10 @@ fn an_invitation_that_does_not_work_says_why() {
     succeeded(&coop.order(Order::VoidBatch { inviter: key(9) }));
     coop.invite(key(9));
     assert_eq!(denial(&coop.claim_from(key(9), 3, key(3))), Denial::Void);
+    assert_eq!(denial(&coop.claim(3, key(3))), Denial::Superseded);
+    coop.invite(key(10));
     coop.pass(31);
-    assert_eq!(denial(&coop.claim(3, key(3))), Denial::Expired);
+    assert_eq!(denial(&coop.claim_from(key(10), 3, key(3))), Denial::Expired);
     assert_eq!([1, 2, 3].map(|it| coop.keys(it)), [vec![key(1)], vec![key(2)], vec![]]);
 }
 
@@ -247,6 +256,13 @@ fn dropping_another_key_waits_and_that_key_can_object() {
     succeeded(&coop.act(1, key(1), add));
     succeeded(&coop.act(1, key(2), drop.clone()));
     succeeded(&coop.act(1, key(1), Action::Keys(KeyChange::Object)));
+    coop.pass(2);
+    for party in [key(1), key(2)] {
+        assert_eq!(denial(&coop.act(1, key(1), pay_bob(0))), Denial::Frozen);
+        succeeded(&coop.act(1, party, Action::Keys(KeyChange::WithdrawObjection)));
+    }
+    succeeded(&coop.act(1, key(2), drop.clone()));
+    succeeded(&coop.act(1, key(2), Action::Keys(KeyChange::Keep { key: key(1) })));
     coop.pass(2);
     assert_eq!(coop.keys(1), [key(1), key(2)]);
     succeeded(&coop.act(1, key(2), drop));

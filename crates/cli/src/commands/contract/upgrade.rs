@@ -11,6 +11,7 @@ use marrowgate_client::api::{Bytes, ContractInfo, Level, Upgraders};
 use marrowgate_types::{Action, Address, Amount, Call, Hash, MAX_MEMORY_MIB, Rules, Units};
 use serde_json::{Value, json};
 
+use super::authority::send_approval;
 use super::{parse_arguments, read_module};
 use crate::Global;
 use crate::send::{CallArgs, Session, WaitArgs};
@@ -83,7 +84,8 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
     let action = Action::Upgrade { call, replaces, code, max_memory_mib: args.max_memory_mib };
     let action = session.prepare(action, &args.units).await?;
     if approvals(board) < board.threshold.into() {
-        let sent = session.send(Action::ApproveUpgrade { contract, digest: Some(digest) }).await?;
+        let approval = Action::ApproveUpgrade { contract, digest: Some(digest) };
+        let sent = send_approval(&session, contract, approval).await?;
         // Another member may have approved at the same time.
         let info = latest.contract(contract).await?;
         let board = upgraders(&info, me)?;
@@ -96,7 +98,7 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
             return session.report_as(&sent, json, text);
         }
     }
-    let mut sent = session.send(action).await?;
+    let mut sent = send_approval(&session, contract, action).await?;
     if owes_authority {
         sent = session.client.wait(sent.id, session.wait(), |_| ()).await?;
         if sent.failure.is_none() {

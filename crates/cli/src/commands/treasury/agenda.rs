@@ -6,13 +6,11 @@
 use anyhow::Context;
 use marrowgate_client::api::{ErrorCode, Guardian, OpenMotion};
 use marrowgate_treasury::Officers;
-use marrowgate_types::{Address, Hash, Height, Motion, Order, Timestamp};
+use marrowgate_types::{APPROVAL_MS, Address, Hash, Height, Motion, Order, Timestamp};
 
 use super::books::Books;
 use super::unclaimed::Unclaimed;
 
-/// How long the other officers have to approve a motion.
-const OPEN_MS: u64 = 30 * 86_400_000;
 /// Where the register keeps the number of the term, its officers and when it began.
 const TERM_KEY: &[u8] = b"o";
 
@@ -80,7 +78,7 @@ impl Agenda {
     pub(super) fn motion(&self, order: Order, now: Timestamp) -> Motion {
         let sound = self.with(&order).filter(|it| self.lapse(it).is_none());
         let until = sound.max_by_key(|it| it.approvers.len()).map(|it| it.motion.until);
-        Motion { guardian: self.register, until: until.unwrap_or(now.after_ms(OPEN_MS)), order }
+        Motion { guardian: self.register, until: until.unwrap_or(now.after_ms(APPROVAL_MS)), order }
     }
 
     /// The number that this officer's approval of `motion` names.
@@ -171,7 +169,7 @@ impl Agenda {
 
 /// Rules 4 do not record this, but the commands give every motion the same time to run.
 fn proposed_at(motion: &Motion) -> Timestamp {
-    Timestamp(motion.until.0.saturating_sub(OPEN_MS))
+    Timestamp(motion.until.0.saturating_sub(APPROVAL_MS))
 }
 
 pub(super) fn invites(order: &Order, number: u32) -> bool {

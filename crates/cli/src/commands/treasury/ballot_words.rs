@@ -1,6 +1,7 @@
 //! A ballot's rules, stage and result, for people and for programs.
 
 use anyhow::Context;
+use marrowgate_client::api::Level;
 use marrowgate_treasury::{
     Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Count, Quorum, Reader, Tally,
 };
@@ -26,12 +27,17 @@ impl Poll {
         let (ballot, details, closes_ms) =
             tokio::join!(reader.ballot(id), reader.details(id), reader.deadline(id));
         let ballot = ballot?.with_context(|| format!("the treasury has no ballot {id:?}"))?;
-        let (details, closes_ms) = (details?, closes_ms?);
+        let (details, mut closes_ms) = (details?, closes_ms?);
         let choices = reader.choices(&ballot.question, &details.rules).await?;
-        let is_over = match closes_ms.filter(|_| !ballot.closed) {
-            Some(ms) => reader.client().status().await?.confirmed.is_some_and(|it| it.time.0 > ms),
-            None => ballot.closed,
-        };
+        let mut is_over = ballot.closed;
+        if let Some(ms) = closes_ms.filter(|_| !is_over)
+            && let Some(tip) = reader.client().status().await?.confirmed.filter(|it| it.time.0 > ms)
+        {
+            // A halt that the reader's state does not have yet may have moved the deadline.
+            let latest = Reader::new(&reader.client().at(Level::Confirmed), reader.treasury());
+            closes_ms = latest.deadline(id).await?.or(closes_ms);
+            is_over = closes_ms < Some(tip.time.0);
+        }
         Ok(Self { ballot, details, choices, closes_ms, is_over })
     }
 

@@ -83,10 +83,20 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
     let mut notes = Notes::default();
     let has_anyone = total > 0;
     if has_anyone {
-        check_no_void_waits(&board, |number| unclaimed().any(|it| it.0 == number)).await?;
+        let agenda = Agenda::read(&board.books).await?;
+        check_no_void_waits(&agenda, |number| unclaimed().any(|it| it.0 == number))?;
+        notes.text.add(
+            "earlier links",
+            match agenda.is_under_rules_4() {
+                true => {
+                    "still work under this chain's rules, unless `treasury void` has ended them"
+                }
+                false => "of these members stop working once the board has approved this",
+            },
+        );
         let order =
             Order::Invite { inviter: inviter.address(), members: ranges, expires, delay_ms };
-        notes = board.propose(order).await?;
+        notes.append(board.propose(order).await?);
         notes
             .add("batch", inviter.address().to_string())
             .add("expires", show::time(expires).to_string());
@@ -110,11 +120,8 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
 }
 
 /// A void covers every link that exists at its last approval.
-async fn check_no_void_waits(
-    board: &Board<'_>,
-    is_invited: impl Fn(u32) -> bool,
-) -> anyhow::Result<()> {
-    for open in Agenda::read(&board.books).await?.standing() {
+fn check_no_void_waits(agenda: &Agenda, is_invited: impl Fn(u32) -> bool) -> anyhow::Result<()> {
+    for open in agenda.standing() {
         ensure!(
             !matches!(&open.motion.order, Order::VoidInvitations { members } if members.iter().any(|&it| is_invited(it))),
             "nothing was sent, because proposal {} would void some of the new links too: approve or \

@@ -22,6 +22,7 @@ pub(crate) const PROCEDURES: Procedures = Procedures {
     },
     first_run: |params| params.step_units,
     queue,
+    change_keys: super::rules4_keys::change,
     guard: super::rules4_motions::guard,
     ahead,
     order: |transactions| transactions,

@@ -1,22 +1,56 @@
 //! Adds the rows that rules 4 did not keep, from those that they did.
 //!
 //! Anybody can be a guardian and store any number of rows, so the move to rules 5 reads none. Each
-//! guardian's own approvals and revocations do this work instead, a bounded step each.
+//! guardian's own approvals and revocations do this work instead, and share one budget in each block.
 
-use marrowgate_types::{Address, Height, Order, Timestamp};
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{Address, Amount, Height, Order, Timestamp};
 
+use super::invited::Invited;
 use super::motions::{OrderId, Termless};
-use super::{Decision, Guardians, Subject, key};
+use super::{Decision, Guardians, Key, Subject, key};
 use crate::Result;
 
-/// The work of one step, where reading a row counts 1.
-const STEP: usize = 8_192;
-/// What filing a batch, a revocation or a date counts.
-const FILING: usize = 16;
+/// The rows that catching up may read and write in one block.
+const BLOCK_ROWS: u32 = 16_384;
+/// What an approval may take beyond those, so that a stranger cannot keep a guardian from catching up.
+const OWN_ROWS: u32 = 8;
+/// The most rows that filing one range or one revocation writes.
+const FILING_ROWS: u32 = 7;
+
+/// The chain's move to rules 5. One that began under them has none.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Move {
+    /// The time of the last block of the earlier rules.
+    pub(crate) time: Timestamp,
+    /// The price of a unit then.
+    pub(crate) unit_price: Amount,
+    /// The last block in which a guardian caught up, and the rows that were left to it.
+    budget: (Height, u32),
+}
+
+fn move_key() -> Key {
+    key(Address([0; 32]), Subject::Move, [0; 32])
+}
 
 impl Guardians {
+    pub(crate) fn note_move(&mut self, time: Timestamp, unit_price: Amount) {
+        let budget = (Height::ZERO, 0);
+        self.0.set(move_key(), Some(Decision::Move(Move { time, unit_price, budget })));
+    }
+
+    pub(crate) fn last_move(&mut self) -> Result<Option<Move>> {
+        Ok(if let Some(&Decision::Move(it)) = self.0.get(move_key())? { Some(it) } else { None })
+    }
+
     /// Takes the next step, if one is left. Gives whether the guardian's rows are then complete.
-    pub(crate) fn catch_up(&mut self, guardian: Address, now: Timestamp) -> Result<bool> {
+    pub(crate) fn catch_up(
+        &mut self,
+        guardian: Address,
+        height: Height,
+        now: Timestamp,
+    ) -> Result<bool> {
+        let Some(moved) = self.last_move()? else { return Ok(true) };
         let sponsor = Address::of_member(guardian, 0);
         let progress = key(sponsor, Subject::CatchUp, [0; 32]);
         let from = match self.0.get(progress)? {
@@ -24,43 +58,53 @@ impl Guardians {
             Some(&Decision::Unread(from)) => from,
             Some(_) => return Ok(true),
         };
-        let (last, mut work) = (key(sponsor, Subject::Motion, [u8::MAX; 32]), 0);
+        let mut left =
+            if moved.budget.0 == height { moved.budget.1.max(OWN_ROWS) } else { BLOCK_ROWS };
+        let (last, mut unread) = (key(sponsor, Subject::Motion, [u8::MAX; 32]), None);
         for row in self.0.rows(&from) {
             let (key, decision) = row?;
             if key > last {
                 break;
             }
-            if work >= STEP {
-                self.0.set(progress, Some(Decision::Unread(key)));
-                return Ok(false);
-            }
-            work += 1 + FILING * self.file(sponsor, decision, now)?;
+            let Some(rest) = left.checked_sub(1 + FILING_ROWS * filings(&decision, now)) else {
+                unread = Some(key);
+                break;
+            };
+            left = rest;
+            self.file(sponsor, decision, now)?;
         }
-        self.0.set(progress, Some(Decision::Done));
-        Ok(true)
+        self.0.set(move_key(), Some(Decision::Move(Move { budget: (height, left), ..moved })));
+        self.0.set(progress, Some(unread.map_or(Decision::Done, Decision::Unread)));
+        Ok(unread.is_none())
     }
 
-    /// Gives the number of things that it filed.
-    fn file(&mut self, sponsor: Address, decision: Decision, now: Timestamp) -> Result<usize> {
-        let mut filed = 0;
+    fn file(&mut self, sponsor: Address, decision: Decision, now: Timestamp) -> Result<()> {
         match decision {
+            // Its board was told that it would void no earlier link, and members may hold only those.
             Decision::Batch(batch) if now <= batch.expires => {
-                self.file_ranges(sponsor, &batch, now)?;
-                filed += 1;
+                let invited = Invited { since: Height::ZERO, expires: batch.expires };
+                self.note_invited(sponsor, &batch.members, invited)?;
             }
             Decision::Termless(Termless { motion, words }) => {
                 for (officer, times, _) in words.into_iter().filter(|word| word.1 > 0) {
                     self.revoke(OrderId::of(&motion), officer, times)?;
-                    filed += 1;
                 }
                 // Nothing says when its links were made, so every voiding counts against them.
                 if let Order::Invite { inviter, .. } = motion.order {
                     self.date_batch(sponsor, inviter, Height(1))?;
-                    filed += 1;
                 }
             }
             _ => {}
         }
-        Ok(filed)
+        Ok(())
+    }
+}
+
+/// The most ranges, revocations and dates that a row has to file.
+fn filings(decision: &Decision, now: Timestamp) -> u32 {
+    match decision {
+        Decision::Batch(batch) if now <= batch.expires => batch.members.len() as u32,
+        Decision::Termless(open) => 1 + open.words.iter().filter(|word| word.1 > 0).count() as u32,
+        _ => 0,
     }
 }

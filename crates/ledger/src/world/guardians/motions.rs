@@ -3,6 +3,8 @@
 //! An officer who runs a command twice may put one order into two motions, so a revocation is of the
 //! order. Each officer's revocations are numbered. An approval names how many its officer had made,
 //! and a later revocation of its order voids it, whether it has arrived by then or not.
+//!
+//! Carrying an order out ends all its motions, and uses up its approvals as a revocation would.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Hash, Motion, Timestamp, encode};
@@ -16,7 +18,7 @@ const REVOCATION_BITS: u32 = 20;
 const MAX_REVOCATIONS: u32 = (1 << REVOCATION_BITS) - 1;
 
 /// What an officer had seen when they signed an approval: their own revocations, and above those a
-/// mark of the term. The mark 0 names no term.
+/// mark of the term. With the mark 0, its motion's date must show the term.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Basis(pub(crate) u32);
 
@@ -26,11 +28,15 @@ impl Basis {
     }
 
     fn mark(term: Term) -> u32 {
-        1 + (term.changes % u64::from(u32::MAX >> REVOCATION_BITS)) as u32
+        1 + (term.number() % u64::from(u32::MAX >> REVOCATION_BITS)) as u32
     }
 
-    pub(crate) fn allows(self, term: Term) -> bool {
-        [0, Self::mark(term)].contains(&(self.0 >> REVOCATION_BITS))
+    pub(crate) fn names_a_term(self) -> bool {
+        self.0 > MAX_REVOCATIONS
+    }
+
+    pub(crate) fn names(self, term: Term) -> bool {
+        self.0 >> REVOCATION_BITS == Self::mark(term)
     }
 
     pub(crate) fn revocations(self) -> u32 {
@@ -44,6 +50,8 @@ pub(crate) struct Pending {
     pub(crate) motion: Motion,
     /// That of its first approval. The motion lapses with it.
     pub(crate) term: Term,
+    /// How often its order had been carried out before.
+    pub(crate) round: u32,
     /// Each officer's last approval, which they may have revoked since.
     pub(crate) approvals: Vec<(Address, Basis)>,
 }
@@ -66,6 +74,10 @@ pub(crate) struct OrderId {
 impl OrderId {
     pub(crate) fn of(Motion { guardian, order, .. }: &Motion) -> Self {
         Self { sponsor: Address::of_member(*guardian, 0), hash: Hash::of(&encode(order)) }
+    }
+
+    fn rounds(self) -> Key {
+        key(self.sponsor, Subject::Order, self.hash.0)
     }
 
     fn revocation(self, officer: Address) -> Key {
@@ -114,6 +126,29 @@ impl Guardians {
             self.0.set(key, Some(Decision::Count(count)));
         }
         Ok(())
+    }
+
+    /// How often an order has been carried out.
+    pub(crate) fn round(&mut self, order: OrderId) -> Result<u32> {
+        self.count(order.rounds())
+    }
+
+    /// Whether a motion's order has been carried out since it was proposed, by it or by another.
+    pub(crate) fn is_done(&mut self, row: &Decision) -> Result<bool> {
+        Ok(match row {
+            Decision::Pending(it) => self.round(OrderId::of(&it.motion))? != it.round,
+            other => matches!(other, Decision::Done),
+        })
+    }
+
+    /// Notes that a motion is carried out.
+    pub(crate) fn conclude(&mut self, pending: &Pending) -> Result<()> {
+        let order = OrderId::of(&pending.motion);
+        *self.motion(&pending.motion)? = Some(Decision::Done);
+        self.0.set(order.rounds(), Some(Decision::Count(pending.round.wrapping_add(1))));
+        // A program that names no term reads no count either, and could never give this order again.
+        let mut counted = pending.approvals.iter().filter(|(_, basis)| basis.names_a_term());
+        counted.try_for_each(|&(officer, _)| self.revoke(order, officer, 1))
     }
 
     /// Those who have approved a motion, and have not revoked its order since.

@@ -7,7 +7,8 @@ mod model;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{BadKeyChange, BadUpgrade, Cause, Denial, Fate, Kind, Receipt, Status};
 use marrowgate_types::{
-    Action, Address, Amount, Call, Hash, Motion, Order, Rules, Timestamp, encode,
+    APPROVAL_MS, Action, Address, Amount, Body, Call, Hash, Motion, Nonce, Order, Rules, Signature,
+    Timestamp, Transaction, encode,
 };
 
 use crate::authority::{seat, with_board};
@@ -69,6 +70,21 @@ impl Coop {
 
     fn act(&mut self, officer: u64, action: Action) -> Result<Kind, Cause> {
         outcome(&mut self.chain, Sandbox::user(officer), action)
+    }
+
+    /// A word on an upgrade or a stop, dated as the commands do.
+    fn dated(&mut self, officer: u64, action: Action) -> Transaction {
+        let body = self.chain.transaction(Sandbox::user(officer), action).body().clone();
+        let expires = Some(self.later(0).after_ms(APPROVAL_MS));
+        // Nothing that the officer sends meanwhile takes this nonce.
+        let nonce = Nonce(1_000_000 + self.chain.state().height().0);
+        self.chain.block();
+        Transaction::new(Body { expires, nonce, ..body }, Signature::ZERO).unwrap()
+    }
+
+    fn succeeds(&mut self, transaction: Transaction) -> bool {
+        let id = self.chain.submit(transaction);
+        self.chain.wait(id).status == Status::Succeeded
     }
 
     fn later(&self, days: u64) -> Timestamp {
@@ -334,7 +350,9 @@ fn an_upgrade_does_not_land_after_its_authority_was_given_up() {
 
 #[test]
 fn an_upgrade_does_not_land_under_another_board() {
-    let landed = BOTH.map(Coop::under).map(|mut coop| {
+    let [old, new] = BOTH;
+    let landed = [(old, old), (old, new), (new, new)].map(|(at_first, at_last)| {
+        let mut coop = Coop::under(at_first);
         let [approval, upgrade] = coop.upgrading(script().idle(50_000));
         coop.act(ANN, approval).unwrap();
         let id = coop.chain.send(Sandbox::user(BEN), upgrade);
@@ -342,10 +360,11 @@ fn an_upgrade_does_not_land_under_another_board() {
         let mut same_board = coop.chain.clone();
         same_board.upgrade();
         assert_eq!(same_board.wait(id).status, Status::Succeeded);
+        coop.chain.go_on_under(at_last);
         coop.seat(&[BEN, CAT, DAN]);
         coop.chain.wait(id).status == Status::Succeeded
     });
-    assert_eq!(landed, [true, false]);
+    assert_eq!(landed, [true, false, false]);
 }
 
 #[test]
@@ -412,5 +431,59 @@ fn a_guardian_with_many_batches_of_rules_4_catches_up_in_steps_and_misses_none()
         let taking = coop.motion(take_back(1000, number));
         assert_eq!(coop.approve(ANN, &taking), refused(BadKeyChange::TooEarly));
     }
-    coop.carry_out(take_back(1000, 10));
+    (2..20).step_by(2).for_each(|in_a_gap| _ = coop.carry_out(take_back(1000, in_a_gap)));
+}
+
+#[test]
+fn many_approvals_in_one_block_catch_up_little_further_than_one() {
+    let mut coop = Coop::under(Rules::FOURTH);
+    for at in 0..20 {
+        let (inviter, expires) = (Sandbox::user(at), coop.later(9));
+        let members = Vec::from_iter((1..=256).map(|it| (2 * it, 2 * it)));
+        coop.carry_out(Order::Invite { inviter, members, expires, delay_ms: 0 });
+    }
+    coop.chain.upgrade();
+    coop.chain.block();
+    let word = coop.sign(ANN, &coop.motion(new_key()));
+    let blocks = (0..3).map(|_| {
+        (0..50).for_each(|_| _ = coop.chain.send(Sandbox::user(ANN), word.clone()));
+        coop.say(ANN, word.clone()).is_ok()
+    });
+    assert_eq!(Vec::from_iter(blocks), [false, false, true]);
+}
+
+#[test]
+fn a_link_of_rules_4_works_until_its_member_is_invited_under_rules_5() {
+    let mut coop = Coop::under(Rules::FOURTH);
+    (1..=2).for_each(|batch| _ = coop.carry_out(coop.invitation(batch, (1, 2), 9)));
+    coop.chain.upgrade();
+    coop.chain.block();
+    coop.carry_out(coop.invitation(3, (2, 2), 9));
+    let denials = [(1, 1), (2, 1), (3, 2), (2, 2)].map(|(batch, it)| coop.denial(batch, it));
+    assert_eq!(denials, [None, None, None, Some(Denial::Superseded)]);
+}
+
+#[test]
+fn no_approval_that_was_signed_under_rules_4_counts_under_rules_5() {
+    let mut coop = Coop::under(Rules::FOURTH);
+    let of_a_motion = coop.sign(ANN, &coop.motion(new_key()));
+    let [undated, _] = coop.upgrading(script());
+    let dated = coop.dated(ANN, undated.clone());
+    coop.chain.upgrade();
+    assert_eq!(coop.say(ANN, of_a_motion), refused(BadKeyChange::OtherTerm));
+    assert_eq!(coop.act(ANN, undated), Err(Cause::Overtaken));
+    assert!(!coop.succeeds(dated));
+    let motion = coop.motion(new_key());
+    assert_eq!(coop.say(ANN, Action::Guard { motion, approval: Some(0) }), Ok(false));
+}
+
+#[test]
+fn an_upgrade_does_not_land_once_its_authority_has_gone_and_come_back() {
+    let mut chain = chain_under(Rules::CURRENT);
+    let contract = chain.deploy_upgradable(alice(), &CODE, &[]);
+    let id = chain.send(alice(), upgrade(script().idle(80_000).on(contract), &CODE, CODE.to_vec()));
+    for (from, to) in [(alice(), bob()), (bob(), alice())] {
+        outcome(&mut chain, from, Action::SetAuthority { contract, authority: Some(to) }).unwrap();
+    }
+    assert_eq!(*cause(&chain.wait(id)), Cause::CannotUpgrade(BadUpgrade::AuthorityChanged));
 }

@@ -8,7 +8,7 @@ use marrowgate_types::{Action, Amount, BatchKind, Height, Timestamp, Transaction
 
 use super::journal::Held;
 use super::lobby::has_room_for_unpaid;
-use super::pool::{Contents, Share, Standing, is_objection};
+use super::pool::{Contents, Share, Standing, defender};
 use super::table::WARMED_KEYS;
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
 use crate::limits::{MAX_RIVALS, relayed_cancel_blocks_left, urgent_pool_weight};
@@ -28,6 +28,10 @@ const SMALL_LINE_SHARE: u64 = 256;
 const SMALL_LINES_SHARE: u64 = 8;
 /// A pressing class that is full still takes from a share that has less than one part in this many.
 const SURE_SHARE: u64 = 8;
+
+/// A denied transaction costs its account nothing. So a node holds only this many small ones whose key
+/// may be about to go, and as many defences of each key.
+const MAX_UNBACKED: u32 = 8;
 
 /// Whether a transaction was taken.
 pub(crate) type Verdict = Result<(), Refusal>;
@@ -75,6 +79,14 @@ impl Sitting {
     fn height(&self) -> Height {
         self.admission.state().height()
     }
+}
+
+/// A defence races a deadline or a thief, so only its own key's other defences hold it back.
+fn is_early_defence(pool: &Contents, transaction: &Transaction) -> bool {
+    defender(transaction).is_some_and(|key| {
+        let (_, defenders) = pool.defences(transaction.body().sender);
+        defenders.iter().filter(|it| **it == key).count() < MAX_UNBACKED as usize
+    })
 }
 
 impl Inbox {
@@ -263,6 +275,23 @@ impl Inbox {
         rivals >= if transaction.size_bytes() > BULKY_BYTES { 1 } else { MAX_RIVALS }
     }
 
+    /// Whether it is large, or one of many, and its key may be denied by the time that a block holds it.
+    fn is_unbacked(
+        &self,
+        transaction: &Transaction,
+        admission: &mut Admission,
+    ) -> Result<bool, Halt> {
+        if transaction.body().key.is_none() {
+            return Ok(false);
+        }
+        let (may_lose_key, pool) = (admission.may_lose_key(transaction)?, self.pool.lock());
+        let (pending, defenders) = pool.defences(transaction.body().sender);
+        let is_heavy = transaction.size_bytes() > BULKY_BYTES || pending >= MAX_UNBACKED;
+        Ok(is_heavy
+            && (may_lose_key || !defenders.is_empty())
+            && !is_early_defence(&pool, transaction))
+    }
+
     /// Whether the sender could not pay beside what they have sent through other nodes. Those may yet
     /// fail or be lost, so it is no reason to refuse for good.
     fn is_spent_elsewhere(
@@ -309,6 +338,9 @@ impl Inbox {
             return Ok(Err(Refusal::LongChain { retry_after_ms }));
         }
         let (admission, now) = (&mut sitting.admission, sitting.now);
+        if is_client && self.is_unbacked(transaction, admission)? {
+            return Ok(Err(Refusal::Ledger(ledger::Refusal::StepsPending)));
+        }
         let price = match self.price(transaction, admission, now)? {
             // Its rival may have reserved the money that it lacks.
             Ok(_) | Err(Refusal::Ledger(ledger::Refusal::CannotPay { .. }))
@@ -406,9 +438,8 @@ impl Inbox {
             Action::Cancel { nonce } => Some(pool.claims(sender, nonce)),
             _ => None,
         };
-        // An objection races a deadline, so only another objection holds it back.
-        let is_first_objection = is_objection(transaction) && !pool.has_objection(sender);
-        let reserved = if is_first_objection { Amount::ZERO } else { pool.reserved(sender) };
+        let reserved =
+            if is_early_defence(&pool, transaction) { Amount::ZERO } else { pool.reserved(sender) };
         let by_cancels = pool.reserved_by_cancels(sender);
         drop(pool);
         let price = match named.filter(|it| it.targets == 0 || it.naming > 0) {

@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use hashbrown::hash_map;
 use marrowgate_store::segments::Location;
 use marrowgate_types::{
-    Action, Address, Amount, BatchKind, COUNTED_NONCES, KeyChange, Nonce, Transaction, TxId, Units,
+    Action, Address, Amount, BatchKind, COUNTED_NONCES, Nonce, Transaction, TxId, Units,
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
@@ -193,7 +193,8 @@ impl Load {
 struct Sender {
     transactions: u32,
     bulky: u32,
-    objections: u32,
+    /// The key of each of their objections, withdrawals of one, and requests to drop a key.
+    defenders: Vec<Address>,
     reserved: Amount,
     /// The part of that which cancels have.
     reserved_by_cancels: Amount,
@@ -267,8 +268,9 @@ impl Contents {
         self.senders.get(&sender.0).map_or(Amount::ZERO, |sender| sender.reserved_by_cancels)
     }
 
-    pub(super) fn has_objection(&self, sender: Address) -> bool {
-        self.senders.get(&sender.0).is_some_and(|sender| sender.objections > 0)
+    /// How many of a sender's transactions are pending, and the key of each that is a defence.
+    pub(super) fn defences(&self, sender: Address) -> (u32, &[Address]) {
+        self.senders.get(&sender.0).map_or((0, &[]), |it| (it.transactions, &it.defenders))
     }
 
     pub(super) fn claims(&self, sender: Address, nonce: Nonce) -> Claims {
@@ -394,8 +396,12 @@ impl Contents {
         let is_bulky = pending.transaction.size_bytes() > BULKY_BYTES;
         sender.transactions = sender.transactions.strict_add_signed(sign);
         sender.bulky = sender.bulky.strict_add_signed(sign * i32::from(is_bulky));
-        let objections = i32::from(is_objection(&pending.transaction));
-        sender.objections = sender.objections.strict_add_signed(sign * objections);
+        if let Some(key) = defender(&pending.transaction) {
+            match sender.defenders.iter().position(|it| *it == key) {
+                Some(at) if sign < 0 => _ = sender.defenders.swap_remove(at),
+                _ => sender.defenders.push(key),
+            }
+        }
         let cancelled = if let Action::Cancel { nonce } = body.action { nonce } else { body.nonce };
         for nonce in [body.nonce, cancelled].into_iter().filter(|it| it.0 < COUNTED_NONCES) {
             sender.next_nonce = sender.next_nonce.max(nonce.next());
@@ -473,8 +479,10 @@ impl Contents {
     }
 }
 
-pub(super) fn is_objection(transaction: &Transaction) -> bool {
-    matches!(transaction.body().action, Action::Keys(KeyChange::Object))
+/// The key that has signed, if the transaction defends a member's account.
+pub(super) fn defender(transaction: &Transaction) -> Option<Address> {
+    let body = transaction.body();
+    body.key.filter(|_| matches!(&body.action, Action::Keys(change) if change.is_defence()))
 }
 
 /// Changes a count in a map that keeps none of zero.

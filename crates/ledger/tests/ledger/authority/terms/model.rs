@@ -32,6 +32,13 @@ enum Step {
     Approve { wish: Wish, is_late: bool },
     Deliver,
     Revoke { back: usize },
+    Say { word: Word, is_late: bool },
+    DeliverWord,
+    Withdraw,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Word {
     ApproveUpgrade,
     Upgrade,
     Stop,
@@ -56,8 +63,11 @@ struct Model {
     /// The approved batches, each with its one account and its expiry.
     batches: Vec<(Address, u32, Timestamp)>,
     voided: BTreeMap<u32, usize>,
+    words_on_their_way: Vec<(u64, usize, Transaction)>,
+    withdrawn: BTreeMap<u64, usize>,
     upgraders: BTreeSet<u64>,
     stoppers: BTreeSet<u64>,
+    computation: Option<marrowgate_types::TxId>,
 }
 
 impl Model {
@@ -69,6 +79,38 @@ impl Model {
         BOARDS[self.board].contains(&officer)
             && signed > self.seated
             && Some(&signed) > self.revoked.get(&(encode(order), officer))
+    }
+
+    /// Delivers a word on an upgrade or a stop, and checks what comes of it.
+    fn hear(
+        &mut self,
+        coop: &mut Coop,
+        (officer, signed, transaction): (u64, usize, Transaction),
+    ) -> Result<(), TestCaseError> {
+        let is_in_term = BOARDS[self.board].contains(&officer) && signed > self.seated;
+        let holds = is_in_term && Some(&signed) > self.withdrawn.get(&officer);
+        let is_second = |first: &BTreeSet<u64>| first.iter().any(|&it| it != officer);
+        let has_succeeded = coop.succeeds(transaction.clone());
+        match transaction.body().action {
+            Action::Stop { computation: id, .. } if self.computation == Some(id) => {
+                let ends = is_in_term && is_second(&self.stoppers);
+                prop_assert_eq!(coop.chain.receipt(id).unwrap().ended(), ends);
+                self.stoppers.extend(is_in_term.then_some(officer));
+                if ends {
+                    (self.computation, self.stoppers) = Default::default();
+                }
+            }
+            Action::Upgrade { .. } => {
+                prop_assert_eq!(has_succeeded, holds && is_second(&self.upgraders));
+                self.upgraders.retain(|_| !has_succeeded);
+            }
+            Action::ApproveUpgrade { .. } => {
+                prop_assert_eq!(has_succeeded, holds);
+                self.upgraders.extend(holds.then_some(officer));
+            }
+            _ => prop_assert!(!has_succeeded),
+        }
+        Ok(())
     }
 
     /// Takes an approval that arrives at this moment and time, and says whether its motion is then done.
@@ -108,7 +150,12 @@ impl Model {
             Order::VoidInvitations { members } => _ = self.voided.insert(members[0], moment),
             _ => {}
         }
-        self.done.insert(motion.id())
+        for &officer in self.approvals[&motion.id()].keys() {
+            self.revoked.insert((encode(order), officer), moment);
+        }
+        let twins = self.motions.iter().filter(|it| it.order == *order).map(Motion::id);
+        self.done.extend(twins.filter(|it| self.opened.contains_key(it)));
+        true
     }
 }
 
@@ -119,15 +166,16 @@ fn stories() -> impl Strategy<Value = Vec<(u64, Step)>> {
         1 => (1..3u32).prop_map(Wish::TakeBack),
         5 => (0..3usize, prop::bool::weighted(0.8)).prop_map(|(back, joins)| Wish::Again { back, joins }),
     ];
+    let word = prop::sample::select(vec![Word::ApproveUpgrade, Word::Upgrade, Word::Stop]);
     let step = prop_oneof![
         2 => (0..BOARDS.len()).prop_map(Step::Seat),
         1 => (1..3u64).prop_map(Step::Pass),
         20 => (wish, prop::bool::weighted(0.2)).prop_map(|(wish, is_late)| Step::Approve { wish, is_late }),
         4 => Just(Step::Deliver),
         4 => (0..3usize).prop_map(|back| Step::Revoke { back }),
-        2 => Just(Step::ApproveUpgrade),
-        2 => Just(Step::Upgrade),
-        2 => Just(Step::Stop),
+        12 => (word, prop::bool::weighted(0.4)).prop_map(|(word, is_late)| Step::Say { word, is_late }),
+        4 => Just(Step::DeliverWord),
+        3 => Just(Step::Withdraw),
     ];
     prop::collection::vec((ANN..=DAN, step), 0..80)
 }
@@ -138,10 +186,9 @@ fn tell(rules: Rules, story: Vec<(u64, Step)>) -> Result<(), TestCaseError> {
     coop.pass(2);
     let (start, worker) =
         (coop.later(0), coop.chain.deploy(alice(), &with_board(1, false), &[coop.keeper]));
-    let mut computation = None;
     for (moment, (officer, step)) in (1..).zip(story) {
         let (is_seated, mut arriving) = (BOARDS[model.board].contains(&officer), None);
-        let is_second = |first: &BTreeSet<u64>| is_seated && first.iter().any(|&it| it != officer);
+        let mut said = None;
         let [approval, upgrade] = coop.upgrading(script());
         match step {
             Step::Seat(board) => {
@@ -183,30 +230,31 @@ fn tell(rules: Rules, story: Vec<(u64, Step)>) -> Result<(), TestCaseError> {
                 model.opened.entry(motion.id()).or_insert(moment);
                 model.revoked.insert((encode(&motion.order), officer), moment);
             }
-            Step::ApproveUpgrade => {
-                prop_assert_eq!(coop.act(officer, approval).is_ok(), is_seated);
-                model.upgraders.extend(is_seated.then_some(officer));
+            Step::Say { word, is_late } => {
+                let action = match word {
+                    Word::ApproveUpgrade => approval,
+                    Word::Upgrade => upgrade,
+                    Word::Stop => {
+                        let id = *model.computation.get_or_insert_with(|| {
+                            let id = send(&mut coop.chain, bob(), script().forever().on(worker));
+                            coop.chain.block();
+                            id
+                        });
+                        Action::Stop { contract: worker, computation: id }
+                    }
+                };
+                said = Some((officer, moment, coop.dated(officer, action)));
+                model.words_on_their_way.extend(said.take_if(|_| is_late));
             }
-            Step::Upgrade => {
-                let lands = is_second(&model.upgraders);
-                prop_assert_eq!(coop.act(officer, upgrade).is_ok(), lands);
-                model.upgraders.retain(|_| !lands);
-            }
-            Step::Stop => {
-                let id = *computation.get_or_insert_with(|| {
-                    let id = send(&mut coop.chain, bob(), script().forever().on(worker));
-                    coop.chain.block();
-                    id
-                });
-                _ = coop.act(officer, Action::Stop { contract: worker, computation: id });
-                let ends = is_second(&model.stoppers);
-                prop_assert_eq!(coop.chain.receipt(id).unwrap().ended(), ends);
-                model.stoppers.extend(is_seated.then_some(officer));
-                if ends {
-                    (computation, model.stoppers) = Default::default();
-                }
+            Step::DeliverWord => said = model.words_on_their_way.pop(),
+            Step::Withdraw => {
+                let withdrawal = Action::ApproveUpgrade { contract: coop.fund, digest: None };
+                prop_assert_eq!(coop.act(officer, withdrawal).is_ok(), is_seated);
+                model.upgraders.remove(&officer);
+                model.withdrawn.insert(officer, moment);
             }
         }
+        said.map_or(Ok(()), |word| model.hear(&mut coop, word))?;
         if let Some((officer, signed, ref word @ Action::Guard { ref motion, .. })) = arriving {
             let is_done = coop.say(officer, word.clone()) == Ok(true);
             prop_assert_eq!(
@@ -218,7 +266,10 @@ fn tell(rules: Rules, story: Vec<(u64, Step)>) -> Result<(), TestCaseError> {
         for &(inviter, number, expires) in &model.batches {
             let account = Address::of_member(coop.keeper, number);
             let denial = coop.chain.state().invitation_denial(account, inviter).unwrap();
-            let is_void = model.voided.get(&number) > model.made.get(&inviter);
+            let of_its_batches =
+                model.batches.iter().filter(|it| it.1 == number).map(|it| &model.made[&it.0]);
+            let is_void =
+                of_its_batches.chain(model.voided.get(&number)).max() > model.made.get(&inviter);
             prop_assert_eq!(denial.is_some(), is_void || expires < coop.later(0));
         }
     }
