@@ -245,6 +245,10 @@ export interface AccountKeys {
   waiting: WaitingChange[];
   delay_ms: Whole;
   has_objected: boolean;
+  /** The keys whose dispute keeps it frozen. A node of 0.4.0 leaves this and the next out. */
+  frozen_by?: Address[];
+  /** The last 32 keys that it has lost, which it never takes again. */
+  former_keys?: Address[];
   /** The most fees that its sponsor would pay for it now. */
   sponsorship: Amount;
   /** Why the invitation that the request asked about cannot claim it. */
@@ -296,7 +300,7 @@ export interface AccountEntry {
 
 export type KeyChange =
   | { type: "claim"; inviter: Address; invitation: Hex; key: Address }
-  | { type: "add" | "drop"; key: Address }
+  | { type: "add" | "drop" | "keep"; key: Address }
   | { type: "object" | "withdraw_objection" };
 
 /** It names each account by its number. */

@@ -8,6 +8,8 @@ import { Refused, unlessNotFound } from "./errors.ts";
 import { leastBalance, NONCES_PER_WORD, transactionId } from "./transaction.ts";
 import type { Transport } from "./transport.ts";
 
+const DEFENCES = ["drop", "object", "withdraw_objection"];
+
 /** A node that cannot tell in this time is sent the transaction, and judges it itself. */
 const CHECK_MS = 5_000;
 
@@ -27,9 +29,9 @@ export class Funds {
   async shortage(transaction: Transaction, signal?: AbortSignal): Promise<Refused | null> {
     // A cancel may be paid from what it frees.
     if (transaction.action.type === "cancel") return null;
-    // An objection to the board may be free, which the node judges.
+    // A defence of an account may be free, which the node judges.
     const { action } = transaction;
-    if (action.type === "keys" && action.change.type === "object") return null;
+    if (action.type === "keys" && DEFENCES.includes(action.change.type)) return null;
     const limit = AbortSignal.any([AbortSignal.timeout(CHECK_MS), ...(signal ? [signal] : [])]);
     return this.#find(transaction, limit).catch(() => null);
   }

@@ -97,6 +97,8 @@ export function encodeKeyChange(change: KeyChange): Bytes {
       return variant(3);
     case "withdraw_objection":
       return variant(4);
+    case "keep":
+      return variant(5, addressBytes(change.key));
   }
 }
 

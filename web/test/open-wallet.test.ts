@@ -2,9 +2,8 @@
 
 import assert from "node:assert/strict";
 import { after, type TestContext } from "node:test";
-import { Key } from "../client/index.ts";
 import { launch } from "./browser.ts";
-import { Devnet, until } from "./devnet.ts";
+import { Devnet } from "./devnet.ts";
 import { card, omits, openBug, says } from "./open-bug.ts";
 import { claim, phone, site } from "./phone.ts";
 import { file, SmallCoop } from "./small-coop.ts";
@@ -25,17 +24,6 @@ async function member(t: TestContext, ...options: string[]) {
   return { ...device, id, account, keys: () => net.client.accountKeys(account) };
 }
 
-async function removingLostPhone(t: TestContext) {
-  const [own, lost] = [await member(t), Key.generate().address];
-  await own.open("add-key", lost);
-  await own.press("Yes, add my device");
-  await until(async () => (await own.keys()).keys.includes(lost));
-  await own.open("devices");
-  await own.press("Remove");
-  await until(async () => (await own.keys()).waiting.length === 1);
-  return { ...own, lost };
-}
-
 async function cashingOut(t: TestContext) {
   await coop.run("bank offer", "--currency", "EUR", "--minimum", "5");
   const own = await member(t);
@@ -46,16 +34,6 @@ async function cashingOut(t: TestContext) {
   await own.see("Waits for the next bank run");
   return own;
 }
-
-openBug("F1403", "stopping the board's change leaves a lost phone's removal", async (t) => {
-  const [own, key] = [await removingLostPhone(t), Key.generate().address];
-  await coop.run("replace-key", own.id, key);
-  await own.page.reload();
-  await own.press("Stop it");
-  await until(async () => (await own.keys()).waiting.every((it) => it.key !== key));
-  const stands = (await own.keys()).waiting.some((it) => it.key === own.lost);
-  return async () => assert.ok(stands, "the lost phone is no longer being removed");
-});
 
 openBug("F1405", "a member who has left can set up a new phone", async (t) => {
   const id = unused.pop() ?? assert.fail();
@@ -81,36 +59,6 @@ openBug("F1408", "a waiting cash-out can be found after the offer has ended", as
   await own.see("To the cooperative");
   const links = own.page.locator('a[href^="#/cash-out"]');
   return async () => assert.ok(await links.count(), "nothing links to the cash-outs");
-});
-
-openBug("F1409", "setting a device up again does not offer its dead key", async (t) => {
-  const own = await member(t, "--delay", "1s");
-  const dead = (await own.keys()).keys[0] ?? assert.fail();
-  await coop.run("replace-key", own.id, Key.generate().address);
-  await until(async () => !(await own.keys()).keys.includes(dead));
-  await own.open("join", coop.fund, own.id);
-  await own.see(/passkey/);
-  return omits(own, new RegExp(dead));
-});
-
-openBug("F1410", "a new phone is promised no recovery after an objection", async (t) => {
-  const [own, other] = await Promise.all([member(t), newPhone(t)]);
-  await coop.run("replace-key", own.id, Key.generate().address);
-  await own.page.reload();
-  await own.press("Stop it");
-  await until(async () => (await own.keys()).has_objected);
-  await assert.rejects(coop.run("replace-key", own.id, Key.generate().address));
-  await other.open("join", coop.fund, own.id);
-  await other.press("Make a passkey");
-  await other.see("If you have lost it");
-  return omits(other, /It works .* after they have approved it/);
-});
-
-openBug("F1411", "the device that began a removal can undo it", async (t) => {
-  const own = await removingLostPhone(t);
-  await own.see("is removed on");
-  const undo = own.page.getByRole("button", { name: /undo|keep|stop|cancel/i });
-  return async () => assert.ok(await undo.count(), "no button undoes the removal");
 });
 
 openBug("F1412", "a device says that its member was moved to a new account", async (t) => {

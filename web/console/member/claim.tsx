@@ -14,7 +14,7 @@ import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx"
 import { MemberSearch } from "../parts/search.tsx";
 import { routes } from "../routes.ts";
 import { isMoving, signAndSend, useAttempts } from "../sent.ts";
-import { madeFor, makeKey, signIn } from "./membership.ts";
+import { madeFor, makeKey, signIn, useMembership } from "./membership.ts";
 import { Act, Copy, ForMember, idOf, SharedLink, sentence } from "./parts.tsx";
 import { type Membership, obstacleToPasskeys } from "./passkey.ts";
 import { OnItsWay, Send } from "./sending.tsx";
@@ -117,7 +117,8 @@ export function ClaimPage({ link }: { link: string }) {
 
 function NewDevice({ treasury, account, id }: { treasury: Address; account: Address; id: string }) {
   const [all, setAll] = useState(madeFor(account));
-  const { value: found } = useLoad(() => confirmed.accountKeys(account), [account], LIVE);
+  const keys = useLoad(() => confirmed.accountKeys(account), [account], LIVE);
+  const found = keys.value;
   const ours = all.find(({ key }) => found?.keys.includes(key));
   useEffect(() => {
     if (ours) enter(ours);
@@ -129,7 +130,11 @@ function NewDevice({ treasury, account, id }: { treasury: Address; account: Addr
   const replacing = found?.waiting.find(
     (it) => !it.dropped_by && all.some(({ key }) => key === it.key),
   );
-  const made = replacing ?? all[0];
+  // A node of 0.4.0 lists no former keys, but the one that is signed in has been the account's.
+  const signedIn = useMembership()?.key;
+  if (!found) return <Loaded from={keys}>{() => null}</Loaded>;
+  const made =
+    replacing ?? all.find(({ key }) => key !== signedIn && !found.former_keys?.includes(key));
   if (!made) {
     return (
       <Card title={`Member ${id}`}>
@@ -151,11 +156,17 @@ function NewDevice({ treasury, account, id }: { treasury: Address; account: Addr
           <Notice tone="good">
             The board has approved this key. Open this page again after {moment(replacing.due)}.
           </Notice>
+        ) : found.has_objected ? (
+          <Notice tone="warn">
+            One of this account's devices has stopped the cooperative from replacing its keys, and
+            only such a device can allow that again. Without one, the cooperative can only send your
+            future payments to a new account.
+          </Notice>
         ) : (
           <p>
             Give the cooperative this key, in a way that shows them that it is you. Your account and
-            your money stay the same. It works {found && duration(found.delay_ms)} after they have
-            approved it.
+            your money stay the same. It works {duration(found.delay_ms)} after they have approved
+            it.
           </p>
         )}
         <p class="mono">{made.key}</p>

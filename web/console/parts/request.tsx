@@ -23,7 +23,8 @@ const KEY_CHANGES = {
   claim: "Claims the account for the key",
   add: "Adds the key",
   drop: "Drops the key",
-  object: "Objects to any change",
+  keep: "Takes back its request to drop the key",
+  object: "Objects to the changes that others have asked for",
   withdraw_objection: "Withdraws the objection to a change",
 };
 
