@@ -8,8 +8,8 @@ Their first `claim` was interrupted after it had sent. The second, with the same
 transaction, which the block denies since the first has won. The account is theirs, but the words send them to
 the board as if a stranger had it. With --control the first has reached a block before the second begins.
 
-**Cause,** from reading the code. The command looks for its key only before it sends, and signs with a new nonce each time.
+**Cause.** The command looks for its key only before it sends, and signs with a new nonce each time.
 
-**Fix.** None has been tried yet.
+**Fix.** When its claim is refused or denied, the command looks for its key again, and reports the earlier claim once that is final.
 
-**Test.** [`clients/claim_again_denies_own_claim`](../../known-bugs/cases/clients/claim_again_denies_own_claim.py), which is expected to fail.
+**Test.** [`clients/claim_again_denies_own_claim`](../../known-bugs/cases/clients/claim_again_denies_own_claim.py).

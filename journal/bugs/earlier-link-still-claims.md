@@ -6,6 +6,8 @@
 
 **Cause.** A link works until it expires or is voided, and `invite` voids none.
 
-**Fix.** None yet.
+**Fix.** The ledger keeps the invited ranges exactly, in a tree with 256 slots to a node. A range writes at most seven rows, and an account is looked up in four. Each slot has the date of its latest batch, and a link of any earlier one is void. Batches of rules 4 void none, since their members may hold only the earlier link.
 
-**Test.** `known-bugs/run F1541`, which is expected to fail.
+A claim reads four more rows. A treasurer who invites everyone again must now send every new link.
+
+**Test.** [`admitted/earlier_link_still_claims`](../../known-bugs/cases/admitted/earlier_link_still_claims.py), and the model in `crates/ledger/tests/ledger/authority/terms/model.rs`.

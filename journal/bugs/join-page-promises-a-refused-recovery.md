@@ -6,6 +6,6 @@
 
 **Cause.** The page does not read `has_objected`.
 
-**Fix.** None yet.
+**Fix.** The page says that a device has barred the board, and what is left to do. **Stop it** says beforehand that it has this effect.
 
-**Test.** F1410 in `web/test/open-wallet.test.ts`, which is expected to fail.
+**Test.** `web/test/devices.test.ts`.

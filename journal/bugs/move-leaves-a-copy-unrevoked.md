@@ -11,6 +11,6 @@ over the account. With --control the chain moves before Ann begins.
 
 **Cause.** It has the mark 0, which every term allows, and `revoke` of its lapsed twin sends nothing.
 
-**Fix.** Open. `revoke` should send a revocation of a lapsed motion's order too, for which a node must give that order.
+**Fix.** An approval with the mark 0 goes by its motion's date, and the move to rules 5 begins a term. So the copy fails whether or not anyone revokes it. See [Dated approvals](../dated-approvals.md).
 
-**Test.** `known-bugs/cases/motions/move_leaves_a_copy_unrevoked.py`.
+**Test.** [`motions/move_leaves_a_copy_unrevoked`](../../known-bugs/cases/motions/move_leaves_a_copy_unrevoked.py), and `no_approval_that_was_signed_under_rules_4_counts_under_rules_5`.

@@ -10,6 +10,6 @@ the board. That must undo the upgrade, but the ledger asks only whether its send
 
 **Cause.** It has no term, so `has_outlived_its_term` asks only whether its sender is still an officer.
 
-**Fix.** Open. The move could give each running upgrade the present term.
+**Fix.** The move gives a running upgrade the present term, if its sender and enough of its approvers are still on the board. One that has no term is undone.
 
-**Test.** `known-bugs/cases/motions/old_boards_upgrade_lands_after_the_move.py`.
+**Test.** [`motions/old_boards_upgrade_lands_after_the_move`](../../known-bugs/cases/motions/old_boards_upgrade_lands_after_the_move.py), and `an_upgrade_does_not_land_under_another_board`.

@@ -10,8 +10,8 @@ no halt yet, and holds it against the time of the latest confirmed block. It say
 yet", which is true of neither state, and a vote that is sent afterwards counts. `treasury show` and a
 member's `statement` say the same. With --control all three come back.
 
-**Cause,** from reading the code. They compare the final deadline with the confirmed time.
+**Cause.** They compare the final deadline with the confirmed time.
 
-**Fix.** None has been tried yet.
+**Fix.** If the confirmed time is past the deadline, the commands read the deadline again in the confirmed state, and go by that.
 
-**Test.** [`authors/open_ballot_is_shown_closed`](../../known-bugs/cases/authors/open_ballot_is_shown_closed.py), which is expected to fail.
+**Test.** [`authors/open_ballot_is_shown_closed`](../../known-bugs/cases/authors/open_ballot_is_shown_closed.py).

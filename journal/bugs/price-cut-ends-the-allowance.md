@@ -10,8 +10,8 @@ well under 100 units, and sends some payments, for a tenth of the allowance in a
 worked out at the new one. So nothing is left, and they can neither vote nor pay, though the sponsor has
 money. With --control the price stays.
 
-**Cause,** from reading the code. Money that was spent at the old price is taken from an allowance at the new one.
+**Cause.** Money that was spent at the old price is taken from an allowance at the new one.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 an account notes the price at which its sponsor last paid, and what it has spent of the default allowance is converted to the present price. An account from rules 4 takes the price at the move. An allowance that the board has set is in coins, and stays so. Each sponsored member's row grows by 19 bytes.
 
-**Test.** [`upkeep/price_cut_ends_the_allowance`](../../known-bugs/cases/upkeep/price_cut_ends_the_allowance.py), which is expected to fail.
+**Test.** [`upkeep/price_cut_ends_the_allowance`](../../known-bugs/cases/upkeep/price_cut_ends_the_allowance.py).

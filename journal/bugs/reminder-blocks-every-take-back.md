@@ -8,8 +8,8 @@ of the new batch, which the command does not know. So the whole order fails as t
 for the fourteen that nothing holds up, and nothing says which account is the cause.
 With --control four are invited again.
 
-**Cause,** from reading the code. Since the fix of F1281, which kept a stranger from killing nodes, the ledger files an invitation as at most four ranges. The command still goes by the exact ones.
+**Cause.** Since the fix of F1281, which kept a stranger from killing nodes, the ledger files an invitation as at most four ranges. The command still goes by the exact ones.
 
-**Fix.** None has been tried yet.
+**Fix.** The ledger keeps the invited ranges exactly, in a tree with 256 slots to a node. A range writes at most seven rows, and an account is looked up in four. This replaces both the closing of gaps and the merging of ranges.
 
-**Test.** [`moves/reminder_blocks_every_take_back`](../../known-bugs/cases/moves/reminder_blocks_every_take_back.py), which is expected to fail.
+**Test.** [`moves/reminder_blocks_every_take_back`](../../known-bugs/cases/moves/reminder_blocks_every_take_back.py), and a comparison with a plain list in `invited.rs`.

@@ -6,6 +6,6 @@
 
 **Cause.** "Stop it" is offered only for changes that another key began.
 
-**Fix.** None yet.
+**Fix.** Rules 5 have a change, `keep`, by which a key takes back its own request, and the page has **Keep it**. Adding the key again could have meant that, but then a late copy of the first `add` would have undone a removal.
 
-**Test.** F1411 in `web/test/open-wallet.test.ts`, which is expected to fail.
+**Test.** `web/test/devices.test.ts`.

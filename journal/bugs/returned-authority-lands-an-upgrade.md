@@ -5,8 +5,8 @@
 **How it showed.** An owner hands a contract on while their upgrade runs, and the heir hands it back. Two terms have ended, so
 the upgrade must be undone, and the audit must pass. With --control the heir keeps the authority.
 
-**Cause,** from reading the code. Handing it on counts no change, so the holder gets the same term again.
+**Cause.** Handing it on counts no change, so the holder gets the same term again.
 
-**Fix.** None has been tried yet.
+**Fix.** A term is made of counts that only rise, and handing the authority on raises one.
 
-**Test.** [`moves/returned_authority_lands_an_upgrade`](../../known-bugs/cases/moves/returned_authority_lands_an_upgrade.py), which is expected to fail.
+**Test.** [`moves/returned_authority_lands_an_upgrade`](../../known-bugs/cases/moves/returned_authority_lands_an_upgrade.py), and `an_upgrade_does_not_land_once_its_authority_has_gone_and_come_back`.

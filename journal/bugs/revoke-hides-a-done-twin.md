@@ -11,6 +11,6 @@ key. With --control she runs the command once, and is told that it is too late.
 
 **Cause.** Carrying out an order does not end its other motions.
 
-**Fix.** Open. The ledger should end the motions of an order that are pending when it is carried out.
+**Fix.** The ledger counts how often each order has been carried out. A motion notes that count, and is done once it has risen. Carrying out also uses up the approvals, so a copy that arrives later opens no new motion. The same order can still be given anew.
 
-**Test.** `known-bugs/cases/motions/revoke_hides_a_done_twin.py`.
+**Test.** [`motions/revoke_hides_a_done_twin`](../../known-bugs/cases/motions/revoke_hides_a_done_twin.py), and the model in `crates/ledger/tests/ledger/authority/terms/model.rs`.

@@ -12,8 +12,8 @@ account to the new key, and denies the objection.
 
 With --control the chain does not return in between, so that there is one halt of the same length.
 
-**Cause,** from reading the code. `Keyring::is_due` moves the deadline through one halt only.
+**Cause.** `Keyring::is_due` moves the deadline through one halt only.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 the deadline moves through every halt in which it falls, as a ballot's does. The API gives the moved date.
 
-**Test.** [`record/second_halt_takes_the_account`](../../known-bugs/cases/record/second_halt_takes_the_account.py), which is expected to fail.
+**Test.** [`record/second_halt_takes_the_account`](../../known-bugs/cases/record/second_halt_takes_the_account.py), and the search in `crates/ledger/tests/ledger/members/thieves.rs`.

@@ -6,8 +6,8 @@
 very key that was taken away, to be scanned or given to the cooperative. No account takes such a key back, so
 the board's `replace-key` fails. With --control the browser's data is cleared first.
 
-**Cause,** from reading the code. `NewDevice` trusts the key that it made before.
+**Cause.** `NewDevice` trusts the key that it made before.
 
-**Fix.** None has been tried yet.
+**Fix.** The API lists an account's former keys, and the page offers none of them.
 
-**Test.** [`outside/second_set_up_offers_a_dead_key`](../../known-bugs/cases/outside/second_set_up_offers_a_dead_key.py), which is expected to fail.
+**Test.** [`outside/second_set_up_offers_a_dead_key`](../../known-bugs/cases/outside/second_set_up_offers_a_dead_key.py), and `web/test/devices.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The page offers the last key that the browser made, without asking whether the account has lost it.
 
-**Fix.** None yet.
+**Fix.** The API lists an account's former keys, and the page offers none of them.
 
-**Test.** F1409 in `web/test/open-wallet.test.ts`, which is expected to fail.
+**Test.** `web/test/devices.test.ts`.

@@ -8,8 +8,8 @@ Blocks go from 6 s to 300 ms. The last old slot is whole, so the first new block
 on time. That gap is judged by the new block time, and is recorded as a halt. A ballot whose deadline lies in
 that slot stays open for 6 s more. With --control the operators change the price instead.
 
-**Cause,** from reading the code. `halt_before` judges the last old slot by the new block time.
+**Cause.** `halt_before` judges the last old slot by the new block time.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 the gap is judged as if the parent's slot had been as short as the new ones.
 
-**Test.** [`upkeep/shorter_blocks_count_a_late_vote`](../../known-bugs/cases/upkeep/shorter_blocks_count_a_late_vote.py), which is expected to fail.
+**Test.** [`upkeep/shorter_blocks_count_a_late_vote`](../../known-bugs/cases/upkeep/shorter_blocks_count_a_late_vote.py).

@@ -10,8 +10,8 @@ it is 8 units short, and a member who holds just the simulated fee cannot pay.
 
 With --control the caller is a key's own account.
 
-**Cause,** from reading the code. `size_units` leaves out the key that signs.
+**Cause.** `size_units` leaves out the key that signs.
 
-**Fix.** None has been tried yet.
+**Fix.** A simulation for a member's account counts a key in the transaction's size.
 
-**Test.** [`record/simulation_omits_a_members_key`](../../known-bugs/cases/record/simulation_omits_a_members_key.py), which is expected to fail.
+**Test.** [`record/simulation_omits_a_members_key`](../../known-bugs/cases/record/simulation_omits_a_members_key.py).

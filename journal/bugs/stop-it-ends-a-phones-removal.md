@@ -6,6 +6,6 @@
 
 **Cause.** An objection drops every waiting change, and the page lists only those of others.
 
-**Fix.** None yet.
+**Fix.** Under rules 5 an objection spares its own key's requests. Under rules 4 the page says that the removal ends too.
 
-**Test.** F1403 in `web/test/open-wallet.test.ts`, which is expected to fail.
+**Test.** `web/test/devices.test.ts`, and the search in `crates/ledger/tests/ledger/members/thieves.rs`.

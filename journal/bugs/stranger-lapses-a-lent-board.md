@@ -13,6 +13,6 @@ on. With --control the stranger has seven.
 
 **Fix.** Nothing is evicted. A board that finds no room has the hash of its members and threshold as its term. Watching every board was rejected, since a stranger could then make the keeper's calls dear.
 
-The cost falls on such an unwatched board. Its approvals count again if the very same board returns, and they lapse once when room comes free.
+The cost falls on such an unwatched board. Its approvals count again if the very same board returns.
 
 **Test.** `known-bugs/cases/motions/stranger_lapses_a_lent_board.py`.

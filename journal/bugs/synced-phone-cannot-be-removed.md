@@ -7,8 +7,8 @@ key. They lose the phone, and follow the manual on the laptop. No key has a Remo
 make another key, even after signing out: that page just signs them in again. With --control the phone had a
 key of its own.
 
-**Cause,** from reading the code. Both devices have one key, and the page hides **Remove** for the key in use.
+**Cause.** Both devices have one key, and the page hides **Remove** for the key in use.
 
-**Fix.** None has been tried yet.
+**Fix.** **Your devices** can replace the passkey: it makes and adds a new key, and the old one then drops itself at once. Each step follows from the account's keys, so a reload loses none. Removals that the old key had begun go on.
 
-**Test.** [`outside/synced_phone_cannot_be_removed`](../../known-bugs/cases/outside/synced_phone_cannot_be_removed.py), which is expected to fail.
+**Test.** [`outside/synced_phone_cannot_be_removed`](../../known-bugs/cases/outside/synced_phone_cannot_be_removed.py), and `web/test/devices.test.ts`.

@@ -11,6 +11,6 @@ sends it once.
 
 **Cause.** `approve_upgrade` names neither a term nor its officer's withdrawals, so a late copy counts.
 
-**Fix.** Open. The action needs such a number, as approvals of motions have, which changes the wire.
+**Fix.** An approval's expiry dates it, and it fails if its sender has withdrawn or the term has ended since. The same holds for the upgrade itself and for a stop. The first guess was that this needed a new action. See [Dated approvals](../dated-approvals.md).
 
-**Test.** `known-bugs/cases/motions/withdrawn_upgrade_approval_returns.py`.
+**Test.** [`motions/withdrawn_upgrade_approval_returns`](../../known-bugs/cases/motions/withdrawn_upgrade_approval_returns.py), also with `--board`, and the model in `crates/ledger/tests/ledger/authority/terms/model.rs`.
