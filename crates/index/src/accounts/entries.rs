@@ -27,7 +27,7 @@ const PAGE_BLOCKS: usize = 64;
 /// A change of one balance, and who is at its other end.
 pub(super) type Moved = (Reason, Change, Option<Address>);
 
-/// The same for a call, with the reference that a callee gave it.
+/// The same for a call, with its reference if the receipt does not tell that.
 pub(super) type Noted = (Moved, Option<String>);
 
 /// What a call moved as it landed. An other end that is the contract is left out, since a payout has
@@ -35,6 +35,7 @@ pub(super) type Noted = (Moved, Option<String>);
 pub(super) fn landed(
     landing: &Landing,
     receipt: &Receipt,
+    late_memo: Option<String>,
 ) -> impl Iterator<Item = (Address, Vec<Noted>)> {
     let Landing { contract, value, ref credits, .. } = *landing;
     let paid = credits.iter().map(|&(_, amount)| amount).sum();
@@ -58,7 +59,7 @@ pub(super) fn landed(
     own.into_iter()
         .sorted_by_key(|it| it.0)
         .merge_by(credits, |one, other| one.0 <= other.0)
-        .map(|(address, moved)| (address, (moved, None)))
+        .map(move |(address, moved)| (address, (moved, late_memo.clone())))
         .merge_by(between_contracts.sorted_by_key(|it| it.0), |one, other| one.0 <= other.0)
         .filter(|(_, (moved, _))| moved.1.size() > Amount::ZERO)
         .peekable()
@@ -165,10 +166,10 @@ impl Statements {
             paid.extend([row.ok_or(IndexError::Unreadable)?]);
         }
         for credit in payouts::paid_to(&self.payments, address, range.start).take(limit + 1) {
-            let (place, amount) = credit?;
+            let (place, amount, late_memo) = credit?;
             paid.entry(place)
                 .or_default()
-                .push(((Reason::Payment, Change::In(amount), None), None));
+                .push(((Reason::Payment, Change::In(amount), None), late_memo));
         }
         let mut places: BTreeSet<_> =
             self.hints.from(Key::Account(address), range.start, limit + 1)?;
@@ -226,7 +227,10 @@ impl Statements {
                 let other = other.or(contract.filter(|_| !is_payout));
                 let payer = if is_payout { Some(address) } else { other };
                 let is_of_callee = reason == Reason::Payment && payer != contract;
-                ((reason, change, other), if is_of_callee { noted } else { memo.cloned() })
+                (
+                    (reason, change, other),
+                    if is_of_callee { noted } else { memo.cloned().or(noted) },
+                )
             });
             let own = line.changes().into_iter().filter(|it| it.0 == address);
             let own =

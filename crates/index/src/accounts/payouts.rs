@@ -14,6 +14,8 @@ use crate::index::Location;
 /// A payout to this many accounts is large.
 pub(super) const LARGE_CREDITS: usize = 100_000;
 const GROUP_CREDITS: usize = 128;
+/// The row that lists a payout is this byte, and then the memo if its receipt had no room for that.
+const LISTED: u8 = 1;
 
 /// The bytes with which all its addresses begin, the rest of each address, and each amount.
 type Group = (Vec<u8>, Vec<u8>, Vec<Short>);
@@ -22,6 +24,7 @@ type Group = (Vec<u8>, Vec<u8>, Vec<Short>);
 pub(super) fn rows(
     place: Location,
     credits: &[(Address, Amount)],
+    late_memo: Option<String>,
 ) -> impl Iterator<Item = (Vec<u8>, Option<Value>)> {
     let groups = credits.chunks(GROUP_CREDITS).map(move |credits| {
         let (first, last) = (credits[0].0.0, credits[credits.len() - 1].0.0);
@@ -33,16 +36,18 @@ pub(super) fn rows(
         );
         ([&Rows::Credits.key(place)[..], &last].concat(), Some(Value::new(encode(&group))))
     });
-    groups.chain(credits.first().map(|_| (Rows::Payouts.key(place), Some(Value::new([1])))))
+    let listing = late_memo.map_or(vec![LISTED], |memo| encode(&(LISTED, memo)));
+    groups.chain(credits.first().map(|_| (Rows::Payouts.key(place), Some(Value::new(listing)))))
 }
 
-/// What the large payouts from a place on have paid to `address`, in order.
+/// What the large payouts from a place on have paid to `address`, in order, and with which late memo.
 pub(super) fn paid_to(
     payments: &Tree,
     address: Address,
     from: Location,
-) -> impl Iterator<Item = Result<(Location, Amount), IndexError>> {
-    let credit = move |listed: Vec<u8>| {
+) -> impl Iterator<Item = Result<(Location, Amount, Option<String>), IndexError>> {
+    let credit = move |(listed, listing): (Vec<u8>, Value)| {
+        let late_memo = borsh::from_slice::<(u8, String)>(&listing.bytes).ok().map(|it| it.1);
         let place = place_of(&listed).ok_or(IndexError::Unreadable)?;
         let groups = Rows::Credits.key(place);
         let found = payments.range(&groups, &[&groups[..], &address.0].concat()).next();
@@ -51,10 +56,8 @@ pub(super) fn paid_to(
             borsh::from_slice(&value.bytes).map_err(|_| IndexError::Unreadable)?;
         let Some(end @ [_, ..]) = address.0.strip_prefix(&*start) else { return Ok(None) };
         let own = ends.chunks(end.len()).zip(amounts).find(|it| it.0 == end);
-        Ok(own.map(|(_, amount)| (place, amount.0)).filter(|it| it.1 > Amount::ZERO))
+        Ok(own.map(|(_, amount)| (place, amount.0, late_memo)).filter(|it| it.1 > Amount::ZERO))
     };
     let listed = payments.range(&Rows::Payouts.prefix(), &Rows::Payouts.key(from));
-    listed.filter_map(move |row| {
-        row.map_err(IndexError::from).and_then(|it| credit(it.0)).transpose()
-    })
+    listed.filter_map(move |row| row.map_err(IndexError::from).and_then(credit).transpose())
 }

@@ -227,17 +227,27 @@ impl Replayer {
     fn note_payments(&mut self, height: Height, outcome: &Outcome) -> Result<(), IndexError> {
         let landings = std::mem::take(&mut *self.landings.lock());
         let landings: BTreeMap<_, _> = landings.into_iter().map(|it| (it.call, it)).collect();
+        let mut late_memos = BTreeMap::new();
+        for (&id, log) in
+            landings.iter().filter_map(|(id, it)| Some((id, it.more_events.as_ref()?)))
+        {
+            late_memos.extend(log.memo()?.map(|memo| (id, memo)));
+        }
         let ended = outcome.receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
         let rows = ended.flat_map(|(ordinal, receipt)| {
             let place = Location { height, ordinal };
-            let rows = landings.get(&receipt.id).into_iter().flat_map(|it| landed(it, receipt));
+            let memo = late_memos.get(&receipt.id);
+            let rows = landings
+                .get(&receipt.id)
+                .into_iter()
+                .flat_map(move |it| landed(it, receipt, memo.cloned()));
             let log = landings.get(&receipt.id).and_then(|it| it.more_events.as_ref());
             let credits = landings.get(&receipt.id).map(|it| &it.credits[..]);
             let large = credits.filter(|it| it.len() >= LARGE_CREDITS).unwrap_or_default();
             rows.map(move |(address, moved)| {
                 (Rows::Payments(address).key(place), Some(Value::new(encode(&moved))))
             })
-            .chain(payouts::rows(place, large))
+            .chain(payouts::rows(place, large, memo.cloned()))
             .chain(events::rows(receipt, place, log))
         });
         Ok(rows.chunks(SLICE_ROWS).into_iter().try_for_each(|it| self.payments.update(it))?)

@@ -7,6 +7,7 @@
 use marrowgate_state::{Store, Tree, Value};
 use marrowgate_types::encode;
 
+use crate::receipt::memo_among;
 use crate::world::table::decode;
 use crate::{Event, Result};
 
@@ -21,6 +22,16 @@ impl EventLog {
             let (event, callee) = decode(&entry?.1.bytes)?;
             Ok(Event { callee, ..event })
         })
+    }
+
+    /// The reference that the outermost contract gave to its payments, if it gave that only here.
+    pub fn memo(&self) -> Result<Option<String>> {
+        for event in self.from(0) {
+            if let Some(memo) = memo_among(&[event?]) {
+                return Ok(Some(memo.to_owned()));
+            }
+        }
+        Ok(None)
     }
 }
 

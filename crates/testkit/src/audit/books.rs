@@ -52,7 +52,7 @@ pub struct Accounts {
     memos: Arc<Mutex<Memos>>,
 }
 
-/// The callees that paid the fund with a memo, in each call whose block is not checked yet.
+/// The contracts that may have paid the fund with a memo, in each call whose block is not checked yet.
 type Memos = BTreeMap<TxId, BTreeSet<(Address, String)>>;
 
 /// What the books, and the totals with them, were checked for.
@@ -161,10 +161,13 @@ impl Accounts {
         })
     }
 
-    /// Learns callees' memos from the replay's `ledger`, since a receipt holds only a call's first events.
+    /// Learns contracts' memos from the replay's `ledger`, since a receipt holds only a call's first events.
     pub(super) fn watch(&self, ledger: &Ledger) {
         let (fund, memos) = (self.fund, self.memos.clone());
         ledger.watch_landings(move |landing| {
+            if let Some(Ok(Some(memo))) = landing.more_events.map(|log| log.memo()) {
+                memos.lock().entry(landing.call).or_default().insert((landing.contract, memo));
+            }
             for paid in landing.payments {
                 if let Some(memo) = paid.memo
                     && paid.credits.iter().any(|it| it.0 == fund)
@@ -314,10 +317,12 @@ impl Accounts {
                 .chain([None])
                 .any(|memo| is(Some((id, callee)), Reason::Payment, memo))
         };
+        let late = memos.get(&id).into_iter().flatten().find(|it| it.0 == call.contract);
+        let memo = call.memo().or(late.map(|it| &*it.1));
         let is_paid = call.payees.as_ref().is_none_or(|it| it.contains(&self.fund))
-            && (is(Some((id, call.contract)), Reason::Payment, call.memo())
+            && (is(Some((id, call.contract)), Reason::Payment, memo)
                 || call.callees.iter().any(is_of_callee));
-        is_paid || call.contract == self.fund && is(Some((id, sender)), Reason::Value, call.memo())
+        is_paid || call.contract == self.fund && is(Some((id, sender)), Reason::Value, memo)
     }
 
     /// Forgets the take-backs whose names are those that the register gives in `state`.
