@@ -141,6 +141,11 @@ pub enum BadCall {
         "it found a contract that it calls in the middle of an upgrade {times} times: send it again"
     )]
     KeptWaiting { times: u8 },
+    #[error(
+        "the contracts that it calls have over {most_bytes} bytes of code between them, which this \
+         chain's blocks are too short to load: call fewer at once"
+    )]
+    TooMuchCode { most_bytes: u64 },
 }
 
 /// Why a contract's code cannot be replaced.

@@ -46,6 +46,7 @@ pub struct Sandbox {
     receipts: BTreeMap<TxId, Receipt>,
     outcome: Outcome,
     continuations: Vec<Continuation>,
+    effort_ahead: u64,
 }
 
 fn sound<T>(result: Result<T>) -> T {
@@ -133,6 +134,7 @@ impl Sandbox {
             receipts: BTreeMap::new(),
             outcome: Outcome::default(),
             continuations: Vec::new(),
+            effort_ahead: 0,
         }
     }
 
@@ -155,6 +157,11 @@ impl Sandbox {
     /// The continuations of the last block.
     pub fn continuations(&self) -> &[Continuation] {
         &self.continuations
+    }
+
+    /// The nanoseconds of effort that the last block counted for its folding and its first helping.
+    pub fn effort_ahead(&self) -> u64 {
+        self.effort_ahead
     }
 
     /// A transaction's latest receipt.
@@ -340,6 +347,7 @@ impl Sandbox {
         *parent_time = parent_time.map(|time| time.after_ms(skipped_ms));
         let begun = (0..self.extensions).fold(begun, |begun, _| sound(begun.extended()));
         self.continuations = begun.continuations().to_vec();
+        self.effort_ahead = begun.block.effort.spent();
         begun
     }
 

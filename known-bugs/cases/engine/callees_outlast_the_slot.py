@@ -27,7 +27,8 @@ ASKER = module(f"""(memory 1) (data (i32.const 0) {addresses(callees)}) (data (i
     (local.set $at (i32.add (local.get $at) (i32.const 32)))
     (br_if $next (i32.lt_u (local.get $at) (i32.const {SET_BYTES})))))""")
 asker = stranger.deploy(ASKER)
-assert stranger.do(call(asker, "ask", bytes(4)))["status"] == "succeeded"
+asked = stranger.do(call(asker, "ask", bytes(4)))
+assert asked["status"] == "succeeded" or "bytes of code" in asked["failure"]["message"], asked
 
 first, began, gap = net.height(), time.time(), 0.0
 height, seen, sent = first, began, 0

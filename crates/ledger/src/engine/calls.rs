@@ -6,12 +6,13 @@
 use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
+use crate::engine::scheduler::blocked::MOST_PROMPT_TRIES;
 use crate::engine::upgrades::Change;
 use crate::failure::{BadCall, BadUpgrade};
 use crate::rules::Rulebook;
-use crate::runtime::execution::{Ending, Execution, frozen_effects, frozen_input};
+use crate::runtime::execution::{Ending, Execution, FrozenPages, frozen_effects, frozen_input};
 use crate::runtime::host::{Effects, Host};
-use crate::runtime::nest::{Nest, Nested, Staged};
+use crate::runtime::nest::{Blocker, Nest, Nested, Staged};
 use crate::world::cancels::{Cancelled, MOST_AHEAD};
 use crate::world::layers::{MAX_DIRECT_CREDITS, Stage};
 use crate::world::lines::{Lane, NO_LINE, Turn};
@@ -24,17 +25,13 @@ use crate::world::table::{decode, numbered};
 use crate::world::{Location, World};
 use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
 
-/// A run that must wait for a callee is not paid for. So that no upgrades by turns can have it run
-/// for ever, it fails the next time.
-const MAX_TIMES_BLOCKED: u8 = 8;
-
 /// What came of a call's first run.
 pub(crate) enum FirstRun {
     Ended,
     /// It has left no trace until [`Block::make_live`].
     Long(Box<Execution>),
-    /// It has left no trace, because it calls this contract, which an upgrade has locked.
-    Blocked(Address),
+    /// It has left no trace, because it calls a contract which an upgrade has locked.
+    Blocked(Blocker),
 }
 
 impl Block {
@@ -65,7 +62,14 @@ impl Block {
     /// Prepares and runs a call whose contract is unlocked, and commits it if it ends.
     pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<FirstRun> {
         if !call.needs.is_upgrade {
-            return self.run_request(call, &call.request(input));
+            let mut request = call.request(input);
+            // Later calls may have passed it, and its contract must not take it for one that came before them.
+            if call.needs.times_blocked > 0
+                && let Some(latest) = self.world.facts.latest_held(call.contract)?
+            {
+                (request.held, request.held_at) = latest.max((request.held, request.held_at));
+            }
+            return self.run_request(call, &request);
         }
         let (change, progress) = (decode::<Change>(input)?, self.starting());
         match self.judge_upgrade(call, &change)? {
@@ -122,12 +126,15 @@ impl Block {
         };
         match nested {
             Nested::Long => Ok(FirstRun::Long(Box::new(execution))),
-            Nested::Blocked(callee) if call.needs.times_blocked < MAX_TIMES_BLOCKED => {
-                Ok(FirstRun::Blocked(callee))
+            Nested::Blocked(blocker)
+                if self.world.rulebook.calls.outwaits_upgrades
+                    || call.needs.times_blocked < MOST_PROMPT_TRIES =>
+            {
+                Ok(FirstRun::Blocked(blocker))
             }
             Nested::Blocked(_) => {
                 progress.fuel = self.first_step.min(max_units.to_fuel());
-                let times = MAX_TIMES_BLOCKED + 1;
+                let times = MOST_PROMPT_TRIES + 1;
                 self.fail_at_once(call, progress, Cause::CannotCall(BadCall::KeptWaiting { times }))
             }
             Nested::Ended(ending, fuel) => {
@@ -142,12 +149,12 @@ impl Block {
     pub(crate) fn make_live(&mut self, call: &Prepaid, execution: Execution) -> Result<()> {
         let progress =
             Progress { started: Some(self.world.height), steps: 0, fuel: execution.fuel_used() };
-        let has_pages = self.freezing.count_start(execution.dirty_pages());
-        self.free_places = if has_pages { self.free_places.saturating_sub(1) } else { 0 };
         let pooled_bytes = call.pooled_bytes(&self.world.charter.params);
         self.free_pool_bytes = self.free_pool_bytes.saturating_sub(pooled_bytes);
         let group = self.world.schedule.join();
-        self.freeze(call.clone(), group, Vec::new(), progress, execution)?;
+        let (_, pages) = self.freeze(call.clone(), group, Vec::new(), progress, execution)?;
+        let has_pages = self.freezing.count_start(pages);
+        self.free_places = if has_pages { self.free_places.saturating_sub(1) } else { 0 };
         self.world.lines.set_turn(call.contract, Turn::Locked { computation: call.id })?;
         self.world.open_calls.set(call.key(), Some(Location::Running { contract: call.contract }));
         self.report(call, Entry::Included, Status::Running, progress);
@@ -182,7 +189,7 @@ impl Block {
                 (self.procedures.refile)(&mut self.world, contract, was_first)?;
                 self.world.open_calls.set(key, None);
                 // It has had a run that left no trace, and will never pay for the one that counts.
-                let has_run = Lane::of(ticket) == Lane::Long || call.needs.times_blocked > 0;
+                let has_run = Lane::of(ticket).needs_a_place() || call.needs.times_blocked > 0;
                 let tried = if has_run { self.first_step } else { Fuel::ZERO };
                 let fuel = tried.min(call.max_units.to_fuel());
                 (call, Progress { fuel, ..Progress::default() }, None)
@@ -216,7 +223,7 @@ impl Block {
         };
         let count = standing.cancels;
         standing.cancels += 1;
-        if self.world.rulebook.has_terms {
+        if self.world.rulebook.calls.names_cancels {
             let record = record(&mut self.world)?;
             self.world.facts.add_cancel(contract, count, record)?;
         }
@@ -237,6 +244,7 @@ impl Block {
         Ok(())
     }
 
+    /// Saves a computation, and gives its hash and what saving it has written.
     pub(crate) fn freeze(
         &mut self,
         call: Prepaid,
@@ -244,15 +252,15 @@ impl Block {
         stoppers: Vec<Address>,
         progress: Progress,
         mut execution: Execution,
-    ) -> Result<Hash> {
-        self.effort.spend_on_freezing(execution.dirty_pages());
+    ) -> Result<(Hash, FrozenPages)> {
         self.stage_credits(&mut execution.host.effects)?;
         let (transfers, last_step) = (execution.host.effects.transfers, self.world.height);
-        let (contract, frozen) = (call.contract, execution.freeze(self.world.rulebook)?);
+        let (contract, (frozen, pages)) = (call.contract, execution.freeze(self.world.rulebook)?);
+        self.effort.spend_on_freezing(pages.all());
         let hash = frozen.root();
         let live = Live { call, progress, last_step, transfers, group, frozen, stoppers };
         self.world.schedule.rows.set(contract.0, Some(live));
-        Ok(hash)
+        Ok((hash, pages))
     }
 
     pub(crate) fn unlock(&mut self, live: &Live) -> Result<()> {
@@ -270,7 +278,7 @@ impl Block {
         Execution { host, code_hash, upgrade, .. }: Execution,
         ending: Ending,
     ) -> Result<()> {
-        let Host { mut effects, stores, staged, more_events, .. } = host;
+        let Host { mut effects, context, stores, staged, more_events, .. } = host;
         if let Err(failure) = ending {
             return self.fail(call, entry, progress, effects.layer, failure);
         }
@@ -291,6 +299,11 @@ impl Block {
         }
         let Staged { storages, payments } = staged;
         let callees = Vec::from_iter(storages.keys().copied());
+        if self.world.rulebook.calls.outwaits_upgrades {
+            let (now, facts) = ((self.world.height, self.world.time), &mut self.world.facts);
+            facts.note_landing(call.contract, (call.held, context.held_at))?;
+            callees.iter().try_for_each(|&callee| facts.note_landing(callee, now))?;
+        }
         for (callee, storage) in storages {
             self.write_storage(callee, |landed| {
                 *landed = storage;
@@ -328,6 +341,8 @@ impl Block {
         if let Some(layer) = effects.layer {
             accounts.layers.end(layer, Stage::Published)?;
         }
+        let listed = payees.as_ref().map_or(0, Vec::len) + callees.len();
+        self.effort.spend_on_receipt_bytes(size_of::<Address>() * listed);
         if let Kind::Call(details) =
             &mut self.settle(call, entry, Status::Succeeded, progress)?.kind
         {
@@ -378,6 +393,7 @@ impl Block {
         status: Status,
         progress: Progress,
     ) -> &mut Receipt {
+        self.effort.spend_on_receipt(&status);
         self.outcome.receipts.push_mut(call.receipt(self.ledger.genesis(), entry, status, progress))
     }
 }

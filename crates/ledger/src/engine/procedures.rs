@@ -83,7 +83,7 @@ impl Procedures {
             finish,
             accept,
             hold: release::hold,
-            refile: |world, contract, _| queues::refile(world, contract, 0),
+            refile: queues::reopen,
             guard: Block::guard,
             change_keys: Keyring::change,
         }

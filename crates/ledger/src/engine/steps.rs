@@ -1,8 +1,8 @@
 //! Continuations: which computations step in a block, and each step apart from its commit.
 //!
 //! The spare units go to one computation at a time, so that locks lift early. They may be more than
-//! any slot has time for at the worst, so a step also ends when its offer of effort is spent. A
-//! least step is never cut short.
+//! any slot has time for at the worst, so a step also ends when its offer of effort is spent. Effort
+//! never cuts a least step short.
 //!
 //! With large memory, each page that a step touches stands for a part of its offer, and the step
 //! takes its fuel or its pages, whichever is more. So the offers bound what a block loads and saves,
@@ -12,7 +12,7 @@ use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
 use crate::engine::block::{Block, Unfinished};
 use crate::engine::scheduler::shares::{CREDITS_AT_ONCE, sure};
-use crate::runtime::execution::{Ending, Execution};
+use crate::runtime::execution::{Ending, Execution, FrozenPages};
 use crate::world::prepaid::Progress;
 use crate::world::schedule::Live;
 use crate::{Entry, Result};
@@ -120,13 +120,12 @@ impl Block {
         let taken = paid.max(page_fuel.times(execution.touched_pages()).min(offer));
         if large.is_some() && ending.is_none() {
             live.call.needs.unpaid += taken - paid;
-            self.freezing.count_step(execution.dirty_pages());
         }
-        Ok(Stepped {
-            after: self.commit_step(live, progress, execution, ending)?,
-            taken,
-            is_cut_short,
-        })
+        let (after, pages) = self.commit_step(live, progress, execution, ending)?.unzip();
+        if let (Some(_), Some(pages)) = (large, pages) {
+            self.freezing.count_step(pages);
+        }
+        Ok(Stepped { after, taken, is_cut_short })
     }
 
     /// Runs a step until its offer or the effort is spent, and says whether the effort cut it short.
@@ -172,7 +171,7 @@ impl Block {
         progress: Progress,
         mut execution: Execution,
         ending: Option<Ending>,
-    ) -> Result<Option<Hash>> {
+    ) -> Result<Option<(Hash, FrozenPages)>> {
         let Some(ending) = ending else {
             return self
                 .freeze(live.call, live.group, live.stoppers, progress, execution)

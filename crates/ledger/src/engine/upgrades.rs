@@ -144,7 +144,11 @@ impl Block {
         let module = self.code.module(modules, &code, rulebook, &mut self.effort)?;
         let declared = modules.board_of(&module).ok().zip(declared_types(&module).ok());
         let (board, types) = declared.ok_or(Fault::Corrupt("module"))?;
-        let place = (self.world.height, self.outcome.receipts.len() as u32);
+        let position = match rulebook.calls.numbers_upgrades {
+            true => self.world.contract(call.contract)?.past.0.len()? as u32,
+            false => self.outcome.receipts.len() as u32,
+        };
+        let place = (self.world.height, position);
         let (now, row) = (self.world.time, self.world.contract_mut(call.contract)?);
         let replaced = std::mem::replace(&mut row.code, code);
         row.past.add(place, (call.id, entry == Entry::Updated), &replaced)?;

@@ -1,6 +1,6 @@
 //! A failure's stack, held so that a block full of failures takes little memory.
 //!
-//! No effort counts a stack, and one block can have over 100,000 with 4 KB of names each. But those
+//! Under rules 4 no effort counts a stack, and one block can have over 100,000 with 4 KB of names each. But those
 //! names come from the few modules that the block has paid to load. So each name is held once: a
 //! stack that is made shares the module's, and one that is decoded shares those decoded lately.
 

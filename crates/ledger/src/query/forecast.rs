@@ -8,7 +8,7 @@ use crate::engine::scheduler::estimates;
 use crate::engine::scheduler::places::{Priority, has_open_place, has_own_place, ranked};
 use crate::engine::scheduler::shares::Shares;
 use crate::world::World;
-use crate::world::lines::Lane;
+use crate::world::lines::{Lane, Turn};
 use crate::world::prepaid::Prepaid;
 use crate::world::schedule::Live;
 use crate::{Result, State};
@@ -96,7 +96,12 @@ impl Forecast {
         sender: Address,
         ticket: Option<u64>,
     ) -> Result<(u64, u64)> {
-        let locked = self.until_unlocked(contract);
+        let locked = match self.world.lines.turn(contract)? {
+            Some(Turn::Asleep { locked, until, .. }) => {
+                self.until_unlocked(locked).max(Some(until.0.saturating_sub(self.world.height.0)))
+            }
+            _ => self.until_unlocked(contract),
+        };
         let (mut ahead, mut blocks) = (0, locked.unwrap_or(0));
         let Some(mut line) = self.world.lines.rows.get(contract.0)?.cloned() else {
             return Ok((0, blocks));
@@ -109,7 +114,7 @@ impl Forecast {
             let count = match ticket {
                 Some(ticket) if lane == own => calls.tree().rank(&ticket.to_be_bytes())?,
                 // While they have no place, they are passed.
-                _ if lane == Lane::Long
+                _ if lane.needs_a_place()
                     && !has_open_place(&mut self.world)?
                     && locked.is_none() =>
                 {

@@ -116,9 +116,12 @@ impl State {
 
     /// The tip of the call in the contract's line that is next to get a place, if one waits for that.
     pub fn claiming_tip(&self, contract: Address) -> Result<Option<Amount>> {
-        Ok(match self.world().lines.rows.get(contract.0)?.map(|line| line.turn) {
-            Some(Turn::Place { tip, .. }) => Some(tip),
-            Some(Turn::Open { claim, .. }) => claim.rank().map(|rank| rank.tip),
+        let line = self.world().lines.rows.get(contract.0)?.map(|it| (it.turn, it.pool_claim));
+        Ok(match line {
+            Some((Turn::Place { tip, .. }, _)) => Some(tip),
+            Some((Turn::Open { claim, .. }, large)) => {
+                claim.rank().or(large.map(|it| it.rank)).map(|rank| rank.tip)
+            }
             _ => None,
         })
     }

@@ -4,6 +4,7 @@
 //! result, add a field to [`Rulebook`], give the released versions the value that keeps their
 //! results, and read the field where the result is decided.
 
+pub(crate) mod calls;
 pub mod costs;
 mod limits;
 pub(crate) mod memory;
@@ -12,6 +13,7 @@ mod rates;
 use marrowgate_types::{Action, KeyChange, Rules, Units};
 use marrowgate_vm::Features;
 
+use self::calls::CallRules;
 use self::costs::Prices;
 pub(crate) use self::limits::Limits;
 use self::memory::LargeMemory;
@@ -27,6 +29,8 @@ pub(crate) struct Rulebook {
     pub(crate) prices: Prices,
     /// How much a call may ask of them.
     pub(crate) limits: Limits,
+    /// How calls are kept apart.
+    pub(crate) calls: CallRules,
     /// The parts of WebAssembly that a new module may use. They only grow.
     pub(crate) features: Features,
     /// With it, a call may ask for more memory, and a step ends by the pages that it touches.
@@ -76,6 +80,7 @@ const FIRST: Rulebook = Rulebook {
     rules: Rules::FIRST,
     prices: costs::FIRST,
     limits: limits::FIRST,
+    calls: calls::FIRST,
     features: Features::INTEGER,
     large_memory: None,
     rates: rates::FIRST,
@@ -136,6 +141,7 @@ const FOURTH: Rulebook = Rulebook {
 /// Not released yet, so it may still change.
 const FIFTH: Rulebook = Rulebook {
     rules: Rules::FIFTH,
+    calls: calls::FIFTH,
     has_terms: true,
     has_disputes: true,
     follows_new_params: true,

@@ -10,19 +10,24 @@
 //! And it counts chunks: under rules 3 the *far* ones, which lookups take only where keys were chosen to
 //! lie deep, and later all that a part of the block [visits](super::visits). Fees do
 //! not cover all the far ones, so a run or a slice that has taken more than its fuel could pay for ends early.
+//! From rules 5 on, so does a slice of a step that has made too many bytes.
 
 use hashbrown::HashSet;
 use marrowgate_types::{Fuel, Transaction, Units};
 use marrowgate_vm::Spent;
 
+use crate::Status;
 use crate::rules::Rates;
-use crate::runtime::footprint::Footprint;
+use crate::runtime::footprint::{Footprint, OVERHEAD_BYTES, RECORD_COPIES};
 use crate::runtime::lookups::{Lookups, Mark};
 use crate::runtime::visits::Visits;
 use crate::world::World;
 
 /// A call that pays for all its depth uses more fuel than this for each far chunk.
 pub(crate) const FUEL_PER_FAR_LOAD: u64 = 40;
+
+/// That is 1 MB for a least step. Ordinary writes make a third of it at the most.
+const STEP_BYTES_PER_FUEL: u64 = 8;
 
 /// A count of effort, and the offer to the part of the block that is running.
 #[derive(Clone)]
@@ -32,6 +37,7 @@ pub(crate) struct Effort {
     byte: u64,
     /// The same for a chunk.
     chunk: u64,
+    counts_whole_sizes: bool,
     spent: u64,
     /// The count at which the offer is used up.
     until: u64,
@@ -63,6 +69,7 @@ impl Effort {
             rates,
             byte,
             chunk: rates.chunk_under(&world.charter.params),
+            counts_whole_sizes: world.rulebook.calls.counts_whole_sizes,
             visits: world.rulebook.counts_chunks.then(Visits::default),
             spent,
             until,
@@ -121,6 +128,11 @@ impl Effort {
         if self.rates.chunk == 0 { u64::MAX } else { offer.0 / FUEL_PER_FAR_LOAD }
     }
 
+    /// The bytes after which a slice of a step with this much fuel ends.
+    pub(crate) fn most_step_bytes(&self, offer: Fuel) -> Option<u64> {
+        self.counts_whole_sizes.then(|| STEP_BYTES_PER_FUEL.saturating_mul(offer.0))
+    }
+
     pub(crate) fn is_on_offer(&self) -> bool {
         self.left() > 0
     }
@@ -175,10 +187,29 @@ impl Effort {
         units
     }
 
+    /// Counts a call's receipt with its failure's stack. What every receipt has is covered by the time
+    /// that a call counts as, but adds to the bytes that end a block's extensions.
+    pub(crate) fn spend_on_receipt(&mut self, status: &Status) {
+        self.on_bytes += if self.counts_whole_sizes { self.byte * OVERHEAD_BYTES } else { 0 };
+        if let Status::Failed(failure) = status {
+            self.spend_on_receipt_bytes(borsh::object_length(&failure.stack).unwrap_or_default());
+        }
+    }
+
+    /// Counts a further part of a receipt that no run has counted as it made it.
+    pub(crate) fn spend_on_receipt_bytes(&mut self, bytes: usize) {
+        if self.counts_whole_sizes {
+            let on_bytes = self.byte * RECORD_COPIES * bytes as u64;
+            self.on_bytes += on_bytes;
+            self.unforeseen += on_bytes;
+            self.spend(on_bytes);
+        }
+    }
+
     /// A frozen call holds on to the storage that it reads.
-    pub(crate) fn spend_on_freezing(&mut self, pages: usize) {
+    pub(crate) fn spend_on_freezing(&mut self, pages: u64) {
         self.footprint.iter_mut().for_each(Footprint::hold_versions);
-        self.spend(self.rates.page * pages as u64);
+        self.spend(self.rates.page * pages);
     }
 
     pub(crate) fn spend_on_loading(&mut self, code_bytes: u64) {

@@ -48,6 +48,20 @@ const UPGRADE: &[u8] = b"upgrade";
 /// How a call ended.
 pub(crate) type Ending = std::result::Result<(), Failure>;
 
+/// What freezing a call writes, in pages.
+#[derive(Clone, Copy)]
+pub(crate) struct FrozenPages {
+    memory: u64,
+    /// Its stack, tables, input, events and all else, if the rules count those.
+    pub(crate) rest: u64,
+}
+
+impl FrozenPages {
+    pub(crate) fn all(self) -> u64 {
+        self.memory + self.rest
+    }
+}
+
 pub(crate) struct Execution {
     machine: Machine,
     pages: SavedPages,
@@ -171,17 +185,18 @@ impl Execution {
     }
 
     /// The frozen state, in a block of these rules. Only the pages that this step wrote are hashed.
-    pub(crate) fn freeze(self, rulebook: &Rulebook) -> Result<Tree> {
+    pub(crate) fn freeze(self, rulebook: &Rulebook) -> Result<(Tree, FrozenPages)> {
         let Self { machine, pages, code_hash, upgrade, mut host } = self;
         host.effects.credits.merged();
         let store = pages.store().clone();
-        let frozen = Value::default().with_blob(&store.blob(&machine.freeze())?);
+        let (image, memory) = (machine.freeze(), machine.dirty_pages().count() as u64);
+        let frozen = Value::default().with_blob(&store.blob(&image)?);
         let bounds = if rulebook.large_memory.is_some() { Bounds::FOURTH } else { Bounds::NONE };
         let machine = pages.freeze(machine.dirty_pages(), frozen, bounds)?;
         let mut frozen = store.tree();
         let outlook =
             host.outlook.map(|it| Value::new(encode(&(it.origin, it.cap))).with_tree(&it.facts.0));
-        frozen.update([
+        let entries = [
             (EFFECTS, Some(encode(&host.effects).into())),
             (MACHINE, Some(machine)),
             (MORE_EVENTS, host.more_events.freeze()?),
@@ -189,12 +204,12 @@ impl Execution {
             (START, Some(encode(&(code_hash, &host.context, &host.input)).into())),
             (STORES, Some(host.stores.freeze()?)),
             (UPGRADE, upgrade.map(|code| Value::new(encode(&code.bytes)).with_blob(&code.blob))),
-        ])?;
-        Ok(frozen)
-    }
-
-    pub(crate) fn dirty_pages(&self) -> usize {
-        self.machine.dirty_pages().count()
+        ];
+        let values = entries.iter().flat_map(|(_, value)| value);
+        let bytes = image.len() + values.map(|it: &Value| it.bytes.len()).sum::<usize>();
+        let rest = if rulebook.calls.counts_whole_sizes { (bytes / PAGE_BYTES) as u64 } else { 0 };
+        frozen.update(entries)?;
+        Ok((frozen, FrozenPages { memory, rest }))
     }
 
     /// Whether its first run must be that of a [`Nest`](super::nest::Nest).
@@ -269,6 +284,10 @@ impl Execution {
         let runs_whole =
             self.host.may_call || is_capped && self.host.prices().charges_scanned_depth;
         self.host.most_far_loads = if runs_whole { u64::MAX } else { effort.most_far_loads(offer) };
+        if let Some(footprint) = &mut self.host.footprint {
+            footprint.most_bytes =
+                effort.most_step_bytes(offer).filter(|_| self.host.stores.is_thawed);
+        }
         let ending = self.run(offer, max_units);
         // Only the last output is kept.
         if matches!(ending, Ok(Some(Ok(()))))
@@ -283,7 +302,8 @@ impl Execution {
         ending
     }
 
-    fn cap(&self) -> Option<Units> {
+    /// The most units that its module allows it.
+    pub(crate) fn cap(&self) -> Option<Units> {
         self.host.outlook.as_ref()?.cap
     }
 

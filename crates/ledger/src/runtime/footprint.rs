@@ -14,19 +14,25 @@ use marrowgate_types::Address;
 use crate::world::storage::SmallKey;
 
 /// What a chunk counts beside its content, and an entry too, since it may split a bucket.
-const OVERHEAD_BYTES: u64 = 256;
+pub(super) const OVERHEAD_BYTES: u64 = 256;
 
 /// In the block that is begun, in the one that is finished, and encoded for the log.
-const RECORD_COPIES: u64 = 3;
+pub(super) const RECORD_COPIES: u64 = 3;
 
 #[derive(Clone, Default)]
 pub(crate) struct Footprint {
     /// The keys whose paths have been counted. The count bounds their number.
     written: BTreeMap<Address, BTreeSet<SmallKey>>,
     bytes: u64,
+    /// What the slice that is running may make, if anything bounds that.
+    pub(crate) most_bytes: Option<u64>,
 }
 
 impl Footprint {
+    pub(crate) fn is_full(&self) -> bool {
+        self.most_bytes.is_some_and(|most| self.bytes > most)
+    }
+
     /// Counts a write to the key at which `path` stands, in the storage of `contract`.
     pub(crate) fn count(&mut self, contract: Address, path: &Reader, value_bytes: usize) {
         let (written, key) =

@@ -230,6 +230,7 @@ impl Host {
 
     pub(crate) fn is_winded(&self) -> bool {
         self.stores.far_loads > self.most_far_loads
+            || self.footprint.as_ref().is_some_and(Footprint::is_full)
     }
 
     pub(crate) fn prices(&self) -> &'static Prices {
@@ -462,7 +463,7 @@ impl Host {
         let key = self.take_key(guest, key, len, self.prices().keep)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
         guest.charge(self.prices().write_per_branch.times(depth))?;
-        self.stores.keep_snapshot(store, &key)?;
+        self.stores.keep_snapshot(store, &key, self.rulebook.calls.flattens_snapshots)?;
         self.footprint.iter_mut().for_each(Footprint::hold_versions);
         self.count_write(Space::Snapshots, &key, 0)?;
         Ok(0)

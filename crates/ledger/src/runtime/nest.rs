@@ -3,16 +3,18 @@
 //! The caller pauses at its `call`, the callee runs to its end, and the caller's `call` is then made
 //! again, to pay for all that and take the output. The whole tree of calls fits one first run, so none
 //! of it is ever frozen, and whether it fits depends on its fuel alone. What the callees do is only
-//! *staged* here. It lands with the outermost call, and any failure ends them all.
+//! *staged* here. It lands with the outermost call, and any failure ends them all. What is staged
+//! beneath a view is undone when that view ends.
 
 use std::collections::BTreeMap;
 
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Amount, Fuel, Timestamp, Units};
+use marrowgate_types::{Address, Amount, Fuel, Hash, Timestamp, Units};
 use marrowgate_vm::StackFrame;
 
 use crate::failure::BadCall;
 use crate::receipt::memo_among;
+use crate::rules::calls::most_callee_code_bytes;
 use crate::runtime::effort::Effort;
 use crate::runtime::execution::{Ending, Execution};
 use crate::runtime::host::{Host, Role};
@@ -71,8 +73,25 @@ pub(crate) enum Nested {
     Ended(Ending, Fuel),
     /// It has called nobody, and goes on as a computation.
     Long,
-    /// It must wait for an upgrade of this contract. It has left no trace.
-    Blocked(Address),
+    /// It must wait for an upgrade. It has left no trace.
+    Blocked(Blocker),
+}
+
+/// A locked contract that a call needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Blocker {
+    pub(crate) contract: Address,
+    /// Whether each caller on the way to it has named its callee at deployment, or has the same
+    /// deployer. Any other callee may be a stranger's choice.
+    pub(crate) is_trusted: bool,
+}
+
+/// The fuel that a contract and its callees may use.
+#[derive(Clone, Copy)]
+struct Offer {
+    fuel: Fuel,
+    /// The cap of the caller that allows no more, unless the first run or the prepaid units are the bound.
+    cap: Option<Units>,
 }
 
 pub(crate) struct Nest<'a> {
@@ -88,6 +107,10 @@ pub(crate) struct Nest<'a> {
     staged: Staged,
     /// The contracts that wait for a callee.
     callers: Vec<Address>,
+    /// Whether a contract's `view` is running, so that nothing which is staged now will land.
+    is_in_view: bool,
+    /// The size of each module that a callee has run.
+    code_bytes: BTreeMap<Hash, u64>,
 }
 
 impl<'a> Nest<'a> {
@@ -97,14 +120,26 @@ impl<'a> Nest<'a> {
         request: &'a Request<'a>,
         max_units: Units,
     ) -> Self {
-        let (is_tried, staged, callers) = Default::default();
-        Self { world, modules, code, effort, request, max_units, is_tried, staged, callers }
+        let (is_tried, staged, callers, is_in_view, code_bytes) = Default::default();
+        Self {
+            world,
+            modules,
+            code,
+            effort,
+            request,
+            max_units,
+            is_tried,
+            staged,
+            callers,
+            is_in_view,
+            code_bytes,
+        }
     }
 
     /// Runs the first run of an execution, of whose start `for_size` is for its module's size.
     pub(crate) fn first_run(mut self, execution: &mut Execution, for_size: Fuel) -> Result<Nested> {
-        let offer = self.world.charter.params.first_run_units().to_fuel();
-        let nested = self.run(execution, offer, for_size)?;
+        let fuel = self.world.charter.params.first_run_units().to_fuel();
+        let nested = self.run(execution, Offer { fuel, cap: None }, for_size)?;
         execution.host.may_call = false;
         if !self.staged.payments.is_empty() {
             self.stage_payments(&mut execution.host);
@@ -114,11 +149,11 @@ impl<'a> Nest<'a> {
     }
 
     /// Runs one contract, and all that it calls, within `offer`.
-    fn run(&mut self, execution: &mut Execution, offer: Fuel, for_size: Fuel) -> Result<Nested> {
+    fn run(&mut self, execution: &mut Execution, offer: Offer, for_size: Fuel) -> Result<Nested> {
         execution.host.may_call = true;
         let mut has_called = !self.callers.is_empty();
         loop {
-            let left = offer.saturating_sub(execution.fuel_used());
+            let left = offer.fuel.saturating_sub(execution.fuel_used());
             let ending = execution.run_in_block(left, self.max_units, self.effort)?;
             execution.spend(self.effort, for_size);
             let used = execution.fuel_used();
@@ -126,17 +161,17 @@ impl<'a> Nest<'a> {
                 (_, Some(Exchange::Asked(invocation))) => invocation,
                 // It could not pay for its callee.
                 (ending, Some(Exchange::Answered { fuel, .. })) => {
-                    let ending = ending.unwrap_or_else(|| Err(self.out_of_fuel().into()));
+                    let ending = ending.unwrap_or_else(|| Err(self.out_of_fuel(offer).into()));
                     return Ok(Nested::Ended(ending, used + fuel));
                 }
                 (Some(ending), None) => return Ok(Nested::Ended(ending, used)),
                 (None, None) if has_called => {
-                    return Ok(Nested::Ended(Err(self.out_of_fuel().into()), used));
+                    return Ok(Nested::Ended(Err(self.out_of_fuel(offer).into()), used));
                 }
                 (None, None) => return Ok(Nested::Long),
             };
             has_called = true;
-            let left = offer.min(self.max_units.to_fuel()) - used;
+            let left = self.left_for_callee(execution, offer);
             self.callers.push(execution.host.context.contract);
             let called = self.invoke(&mut execution.host, &invocation, left)?;
             self.callers.pop();
@@ -144,8 +179,8 @@ impl<'a> Nest<'a> {
                 Nested::Ended(Ok(()), _) => {}
                 Nested::Ended(Err(failure), fuel) => {
                     // A call that fails pays for asking too, or a stranger could ask for free.
-                    let fuel =
-                        (fuel + execution.host.prices().call.of(invocation.input.len())).min(left);
+                    let fuel = (fuel + execution.host.prices().call.of(invocation.input.len()))
+                        .min(left.fuel);
                     return Ok(Nested::Ended(
                         Err(within(failure, invocation.contract)),
                         used + fuel,
@@ -156,11 +191,20 @@ impl<'a> Nest<'a> {
         }
     }
 
-    fn out_of_fuel(&self) -> Cause {
+    /// What a `caller` that was offered so much can offer to its next callee.
+    fn left_for_callee(&self, caller: &Execution, offer: Offer) -> Offer {
+        let own = caller.cap().filter(|_| self.world.rulebook.calls.isolates_callees);
+        let own = own.filter(|&cap| cap <= self.max_units && cap.to_fuel() < offer.fuel);
+        let fuel = own.unwrap_or(self.max_units).to_fuel().min(offer.fuel);
+        Offer { fuel: fuel - caller.fuel_used(), cap: own.or(offer.cap) }
+    }
+
+    fn out_of_fuel(&self, offer: Offer) -> Cause {
         let (max_units, first_run) = (self.max_units, self.world.charter.params.first_run_units());
-        match max_units <= first_run {
-            true => Cause::OutOfUnits { max_units },
-            false => Cause::CannotCall(BadCall::TooLong { first_run }),
+        match offer.cap {
+            Some(cap) => Cause::OverCap { cap },
+            None if max_units <= first_run => Cause::OutOfUnits { max_units },
+            None => Cause::CannotCall(BadCall::TooLong { first_run }),
         }
     }
 
@@ -169,20 +213,27 @@ impl<'a> Nest<'a> {
         &mut self,
         caller: &mut Host,
         invocation: &Invocation,
-        offer: Fuel,
+        offer: Offer,
     ) -> Result<Nested> {
         let &Invocation { contract, ref method, ref input, value, is_view } = invocation;
-        let is_view = is_view || caller.role == Role::CalledView;
+        let is_isolated = self.world.rulebook.calls.isolates_callees;
+        let is_view = is_view || self.is_in_view && !is_isolated;
         if let Err(cause) = self.check(caller, contract, is_view)? {
             return Ok(Nested::Ended(Err(cause.into()), Fuel::ZERO));
         }
-        if !is_view && !self.is_tried && self.world.lock(contract)?.is_some() {
-            return Ok(Nested::Blocked(contract));
+        let (was_in_view, is_in_view) = (self.is_in_view, self.is_in_view || is_view);
+        if !is_in_view && !self.is_tried && self.world.lock(contract)?.is_some() {
+            return Ok(Nested::Blocked(Blocker { contract, is_trusted: self.trusts(contract)? }));
         }
         if value > Amount::ZERO {
             caller.pay(contract, value);
         }
         self.stage_payments(caller);
+        // The caller has chosen this input only now, however long it has waited itself.
+        let (held, held_at) = match is_isolated {
+            true => (self.world.height, self.world.time),
+            false => (self.request.held, self.request.held_at),
+        };
         let request = Request {
             caller: caller.context.contract,
             contract,
@@ -190,7 +241,8 @@ impl<'a> Nest<'a> {
             input,
             value: Amount::ZERO,
             max_memory_mib: 0,
-            held_at: if is_view { Timestamp::ZERO } else { self.request.held_at },
+            held,
+            held_at: if is_view { Timestamp::ZERO } else { held_at },
             cancels_when_held: None,
             upgrade: None,
             ..*self.request
@@ -210,11 +262,15 @@ impl<'a> Nest<'a> {
         (host.stores, host.prints) = (self.stores(contract)?, caller.prints.take());
 
         let payments = self.staged.payments.len();
+        let storages = is_view.then(|| self.staged.storages.clone());
+        self.is_in_view = is_in_view;
         let ended = self.run(&mut callee, offer, for_size)?;
+        self.is_in_view = was_in_view;
         caller.prints = callee.host.prints.take();
         let Nested::Ended(Ok(()), fuel) = ended else { return Ok(ended) };
         let output = std::mem::take(&mut callee.host.effects.output);
-        if is_view {
+        if let Some(storages) = storages {
+            self.staged.storages = storages;
             self.staged.payments.truncate(payments);
         } else {
             self.stage(callee.host, caller, payments)?;
@@ -224,19 +280,36 @@ impl<'a> Nest<'a> {
         Ok(ended)
     }
 
+    fn trusts(&mut self, mut callee: Address) -> Result<bool> {
+        for &caller in self.callers.iter().rev() {
+            let deployer = self.world.contract(callee)?.deployer;
+            let row = self.world.contract(caller)?;
+            if row.deployer != deployer && !row.reads.contains(&callee) {
+                return Ok(false);
+            }
+            callee = caller;
+        }
+        Ok(true)
+    }
+
     fn check(
         &mut self,
         caller: &Host,
         contract: Address,
         is_view: bool,
     ) -> Result<std::result::Result<(), Cause>> {
+        let most_bytes = most_callee_code_bytes(&self.world.charter.params);
+        let is_bounded = self.world.rulebook.calls.counts_whole_sizes;
         let Some(row) = self.world.contracts.get(contract.0)? else {
             return Ok(Err(Cause::NoSuchContract { address: contract }));
         };
+        self.code_bytes.insert(row.code.hash, row.code.bytes);
         Ok(if self.callers.contains(&contract) {
             Err(Cause::CannotCall(BadCall::Reentry { contract }))
         } else if !is_view && !row.traits.is_callable {
             Err(Cause::CannotCall(BadCall::NotCallable { contract }))
+        } else if is_bounded && self.code_bytes.values().sum::<u64>() > most_bytes {
+            Err(Cause::CannotCall(BadCall::TooMuchCode { most_bytes }))
         } else {
             caller.rulebook.limits.check(Limit::CallDepth, self.callers.len())
         })

@@ -212,9 +212,13 @@ impl Stores {
         self.writes.insert(Space::Data.key(key), value.map(Value::new));
     }
 
-    pub(crate) fn keep_snapshot(&mut self, store: u32, key: &[u8]) -> Answer<()> {
+    pub(crate) fn keep_snapshot(&mut self, store: u32, key: &[u8], is_flat: bool) -> Answer<()> {
         self.flush()?;
-        let link = Value::default().with_tree(self.tree(store)?);
+        let mut snapshot = self.tree(store)?.clone();
+        if is_flat {
+            snapshot.remove_range(&Space::Snapshots.key(&[]), None)?;
+        }
+        let link = Value::default().with_tree(&snapshot);
         self.writes.insert(Space::Snapshots.key(key), Some(link));
         Ok(())
     }

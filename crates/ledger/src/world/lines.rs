@@ -1,20 +1,22 @@
 //! Lines: the calls that wait for each contract.
 //!
-//! A line exists only while it has calls. It has three lanes, and each keeps its calls in the order
-//! in which they joined. It is in the queues exactly as its turn says, and a locked one is in none,
-//! so a block does no work for calls that cannot run. A call waits in another contract's line if it
-//! calls that one while an upgrade has locked it.
+//! A line exists only while it has calls. It has four lanes, and each keeps its calls in the order
+//! in which they joined. It is in the queues exactly as its turn and its claim on the pool say, so a block
+//! does no work for calls that cannot run. A call that finds its callee in an upgrade may wait in that
+//! contract's line, or in one that is named by the call's own id.
+
+mod records;
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Address, Amount, TxId, encode};
+use marrowgate_types::{Address, Amount, Height, TxId, encode};
 
 use crate::rules::Rulebook;
 use crate::world::parked::{Calls, Parked};
 use crate::world::prepaid::{Arrival, Prepaid};
-use crate::world::table::{Row, Table, decode};
+use crate::world::table::{Row, Table, decode_grown, encode_grown};
 use crate::{Fault, Result, Wait};
 
 pub(crate) const NO_LINE: Fault = Fault::Corrupt("line");
@@ -30,11 +32,17 @@ pub(crate) enum Lane {
     Board,
     /// Calls that have proved long, and found no place. The others pass them.
     Long,
+    /// From rules 5 on, those of them that also need memory from the pool.
+    Large,
 }
 
 impl Lane {
+    pub(crate) fn needs_a_place(self) -> bool {
+        matches!(self, Self::Long | Self::Large)
+    }
+
     pub(crate) fn of(ticket: u64) -> Self {
-        [Self::Plain, Self::Board, Self::Long, Self::Long][(ticket >> LANE_SHIFT) as usize]
+        [Self::Plain, Self::Board, Self::Long, Self::Large][(ticket >> LANE_SHIFT) as usize]
     }
 }
 
@@ -53,6 +61,10 @@ pub(crate) enum Queue {
     /// The lines that wait for a place and for memory. No tip moves one up, or small calls could
     /// keep a large one waiting for ever.
     MemoryByAge,
+    /// The same, while their own contracts hold them up.
+    HeldUpMemory,
+    /// The lines that are asleep, by the height at which they wake.
+    ByWaking,
 }
 
 /// What the first call of a lane is ranked by.
@@ -90,7 +102,7 @@ pub(crate) struct Share {
 pub(crate) enum Claim {
     Nothing,
     Place(Rank),
-    /// A place, and this many bytes of the pool.
+    /// A place, and this many bytes of the pool. Rules 5 put no such call in the long lane.
     Memory(Rank, u64),
 }
 
@@ -100,6 +112,22 @@ impl Claim {
             Self::Nothing => None,
             Self::Place(rank) | Self::Memory(rank, _) => Some(rank),
         }
+    }
+}
+
+/// What the first call of a line's large lane waits for: a place, and so many bytes of the pool.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PoolClaim {
+    pub(crate) rank: Rank,
+    pub(crate) bytes: u64,
+    /// Whether it must first wait for a lock, or for its contract's board.
+    pub(crate) is_held_up: bool,
+}
+
+impl PoolClaim {
+    fn queue_key(self, contract: Address) -> Vec<u8> {
+        let queue = if self.is_held_up { Queue::HeldUpMemory } else { Queue::MemoryByAge };
+        self.rank.by_age(queue, contract)
     }
 }
 
@@ -121,6 +149,13 @@ pub(crate) enum Turn {
         ready: Option<(Rank, Share)>,
         claim: Claim,
     },
+    /// Its next call needs a contract that this computation has locked. It is looked at again at `until`.
+    Asleep {
+        locked: Address,
+        computation: TxId,
+        since: Height,
+        until: Height,
+    },
 }
 
 impl Turn {
@@ -129,7 +164,9 @@ impl Turn {
 
     pub(crate) fn wait(self) -> Wait {
         match self {
-            Self::Locked { computation } => Wait::Lock { computation },
+            Self::Locked { computation } | Self::Asleep { computation, .. } => {
+                Wait::Lock { computation }
+            }
             Self::Ready | Self::Open { ready: Some(_), .. } => Wait::Line,
             Self::Place { .. } | Self::Open { ready: None, .. } => Wait::Place,
         }
@@ -139,6 +176,9 @@ impl Turn {
         let mut keys = Vec::new();
         match self {
             Self::Locked { .. } => {}
+            Self::Asleep { until, .. } => {
+                keys.push(encode(&(Queue::ByWaking as u8, until.0.to_be_bytes(), contract)));
+            }
             Self::Ready => keys.push(encode(&(Queue::ByAddress as u8, contract))),
             Self::Place { tip, claim } => {
                 let (highest_first, claim) = ((!tip.0).to_be_bytes(), claim.to_be_bytes());
@@ -176,10 +216,17 @@ impl Turn {
 pub(crate) struct LineRow {
     pub(crate) turn: Turn,
     next_ticket: u64,
-    lanes: [Calls; 3],
+    pub(crate) pool_claim: Option<PoolClaim>,
+    lanes: [Calls; 4],
 }
 
 impl LineRow {
+    fn queue_keys(&self, contract: Address) -> Vec<Vec<u8>> {
+        let mut keys = self.turn.queue_keys(contract);
+        keys.extend(self.pool_claim.map(|it| it.queue_key(contract)));
+        keys
+    }
+
     pub(crate) fn lane(&self, lane: Lane) -> &Calls {
         &self.lanes[lane as usize]
     }
@@ -208,25 +255,25 @@ impl LineRow {
 
     /// The committed calls with their tickets, in the order in which they run if places are free.
     pub(crate) fn iter(&self) -> impl Iterator<Item = Result<(u64, Parked)>> + use<> {
-        [Lane::Board, Lane::Long, Lane::Plain]
+        [Lane::Board, Lane::Long, Lane::Large, Lane::Plain]
             .map(|lane| self.lane(lane).iter())
             .into_iter()
             .flatten()
     }
 
     /// The lanes, in the order in which their next calls run if places are free.
-    pub(crate) fn order(&mut self, rulebook: &Rulebook) -> Result<[Lane; 3]> {
+    pub(crate) fn order(&mut self, rulebook: &Rulebook) -> Result<[Lane; 4]> {
         let is_old = |(_, it): &(u64, Parked)| it.call.pins.is_none();
         if rulebook.keeps_first_order && self.lane_mut(Lane::Plain).head()?.is_some_and(is_old) {
-            return Ok([Lane::Plain, Lane::Board, Lane::Long]);
+            return Ok([Lane::Plain, Lane::Board, Lane::Long, Lane::Large]);
         }
-        Ok([Lane::Board, Lane::Long, Lane::Plain])
+        Ok([Lane::Board, Lane::Long, Lane::Large, Lane::Plain])
     }
 
     /// The lane whose first call runs next without a place, if any.
     pub(crate) fn ready_lane(&mut self, rulebook: &Rulebook) -> Result<Option<Lane>> {
         for lane in self.order(rulebook)? {
-            if lane != Lane::Long && self.lane_mut(lane).head()?.is_some() {
+            if !lane.needs_a_place() && self.lane_mut(lane).head()?.is_some() {
                 return Ok(Some(lane));
             }
         }
@@ -236,7 +283,7 @@ impl LineRow {
     /// What the call with this ticket waits for.
     pub(crate) fn wait(&self, ticket: u64) -> Wait {
         match self.turn {
-            Turn::Open { .. } if Lane::of(ticket) == Lane::Long => Wait::Place,
+            Turn::Open { .. } if Lane::of(ticket).needs_a_place() => Wait::Place,
             turn => turn.wait(),
         }
     }
@@ -244,19 +291,29 @@ impl LineRow {
 
 impl Row for LineRow {
     fn to_value(&self) -> Value {
-        let [plain, others @ ..] = self.lanes.each_ref().map(Calls::tree);
-        let value = Value::new(encode(&(self.turn, self.next_ticket))).with_tree(plain);
-        let is_plain = others.iter().all(|tree| tree.is_empty());
-        others.into_iter().filter(|_| !is_plain).fold(value, Value::with_tree)
+        let lanes = self.lanes.each_ref().map(Calls::tree);
+        let links = match lanes.map(Tree::is_empty) {
+            [_, true, true, true] => 1,
+            [.., true] => 3,
+            _ => 4,
+        };
+        let value = Value::new(encode_grown(&(self.turn, self.next_ticket), self.pool_claim));
+        lanes.into_iter().take(links).fold(value, Value::with_tree)
     }
 
     fn from_value(value: &Value) -> Result<Self> {
-        let ((turn, next_ticket), plain) = (decode(&value.bytes)?, value.tree(0)?);
+        let ((turn, next_ticket), pool_claim) = decode_grown(&value.bytes)?;
+        let plain = value.tree(0)?;
         let other = |link| {
             if link < value.link_count() { value.tree(link) } else { Ok(plain.store().tree()) }
         };
-        let (board, long) = (other(1)?, other(2)?);
-        Ok(Self { turn, next_ticket, lanes: [plain, board, long].map(Calls::new) })
+        let (board, long, large) = (other(1)?, other(2)?, other(3)?);
+        Ok(Self {
+            turn,
+            next_ticket,
+            pool_claim,
+            lanes: [plain, board, long, large].map(Calls::new),
+        })
     }
 }
 
@@ -331,13 +388,18 @@ impl Lines {
     ) -> Result<u64> {
         let slot = self.rows.slot(contract.0)?;
         let is_new = slot.is_none();
-        let lanes = || [(); 3].map(|()| Calls::new(self.queues.store().tree()));
-        let line = slot.get_or_insert_with(|| LineRow { turn, next_ticket: 0, lanes: lanes() });
+        let lanes = || [(); 4].map(|()| Calls::new(self.queues.store().tree()));
+        let line = slot.get_or_insert_with(|| LineRow {
+            turn,
+            next_ticket: 0,
+            pool_claim: None,
+            lanes: lanes(),
+        });
         let ticket = (lane as u64) << LANE_SHIFT | line.next_ticket;
         line.next_ticket += 1;
         line.lane_mut(lane).push(ticket, parked);
         if is_new {
-            self.requeue(contract, None, Some(turn));
+            self.requeue(Vec::new(), turn.queue_keys(contract));
         }
         Ok(ticket)
     }
@@ -346,34 +408,68 @@ impl Lines {
     pub(crate) fn remove(&mut self, contract: Address, ticket: u64) -> Result<bool> {
         let slot = self.rows.slot(contract.0)?;
         let line = slot.as_mut().ok_or(NO_LINE)?;
-        let (turn, was_first) = (line.turn, line.lane_mut(Lane::of(ticket)).remove(ticket)?);
+        let was_first = line.lane_mut(Lane::of(ticket)).remove(ticket)?;
         if line.is_empty()? {
+            let keys = line.queue_keys(contract);
             *slot = None;
-            self.requeue(contract, Some(turn), None);
+            self.requeue(keys, Vec::new());
         }
         Ok(was_first)
     }
 
-    /// Does nothing if the contract has no line.
+    /// Does nothing if the contract has no line. A turn that is not open holds up its claim on the pool.
     pub(crate) fn set_turn(&mut self, contract: Address, turn: Turn) -> Result<()> {
         let Some(line) = self.line_mut(contract)? else { return Ok(()) };
-        let old = std::mem::replace(&mut line.turn, turn);
-        if old != turn {
-            self.requeue(contract, Some(old), Some(turn));
+        let is_closed = !matches!(turn, Turn::Open { .. });
+        let claim =
+            line.pool_claim.map(|it| PoolClaim { is_held_up: it.is_held_up || is_closed, ..it });
+        self.file(contract, turn, claim)
+    }
+
+    /// The same with a new claim on the pool.
+    pub(crate) fn file(
+        &mut self,
+        contract: Address,
+        turn: Turn,
+        pool_claim: Option<PoolClaim>,
+    ) -> Result<()> {
+        let Some(line) = self.line_mut(contract)? else { return Ok(()) };
+        if (line.turn, line.pool_claim) != (turn, pool_claim) {
+            let old = line.queue_keys(contract);
+            (line.turn, line.pool_claim) = (turn, pool_claim);
+            let new = line.queue_keys(contract);
+            self.requeue(old, new);
         }
         Ok(())
     }
 
-    fn requeue(&mut self, contract: Address, old: Option<Turn>, new: Option<Turn>) {
-        let keys = |turn: Option<Turn>| turn.into_iter().flat_map(|turn| turn.queue_keys(contract));
-        self.requeued.extend(keys(old).map(|key| (key, None)));
-        self.requeued.extend(keys(new).map(|key| (key, Some(Value::default()))));
+    fn requeue(&mut self, old: Vec<Vec<u8>>, new: Vec<Vec<u8>>) {
+        self.requeued.extend(old.into_iter().map(|key| (key, None)));
+        self.requeued.extend(new.into_iter().map(|key| (key, Some(Value::default()))));
+    }
+
+    /// The turn of a contract's line, if it has one.
+    pub(crate) fn turn(&mut self, contract: Address) -> Result<Option<Turn>> {
+        Ok(self.rows.get(contract.0)?.map(|line| line.turn))
+    }
+
+    pub(crate) fn is_asleep(&mut self, contract: Address) -> Result<bool> {
+        Ok(matches!(self.turn(contract)?, Some(Turn::Asleep { .. })))
+    }
+
+    /// The lines of a queue, from the first whose key is not less than `from`.
+    pub(crate) fn queue(
+        &mut self,
+        queue: Queue,
+        from: &[u8],
+    ) -> Result<impl Iterator<Item = Result<Address>> + use<>> {
+        let entries = self.queues()?.range(&[queue as u8], from);
+        Ok(entries.map(|entry| entry?.0.last_chunk().copied().map(Address).ok_or(NO_LINE)))
     }
 
     /// The first line of a queue whose key is not less than `from`.
     pub(crate) fn first(&mut self, queue: Queue, from: &[u8]) -> Result<Option<Address>> {
-        let first = self.queues()?.range(&[queue as u8], from).next().transpose()?;
-        first.map(|(key, _)| key.last_chunk().copied().map(Address).ok_or(NO_LINE)).transpose()
+        self.queue(queue, from)?.next().transpose()
     }
 
     /// Whether some call needs nothing but its turn.
@@ -383,7 +479,7 @@ impl Lines {
 
     /// What a contract's line claims.
     pub(crate) fn claim(&mut self, contract: Address) -> Result<Claim> {
-        Ok(match self.rows.get(contract.0)?.map(|line| line.turn) {
+        Ok(match self.turn(contract)? {
             Some(Turn::Open { claim, .. }) => claim,
             _ => Claim::Nothing,
         })

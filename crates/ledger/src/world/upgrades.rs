@@ -19,7 +19,7 @@ pub struct Approval {
     pub until: Timestamp,
 }
 
-/// The code that each upgrade replaced, by the upgrade's height and its position in that block. Old
+/// The code that each upgrade replaced, by the upgrade's height and its order in that block. Old
 /// receipts are read by the interface of the code that made them.
 #[derive(Clone)]
 pub(crate) struct Past(pub(crate) Tree);

@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::sandbox::{Sandbox, call};
 use marrowgate_ledger::{Cause, Entry, Status, Wait};
-use marrowgate_types::{Action, Address, Amount, Call, Params, TxId, Units, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units, encode};
 use proptest::prelude::*;
 
 use crate::authority::{seat, with_board};
@@ -370,4 +370,25 @@ fn a_small_call_wins_no_turn_for_a_dear_one_behind_it() {
         chain.block();
     }
     assert_eq!(waited(&chain, own.unwrap()), Some(1));
+}
+
+#[test]
+fn a_line_that_loads_large_callees_does_not_starve_another() {
+    for (rules, is_fair) in [(Rules::CURRENT, true), (Rules::FOURTH, false)] {
+        // In the shorter slot, each of its calls takes a whole helping.
+        for block_time_ms in [800, 2_000] {
+            let mut chain = funded_under(rules, Params { block_time_ms, ..Params::default() });
+            let [asker, other] = [(); 2].map(|()| chain.deploy(alice(), &LATER_CODE, &[]));
+            let callees = Vec::from_iter((0..11).map(|it| chain.deploy(alice(), &padded(it), &[])));
+            let asking = callees
+                .repeat(2)
+                .into_iter()
+                .fold(script(), |all, it| all.invoke(it, &script(), None));
+            (0..100).for_each(|_| _ = send(&mut chain, alice(), asking.on(asker)));
+            let tiny = send(&mut chain, bob(), capped(script().on(other), 40));
+            assert!(chain.block().parked().any(|id| id == tiny));
+            (0..3).for_each(|_| _ = chain.block());
+            assert_eq!(chain.receipt(tiny).unwrap().ended(), is_fair, "{block_time_ms}");
+        }
+    }
 }

@@ -13,10 +13,7 @@ const MB: u64 = 1 << 20;
 const SPIN: &str = r#"(func (export "spin") (loop br 0)) (func (export "nop"))"#;
 
 fn funded(params: Params) -> Sandbox {
-    let mut chain = Sandbox::with_params(params);
-    chain.go_on_under(Rules::FOURTH);
-    puppets(&mut chain, 0, 0);
-    chain
+    funded_under(Rules::FOURTH, params)
 }
 
 fn module(fields: &str, padding: usize) -> Vec<u8> {

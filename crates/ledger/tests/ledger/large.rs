@@ -137,6 +137,53 @@ fn a_full_pool_keeps_out_no_ordinary_call_and_no_reserved_one_and_serves_the_old
     assert_eq!(chain.state().money().unwrap(), Some(SUPPLY));
 }
 
+/// A chain of 12 places, with spare contracts, and the eight calls that hold its pool.
+fn with_a_full_pool(rules: Rules) -> (Sandbox, Vec<Address>, Vec<TxId>) {
+    let mut chain = funded_under(rules, Params { max_live: 12, ..Params::default() });
+    let mut contracts = puppets(&mut chain, 14, 0);
+    let holders =
+        contracts.drain(..8).map(|it| send_large(&mut chain, script().forever().on(it), 128));
+    let holders = holders.collect();
+    (chain, contracts, holders)
+}
+
+fn cancel_and_wait(chain: &mut Sandbox, id: TxId) {
+    chain.block();
+    cancel(chain, id);
+    (0..4).for_each(|_| _ = chain.block());
+}
+
+#[test]
+fn a_call_keeps_its_turn_for_memory_while_its_contract_is_locked_but_not_what_others_free() {
+    for (rules, is_fair) in [(Rules::CURRENT, true), (Rules::FOURTH, false)] {
+        let (mut chain, contracts, holders) = with_a_full_pool(rules);
+        let [earlier, later] =
+            [0, 1].map(|at| send_large(&mut chain, script().forever().on(contracts[at]), 128));
+        let lock = send(&mut chain, bob(), script().forever().on(contracts[0]));
+        cancel_and_wait(&mut chain, holders[0]);
+        assert_eq!(status(&chain, later) != &Status::Running, is_fair);
+        let mut still_locked = chain.clone();
+        cancel_and_wait(&mut still_locked, holders[1]);
+        assert_eq!(status(&still_locked, later), &Status::Running);
+        cancel_and_wait(&mut chain, lock);
+        assert_eq!(status(&chain, earlier) == &Status::Running, is_fair);
+    }
+}
+
+#[test]
+fn a_call_that_waits_for_memory_holds_up_no_long_call_of_its_contract() {
+    for (rules, is_fair) in [(Rules::CURRENT, true), (Rules::FOURTH, false)] {
+        let (mut chain, contracts, _) = with_a_full_pool(rules);
+        let endless = |at: usize| script().forever().on(contracts[at]);
+        let others = [1, 2, 3, 4].map(|at| send(&mut chain, bob(), endless(at)));
+        let large = send_large(&mut chain, endless(0), 128);
+        let ordinary = send(&mut chain, bob(), endless(0));
+        cancel_and_wait(&mut chain, others[0]);
+        assert_eq!(status(&chain, ordinary) == &Status::Running, is_fair);
+        assert_eq!(status(&chain, large), &Status::Waiting(Wait::Place));
+    }
+}
+
 #[test]
 fn a_call_that_touches_pages_cannot_outbid_others_with_units_that_it_never_pays_for() {
     let mut chain = Sandbox::new();

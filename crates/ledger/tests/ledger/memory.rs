@@ -25,10 +25,10 @@ fn chain_under(rules: Rules, is_deep: bool) -> (Sandbox, Address) {
     (chain, contract)
 }
 
-/// Changes the deep key `rounds` times, and keeps each version.
+/// Changes the deep key `rounds` times, and keeps each version under a key of its own.
 fn hoard(script: Script, mark: u32, rounds: usize) -> Script {
     let write = script.set(&DEEP_KEY, &[[0; 4], mark.to_le_bytes()].concat()).counting(2);
-    write.keep(0, b"").in_turn(2, rounds)
+    write.keep(0, &[[0; 4], mark.to_le_bytes()].concat()).counting(1).in_turn(2, rounds)
 }
 
 /// Makes blocks until the calls have ended, and gives the most memory that one of them added.
@@ -123,7 +123,7 @@ fn a_chunk_that_is_written_again_and_again_counts_once() {
 }
 
 fn generated(contract: Address, mark: u32, orders: &[(u8, u16)]) -> Call {
-    let obey = |script: Script, &(kind, size): &(u8, u16)| {
+    let obey = |script: Script, (&(kind, size), place): (&(u8, u16), u32)| {
         let key = &DEEP_KEY[..usize::from(size) % 257];
         match kind {
             2 => script.set(key, &vec![mark as u8; usize::from(size % 3_000)]),
@@ -133,12 +133,12 @@ fn generated(contract: Address, mark: u32, orders: &[(u8, u16)]) -> Call {
             6 => script.set(key, &mark.to_le_bytes()).next(0).in_turn(2, 5),
             7 => script.event(b"event", key),
             8 => script.pay_many(u32::from(size % 400), 1),
-            _ => hoard(script, mark, 1 + usize::from(size % 6)),
+            _ => hoard(script, mark << 8 | place, 1 + usize::from(size % 6)),
         }
     };
     Call {
         max_units: Units(50_000),
-        ..orders.iter().fold(script().open(0, &[], &[]), obey).on(contract)
+        ..orders.iter().zip(0..).fold(script().open(0, &[], &[]), obey).on(contract)
     }
 }
 
@@ -254,4 +254,39 @@ fn calls_that_are_dear_by_their_bytes_park_no_cheap_call() {
     let cheap: Vec<_> = (0..100).map(|_| send(&mut chain, alice(), cheap.clone())).collect();
     let parked: Vec<_> = chain.block().parked().collect();
     assert!(parked.len() > 10 && !parked.iter().any(|id| cheap.contains(id)), "{}", parked.len());
+}
+
+#[test]
+fn guaranteed_steps_under_keys_that_they_made_deep_make_little_and_cost_the_same() {
+    let [(made, fee), (made_before, fee_before)] = [Rules::CURRENT, Rules::FOURTH].map(|rules| {
+        let (step_gap_blocks, block_units) = (1, Units(1_250));
+        let params = Params { max_live: 5, step_gap_blocks, block_units, ..Params::default() };
+        let mut chain = funded_under(rules, params);
+        let contracts = puppets(&mut chain, 5, 0);
+        let deep = |(contract, mark)| hoard(script().deepen(), mark, 40).on(contract);
+        let calls = send_all(&mut chain, contracts.into_iter().zip(0..).map(deep));
+        let mut made = 0;
+        while !calls.iter().all(|&id| chain.receipt(id).is_some_and(Receipt::ended)) {
+            made = made.max(allocation_counter::measure(|| _ = chain.block()).bytes_max);
+        }
+        (made, chain.wait(calls[0]).fee)
+    });
+    assert!(made < 5 * 1_500_000 && made_before > 5 * 1_500_000, "{made} and {made_before}");
+    assert_eq!(fee, fee_before);
+}
+
+#[test]
+fn a_snapshot_that_is_replaced_is_not_held_by_the_next() {
+    for (rules, is_flat) in [(Rules::CURRENT, true), (Rules::FOURTH, false)] {
+        let mut chain = funded_under(rules, Params::default());
+        let [one, other] = [b"one", b"two"].map(|first| {
+            let contract = chain.deploy(alice(), &CODE, &[]);
+            let twice =
+                script().set(b"key", first).keep(0, b"id").set(b"key", b"last").keep(0, b"id");
+            let receipt = chain.call(bob(), twice.reopen(b"id").get(1, b"key").on(contract));
+            assert_eq!(Report::of(&receipt).found(), Some(&b"last"[..]));
+            chain.state().storage_root(contract).unwrap()
+        });
+        assert_eq!(one == other, is_flat);
+    }
 }

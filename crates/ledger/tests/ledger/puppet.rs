@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_ledger::{Cause, Receipt};
-use marrowgate_types::{Action, Address, Amount, Call, FUEL_PER_UNIT, TxId, Units};
+use marrowgate_types::{Action, Address, Amount, Call, FUEL_PER_UNIT, Params, Rules, TxId, Units};
 
 pub(crate) static CODE: LazyLock<Vec<u8>> =
     LazyLock::new(|| wat::parse_str(include_str!("puppet.wat")).unwrap());
@@ -218,6 +218,12 @@ impl Script {
         )
     }
 
+    /// Has the scratch area of the last operation's callee replace the caller's.
+    pub(crate) fn adopting_its_scratch(mut self) -> Self {
+        self.orders.last_mut().unwrap()[5] = SCRATCH - 12;
+        self
+    }
+
     pub(crate) fn with_bytes(mut self, op: Op, bytes: &[u8]) -> Self {
         let args = self.place(bytes);
         self.op(op, &args)
@@ -321,4 +327,23 @@ pub(crate) fn with_section(name: &str, contents: &[u8]) -> Vec<u8> {
     let size = 1 + name.len() + contents.len();
     let head = [0, size as u8 | 0x80, (size >> 7) as u8, name.len() as u8];
     [&CODE[..], &head, name.as_bytes(), contents].concat()
+}
+
+/// The later puppet, which others may call. Each version has other bytes.
+pub(crate) fn callable(version: u8) -> Vec<u8> {
+    [&LATER_CODE[..], &with_section("marrowgate.callable", &[version])[CODE.len()..]].concat()
+}
+
+/// The puppet in nearly the largest module. Each number has other bytes.
+pub(crate) fn padded(number: u8) -> Vec<u8> {
+    let padding = format!(r#"(module (@custom "{number}" "{}"))"#, "x".repeat(260_000));
+    [&CODE[..], &wat::parse_str(padding).unwrap()[8..]].concat()
+}
+
+/// A chain on which Alice and Bob have money.
+pub(crate) fn funded_under(rules: Rules, params: Params) -> Sandbox {
+    let mut chain = Sandbox::with_params(params);
+    chain.go_on_under(rules);
+    puppets(&mut chain, 0, 0);
+    chain
 }

@@ -2,7 +2,9 @@
 
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{BadUpgrade, Cause, Status};
-use marrowgate_types::{Action, Address, Call, Fuel, Hash, TxId, encode};
+use marrowgate_types::{
+    Action, Address, Call, Fuel, Hash, MAX_EXTENSIONS, Params, Rules, TxId, encode,
+};
 
 use crate::puppet::*;
 
@@ -161,4 +163,28 @@ fn a_board_must_approve_the_very_upgrade_and_its_approvals_lapse() {
     chain.call(bob(), approval(Some(digest)));
     let action = upgrade(&chain, call, boardless);
     assert_refused(&mut chain, alice(), &action, BadUpgrade::DropsBoard);
+}
+
+#[test]
+fn each_of_many_upgrades_in_one_block_is_known_by_its_own_code() {
+    for (rules, is_right) in [(Rules::CURRENT, true), (Rules::FOURTH, false)] {
+        let mut chain = funded_under(rules, Params { block_time_ms: 200, ..Params::default() });
+        chain.extensions = MAX_EXTENSIONS;
+        let contract = chain.deploy_upgradable(alice(), &padded(0), &[]);
+        send(&mut chain, alice(), script().idle(2_100).on(contract));
+        let upgrades = Vec::from_iter((1..8).map(|number| {
+            let call = Call { method: String::new(), ..script().on(contract) };
+            let (replaces, code) = (Hash::of(&padded(number - 1)), padded(number));
+            (
+                number,
+                chain.send(alice(), Action::Upgrade { call, replaces, code, max_memory_mib: None }),
+            )
+        }));
+        assert_eq!(chain.wait(upgrades[6].1).status, Status::Succeeded);
+        let ran_own_code = |&(number, id): &(u8, TxId)| {
+            let module = chain.state().module_of(contract, id, chain.state().height()).unwrap();
+            module.is_some_and(|it| it.custom_section(&number.to_string()).is_some())
+        };
+        assert_eq!(upgrades.iter().all(ran_own_code), is_right);
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use marrowgate_ledger::{Entry, Receipt, Result, State, Status, Wait};
-use marrowgate_types::{Address, Rules, TxId};
+use marrowgate_types::{Address, Rules, Transaction, TxId};
 
 use super::Check;
 use super::report::Findings;
@@ -16,6 +16,8 @@ enum Lane {
     Plain,
     /// They wait for a place, and are passed.
     Long,
+    /// The same for memory from the pool, from rules 5 on.
+    Large,
     /// Their senders may have been on a board that goes first. States exist only between blocks,
     /// so that is not certain, and their order is not checked.
     Board,
@@ -79,11 +81,23 @@ impl<'a> Boards<'a> {
 pub(super) struct Lines {
     /// No lane is empty.
     lanes: BTreeMap<(Address, Lane), VecDeque<TxId>>,
-    /// A call waits in its own contract's line, or in that of a locked contract which it calls.
+    /// A call waits in its own contract's line, in that of a locked contract which it calls, or in one
+    /// that is named by its id.
     waiting: BTreeMap<TxId, (Address, Lane)>,
+    /// What the open calls have asked for that ask for memory.
+    memory_bytes: BTreeMap<TxId, u64>,
 }
 
 impl Lines {
+    /// Takes a block's transactions, before their receipts.
+    pub(super) fn expect(&mut self, transactions: &[&Transaction]) {
+        self.memory_bytes.retain(|id, _| self.waiting.contains_key(id));
+        let asked = |it: &&Transaction| {
+            Some((it.id(), u64::from(it.body().action.max_memory_mib()?) << 20))
+        };
+        self.memory_bytes.extend(transactions.iter().filter_map(asked));
+    }
+
     pub(super) fn holds(&self, id: TxId) -> bool {
         self.waiting.contains_key(&id)
     }
@@ -122,12 +136,19 @@ impl Lines {
             _ => None,
         };
         let locked = holder.and_then(|holder| locks.iter().find(|&(_, &it)| it == holder));
-        let other_line = locked.map(|(&contract, _)| contract).filter(|&it| it != line);
+        let is_alone =
+            receipt.entry == Entry::Updated && receipt.status == Status::Waiting(Wait::Line);
+        let other_line =
+            locked.map(|(&contract, _)| contract).or(is_alone.then_some(Address(id.0)));
+        let other_line = other_line.filter(|&it| it != line);
         if is_long || other_line.is_some() || !matches!(receipt.status, Status::Waiting(_)) {
             self.leave(id);
         }
         if is_long {
-            self.join(call.contract, Lane::Long, id);
+            let after = boards.states[1];
+            let is_large = after.rules() >= Rules::FIFTH
+                && self.memory_bytes.get(&id) > Some(&after.params().max_memory_bytes);
+            self.join(call.contract, if is_large { Lane::Large } else { Lane::Long }, id);
         } else if let Some(contract) = other_line {
             self.join(contract, Lane::Plain, id);
         } else if receipt.entry == Entry::Parked {

@@ -52,6 +52,7 @@ impl Promises {
         let mut contracts: BTreeSet<_> = self.locks.keys().copied().collect();
         let (mut landed, mut new) = (BTreeSet::new(), Vec::new());
         let upgrades = self.upgrades.follow(transactions, outcome);
+        self.lines.expect(transactions);
         let mut boards = Boards::new([before, after], &outcome.receipts, &upgrades);
         for (at, receipt) in outcome.receipts.iter().enumerate() {
             let id = receipt.id;

@@ -7,7 +7,7 @@ use marrowgate_ledger::{Cause, Kind, Outcome, State, Status};
 use marrowgate_testkit::audit::{Check, Promises};
 use marrowgate_treasury::{Basis, ImportPlan, Member, Officers, Treasury, on};
 use marrowgate_types::{
-    Action, Address, Amount, Call, Hash, Nonce, Params, Transaction, Units, encode,
+    Action, Address, Amount, Call, Hash, Nonce, Params, Rules, Transaction, Units, encode,
 };
 
 /// `run` loops for 30,000 units, and returns whether its input is a contract, and its origin.
@@ -152,7 +152,7 @@ fn a_call_that_holds_too_much_in_one_piece_is_not_counted_as_run_again() {
         (loop $again
           (i32.store (i32.const 1024) (i32.add (i32.load (i32.const 1024)) (i32.const 1)))
           (call $set (i32.const 0) (i32.const 256) (i32.const 1024) (i32.const 4))
-          (call $keep (i32.const 0) (i32.const 0) (i32.const 0))
+          (call $keep (i32.const 0) (i32.const 1024) (i32.const 4))
           (br $again))))"#;
     let counts = [5_000, 150_000].map(|units| {
         let mut audited = Audited::of(Sandbox::new());
@@ -313,8 +313,9 @@ fn relay(is_callable: bool) -> Vec<u8> {
 }
 
 /// A chain with a relay that can lock and one that can be called, and a call from one to the other.
-fn relays() -> (Audited, [Address; 2], Action) {
+fn relays(rules: Rules) -> (Audited, [Address; 2], Action) {
     let mut sandbox = Sandbox::new();
+    sandbox.go_on_under(rules);
     let [caller, callee] =
         [false, true].map(|it| sandbox.deploy_upgradable(FAUCET, &relay(it), &[]));
     sandbox.fund(callee, Amount(10));
@@ -332,7 +333,7 @@ fn a_callee_changes_without_a_call_of_its_own_but_only_if_the_receipt_names_it()
         },
     ];
     let found = plants.map(|plant| {
-        let (mut audited, [_, callee], ask) = relays();
+        let (mut audited, [_, callee], ask) = relays(Rules::CURRENT);
         let failing = Action::Call(sandbox::call(callee, "absent", Vec::new()));
         audited.block(vec![failing, ask], plant)
     });
@@ -341,7 +342,17 @@ fn a_callee_changes_without_a_call_of_its_own_but_only_if_the_receipt_names_it()
 
 #[test]
 fn a_call_may_wait_for_its_callees_upgrade_and_then_for_its_own_contract() {
-    let (mut audited, [caller, callee], ask) = relays();
+    assert_eq!(lines_beside_an_upgrade(Rules::FOURTH), [[0, 2], [2, 0], [0, 0]]);
+}
+
+#[test]
+fn a_call_may_wait_in_its_own_line_for_a_trusted_callees_upgrade() {
+    assert_eq!(lines_beside_an_upgrade(Rules::CURRENT), [[3, 0], [0, 0]]);
+}
+
+/// The lengths that the lines of a caller and its callee take in turn, on a chain that passes the audit.
+fn lines_beside_an_upgrade(rules: Rules) -> Vec<[u64; 2]> {
+    let (mut audited, [caller, callee], ask) = relays(rules);
     let idle = |contract| sandbox::call(contract, "idle", Vec::new());
     let (code, max_memory_mib) = (relay(true), None);
     let upgrade =
@@ -357,7 +368,7 @@ fn a_call_may_wait_for_its_callees_upgrade_and_then_for_its_own_contract() {
         lines.push(waiting(&audited));
     }
     lines.dedup();
-    assert_eq!(lines, [[0, 2], [2, 0], [0, 0]]);
     assert_eq!(audited.sandbox.balance(callee), Amount(8));
     assert_eq!(audited.promises.computations(), (2, 2));
+    lines
 }

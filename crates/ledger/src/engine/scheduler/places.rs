@@ -4,7 +4,7 @@
 //!
 //! A call that asks for more than ordinary memory also needs that much of the *pool*, unless it has
 //! a kept place. It holds the memory until it ends, so no growth depends on other calls. Such calls
-//! wait in a queue of their own, and so never keep an ordinary one from a place.
+//! wait in a lane and a queue of their own, and so never keep an ordinary one from a place.
 
 use std::cmp::Reverse;
 
@@ -13,9 +13,13 @@ use marrowgate_types::{Address, Amount, Units};
 use crate::Result;
 use crate::engine::block::Block;
 use crate::world::World;
-use crate::world::lines::{Claim, Queue, Rank};
-use crate::world::prepaid::Prepaid;
+use crate::world::lines::{Claim, Lane, NO_LINE, Queue, Rank};
+use crate::world::prepaid::{Arrival, Prepaid};
 use crate::world::schedule::Live;
+
+/// Anyone can keep a contract of their own locked, so memory is kept for only this many calls that
+/// are held up. That is half of the pool at most.
+const MOST_KEPT_CLAIMS: usize = 4;
 
 /// Orders computations for the spare units. Equals go by age.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,26 +131,79 @@ pub(crate) fn finds_place(block: &mut Block, call: &Prepaid, granted: bool) -> R
                 0 => next_with_memory(world, free_bytes)?.is_none(),
                 _ => world.lines.first(Queue::MemoryByAge, &[])?.is_none(),
             };
-    Ok(is_next && pooled_bytes <= free_bytes && block.free_places > 0 && has_open_place(world)?)
+    let has_memory =
+        pooled_bytes == 0 || pooled_bytes <= spare_pool_bytes(world, free_bytes, call.arrival())?;
+    Ok(is_next && has_memory && block.free_places > 0 && has_open_place(world)?)
 }
 
-/// The line that has waited longest for memory, and its rank, if the pool has enough for it.
-fn next_with_memory(world: &mut World, free_bytes: u64) -> Result<Option<(Address, Rank)>> {
-    let Some(contract) = world.lines.first(Queue::MemoryByAge, &[])? else { return Ok(None) };
-    Ok(match world.lines.claim(contract)? {
-        Claim::Memory(rank, bytes) if bytes <= free_bytes => Some((contract, rank)),
-        _ => None,
-    })
+/// The lane in which a call waits that has found no place.
+pub(crate) fn lane_for_place(world: &World, call: &Prepaid) -> Lane {
+    let is_large =
+        world.rulebook.calls.has_large_lane && call.pooled_bytes(&world.charter.params) > 0;
+    if is_large { Lane::Large } else { Lane::Long }
 }
 
-/// The line that gets the next open place: by turns that of the highest tip, and the oldest.
-pub(crate) fn next_claimant(block: &mut Block) -> Result<Option<Address>> {
-    let world = &mut block.world;
-    let (ordinary, large) =
-        (world.lines.next_claimant()?, next_with_memory(world, block.free_pool_bytes)?);
-    let (Some(ordinary), Some((large, its))) = (ordinary, large) else {
-        return Ok(ordinary.or(large.map(|(contract, _)| contract)));
+/// What is left of `free_bytes` for a call, once memory is kept for the earlier ones that their own
+/// contracts hold up.
+fn spare_pool_bytes(world: &mut World, mut free_bytes: u64, arrival: Arrival) -> Result<u64> {
+    for contract in world.lines.queue(Queue::HeldUpMemory, &[])?.take(MOST_KEPT_CLAIMS) {
+        let earlier =
+            world.lines.line(contract?)?.pool_claim.filter(|it| it.rank.arrival < arrival);
+        free_bytes = free_bytes.saturating_sub(earlier.map_or(0, |it| it.bytes));
+    }
+    Ok(free_bytes)
+}
+
+/// A call at the head of its lane that needs only a place, and so many bytes of the pool.
+#[derive(Clone, Copy)]
+pub(crate) struct Claimant {
+    pub(crate) contract: Address,
+    pub(crate) lane: Lane,
+    arrival: Arrival,
+    pooled_bytes: Option<u64>,
+}
+
+/// Those of one line, oldest first.
+pub(crate) fn claimants(world: &mut World, contract: Address) -> Result<Vec<Claimant>> {
+    let claimant = |lane, rank: Rank, pooled_bytes| Claimant {
+        contract,
+        lane,
+        arrival: rank.arrival,
+        pooled_bytes,
     };
-    let is_older = world.lines.claim(ordinary)?.rank().is_some_and(|it| its.arrival < it.arrival);
+    let mut all = match world.lines.claim(contract)? {
+        Claim::Nothing => Vec::new(),
+        Claim::Place(rank) => vec![claimant(Lane::Long, rank, None)],
+        Claim::Memory(rank, bytes) => vec![claimant(Lane::Long, rank, Some(bytes))],
+    };
+    let large = world.lines.rows.get(contract.0)?.and_then(|line| line.pool_claim);
+    all.extend(
+        large.filter(|it| !it.is_held_up).map(|it| claimant(Lane::Large, it.rank, Some(it.bytes))),
+    );
+    all.sort_by_key(|it| it.arrival);
+    Ok(all)
+}
+
+/// The call that has waited longest for memory, if the pool has enough for it.
+fn next_with_memory(world: &mut World, free_bytes: u64) -> Result<Option<Claimant>> {
+    let Some(contract) = world.lines.first(Queue::MemoryByAge, &[])? else { return Ok(None) };
+    let next = claimants(world, contract)?.into_iter().find(|it| it.pooled_bytes.is_some());
+    let next = next.ok_or(NO_LINE)?;
+    Ok((next.pooled_bytes <= Some(spare_pool_bytes(world, free_bytes, next.arrival)?))
+        .then_some(next))
+}
+
+/// The call that gets the next open place: by turns that of the highest tip, and the oldest.
+pub(crate) fn next_claimant(block: &mut Block) -> Result<Option<Claimant>> {
+    let world = &mut block.world;
+    let ordinary = match world.lines.next_claimant()? {
+        Some(contract) => {
+            claimants(world, contract)?.into_iter().find(|it| it.pooled_bytes.is_none())
+        }
+        None => None,
+    };
+    let large = next_with_memory(world, block.free_pool_bytes)?;
+    let (Some(ordinary), Some(large)) = (ordinary, large) else { return Ok(ordinary.or(large)) };
+    let is_older = large.arrival < ordinary.arrival;
     Ok(Some(if world.lines.header.age_is_next && is_older { large } else { ordinary }))
 }

@@ -5,18 +5,25 @@ use marrowgate_types::{Address, Amount};
 use super::estimates;
 use crate::Result;
 use crate::world::World;
-use crate::world::lines::{Claim, Lane, Rank, Share, Turn};
+use crate::world::lines::{Claim, Lane, PoolClaim, Rank, Share, Turn};
 use crate::world::parked::Parked;
 
-/// Gives a contract's line its turn anew, after it has had `spent` more effort by its share.
+/// [`refile`], which also wakes the line if the call that it sleeps for may have left.
+pub(crate) fn reopen(world: &mut World, contract: Address, first_has_left: bool) -> Result<()> {
+    if first_has_left && world.lines.is_asleep(contract)? {
+        world.lines.set_turn(contract, Turn::UNFILED)?;
+    }
+    refile(world, contract, 0)
+}
+
+/// Gives a contract's line its turn anew unless it is asleep, after it has had `spent` more effort by its share.
 pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result<()> {
-    if world.lines.rows.get(contract.0)?.is_none() {
-        return Ok(());
-    }
-    if let Some(computation) = world.lock(contract)? {
-        return world.lines.set_turn(contract, Turn::Locked { computation });
-    }
-    let code = world.contract(contract)?.code.clone();
+    let Some(turn) = world.lines.turn(contract)? else { return Ok(()) };
+    let closed = world.lock(contract)?.map(|computation| Turn::Locked { computation });
+    let closed = closed.or(matches!(turn, Turn::Asleep { .. }).then_some(turn));
+    // The line of a single call has no contract.
+    let code = world.contracts.get(contract.0)?.map(|row| (row.code.bytes, row.code.least_fuel()));
+    let (code_bytes, least_fuel) = code.unwrap_or_default();
     let mut head = |lane| -> Result<_> {
         let head = world.lines.calls(contract, lane)?.head()?;
         Ok(head.map(|(_, Parked { call, .. })| {
@@ -24,17 +31,23 @@ pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result
             (rank, call.max_units, call.pooled_bytes(&world.charter.params))
         }))
     };
+    let large = head(Lane::Large)?;
+    let pool_claim =
+        |is_held_up| large.map(|(rank, _, bytes)| PoolClaim { rank, bytes, is_held_up });
+    if let Some(closed) = closed {
+        return world.lines.file(contract, closed, pool_claim(true));
+    }
     let (board, plain, long) = (head(Lane::Board)?, head(Lane::Plain)?, head(Lane::Long)?);
-    let served = match world.lines.line(contract)?.turn {
+    let served = match turn {
         Turn::Open { ready: Some((_, share)), .. } => share.served + spent,
         _ => world.lines.header.count,
     };
     // A line is ranked by the call that runs next. If an older one behind it counted, a board
     // could keep its line the oldest for ever.
     let ready = board.or(plain).map(|(next, max_units, _)| {
-        let due = served + estimates::of_first_run(world, code.bytes, max_units);
+        let due = served + estimates::of_first_run(world, code_bytes, max_units);
         // A tip that may never be paid buys nothing.
-        let tip = if max_units.to_fuel() < code.least_fuel() { Amount::ZERO } else { next.tip };
+        let tip = if max_units.to_fuel() < least_fuel { Amount::ZERO } else { next.tip };
         (Rank { tip, ..next }, Share { served, due })
     });
     // A long call would lock the contract against its board.
@@ -43,5 +56,5 @@ pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result
         Some((rank, _, 0)) => Claim::Place(rank),
         Some((rank, _, pooled_bytes)) => Claim::Memory(rank, pooled_bytes),
     };
-    world.lines.set_turn(contract, Turn::Open { ready, claim })
+    world.lines.file(contract, Turn::Open { ready, claim }, pool_claim(board.is_some()))
 }

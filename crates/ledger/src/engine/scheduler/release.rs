@@ -6,15 +6,20 @@
 
 use marrowgate_types::{Address, Amount, Hash, Units};
 
+use super::blocked::{Spot, wait_for};
 use super::estimates;
-use super::places::{finds_place, has_open_place, is_kept_free, next_claimant};
+use super::places::{
+    claimants, finds_place, has_open_place, is_kept_free, lane_for_place, next_claimant,
+};
 use super::queues::refile;
 use crate::engine::block::Block;
 use crate::engine::calls::FirstRun;
-use crate::world::lines::{Claim, Lane, Queue, Turn};
+use crate::runtime::nest::Blocker;
+use crate::world::World;
+use crate::world::lines::{Lane, Queue, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Flags, Pins, Prepaid, Progress};
-use crate::{Entry, Fault, Result, Status, Wait};
+use crate::{Entry, Result, Status, Wait};
 
 /// The effort that a line may use before the next has its turn.
 const TURN: u64 = 1_000_000;
@@ -33,15 +38,14 @@ enum Tried {
     Began,
     /// It is long, and found no place.
     NoPlace,
-    /// It needs this contract, which is locked.
-    Blocked(Address),
+    Blocked(Blocker),
 }
 
 fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<Tried> {
     block.effort.spend(estimates::of_call(input));
     let execution = match block.first_run(call, input)? {
         FirstRun::Ended => return Ok(Tried::Began),
-        FirstRun::Blocked(callee) => return Ok(Tried::Blocked(callee)),
+        FirstRun::Blocked(blocker) => return Ok(Tried::Blocked(blocker)),
         FirstRun::Long(execution) => *execution,
     };
     let has_place = finds_place(block, call, granted)?;
@@ -58,18 +62,11 @@ fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Resu
     Ok(if has_place { Tried::Began } else { Tried::NoPlace })
 }
 
-/// Puts a call in the line of the locked contract that it needs, so that it holds up nobody in its own.
-fn wait_for(block: &mut Block, locked: Address, mut parked: Parked, entry: Entry) -> Result<()> {
-    let computation = block.world.lock(locked)?.ok_or(Fault::Corrupt("lock"))?;
-    parked.call.needs.times_blocked += u8::from(locked != parked.call.contract);
-    block.report(
-        &parked.call,
-        entry,
-        Status::Waiting(Wait::Lock { computation }),
-        Progress::default(),
-    );
-    block.park_in(locked, parked, Lane::Plain, Turn::UNFILED)?;
-    refile(&mut block.world, locked, 0)
+/// The lane of a new call that must wait.
+fn lane_for_turn(world: &mut World, call: &Prepaid) -> Result<Lane> {
+    let board = world.board(call.contract)?.filter(|board| board.goes_first);
+    let goes_first = board.is_some_and(|board| board.members.contains(&call.sender));
+    Ok(if goes_first { Lane::Board } else { Lane::Plain })
 }
 
 /// Runs a new call if there is effort for it and nothing goes before it, and otherwise parks it.
@@ -102,17 +99,16 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
         }
         match tried {
             Tried::Began => return Ok(()),
-            Tried::NoPlace => (Lane::Long, Wait::Place),
-            Tried::Blocked(callee) => {
-                return wait_for(block, callee, Parked::new(call, input), Entry::Parked);
+            Tried::NoPlace => (lane_for_place(&block.world, &call), Wait::Place),
+            Tried::Blocked(blocker) => {
+                let spot = Spot::New(lane_for_turn(&mut block.world, &call)?);
+                return wait_for(block, blocker, Parked::new(call, input), spot).map(drop);
             }
         }
     } else {
-        let board = world.board(contract)?.filter(|board| board.goes_first);
-        let goes_first = board.is_some_and(|board| board.members.contains(&call.sender));
         let wait =
             world.lock(contract)?.map_or(Wait::Line, |computation| Wait::Lock { computation });
-        (if goes_first { Lane::Board } else { Lane::Plain }, wait)
+        (lane_for_turn(world, &call)?, wait)
     };
     // A call before it runs in its place, so new calls do not slow a moving line.
     block.owed_releases += u64::from(wait == Wait::Line);
@@ -126,17 +122,22 @@ fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> 
     let (ticket, parked) = block.head(contract, lane)?;
     let (call, own) = (&parked.call, parked.call.contract);
     let tried = match own != contract && block.world.lock(own)?.is_some() {
-        true => Tried::Blocked(own),
+        true => Tried::Blocked(Blocker { contract: own, is_trusted: true }),
         false => begin(block, call, &parked.input()?, granted)?,
     };
     match tried {
         Tried::Began if block.world.lock(own)?.is_some() => {}
         Tried::Began => block.world.open_calls.set(call.key(), None),
-        Tried::Blocked(locked) => wait_for(block, locked, parked, Entry::Updated)?,
-        Tried::NoPlace if lane == Lane::Long => return Ok(false),
+        Tried::Blocked(blocker) => {
+            if !wait_for(block, blocker, parked, Spot::Head { line: contract, ticket })? {
+                return Ok(false);
+            }
+        }
+        Tried::NoPlace if lane.needs_a_place() => return Ok(false),
         Tried::NoPlace => {
             block.report(call, Entry::Updated, Status::Waiting(Wait::Place), Progress::default());
-            block.park(parked, Lane::Long, Turn::UNFILED)?;
+            let lane = lane_for_place(&block.world, call);
+            block.park(parked, lane, Turn::UNFILED)?;
             if own != contract {
                 refile(&mut block.world, own, 0)?;
             }
@@ -163,7 +164,7 @@ struct Terms {
 }
 
 /// Runs a line's ready calls for about `length` of effort, and at most `most` of them. Loading
-/// cannot be cut short, so the line may also run calls for as long as that took.
+/// its module cannot be cut short, so the line may also run calls for as long as that took.
 fn take_turn(
     block: &mut Block,
     contract: Address,
@@ -174,7 +175,16 @@ fn take_turn(
     let (spent, loading) = (block.effort.spent(), block.effort.loading());
     let (least_step, mut first) = (block.world.charter.params.step_units, None);
     let rulebook = block.world.rulebook;
+    let most_loading = match rulebook.calls.evens_turns {
+        true => block
+            .world
+            .contracts
+            .get(contract.0)?
+            .map_or(0, |row| rulebook.rates.loading * block.code.bytes_to_load(&row.code)),
+        false => u64::MAX,
+    };
     while block.world.lock(contract)?.is_none()
+        && !block.world.lines.is_asleep(contract)?
         && let Some(line) = block.world.lines.line_mut(contract)?
         && let Some(lane) = line.ready_lane(rulebook)?
         && let Some((_, Parked { call, .. })) = line.lane_mut(lane).head()?
@@ -184,7 +194,7 @@ fn take_turn(
         run_head(block, contract, lane, false)?;
         *most -= 1;
         block.owed_releases = block.owed_releases.saturating_sub(1);
-        let length = length + 2 * (block.effort.loading() - loading);
+        let length = length + 2 * (block.effort.loading() - loading).min(most_loading);
         if *most == 0 || !block.effort.is_on_offer() || block.effort.spent() - spent >= length {
             break;
         }
@@ -194,8 +204,9 @@ fn take_turn(
 
 /// Serves the ready lines until the offer is used, or `most` calls have run.
 pub(crate) fn release(block: &mut Block, mut most: u64) -> Result<()> {
+    const ORDERS: [Queue; 3] = [Queue::ByAge, Queue::ByShare, Queue::ByTip];
     // Each order with the effort that it has had. No line joins one meanwhile.
-    let mut orders = vec![(0, Queue::ByAge), (0, Queue::ByShare), (0, Queue::ByTip)];
+    let mut orders = Vec::from_iter(block.world.facts.leads()?.into_iter().zip(ORDERS));
     while most > 0
         && block.effort.is_on_offer()
         && let Some(&mut (ref mut had, order)) = orders.iter_mut().min_by_key(|(had, _)| *had)
@@ -218,7 +229,13 @@ pub(crate) fn release(block: &mut Block, mut most: u64) -> Result<()> {
         *had += spent;
         refile(&mut block.world, contract, if by_share { spent } else { 0 })?;
     }
-    Ok(())
+    if !block.world.rulebook.calls.evens_turns {
+        return Ok(());
+    }
+    // One turn can take a whole helping, so the orders that had none go first in the next.
+    let least = orders.iter().map(|&(had, _)| had).min().unwrap_or(0);
+    let lead = |order| orders.iter().find(|it| it.1 == order).map_or(0, |(had, _)| had - least);
+    block.world.facts.set_leads(ORDERS.map(lead))
 }
 
 /// Gives each reserved contract an equal part of `effort`, and one call at least.
@@ -232,10 +249,10 @@ pub(crate) fn serve_reserved(block: &mut Block, effort: u64) -> Result<()> {
         block.effort.offer(length);
         // Whoever sent the first call that waits for a place, it is tried: a removed officer's then
         // fails, and does not keep the board from the place.
-        while block.world.lines.claim(contract)? != Claim::Nothing
+        while let Some(next) = claimants(&mut block.world, contract)?.first()
             && block.effort.is_on_offer()
             && is_kept_free(&mut block.world, contract)?
-            && run_head(block, contract, Lane::Long, false)?
+            && run_head(block, contract, next.lane, false)?
         {
             refile(&mut block.world, contract, 0)?;
         }
@@ -248,7 +265,7 @@ pub(crate) fn serve_reserved(block: &mut Block, effort: u64) -> Result<()> {
 /// Offers each open place once, by turns to the highest tip and to the longest wait.
 pub(crate) fn grant_places(block: &mut Block) -> Result<()> {
     for _ in 0..block.free_places {
-        let Some(contract) = next_claimant(block)? else { break };
+        let Some(next) = next_claimant(block)? else { break };
         if block.free_places == 0
             || !block.effort.is_on_offer()
             || !has_open_place(&mut block.world)?
@@ -256,8 +273,8 @@ pub(crate) fn grant_places(block: &mut Block) -> Result<()> {
             break;
         }
         block.world.lines.header.age_is_next ^= true;
-        run_head(block, contract, Lane::Long, true)?;
-        refile(&mut block.world, contract, 0)?;
+        run_head(block, next.contract, next.lane, true)?;
+        refile(&mut block.world, next.contract, 0)?;
     }
     Ok(())
 }

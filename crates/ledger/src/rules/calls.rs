@@ -1,0 +1,55 @@
+//! How one version of the rules keeps calls from misleading each other, and from holding each other up.
+
+use marrowgate_types::Params;
+
+use super::memory::MIB;
+
+/// Unless one says otherwise, a block goes by its own rules, whatever its calls have pinned.
+pub(crate) struct CallRules {
+    /// Whether a callee has a time of its own and stays within its callers' caps, and whether a view
+    /// keeps what its callees do until it ends.
+    pub(crate) isolates_callees: bool,
+    /// Whether a call waits for its callees' upgrades however many they are, and keeps its place in
+    /// its line where that is safe. Otherwise it always gives that up, and fails at the ninth.
+    pub(crate) outwaits_upgrades: bool,
+    /// Whether a turn is lengthened only by loading its line's own module, and the orders of release
+    /// remember their effort from one helping to the next.
+    pub(crate) evens_turns: bool,
+    /// Whether calls that wait for the pool of memory have a lane and a claim of their own.
+    pub(crate) has_large_lane: bool,
+    /// Whether a block's bounds cover whole receipts, whole frozen states, the bytes of guaranteed
+    /// steps and the code of callees.
+    pub(crate) counts_whole_sizes: bool,
+    /// Whether a kept snapshot leaves out those that its store had kept, which nothing could open. That
+    /// changes the depth of its keys, and so a price, so a call goes by the rules that it has pinned.
+    pub(crate) flattens_snapshots: bool,
+    /// Whether a contract's upgrades are numbered. Otherwise they go by their position in a helping,
+    /// which two in one block can share.
+    pub(crate) numbers_upgrades: bool,
+    /// Whether a contract can read [which of its calls were cancelled](crate::world::cancels).
+    pub(crate) names_cancels: bool,
+}
+
+pub(super) const FIRST: CallRules = CallRules::all(false);
+pub(super) const FIFTH: CallRules = CallRules::all(true);
+
+impl CallRules {
+    const fn all(holds: bool) -> Self {
+        Self {
+            isolates_callees: holds,
+            outwaits_upgrades: holds,
+            evens_turns: holds,
+            has_large_lane: holds,
+            counts_whole_sizes: holds,
+            flattens_snapshots: holds,
+            numbers_upgrades: holds,
+            names_cancels: holds,
+        }
+    }
+}
+
+/// Nothing cuts a first run short, so loading its callees must fit a slot: this takes four tenths of one
+/// at the worst. With slots of 2 s, it is more than a first run can pay for.
+pub(crate) fn most_callee_code_bytes(params: &Params) -> u64 {
+    (4_096 * params.block_time_ms).max(MIB)
+}
