@@ -369,6 +369,8 @@ fn lines_beside_an_upgrade(rules: Rules) -> Vec<[u64; 2]> {
     }
     lines.dedup();
     assert_eq!(audited.sandbox.balance(callee), Amount(8));
-    assert_eq!(audited.promises.computations(), (2, 2));
+    // The audit runs no call again that has waited, as the caller's long one does under rules 5.
+    let compared = if rules == Rules::FOURTH { 2 } else { 1 };
+    assert_eq!(audited.promises.computations(), (2, compared));
     lines
 }
