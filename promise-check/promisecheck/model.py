@@ -4,6 +4,7 @@ The blocks say only what ran, and in which order. The model runs each call in on
 result, fee and balance for itself. It notes where a block departs from it, under the name of a check.
 """
 
+import json
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
@@ -13,7 +14,7 @@ from . import abi, api
 from .accounts import Accounts
 from .probe import FIRST_RUN_ROUNDS, SPREAD_PAGES, Work, code_hash, relayed
 from .record import UNLIMITED, Archived, ChainRead, Lookup, Record, Signed, Simulated, Treasury
-from .treasury import APPROVALS, REPEATED, Books, Effect, Halts, Proposal, Register, Role, Run
+from .treasury import APPROVALS, REPEATED, Books, Cancel, Effect, Halts, Proposal, Register, Role, Run
 from .undone import without_undone_answers
 from .wire import contract_address, u64, u128
 
@@ -377,6 +378,7 @@ class Model:
         never_ran = life.cancelled and outcome.units == life.size_units
         if life.started is None and not never_ran:
             self.start(life, call, contract)
+        ahead = contract.in_order() if life.cancelled and call.contract in self.roles else []
         had_waited = contract.line.pop(id, None) is not None
         if outcome.status == "running":
             contract.lock = id
@@ -387,10 +389,26 @@ class Model:
                 if had_waited:
                     self.reached[f"cancels in line by {'an officer' if is_officers else 'a stranger'}"] += 1
                 if contract.lock == id or (had_waited and is_officers):
-                    self.books.set(call.contract, self.height, replace(books, cancels=books.cancels + 1))
+                    self.count_cancel(call, ahead[: ahead.index(id)] if had_waited else None)
             contract.lock = None if contract.lock == id else contract.lock
             self.land(life, call, outcome)
         self.locked.set(call.contract, self.height, contract.lock is not None)
+
+    def count_cancel(self, call: api.Call, ahead: list[str] | None) -> None:
+        books = self.books_at(call.contract, self.height)
+        books = replace(books, cancels=books.cancels + 1)
+        if self.has_fifth_rules():
+            args = abi.decode_input(self.interface(call.contract), call.method, call.input)
+            action = json.dumps(next(iter(args.values()))) if call.method.startswith("propose") else None
+            if call.method.startswith("approve") and args["proposal"] in self.named:
+                action = self.named[args["proposal"]].action
+            sent = (self.lives[it].signed.transaction for it in ahead or ())
+            names = None if ahead is None else frozenset((it.sender, int(it.nonce)) for it in sent)
+            books = replace(books, cancelled={**books.cancelled, books.cancels: Cancel(action, names)})
+        self.books.set(call.contract, self.height, books)
+
+    def has_fifth_rules(self) -> bool:
+        return (self.setup.genesis.rules or 0) >= 5
 
     def is_boards(self, life: Life, call: api.Call) -> bool:
         return (
@@ -433,6 +451,7 @@ class Model:
                 self.named,
                 int(life.signed.transaction.nonce),
                 basis,
+                any(it.name == "fate" for it in self.interface(call.contract).methods),
             )
             life.effect = run.effect(call.method, args)
 
@@ -526,8 +545,9 @@ class Model:
             amended = self.books_at(call.contract, self.height).register is not effect.books.register
             self.reached["dividends while the register changed"] += amended
         # The ledger counts cancels, so those made while this call ran outlast its writes.
-        cancels = self.books_at(call.contract, self.height).cancels
-        self.books.set(call.contract, self.height, replace(effect.books, cancels=cancels))
+        now = self.books_at(call.contract, self.height)
+        books = replace(effect.books, cancels=now.cancels, cancelled=now.cancelled)
+        self.books.set(call.contract, self.height, books)
         if effect.proposal and (output := self.outputs.get(life.signed.id)):
             result = abi.decode_output(self.interface(call.contract), call.method, output)
             if "Pending" in result:

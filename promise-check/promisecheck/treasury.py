@@ -70,13 +70,13 @@ class Proposal:
     revision: int | None
     """Under rules 3: the register that it is for, if it depends on the members."""
     cancels: int | None
-    """How many cancels its contract had counted, if it depends on that."""
+    """Its contract's count of cancels after the last that ended such a proposal, if any can."""
 
     def stands(self, books: "Books") -> bool:
         return (
             self.term == books.register.term
             and self.revision in (None, books.register.revision)
-            and self.cancels in (None, books.cancels)
+            and self.cancels in (None, books.last_lapse(self.action))
             and not self.is_overtaken(books.register, books.records.get(self, books.register).revision)
         )
 
@@ -84,6 +84,15 @@ class Proposal:
         """Whether it amends a member who has changed after that revision."""
         changes = json.loads(self.action).get("Amend", [])
         return any(register.changed.get(case_of(change)[1]["id"], 0) > since for change in changes)
+
+
+@dataclass(frozen=True)
+class Cancel:
+    """From rules 5 on, a cancel bears only on the action that its call approved."""
+
+    action: str | None
+    ahead: frozenset[tuple[str, int]] | None
+    """The senders and nonces of the calls that waited ahead of it, unless it was running."""
 
 
 @dataclass(frozen=True)
@@ -146,6 +155,13 @@ class Books:
     payments: Mapping[str, Payment] = field(default_factory=dict)
     ballots: Mapping[str, Ballot] = field(default_factory=dict)
     cancels: int = 0
+    cancelled: Mapping[int, Cancel] = field(default_factory=dict)
+    """By the count that each has reached."""
+
+    def last_lapse(self, action: str) -> int:
+        ending = Cancel(action, None)
+        counts = range(self.cancels, 0, -1)
+        return next((it for it in counts if self.cancelled.get(it, ending) == ending), 0)
 
 
 @dataclass(frozen=True)
@@ -180,6 +196,8 @@ class Run:
     nonce: int
     basis: Json
     """The one that the call names, with its revision counted as here. Records of rules 3 have none."""
+    has_fifth_modules: bool = True
+    """Whether the contracts are later than those of 0.4.0."""
 
     def effect(self, method: str, args: Json) -> Effect:
         method = method.removesuffix("_on")
@@ -208,7 +226,7 @@ class Run:
         register = self.books.register
         names_revision = not self.basis and kind in ("Dividend", "Grant", "Open", "Amend")
         revision = register.revision if names_revision else None
-        cancels = None if kind == "SetOfficers" else self.books.cancels
+        cancels = None if kind == "SetOfficers" else self.books.last_lapse(json.dumps(action))
         return Proposal(json.dumps(action), register.term, revision, cancels)
 
     def lapsed_in_line(self, proposal: Proposal) -> bool:
@@ -217,13 +235,23 @@ class Run:
             return (
                 self.basis["term"] != proposal.term
                 or proposal.is_overtaken(self.books.register, self.basis["revision"])
-                or proposal.cancels not in (None, self.basis["cancels"])
+                or (proposal.cancels is not None and self.follows_a_cancel(proposal))
             )
         register, waited = self.books.register, self.held_ms < self.time_ms
         reads_apart = proposal.revision is not None and self.role != "register"
         changed_ms = max(register.appointed_ms, register.changed_ms * reads_apart)
         cancelled = proposal.cancels not in (None, self.cancels_when_held)
         return cancelled or (waited and self.held_ms <= changed_ms)
+
+    def follows_a_cancel(self, proposal: Proposal) -> bool:
+        since = map(self.books.cancelled.get, range(self.basis["cancels"] + 1, self.books.cancels + 1))
+        own = (self.caller, self.nonce)
+        return any(not it or (it.action == proposal.action and own not in (it.ahead or ())) for it in since)
+
+    def is_signed_too_early(self, action: Json, record: Register) -> bool:
+        kind, _ = case_of(action["kind"] if self.role == "fund" else action)
+        has_record_date = self.has_fifth_modules and kind in ("Dividend", "Grant", "Open")
+        return bool(has_record_date and self.basis and self.basis["revision"] < record.revision)
 
     def in_vain(self, what: str) -> Effect:
         return Effect(APPROVALS, what, self.books, {"AlreadyDone": {}}, optional=True)
@@ -241,6 +269,9 @@ class Run:
 
     def record(self, proposal: Proposal) -> Register:
         present = self.books.register
+        if self.has_fifth_modules and self.role != "register":
+            lapsed = (it for it in self.books.records if replace(it, cancels=proposal.cancels) == proposal)
+            return self.books.records.get(next(lapsed, proposal), present)
         return self.books.records.get(proposal, present) if proposal.stands(self.books) else present
 
     def approve(self, proposal: Proposal) -> Effect:
@@ -256,6 +287,8 @@ class Run:
         taken = acts[self.role](self.approved_by(proposal, frozenset()), action, record)
         if self.lapsed_in_line(proposal) and taken.what not in (REPEATED, OTHER_TERMS, OVER):
             return Effect(APPROVALS, "approvals that lapsed in line")
+        if self.is_signed_too_early(action, record) and taken.what not in (REPEATED, OTHER_TERMS, OVER):
+            return Effect(APPROVALS, "approvals that were signed before their record date")
         if len(officers) >= threshold or taken.what in (REPEATED, OTHER_TERMS, OVER):
             return taken
         what = "approvals given twice" if officers == earlier else "approvals short of the threshold"
@@ -330,8 +363,9 @@ class Run:
             return self.refuse("refusals of a vote for nothing")
         if ballot.is_over(self.held_ms, self.halts):
             return self.refuse("refusals of a late vote")
-        # A vote that waits past its block was held before every move that this block made.
-        since_held = (*self.registers_when_held, now) if self.held_ms < self.time_ms else (now,)
+        # Up to 0.4.0, a vote that waited past its block counted as held before every move of that block.
+        when_held = self.registers_when_held[self.has_fifth_modules :]
+        since_held = (*when_held, now) if self.held_ms < self.time_ms else (now,)
         keys = next((it for it in reversed(since_held) if self.caller not in it.retired), None)
         if not keys:
             return self.refuse("refusals of a retired key")

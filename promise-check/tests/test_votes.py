@@ -14,9 +14,9 @@ MOVED = replace(OLD, members={"7": Member(id="7", address="new", shares=1)}, ret
 
 @pytest.mark.parametrize(
     ("moved", "ran", "counts"),
-    [(41, 42, False), (41, 43, False), (42, 42, False), (42, 43, True), (43, 43, True)],
+    [(41, 42, False), (41, 43, False), (42, 42, False), (42, 43, False), (43, 43, True)],
 )
-def test_a_retired_key_votes_only_if_its_vote_has_waited_since_the_block_of_the_move(
+def test_a_retired_key_votes_only_if_its_vote_has_waited_since_before_the_block_of_the_move(
     moved: int, ran: int, counts: bool
 ) -> None:
     books = Books(MOVED, ballots={"b": Ballot({"choices": ["yes", "no"], "closes_ms": None}, OLD)})

@@ -16,7 +16,7 @@ mod votes;
 use marrowgate_sdk::moved_deadline;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Basis, Count, Decision,
+    Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Basis, Count, Decision, Fate,
     LastVote, MAX_CHOICES, MAX_ID_BYTES, MAX_QUESTION_BYTES, MAX_REPLACED, MAX_SEATS, Member,
     NO_UNPAID_RECOVERY, Proposal, ProposalId, Question, Quorum, RecordDate, Slate, SlateChunk,
     Standing, Tally, Who,
@@ -53,6 +53,8 @@ const DETAILS: Map<u32, BallotDetails> = Map::new(b'D');
 const MOVED_DEADLINES: Map<u32, u64> = Map::new(b't');
 /// The number of the last recovery that was paid.
 const RECOVERED: Value<u64> = Value::new(b'x');
+/// The proposals whose action was taken, unless that was under 0.4.0 or earlier.
+const TAKEN: Map<ProposalId, ()> = Map::new(b'P');
 
 /// The little that a vote needs to know of a ballot.
 #[data]
@@ -237,7 +239,7 @@ mod methods {
         Some(if poll.closed { moved.unwrap_or(closes_ms) } else { moved_deadline(closes_ms) })
     }
 
-    /// The record date of a proposal to open a ballot, if it is pending.
+    /// The record date of a proposal to open a ballot, if it is pending or has lapsed.
     #[view]
     fn record_date(action: BallotAction) -> Option<RecordDate> {
         APPROVALS.record_of(&action).map(Record::date)
@@ -319,6 +321,11 @@ mod methods {
     }
 
     #[view]
+    fn fate(proposal: ProposalId) -> Fate {
+        APPROVALS.fate(proposal, TAKEN.contains(&proposal))
+    }
+
+    #[view]
     fn proposals(after: Option<ProposalId>) -> Vec<Proposal<BallotAction>> {
         APPROVALS.pending(after)
     }
@@ -364,12 +371,17 @@ fn decide(action: BallotAction, basis: Option<Basis>) -> Decision<Ballot> {
             let withdrawn = poll.details().withdrawn;
             // Votes are public, so a board could otherwise undo a result that it dislikes.
             require!(withdrawn || poll.takes_votes(), "the ballot is closed, so its result stands");
+            let is_untouched = withdrawn || !votes::any(poll.number);
+            require!(is_untouched, "members have voted, so the ballot can no longer be withdrawn");
             withdrawn.then(|| poll.ballot())
         }
     };
     match done {
         Some(ballot) => Decision::AlreadyDone(ballot),
-        None => APPROVALS.decide(action, basis, |action, it| take(action, it.record.register)),
+        None => APPROVALS.decide(action, basis, |action, mandate| {
+            TAKEN.insert(&mandate.proposal, &());
+            take(action, mandate.record.register)
+        }),
     }
 }
 

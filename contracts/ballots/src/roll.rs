@@ -3,7 +3,9 @@
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Cause, Who};
 use treasury_core::identity::{Claim, Person};
-use treasury_core::layout::{Departure, Register, SECOND_RELEASE_UNTIL_MS, Seat};
+use treasury_core::layout::{
+    Departure, HANDOVERS, LATEST, MOVES, Register, SECOND_RELEASE_UNTIL_MS, Seat,
+};
 
 use crate::REGISTER;
 
@@ -54,7 +56,10 @@ impl Roll {
         }
         let last = handover.or_else(|| REGISTER.departure(&key));
         let leavers_row = |last| self.row_of(&Person::departed(key, last));
-        let left_since = |last: &&Departure| held_ms.is_some_and(|ms| Some(ms) <= last.time_ms());
+        // A block's calls share one time, so a vote in the block that retires its key may have come too late.
+        let left_since = |last: &&Departure| {
+            held_ms.is_some_and(|ms| Some(ms + u64::from(last.cause.retires())) <= last.time_ms())
+        };
         match last.as_ref().filter(left_since).map(leavers_row) {
             // They may have come to the key meanwhile too, by a handover that was not recorded.
             Some(Claim::Own(seat)) if seat.0 != key && waited_without_handovers(held_ms) => {
@@ -68,11 +73,34 @@ impl Roll {
         match holder.map(|holder| self.row_of(&Person::seated(holder))) {
             // The first release recorded a leaver whose id was reused as it did a change of address.
             None if leaver.is_none() && last.as_ref().is_some_and(may_have_left) => Claim::Unknown,
-            None | Some(Claim::Absent) => leaver.map_or(Claim::Absent, leavers_row),
+            None if last.as_ref().is_none_or(|it| it.cause.retires()) => Claim::Absent,
+            None | Some(Claim::Absent) => match leaver.map(leavers_row) {
+                None | Some(Claim::Absent) => self.earlier_leavers_row(key, held_ms),
+                Some(claim) => claim,
+            },
             // The first release may have given them the key while the call waited.
             Some(Claim::Own(_)) if REGISTER.has_waited_since_first_release() => Claim::Unknown,
             Some(claim) => claim,
         }
+    }
+
+    /// The row of the latest to have left the register with `key`, which others have had and given up since.
+    #[cold]
+    fn earlier_leavers_row(&self, key: Address, held_ms: Option<u64>) -> Claim {
+        let mut claim = Claim::Absent;
+        for ((_, came_ms), left) in HANDOVERS.at(REGISTER.0).iter_under(&key) {
+            let last_key = || MOVES.at(REGISTER.0).get(&(left.number(), LATEST)).unwrap_or(key);
+            if held_ms.is_none_or(|ms| came_ms < ms)
+                && has_no_other_key(&left)
+                && last_key() == key
+                && let person = Person::departed(key, &left)
+                && let Claim::Absent = REGISTER.row_in(REGISTER, &person)
+                && let found @ (Claim::Own(_) | Claim::Unknown) = self.row_of(&person)
+            {
+                claim = found;
+            }
+        }
+        claim
     }
 
     fn row_of(&self, person: &Person) -> Claim {

@@ -26,6 +26,8 @@ pub(crate) struct Vote {
     cast: Added<Cast>,
     name: Added<LastVote>,
     marks: Added<Vec<u16>>,
+    /// The accounts of a treasury all begin alike.
+    key_end: Added<[u8; 8]>,
 }
 
 #[data]
@@ -65,6 +67,11 @@ pub(crate) fn of(roll: &Roll, (address, _): &Seat) -> Option<Vote> {
     VOTES.get(&(roll.ballot, *address))
 }
 
+/// Whether anyone has voted in a ballot.
+pub(crate) fn any(ballot: u32) -> bool {
+    VOTES.heads::<u8>().iter_under(&ballot).next().is_some()
+}
+
 /// Records the caller's vote.
 pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) {
     let (choice, marks) = match marks[..] {
@@ -73,8 +80,11 @@ pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) {
         _ => (LISTED, Added(Some(marks))),
     };
     let (voter, context, origin) = (roll.caller(), context(), origin());
-    let key_start = context.caller.0.as_chunks().0[0];
-    let last = of(roll, &voter).filter(|it| it.cast.0.is_none_or(|it| it.key_start == key_start));
+    let [key_start, key_end] = [0, 3].map(|part| context.caller.0.as_chunks().0[part]);
+    let last = of(roll, &voter).filter(|it| {
+        it.cast.0.is_none_or(|it| it.key_start == key_start)
+            && it.key_end.0.is_none_or(|it| it == key_end)
+    });
     let last_ms = last.as_ref().and_then(|it| it.cast.0).map_or(0, |cast| cast.time_ms);
     let (may_replace, time_ms) = match replaces {
         Replaces::Named(nonces) => (last.is_none_or(|it| nonces.contains(&it.name().nonce)), 0),
@@ -89,7 +99,8 @@ pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) {
     );
     let cast = Added(Some(Cast { key_start, time_ms }));
     let name = Added(Some(LastVote { nonce: origin.nonce, held_height: origin.held_height }));
-    VOTES.insert(&(roll.ballot, voter.0), &Vote { choice, cast, name, marks });
+    let key_end = Added(Some(key_end));
+    VOTES.insert(&(roll.ballot, voter.0), &Vote { choice, cast, name, marks, key_end });
 }
 
 /// The votes by choice, the turnout and the abstentions. This loop may span hundreds of blocks.

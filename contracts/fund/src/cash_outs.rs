@@ -3,24 +3,29 @@
 //! Runs cover the numbers in order and without gaps, so a cash-out is in at most one. It is credited again
 //! at most once: by a cancel before its run, or by the board after it.
 //!
-//! The fund always holds the coins of those that wait, so a cancel never lacks them.
+//! The fund holds a cash-out's coins until its run is *settled*, so neither a cancel nor a return lacks them.
+//! The runs that release 0.4.0 closed count as settled.
 
+use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{BankRun, CashOut, CashOutStage, Digest, MAX_RETURNS, Payee};
+use marrowgate_treasury_types::{
+    BankRun, CashOut, CashOutStage, Digest, MAX_RETURNS, Payee, Stamp, Who,
+};
+use treasury_core::Added;
 use treasury_core::layout::{LATEST, MOVES};
 
 use crate::REGISTER;
 
-/// The sum of the cash-outs that wait.
+/// The sum of the cash-outs that wait, or are in a run that is not settled.
 #[collection]
 const SET_ASIDE: Value<Amount> = Value::new(b'O');
-/// The same for each group of numbers, so that closing a run need not read every cash-out. It is out of
-/// date for a group that the runs cover whole.
+/// The sum of those that wait in each group of numbers, so that closing a run need not read every one. It
+/// is out of date for a group that the runs cover whole.
 #[collection]
 const GROUP_SUMS: Map<u64, Amount> = Map::new(b'W');
 /// Each with its member's number. One that is in a run is still stored as asked.
 #[collection]
-const CASH_OUTS: Map<u64, (CashOut, u64)> = Map::new(b'C');
+const CASH_OUTS: Map<u64, (CashOut, u64, Added<Stamp>)> = Map::new(b'C');
 #[collection]
 const LAST_NUMBER: Value<u64> = Value::new(b'N');
 /// By a member's number and a cash-out's.
@@ -29,6 +34,9 @@ const BY_MEMBER: Map<(u64, u64), ()> = Map::new(b'B');
 /// By their last number.
 #[collection]
 const RUNS: Map<u64, BankRun> = Map::new(b'R');
+/// By the same, what each run that is not settled has set aside.
+#[collection]
+const UNSETTLED: Map<u64, Amount> = Map::new(b'H');
 #[collection]
 const LAST_EXPORTED: Value<u64> = Value::new(b'E');
 /// Rising numbers, by their hash.
@@ -53,36 +61,65 @@ fn adjust(number: u64, more: Amount, less: Amount) {
     SET_ASIDE.set(&(set_aside() + more - less));
 }
 
-/// Frees the coins of the next run.
-fn release(first: u64, last: u64) {
+/// Takes the coins of the next run out of their groups, and returns their sum.
+fn gather(first: u64, last: u64) -> Amount {
     let whole_groups = (first / PER_GROUP..last / PER_GROUP).map(|it| group_sum(it).0);
-    SET_ASIDE.set(&(set_aside() - Amount(whole_groups.sum())));
     let rest = (first.max(last - last % PER_GROUP)..=last).filter_map(|it| CASH_OUTS.get(&it));
-    let waiting = rest.filter(|(it, _)| it.stage == CashOutStage::Asked);
-    adjust(last, Amount::ZERO, Amount(waiting.map(|(it, _)| it.amount.0).sum()));
+    let waiting = rest.filter(|(it, ..)| it.stage == CashOutStage::Asked);
+    let (group, rest) = (last / PER_GROUP, Amount(waiting.map(|(it, ..)| it.amount.0).sum()));
+    GROUP_SUMS.insert(&group, &(group_sum(group) - rest));
+    Amount(whole_groups.sum()) + rest
+}
+
+/// Frees some coins of the run that ends with `last`, or else all, unless it is settled. Returns how many.
+pub(crate) fn free(last: u64, some: Option<Amount>) -> Amount {
+    let Some(held) = UNSETTLED.get(&last) else { return Amount::ZERO };
+    match some {
+        Some(some) => UNSETTLED.insert(&last, &(held - some)),
+        None => UNSETTLED.remove(&last),
+    }
+    let freed = some.unwrap_or(held);
+    SET_ASIDE.set(&(set_aside() - freed));
+    freed
 }
 
 pub(crate) fn last_exported() -> u64 {
     LAST_EXPORTED.get().unwrap_or(0)
 }
 
-/// A cash-out, its member's number, and the address that they have now.
-struct Found(CashOut, u64, Address);
+/// A cash-out as it stands, with its member's number and its stamp.
+struct Found(CashOut, u64, Added<Stamp>);
 
 impl Found {
     fn of(number: u64) -> Self {
-        let (mut cash_out, member) = CASH_OUTS.get(&number).or_fail("there is no such cash-out");
+        let (mut cash_out, member, stamp) =
+            CASH_OUTS.get(&number).or_fail("there is no such cash-out");
         if cash_out.stage == CashOutStage::Asked && number <= last_exported() {
             cash_out.stage = CashOutStage::Exported;
         }
-        let present = MOVES.at(REGISTER.0).get(&(member, LATEST)).unwrap_or(cash_out.address);
-        Self(cash_out, member, present)
+        Self(cash_out, member, stamp)
     }
 
-    fn credit(self, stage: CashOutStage) {
-        let Self(cash_out, member, present) = self;
-        transfer(&present, cash_out.amount);
-        CASH_OUTS.insert(&{ cash_out.number }, &(CashOut { stage, ..cash_out }, member));
+    /// The present address of a `member` who has had that of the request.
+    fn address_of(&self, member: u64) -> Address {
+        MOVES.at(REGISTER.0).get(&(member, LATEST)).unwrap_or(self.0.address)
+    }
+
+    /// Where its coins go back to. They are those of whoever holds the key that they came from. If the
+    /// board has taken that address from one member and given it to another, it was the other's all along.
+    fn owner(&self) -> Address {
+        let (from, present) = (self.0.address, self.address_of(self.1));
+        let holder = (present != from).then(|| REGISTER.person(&Who::Address(from))).flatten();
+        match holder.filter(|it| it.number != self.1) {
+            Some(other) => self.address_of(other.number),
+            None => present,
+        }
+    }
+
+    fn credit(self, to: &Address, stage: CashOutStage) {
+        let Self(cash_out, member, stamp) = self;
+        transfer(to, cash_out.amount);
+        CASH_OUTS.insert(&{ cash_out.number }, &(CashOut { stage, ..cash_out }, member, stamp));
     }
 }
 
@@ -101,28 +138,29 @@ pub(crate) fn ask(currency: String) -> u64 {
     let cash_out = CashOut { number, member, address, amount, currency, time_ms, stage };
     LAST_NUMBER.set(&number);
     adjust(number, amount, Amount::ZERO);
-    CASH_OUTS.insert(&number, &(cash_out, owner));
+    let stamp = Stamp { held_ms: context.held_ms, nonce: origin().nonce };
+    CASH_OUTS.insert(&number, &(cash_out, owner, Added(Some(stamp))));
     BY_MEMBER.insert(&(owner, number), &());
     number
 }
 
 pub(crate) fn cancel(number: u64) -> (Address, Amount) {
     let (context, found) = (context(), Found::of(number));
-    let Found(CashOut { stage, amount, .. }, _, present) = found;
-    if context.caller != present {
+    let (stage, amount, owner) = (found.0.stage, found.0.amount, found.owner());
+    if context.caller != owner {
         REGISTER.require_officer_or_staff();
     }
     require!(stage == CashOutStage::Asked, "it is already cancelled, or in a file for the bank");
     REGISTER.settled();
     adjust(number, Amount::ZERO, amount);
-    found.credit(CashOutStage::Cancelled);
-    (present, amount)
+    found.credit(&owner, CashOutStage::Cancelled);
+    (owner, amount)
 }
 
 pub(crate) fn close_run(id: String, first: u64, last: u64, seal: Digest) {
     require!(first == last_exported() + 1, "another bank run was closed meanwhile");
     require!(first <= last && Some(last) <= LAST_NUMBER.get(), "there is no such cash-out");
-    release(first, last);
+    UNSETTLED.insert(&last, &gather(first, last));
     LAST_EXPORTED.set(&last);
     RUNS.insert(&last, &BankRun { id, first, last, seal, time_ms: context().time_ms });
 }
@@ -149,17 +187,27 @@ pub(crate) fn check_returns(hash: &Digest, count: u32, total: Amount) {
     require!(found == (count, total), "the returns have another count or total");
 }
 
+/// Frees the coins that these returns still have set aside, so that they can pay for their own credit.
+pub(crate) fn free_returns(hash: &Digest) {
+    for CashOut { number, amount, .. } in returns(hash) {
+        free(run_of(number).expect("each return is in a run").last, Some(amount));
+    }
+}
+
 pub(crate) fn credit_returns(hash: &Digest) {
     REGISTER.settled();
     for number in RETURNS.get(hash).unwrap_or_default() {
-        Found::of(number).credit(CashOutStage::Returned);
+        let found = Found::of(number);
+        let owner = found.owner();
+        found.credit(&owner, CashOutStage::Returned);
     }
 }
 
 pub(crate) fn page(after: u64) -> Vec<(CashOut, Option<String>)> {
     let mut page = Vec::new();
     for number in (after..LAST_NUMBER.get().unwrap_or(0)).take(PER_PAGE) {
-        let Found(cash_out, member, present) = Found::of(number + 1);
+        let found = Found::of(number + 1);
+        let (present, Found(cash_out, member, _)) = (found.address_of(found.1), found);
         let id = REGISTER.owner_of(&present).filter(|it| it.0 == member).map(|it| it.1.id);
         let id = id.filter(|id| *id == cash_out.member && !REGISTER.was_anothers(id, member));
         page.push((cash_out, id.filter(|id| REGISTER.payee(id) == Payee::At(present))));

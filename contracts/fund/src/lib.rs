@@ -12,12 +12,12 @@ mod rows;
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BankRun, Basis, CASH_OUT_MEMO, CashOut, CashOutTerms, Decision, Digest, FundAction, ListChunk,
-    NOBODY, Order, Page, Particulars, Payee, Payment, PaymentKind, Proposal, ProposalId, Prospect,
-    Row, StatementLine, Terms, Upload, Who, check_new_name, check_title,
+    BankRun, Basis, CASH_OUT_MEMO, CashOut, CashOutTerms, Decision, Digest, Fate, FundAction,
+    ListChunk, NOBODY, Order, Page, Particulars, Payee, Payment, PaymentKind, Proposal, ProposalId,
+    Prospect, Row, StatementLine, Terms, Upload, Who, check_new_name, check_title,
 };
 use treasury_core::approvals::{Approvals, Proposals};
-use treasury_core::layout::{Register, TOTALS};
+use treasury_core::layout::Register;
 use treasury_core::record_dates::Record;
 use treasury_core::{labels, page};
 
@@ -68,12 +68,12 @@ mod methods {
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(order: Order) -> Decision<Payment> {
-        decide(order, None)
+        decide(order, None, None)
     }
 
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(order: Order, basis: Basis) -> Decision<Payment> {
-        decide(order, Some(basis))
+        decide(order, None, Some(basis))
     }
 
     /// The same with a title for people to read. Only that of the call which proposes the order is kept.
@@ -82,24 +82,18 @@ mod methods {
         if let Err(why) = check_title(&title) {
             fail!("a title {why}");
         }
-        let action = FundAction { order: order.clone(), revision: None };
-        let (key, is_first) = (hash_of(&order), !APPROVALS.is_pending(&action));
-        let decision = decide(order, Some(basis));
-        if is_first && !matches!(decision, Decision::AlreadyDone(_)) {
-            TITLES.insert(&key, &title);
-        }
-        decision
+        decide(order, Some(title), Some(basis))
     }
 
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Payment> {
-        decide(APPROVALS.action(proposal, None).order, None)
+        decide(APPROVALS.action(proposal, None).order, None, None)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Payment> {
-        decide(APPROVALS.action(proposal, Some(basis)).order, Some(basis))
+        decide(APPROVALS.action(proposal, Some(basis)).order, None, Some(basis))
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -128,8 +122,7 @@ mod methods {
     /// Removes a list that is neither paid nor proposed.
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn discard_list(order: Order) {
-        let is_paid = PAYMENTS.get(&order.id).is_some_and(|paid| paid.order == order);
-        require!(!is_paid, "this list has been paid");
+        require!(!is_paid(&order), "this list has been paid");
         let action = FundAction { order, revision: None };
         require!(!APPROVALS.is_pending(&action), "this list is proposed: revoke that first");
         lists::discard(&action.order);
@@ -161,13 +154,21 @@ mod methods {
         cash_outs::close_run(id, first, last, seal);
     }
 
+    /// Says that the bank will return no more of the run that ends with `last` and has this `seal`. The
+    /// board may then spend its coins. Returns how many those are.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    fn settle_bank_run(last: u64, seal: Digest) -> Amount {
+        let run = cash_outs::run_of(last).filter(|it| it.seal == seal);
+        cash_outs::free(run.or_fail("there is no such bank run").last, None)
+    }
+
     /// Stores the numbers of cash-outs under their hash, which an order of returns then names.
     #[call(guard = officers_or_staff, max_input = MAX_CHUNK_BYTES)]
     fn note_returns(numbers: Vec<u64>) {
         cash_outs::note_returns(&numbers);
     }
 
-    fn decide(order: Order, basis: Option<Basis>) -> Decision<Payment> {
+    fn decide(order: Order, title: Option<String>, basis: Option<Basis>) -> Decision<Payment> {
         if let Some(payment) = PAYMENTS.get(&order.id).filter(|paid| paid.order == order) {
             return Decision::AlreadyDone(payment);
         }
@@ -176,10 +177,16 @@ mod methods {
         check_terms(&order);
         let is_old_payout = current.is_none() && order.kind.pays_members();
         let revision = is_old_payout.then(|| REGISTER.settled().revision);
-        APPROVALS.decide(FundAction { order, revision }, basis, |action, mandate| {
+        let (key, action) = (hash_of(&order), FundAction { order, revision });
+        if current.is_some() && !APPROVALS.is_pending(&action) {
+            match title {
+                Some(title) => TITLES.insert(&key, &title),
+                None => TITLES.remove(&key),
+            }
+        }
+        APPROVALS.decide(action, basis, |action, mandate| {
             let FundAction { order, .. } = action;
             let record = lists::record_of(&order).unwrap_or(mandate.record);
-            current.inspect(|signed| check_growth(&order, record, signed.revision));
             let (payment, particulars) = payout::pay(order, record, mandate.approvers);
             enter(&payment, record);
             PARTICULARS.insert(&payment.order.id, &particulars);
@@ -234,9 +241,11 @@ mod methods {
         cash_outs::returns(&hash)
     }
 
+    /// The title of an order that is pending or paid.
     #[view]
     fn title(order: Order) -> Option<String> {
-        TITLES.get(&hash_of(&order))
+        let (title, is_paid) = (TITLES.get(&hash_of(&order)), is_paid(&order));
+        title.filter(|_| is_paid || APPROVALS.is_pending(&FundAction { order, revision: None }))
     }
 
     #[view]
@@ -349,6 +358,11 @@ mod methods {
     }
 
     #[view]
+    fn fate(proposal: ProposalId) -> Fate {
+        APPROVALS.fate(proposal, PAID_PROPOSALS.contains(&proposal))
+    }
+
+    #[view]
     fn proposals(after: Option<ProposalId>) -> Vec<Proposal<FundAction>> {
         APPROVALS.pending(after)
     }
@@ -410,26 +424,14 @@ fn check_terms(order: &Order) {
     }
 }
 
-/// The record date that an upload or a pending proposal has given `order`.
+/// The record date that an upload or a proposal has given `order`.
 fn fixed_record(order: &Order) -> Option<Record> {
     let proposed = || APPROVALS.record_of(&FundAction { order: order.clone(), revision: None });
     lists::record_of(order).or_else(proposed)
 }
 
-/// The call has prepaid for the members of the revision on which it was `signed`, and a few more. With
-/// many more it would spend all its units for nothing.
-fn check_growth(order: &Order, record: Record, signed: u64) {
-    let (summary, kind) = (record.register.summary(), order.kind);
-    if summary.revision > signed
-        && (kind.terms().is_some() || kind == PaymentKind::Grant)
-        && let Some((then, ..)) = TOTALS.at(REGISTER.0).get(&signed)
-    {
-        require!(
-            summary.members <= then + then / 100 + 100,
-            "the register has grown by over 1% since this was signed, so it has prepaid too \
-             little: send it again"
-        );
-    }
+fn is_paid(order: &Order) -> bool {
+    PAYMENTS.get(&order.id).is_some_and(|paid| paid.order == *order)
 }
 
 fn enter(payment: &Payment, record: Record) {

@@ -20,11 +20,15 @@ pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Pay
     let (context, summary) = (context(), record.register.summary());
     let (members, total_shares, cost) =
         (summary.members, summary.total_shares, order.cost(summary.members));
+    if let PaymentKind::Returns { hash, .. } = &order.kind {
+        cash_outs::free_returns(hash);
+    }
     // Without this, an overdraft would show only at the end of a long payout, with its fee spent.
     require!(cost <= context.balance, "the treasury holds too little: transfer more to it first");
     require!(
         cash_outs::set_aside() <= context.balance - cost,
-        "the treasury holds too little beside the cash-outs that wait: transfer more to it first"
+        "the treasury holds too little beside the cash-outs that wait, or that the bank may return: \
+         transfer more to it first, or settle a bank run"
     );
     let mut particulars = Particulars {
         record_ms: record.time_ms,

@@ -14,7 +14,7 @@ mod members;
 use marrowgate_sdk::is_contract;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Basis, CashOutTerms, Change, Chunk, Decision, Digest, Excerpt, Former, Identity, Import,
+    Basis, CashOutTerms, Change, Chunk, Decision, Digest, Excerpt, Fate, Former, Identity, Import,
     LoadedChunk, MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers,
     Page, Piece, Post, Proposal, ProposalId, Recovery, RegisterAction, ShareTransfer, Summary, Who,
     proposal_id,
@@ -272,6 +272,11 @@ mod methods {
     #[view]
     fn was_taken(proposal: ProposalId) -> bool {
         TAKEN.contains(&proposal)
+    }
+
+    #[view]
+    fn fate(proposal: ProposalId) -> Fate {
+        APPROVALS.fate(proposal, TAKEN.contains(&proposal))
     }
 
     #[view]

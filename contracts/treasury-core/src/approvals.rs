@@ -5,20 +5,20 @@
 //! block another.
 //!
 //! A payment or a ballot goes by its [record date](crate::record_dates), so no change of the register
-//! lapses it. Otherwise an approval holds only on its [`Basis`]. A cancel undoes the last approval with the action, and
-//! leaves no write. So the ledger counts the cancels of running calls, and of officers' waiting ones,
-//! and the other approvals lapse by that count. A revocation is recorded for good, since a copy of the
-//! approval may still be on its way.
+//! lapses it. Otherwise an approval holds only on its [`Basis`]. Some cancels end it too. A revocation
+//! is recorded for good, since a copy of the approval may still be on its way.
 
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::interface::Describe;
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BallotAction, Basis, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
-    NEEDS_CURRENT_BASIS, PaymentKind, Proposal, ProposalId, RegisterAction, proposal_id,
+    BallotAction, Basis, Decision, Fate, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
+    NEEDS_CURRENT_BASIS, PaymentKind, Proposal, ProposalId, RegisterAction, WAS_CANCELLED,
+    proposal_id,
 };
 
+use crate::cancels::{self, Approval};
 use crate::layout::{Register, Term};
 use crate::record_dates::{self, Record};
 use crate::{Added, page, waiting};
@@ -28,6 +28,9 @@ const REVOCATION_COUNT: Value<u32> = Value::new(b'y');
 /// The count just after each officer last revoked their approval of a proposal.
 #[collection]
 const REVOKED: Map<(ProposalId, Address), u32> = Map::new(b'w');
+/// The proposals that a revocation has left without any approval.
+#[collection]
+const ABANDONED: Map<ProposalId, ()> = Map::new(b'G');
 /// Stands in [`REVOKED`] for every proposal.
 const EVERY_PROPOSAL: ProposalId = [0; 32];
 
@@ -47,13 +50,26 @@ pub trait Action: BorshSerialize + BorshDeserialize + Describe {
         false
     }
 
-    /// Whether it ends with a cancel that its contract counts.
+    /// What the input of a call that proposes it begins with.
+    fn terms(&self) -> Vec<u8> {
+        bytes_of(self)
+    }
+
+    /// Whether a cancel or a stop can end it.
     fn lapses_on_cancel(&self) -> bool {
         true
     }
 }
 
+fn bytes_of(value: &impl BorshSerialize) -> Vec<u8> {
+    marrowgate_sdk::borsh::to_vec(value).unwrap_or_default()
+}
+
 impl Action for FundAction {
+    fn terms(&self) -> Vec<u8> {
+        bytes_of(&self.order)
+    }
+
     fn reads_members(&self) -> bool {
         self.revision.is_some()
     }
@@ -137,7 +153,7 @@ impl Lapse {
         let cause = match self {
             Self::Officers => "the officers have changed",
             Self::Members => "the register has changed",
-            Self::Cancel => "an officer's call was cancelled or stopped",
+            Self::Cancel => WAS_CANCELLED,
             Self::Unrecorded => "the first release may have changed the register or the officers",
             Self::Upgrade => "the chain has been upgraded",
             Self::Release => fail!("{NEEDS_CURRENT_BASIS}"),
@@ -179,7 +195,7 @@ impl Present {
         Self { register, term, basis }
     }
 
-    fn lapse<A: Action>(&self, action: &A, given: Basis) -> Option<Lapse> {
+    fn lapse<A: Action>(&self, action: &A, given: Basis, which: Approval) -> Option<Lapse> {
         let now = self.basis;
         let has_changed = action.reads_members() && given.revision != now.revision;
         if given.term != now.term {
@@ -188,8 +204,12 @@ impl Present {
             || action.is_overtaken(self.register, given.revision, now.revision)
         {
             Some(Lapse::Members)
+        } else if action.lapses_on_cancel() && given.cancels != now.cancels {
+            let id = proposal_id(context().contract, now.term, action);
+            cancels::end(which, &id, &action.terms(), given.cancels, now.cancels)
+                .then_some(Lapse::Cancel)
         } else {
-            (action.lapses_on_cancel() && given.cancels != now.cancels).then_some(Lapse::Cancel)
+            None
         }
     }
 }
@@ -245,15 +265,11 @@ impl<A: Action> Approvals<A> {
             self.lapse_of_recorded(&present, &action, *then, Some(basis)).is_none()
         });
         let needs_record = action.has_record_date() && basis.is_current();
-        let fixed = (needs_record && standing.is_some()).then(|| record_dates::of(&id)).flatten();
+        let fixed = (needs_record && was_known).then(|| record_dates::of(&id)).flatten();
         let record = fixed.unwrap_or_else(|| Record::present(self.register));
         let is_officer = present.term.officers.addresses.contains(&context.caller);
-        if needs_record && fixed.is_none() {
-            self.register.settled();
-            // An officer may begin anew what has lapsed, but not what the staff have revoked.
-            if !(is_officer && was_known) {
-                record_dates::require_same(&id, present.basis.revision);
-            }
+        if needs_record {
+            record_dates::check(&id, record, basis.revision);
         }
         let mut approvers = standing.map_or(vec![], |(proposal, _)| proposal.approvers);
         if is_officer && !approvers.contains(&context.caller) {
@@ -262,7 +278,7 @@ impl<A: Action> Approvals<A> {
         let (approvals, threshold) = (approvers.len() as u8, present.term.officers.threshold);
         if approvals < threshold {
             if needs_record && fixed.is_none() {
-                record_dates::fix(&id, record, |other| self.stands(&present, other));
+                record_dates::fix(&id, record, |other| self.proposals.contains(&(key.0, *other)));
             }
             let proposal = Proposal { id, action, approvers };
             let recorded = Basis {
@@ -276,8 +292,8 @@ impl<A: Action> Approvals<A> {
             self.proposals.remove(&key);
         }
         // A snapshot that this call has opened stays readable.
-        if was_known && action.has_record_date() {
-            record_dates::release(&id);
+        if fixed.is_some() {
+            record_dates::free(&id);
         }
         Decision::Done(take(action, Mandate { proposal: id, approvers, record }))
     }
@@ -288,7 +304,7 @@ impl<A: Action> Approvals<A> {
         let basis = given
             .filter(|basis| basis.is_current())
             .unwrap_or_else(|| waiting::basis_of(self.register, self.kept_by, action, given));
-        if let Some(lapse) = present.lapse(action, basis) {
+        if let Some(lapse) = present.lapse(action, basis, Approval::ThisCall) {
             lapse.fail();
         }
         let id = proposal_id(context.contract, present.term.number, action);
@@ -308,6 +324,22 @@ impl<A: Action> Approvals<A> {
         id
     }
 
+    /// What has become of a proposal, of which its contract knows whether it `is_done`.
+    pub fn fate(&self, id: ProposalId, is_done: bool) -> Fate {
+        let present = Present::of(self.register);
+        if self.stands(&present, &id) {
+            Fate::Pending
+        } else if is_done {
+            Fate::Done
+        } else if (0..=present.term.number).any(|term| self.proposals.contains(&(term, id))) {
+            Fate::Lapsed
+        } else if ABANDONED.contains(&id) {
+            Fate::Revoked
+        } else {
+            Fate::Unknown
+        }
+    }
+
     fn stands(&self, present: &Present, id: &ProposalId) -> bool {
         self.proposals.get(&(present.term.number, *id)).is_some_and(|(it, then)| {
             self.lapse_of_recorded(present, &it.action, then, Some(present.basis)).is_none()
@@ -320,10 +352,9 @@ impl<A: Action> Approvals<A> {
         self.stands(&present, &proposal_id(context().contract, present.term.number, action))
     }
 
-    /// The record date of the proposal of `action`, if one is pending.
+    /// The record date of the proposal of `action`, if one is pending or has lapsed in this term.
     pub fn record_of(&self, action: &A) -> Option<Record> {
-        let id = proposal_id(context().contract, self.register.term().number, action);
-        self.is_pending(action).then(|| record_dates::of(&id))?
+        record_dates::of(&proposal_id(context().contract, self.register.term().number, action))
     }
 
     /// What has changed under the approvals that were recorded `then`, for one that is `given` now.
@@ -339,7 +370,7 @@ impl<A: Action> Approvals<A> {
             _ if given.is_some_and(Basis::is_current) => None,
             _ => waiting::basis_of_recorded(self.register, action, then, present.basis),
         };
-        then.map_or(Some(Lapse::Upgrade), |then| present.lapse(action, then))
+        then.map_or(Some(Lapse::Upgrade), |then| present.lapse(action, then, Approval::Recorded))
     }
 
     /// The action of a proposal that has not lapsed, for an approval on the basis `given`.
@@ -377,12 +408,9 @@ impl<A: Action> Approvals<A> {
             return true;
         }
         self.proposals.remove(&key);
+        ABANDONED.insert(&id, &());
         if proposal.action.has_record_date() {
-            if term.officers.addresses.contains(&caller) {
-                record_dates::release(&id);
-            } else {
-                record_dates::withdraw(&id);
-            }
+            record_dates::withdraw(&id);
         }
         true
     }

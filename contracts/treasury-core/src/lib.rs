@@ -5,6 +5,7 @@
 
 mod added;
 pub mod approvals;
+mod cancels;
 mod id;
 pub mod identity;
 pub mod labels;

@@ -1,10 +1,11 @@
 //! The register that a pending payment or ballot goes by: the one of the call that first proposed it.
 //!
-//! It is kept as a snapshot, which costs the same for any number of members. It is freed with its
-//! proposal. A proposal that lapses leaves no write, so each new record date frees a few of those.
+//! Officers approve by the rows that they have read under a proposal's id, so an id never gets a second
+//! record date. A proposal that lapses keeps its own for when it is made again. One that is revoked can be
+//! made again only while the register is as it was.
 //!
-//! A proposal's id does not cover its record date, and officers approve by the rows that they have read
-//! under that id. So only an officer's act can give the same id another register.
+//! It is kept as a snapshot, which costs the same for any number of members. A change of officers ends
+//! every id and leaves no write, so each new record date frees a few of those.
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{ProposalId, RecordDate};
@@ -14,7 +15,7 @@ use crate::layout::Register;
 /// The time of each proposal's record date.
 #[collection]
 const TIMES: Map<ProposalId, u64> = Map::new(b'3');
-/// The revision of the record date that a proposal has had, until it is done or an officer revokes it.
+/// The revision of the record date that each revoked proposal had.
 #[collection]
 const REVISIONS: Map<ProposalId, u64> = Map::new(b'6');
 /// How many older record dates a new one looks at.
@@ -63,44 +64,39 @@ pub(crate) fn of(proposal: &ProposalId) -> Option<Record> {
     TIMES.get(proposal).map(|time_ms| Record::kept(proposal, time_ms))
 }
 
-/// Gives a proposal its record date, and frees some of those whose proposal no longer `stands`.
-pub(crate) fn fix(proposal: &ProposalId, record: Record, stands: impl Fn(&ProposalId) -> bool) {
+/// Gives a proposal its record date, and frees some of those whose proposal is no longer `known`.
+pub(crate) fn fix(proposal: &ProposalId, record: Record, known: impl Fn(&ProposalId) -> bool) {
     // An id is a hash, so each call begins at another place.
     let others: Vec<_> = TIMES.iter_from(proposal).chain(TIMES.iter()).take(SWEPT).collect();
-    others.iter().filter(|(other, _)| !stands(other)).for_each(|(other, _)| free(other));
+    others.iter().filter(|(other, _)| !known(other)).for_each(|(other, _)| free(other));
     TIMES.insert(proposal, &record.time_ms);
     record.keep(proposal);
-    remember(proposal, record);
 }
 
-fn remember(proposal: &ProposalId, record: Record) {
-    REVISIONS.insert(proposal, &record.register.summary().revision);
-}
-
-/// Fails the call if the proposal has had a record date with another revision.
-pub(crate) fn require_same(proposal: &ProposalId, revision: u64) {
+/// Fails the call unless the proposal may go by `record`, for an approval that was `signed` at that revision.
+pub(crate) fn check(proposal: &ProposalId, record: Record, signed: u64) {
+    let revision = record.register.settled().revision;
     require!(
         REVISIONS.get(proposal).is_none_or(|earlier| earlier == revision),
         "this was proposed before, and the register has changed since. The board may have read the \
          earlier rows, so propose it under a new id"
     );
+    require!(
+        revision <= signed,
+        "the register has changed since this was signed, so it would go by members whom its signer \
+         has not seen: send it again"
+    );
 }
 
-/// Frees a proposal's record date, but remembers its revision, which release 0.4.0 did not.
+/// Frees a revoked proposal's record date, but remembers its revision.
 pub(crate) fn withdraw(proposal: &ProposalId) {
-    of(proposal).into_iter().for_each(|record| remember(proposal, record));
-    free(proposal);
-}
-
-/// Frees a proposal's record date, and lets it have any other.
-pub(crate) fn release(proposal: &ProposalId) {
-    free(proposal);
-    REVISIONS.remove(proposal);
+    if let Some(record) = of(proposal) {
+        REVISIONS.insert(proposal, &record.register.summary().revision);
+        free(proposal);
+    }
 }
 
 pub(crate) fn free(proposal: &ProposalId) {
-    if TIMES.contains(proposal) {
-        TIMES.remove(proposal);
-        Record::forget(proposal);
-    }
+    TIMES.remove(proposal);
+    Record::forget(proposal);
 }

@@ -1,5 +1,10 @@
 //! What a contract can ask of the chain, and what it can declare to it.
 
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use borsh::BorshDeserialize;
+
 use crate::{Address, host};
 
 /// Where a call comes from. Like the context, it is pinned at the start.
@@ -10,7 +15,7 @@ pub struct Origin {
     /// The first block that held the call.
     pub held_height: u64,
     /// How many of its computations, and of its board's waiting calls, were cancelled. That undoes
-    /// every write, so this is the only trace of one.
+    /// every write, so only this and [`cancelled`] tell of one.
     pub cancels: u64,
     /// That count when a block first held the call. It is lower if one was cancelled while the
     /// call waited.
@@ -21,6 +26,35 @@ pub struct Origin {
 pub fn origin() -> Origin {
     let [nonce, held_height, cancels, cancels_when_held] = host::origin();
     Origin { nonce, held_height, cancels, cancels_when_held }
+}
+
+/// A call that its sender cancelled.
+#[derive(Debug, Clone, PartialEq, Eq, BorshDeserialize)]
+pub struct Cancelled {
+    /// Whether it had begun, or only waited.
+    pub was_running: bool,
+    /// The first block that held it.
+    pub held_height: u64,
+    /// The senders and nonces of up to 8 calls of that block which waited just ahead of it.
+    pub ahead: Vec<(Address, u64)>,
+    /// Its method.
+    pub method: String,
+    /// Its input, up to [`Self::INPUT_BYTES`].
+    pub input: Vec<u8>,
+}
+
+impl Cancelled {
+    /// How much of an input is remembered.
+    pub const INPUT_BYTES: usize = 128;
+}
+
+/// The call whose cancel raised [`Origin::cancels`] from `count`. The chain remembers the last 64. It gives
+/// none for a stop by the board, or for a cancel under rules 4.
+pub fn cancelled(count: u64) -> Option<Cancelled> {
+    let (mut key, mut value) = (*b"\0cancel\0\0\0\0\0\0\0\0", [0; 1024]);
+    key[7..].copy_from_slice(&count.to_le_bytes());
+    let len = host::storage_get(0, &key, &mut value)?;
+    Cancelled::deserialize(&mut value.get(..len)?).ok()
 }
 
 /// Whether a contract was at this address when the call began. A contract can sign nothing.

@@ -56,7 +56,9 @@ pub mod storage;
 pub use borsh;
 pub use call::{Context, Event, OrFail, context, debug_with, emit, fail, fail_with, transfer};
 pub use callee::Callee;
-pub use chain::{Halt, Origin, board_section, halt_at, is_contract, moved_deadline, origin};
+pub use chain::{
+    Cancelled, Halt, Origin, board_section, cancelled, halt_at, is_contract, moved_deadline, origin,
+};
 pub use marrowgate_sdk_macros::{collection, contract, data};
 #[cfg(not(target_arch = "wasm32"))]
 pub use marrowgate_types::{Address, Amount};

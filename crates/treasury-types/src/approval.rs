@@ -12,6 +12,9 @@ pub const MAX_PROPOSALS_PER_PAGE: usize = 100;
 pub const IS_REVOKED: &str = "you have revoked this approval, or voided it with a later command: \
     to give it again, send it with the present basis, as the `treasury` commands do";
 
+/// Why an approval has lapsed, if a cancel or a stop has ended it.
+pub const WAS_CANCELLED: &str = "an officer's call was cancelled or stopped";
+
 /// What an approval fails with if it names no basis, or one from before the move to rules 4.
 pub const NEEDS_CURRENT_BASIS: &str = "the approval has lapsed, because it does not name a basis of \
     this release: send it with `propose_on` or `approve_on` and the result of the view `basis`, as the \
@@ -90,6 +93,24 @@ pub struct Proposal<A> {
     pub action: A,
     /// Who has approved it.
     pub approvers: Vec<Address>,
+}
+
+/// What has become of a proposal.
+#[data]
+#[derive(Copy)]
+pub enum Fate {
+    /// It awaits more approvals.
+    Pending,
+    /// Its last approval is taking its action. No view sees a running call, so only clients can say this.
+    Running,
+    /// Its action was taken.
+    Done,
+    /// All who had proposed or approved it took that back.
+    Revoked,
+    /// Its approvals no longer hold.
+    Lapsed,
+    /// It was never made here, or an earlier release did not record its end.
+    Unknown,
 }
 
 /// What came of an officer's approval.

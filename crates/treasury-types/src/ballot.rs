@@ -37,7 +37,7 @@ pub enum BallotAction {
     Close { id: String },
     /// Opens one whose rules are not the plain ones.
     OpenWith { id: String, question: Question, rules: BallotRules },
-    /// Ends one that still takes votes, with no result.
+    /// Ends one that is open and has no votes yet, with no result.
     Withdraw { id: String },
 }
 

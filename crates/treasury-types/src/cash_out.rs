@@ -51,6 +51,17 @@ pub struct CashOut {
     pub stage: CashOutStage,
 }
 
+/// What tells a request from its sender's others. A restore from a backup can give its number to another
+/// request, but not this. One that waited in line when the backup was made gets the same again.
+#[data]
+#[derive(Copy)]
+pub struct Stamp {
+    /// When a block first held its call, in milliseconds since 1970.
+    pub held_ms: u64,
+    /// The nonce of that call.
+    pub nonce: u64,
+}
+
 /// The cash-outs of one file for the bank: those in a range of numbers that were not cancelled.
 #[data]
 pub struct BankRun {

@@ -22,15 +22,17 @@ mod staff;
 mod terms;
 
 pub use approval::{
-    Basis, Decision, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, NEEDS_CURRENT_BASIS,
-    Officers, Proposal, ProposalId, RecordDate, proposal_id,
+    Basis, Decision, Fate, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, NEEDS_CURRENT_BASIS,
+    Officers, Proposal, ProposalId, RecordDate, WAS_CANCELLED, proposal_id,
 };
 pub use ballot::{
     Ballot, BallotAction, LastVote, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES,
     MAX_REPLACED, NO_UNPAID_RECOVERY, Question, Standing, Tally,
 };
 pub use batch::{Batch, Excerpt, MAX_BATCH_CHANGES, Piece, ShareTransfer};
-pub use cash_out::{BankRun, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, MAX_RETURNS};
+pub use cash_out::{
+    BankRun, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, Stamp,
+};
 pub use election::{
     BallotDetails, BallotResult, BallotRules, CANDIDATES_PER_CHUNK, Count, MAX_CANDIDATES,
     MAX_SEATS, Quorum, Slate, SlateChunk,

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, Level, Simulation, TxStatus};
-use marrowgate_treasury_types::{IS_REVOKED, proposal_id, skeleton};
+use marrowgate_treasury_types::{IS_REVOKED, WAS_CANCELLED, proposal_id, skeleton};
 use marrowgate_types::{Action, Address, Amount, Body, Call, Height, Rules, TxId};
 
 use crate::{
@@ -256,10 +256,10 @@ pub(crate) fn action_on(order: &Order, basis: Basis) -> FundAction {
     FundAction { order: order.clone(), revision: names_revision.then_some(basis.revision) }
 }
 
-/// Whether an approval of `order` that was given `then` has not lapsed `now`.
+/// Whether an approval of `order` that was given `then` has not lapsed `now`, unless it [`is_void`].
 pub(crate) fn stands(order: &Order, then: Basis, now: Basis) -> bool {
     let revision = action_on(order, then).revision.unwrap_or(now.revision);
-    now == Basis { revision, revocations: now.revocations, ..then }
+    now == Basis { revision, revocations: now.revocations, cancels: now.cancels, ..then }
 }
 
 /// Whether `approval` names no basis, or one from before the move to rules 4.
@@ -267,8 +267,8 @@ fn is_old(approval: &Call) -> bool {
     !without_basis(approval.clone()).1.is_some_and(Basis::is_current)
 }
 
-/// Whether `officer`'s `approval`, the call `id` that waits, is void by a revocation that has run, or
-/// is an old one that came after the move to rules 4.
+/// Whether `officer`'s `approval`, the call `id` that waits, is void by a revocation that has run or
+/// by a cancel, or is an old one that came after the move to rules 4.
 pub(crate) async fn is_void(
     client: &Client,
     (id, officer): (TxId, Address),
@@ -276,10 +276,14 @@ pub(crate) async fn is_void(
     now: Basis,
 ) -> Result<bool, Error> {
     match without_basis(approval.clone()).1.filter(|then| then.is_current()) {
-        Some(then) if then.revocations >= now.revocations => Ok(false),
+        Some(then) if then.revocations >= now.revocations && then.cancels == now.cancels => {
+            Ok(false)
+        }
         Some(_) => {
             let failure = trial(client, officer, approval).await?.failure;
-            Ok(failure.is_some_and(|it| it.message.contains(IS_REVOKED)))
+            Ok(failure.is_some_and(|it| {
+                [IS_REVOKED, WAS_CANCELLED].iter().any(|why| it.message.contains(why))
+            }))
         }
         None => match client.transaction(id).await?.and_then(|it| it.waiting?.held_height) {
             Some(held) => Ok(client.raw_block(held).await?.block.rules > Rules::THIRD),

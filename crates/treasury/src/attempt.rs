@@ -1,13 +1,13 @@
 //! Keeps an officer to one live call for a payment, and finds the call that took an action.
 //!
-//! The fund pays an id once, and an officer's cancel makes every other approval lapse, so a spare
+//! The fund pays an id once, and the cancel of an approval ends those behind it, so a spare
 //! call pays nothing. But it holds its prepaid fee while it waits. An officer's *attempts* at an id
 //! therefore take their nonces from a sequence that the id fixes, and each is made only when the one
 //! before has ended. Two that are made at once share a nonce: the chain admits one, and a cancel of
 //! either names both.
 //!
-//! Different officers share no nonce, so two may still send the last approval at once. The second
-//! must leave theirs to wait: cancelling it would lapse the first.
+//! Different officers share no nonce, so two may still send the last approval at once. Under rules 4
+//! the second must leave theirs to wait: cancelling it would lapse the first.
 //!
 //! Any other approval takes its nonce likewise, from a sequence that its proposal fixes. A revocation
 //! shares its nonce with nothing, so that no other call can displace it. The contract refuses what it revokes.
@@ -22,7 +22,7 @@ use marrowgate_treasury_types::proposal_id;
 use marrowgate_types::{Address, Call, Hash, Nonce, TxId, encode};
 
 use crate::ahead::{action_on, is_void, sent, stands};
-use crate::{Decision, Error, Order, Payment, ProposalId, Reader, Treasury, without_basis};
+use crate::{Decision, Error, Order, Part, Payment, ProposalId, Reader, Treasury, without_basis};
 
 /// What an officer who wants an order paid does next.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -82,12 +82,26 @@ pub async fn approval_nonce(
     officer: Address,
     approval: &Call,
 ) -> Result<Nonce, Error> {
+    first_unused(client, officer, sequence(&proposal_in(approval))).await
+}
+
+/// The proposal that `approval` names, or whose whole action is its input.
+fn proposal_in(approval: &Call) -> ProposalId {
     let (Call { contract, method, input, .. }, basis) = without_basis(approval.clone());
-    let proposal = match borsh::from_slice(&input) {
+    match borsh::from_slice(&input) {
         Ok(proposal) if method == "approve" => proposal,
         _ => proposal_id(contract, basis.map_or(0, |it| it.term), &Encoded(&input)),
-    };
-    first_unused(client, officer, sequence(&proposal)).await
+    }
+}
+
+/// The proposal that a `call` to this `part` approves, if it is an approval with a basis.
+pub(crate) fn approved_by(call: &Call, part: Part) -> Option<ProposalId> {
+    let basis = without_basis(call.clone()).1?;
+    if part != Part::Fund || call.method == "approve_on" {
+        return Some(proposal_in(call));
+    }
+    let order = Order::deserialize(&mut &call.input[..]).ok()?;
+    Some(proposal_id(call.contract, basis.term, &action_on(&order, basis)))
 }
 
 /// The call that paid the order with this `id`, if a present officer's attempt did and the node

@@ -1,6 +1,7 @@
 //! The calls and views of cash-outs, and the references by which a bank knows them.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use marrowgate_types::{Amount, Call, Hash, encode};
@@ -9,15 +10,28 @@ use crate::batch::NAMES_PER_VIEW;
 use crate::calls::call;
 use crate::reader::view;
 use crate::{
-    BankRun, CashOut, CashOutStage, CashOutTerms, Digest, Error, Order, PaymentKind, Reader,
+    BankRun, CashOut, CashOutStage, CashOutTerms, Digest, Error, Order, PaymentKind, Reader, Stamp,
     Treasury, Who, units,
 };
 
-/// What comes before a number in the keys of the fund's cash-outs. Their values begin with the cash-out
-/// and its member's number.
+/// What comes before a number in the keys of the fund's cash-outs. Each value is a [`Request`], but
+/// those of 0.4.0 end before the stamp.
 const CASH_OUTS: &[u8] = b"C";
 /// How the seal of a run ends whose numbers an earlier file for the bank may have had.
 const REUSING: [u8; 8] = [0; 8];
+/// The part of a seal that is zero if its run was put back.
+const PUT_BACK: Range<usize> = 16..24;
+
+/// All that the fund stores of a cash-out.
+#[derive(Debug, Clone)]
+pub struct Request {
+    /// What views show of it.
+    pub cash_out: CashOut,
+    /// The number of its member.
+    pub owner: u64,
+    /// None if the fund of 0.4.0 took it.
+    pub stamp: Option<Stamp>,
+}
 
 /// A cash-out, with its member's id if that can mean nobody else: it has not changed since they asked, and
 /// no other member has had it.
@@ -43,6 +57,25 @@ pub fn seal_of(record: &[u8], reuses_numbers: bool) -> Digest {
     seal
 }
 
+/// The seal under which paid requests are closed again, once a restore has lost the run with this `seal`.
+///
+/// They keep the references of its file. Those that `are_renumbered` get references that no file has.
+pub fn put_back_seal(seal: Digest, are_renumbered: bool) -> Digest {
+    let mut seal = if are_renumbered { seal_of(&seal, true) } else { seal };
+    seal[PUT_BACK].fill(0);
+    seal
+}
+
+/// Whether `run` has a [`put_back_seal`], and so no file of its own.
+pub fn is_put_back(run: &BankRun) -> bool {
+    run.seal == put_back_seal(run.seal, false)
+}
+
+/// The one of all `runs` that covers a number.
+pub fn run_of(runs: &[BankRun], number: u64) -> Option<&BankRun> {
+    runs.get(runs.partition_point(|run| run.last < number))
+}
+
 /// How many decimal places a bank pays in a currency, if ISO 4217 has it in use under this code.
 pub fn currency_decimals(code: &str) -> Option<u8> {
     // The library calls VES superseded by VED, but both are in use.
@@ -66,6 +99,11 @@ impl Treasury {
     pub fn close_bank_run(&self, id: &str, first: u64, last: u64, seal: Digest) -> Call {
         let units = units::bank_run(last.saturating_sub(first));
         call(self.fund, "close_bank_run", &(id, first, last, seal), units)
+    }
+
+    /// Lets the board spend the coins of a run, of which the bank will return no more.
+    pub fn settle_bank_run(&self, last: u64, seal: Digest) -> Call {
+        call(self.fund, "settle_bank_run", &(last, seal), units::SHORT)
     }
 
     /// Comes before the approvals of a [`returns_order`].
@@ -117,7 +155,7 @@ impl Reader {
         view(self.client(), self.treasury().register, "cash_out_offer", &()).await
     }
 
-    /// The coins of the cash-outs that wait, which no payment may spend.
+    /// The coins of the cash-outs that wait or whose run is not settled, which no payment may spend.
     pub async fn set_aside(&self) -> Result<Amount, Error> {
         view(self.client(), self.treasury().fund, "set_aside", &()).await
     }
@@ -156,20 +194,26 @@ impl Reader {
         Ok((first, waiting))
     }
 
-    /// By the number of each cash-out, that of the member whose it is.
-    pub async fn cash_out_owners(&self) -> Result<HashMap<u64, u64>, Error> {
-        let (mut owners, mut next) = (HashMap::new(), Some(Vec::new()));
+    /// Every cash-out in order, in the stage that these `runs` give it.
+    pub async fn requests(&self, runs: &[BankRun]) -> Result<Vec<Request>, Error> {
+        let (mut all, mut next) = (Vec::new(), Some(Vec::new()));
         while let Some(from) = next {
             let mut page = self.client().storage(self.treasury().fund, CASH_OUTS, &from).await?;
             next = page.next.take();
             let read = page.each(|_, mut value| {
-                let (cash_out, owner) = <(CashOut, u64)>::deserialize(&mut value).ok()?;
-                owners.insert(cash_out.number, owner);
+                let (mut cash_out, owner) = <(CashOut, u64)>::deserialize(&mut value).ok()?;
+                let stamp =
+                    if value.is_empty() { None } else { Option::deserialize(&mut value).ok()? };
+                if cash_out.stage == CashOutStage::Asked && run_of(runs, cash_out.number).is_some()
+                {
+                    cash_out.stage = CashOutStage::Exported;
+                }
+                all.push(Request { cash_out, owner, stamp });
                 Some(())
             });
             read.ok_or_else(|| Error::BadReply("storage".into()))?;
         }
-        Ok(owners)
+        Ok(all)
     }
 
     /// By the number of each of these cash-outs whose address has passed to another member, that one's id.

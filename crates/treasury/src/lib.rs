@@ -15,6 +15,7 @@ mod calls;
 mod cash_outs;
 mod error;
 mod export;
+mod fate;
 mod founding;
 mod import;
 mod invitees;
@@ -50,7 +51,9 @@ pub use attempt::{Attempt, approval_nonce, deciding_call, is_taken, next_attempt
 pub use basis::{on, without_basis};
 pub use batch::{BatchPlan, Proposed, plan_changes, proposed_batch};
 pub use calls::{Part, Treasury};
-pub use cash_outs::{Traced, currency_decimals, returns_order, seal_of};
+pub use cash_outs::{
+    Request, Traced, currency_decimals, is_put_back, put_back_seal, returns_order, run_of, seal_of,
+};
 pub use error::Error;
 pub use export::{Dividend, DividendRow};
 pub use founding::FirstImport;
@@ -63,13 +66,14 @@ pub use list::{ListPlan, Listed, SharedIds};
 pub use marrowgate_treasury_types::{
     BEYOND_REGISTRAR, BadName, Ballot, BallotAction, BallotDetails, BallotResult, BallotRules,
     BankRun, Basis, Batch, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, Cause, Change,
-    Chunk, Count, Decision, Digest, Excerpt, Former, FundAction, Identity, Import, LastVote, List,
-    ListChunk, ListRow, LoadedChunk, MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES,
+    Chunk, Count, Decision, Digest, Excerpt, Fate, Former, FundAction, Identity, Import, LastVote,
+    List, ListChunk, ListRow, LoadedChunk, MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES,
     MAX_PIECE_BYTES, MAX_RETURNS, MAX_SEATS, Member, NO_UNPAID_RECOVERY, NOBODY, Officers, Order,
     Page, Particulars, Payee, Payment, PaymentKind, Piece, Portion, Post, Proposal, ProposalId,
     Prospect, Question, Quorum, Quota, RecordDate, Recovery, RegisterAction, Role, Row,
-    ShareTransfer, Slate, Standing, StatementLine, Summary, Tally, Terms, Upload, Who, check_label,
-    check_name, check_new_name, check_title, likeness, share_of, skeleton, spaced_skeleton,
+    ShareTransfer, Slate, Stamp, Standing, StatementLine, Summary, Tally, Terms, Upload, Who,
+    check_label, check_name, check_new_name, check_title, likeness, share_of, skeleton,
+    spaced_skeleton,
 };
 pub use new_accounts::NewAccounts;
 pub use pairing::RowChanges;

@@ -17,7 +17,7 @@ use crate::batch::NAMES_PER_VIEW;
 use crate::merkle::Tree;
 use crate::sheet::{BadRows, Mistake, SheetErrors};
 use crate::{
-    Cause, Error, FundAction, List, ListChunk, ListRow, NOBODY, Order, Payee, PaymentKind, Reader,
+    Cause, Error, Fate, List, ListChunk, ListRow, NOBODY, Order, Part, Payee, PaymentKind, Reader,
     Sender, Treasury, units,
 };
 
@@ -183,16 +183,18 @@ impl<'a> ListPlan<'a> {
         Self::look_up(reader, id, listed, shared, None, &mut progress).await
     }
 
-    /// Whether this unpaid upload is before the board, or else no id in it has been two members'.
+    /// Whether this unpaid upload is before the board, or else was not revoked and has no id that has been
+    /// two members'.
     async fn still_stands(
         &self,
         reader: &Reader,
         progress: &mut impl FnMut(u64, u64),
     ) -> Result<bool, Error> {
-        let (id, fund) = (&self.order.id, reader.treasury().fund);
-        let pending = reader.proposals_of::<FundAction>(fund).await?;
-        if pending.iter().any(|it| it.action.order == self.order) {
-            return Ok(true);
+        let (id, (proposal, _)) = (&self.order.id, reader.proposal_of(&self.order).await?);
+        match reader.recorded_fate(Part::Fund, proposal).await? {
+            Fate::Pending | Fate::Running | Fate::Done => return Ok(true),
+            Fate::Revoked => return Ok(false),
+            Fate::Lapsed | Fate::Unknown => {}
         }
         match Self::look_up(reader, id, self.listed, SharedIds::Refuse, None, progress).await {
             Err(Error::Sheet(_) | Error::KeepsChanging) => Ok(false),

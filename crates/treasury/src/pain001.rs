@@ -4,6 +4,7 @@
 //! by which a bank can tell that it is a duplicate.
 
 mod scheme;
+mod written;
 
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
@@ -13,6 +14,7 @@ use marrowgate_types::Amount;
 use quick_xml::Writer;
 use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
 
+pub use self::written::Written;
 use crate::{BankRun, CashOut, Treasury};
 
 /// The most characters that SEPA allows in a name.

@@ -20,11 +20,11 @@ pub(crate) const OPENING: Units = Units(4_000);
 pub(crate) const VOTE: Units = Units(250);
 pub(crate) const PIECE: Units = Units(600);
 pub(crate) const CASH_OUT: Units = Units(250);
-const PER_RETURN: u64 = 80;
+const PER_RETURN: u64 = 200;
+const PER_CLOSED: u64 = 80;
 const PER_CHANGE: u64 = 150;
 /// A batch also reads each change from its piece, and checks it against later changes and a registrar's limits.
 const PER_BATCHED_CHANGE: u64 = 180;
-/// It leaves room for the 1% by which the register may grow before the call begins.
 const PAYOUT_PER_HUNDRED: u64 = 800;
 /// What rounding, a minimum and withholding add to a part that fits 64 bits, and to a larger one.
 const TERMS_PER_HUNDRED: [u64; 2] = [110, 320];
@@ -88,8 +88,8 @@ pub fn tally_under(rules: &BallotRules, members: u64) -> Units {
     let (seats, candidates) = (u64::from(rules.seats), rules.slate.map_or(0, |it| it.candidates));
     let is_election = seats > 1 || candidates > 0;
     let per_hundred = if is_election { ELECTION_PER_HUNDRED + seats * MARK_PER_HUNDRED } else { 0 };
-    // Each seat is filled by one pass over the candidates.
-    let ranking = u64::from(candidates) * (2 + seats / 10);
+    // Each seat is filled by two passes over the candidates.
+    let ranking = u64::from(candidates) * (2 + seats.div_ceil(2));
     tally(members) + Units(members.div_ceil(100) * per_hundred + ranking)
 }
 
@@ -111,5 +111,5 @@ pub fn amendment(changes: usize) -> Units {
 
 /// Closing a run of `count` cash-outs reads up to 256 of them, and a sum for every 256.
 pub(crate) fn bank_run(count: u64) -> Units {
-    SHORT + Units((count.min(256) + count / 256) * PER_RETURN)
+    SHORT + Units((count.min(256) + count / 256) * PER_CLOSED)
 }

@@ -135,8 +135,8 @@ fn refuse_if_ended(user: &TransactionInfo) -> anyhow::Result<()> {
     ensure!(!user.status.has_ended(), "it is too late to cancel: transaction {id} {standing}");
     if let Some(waiting) = user.progress.as_ref().map(|it| it.waiting).filter(|&calls| calls > 0) {
         eprintln!(
-            "the calls that wait behind it ({waiting}) will run next. In a treasury, the approvals \
-             among them lapse, as do those that are pending"
+            "the calls that wait behind it ({waiting}) will run next. In a treasury, every other \
+             approval of the same proposal lapses. Before rules 5, those of all proposals do"
         );
     }
     Ok(())

@@ -1,5 +1,7 @@
 //! The model's cash-outs, after docs/tasks/cash-outs.md.
 
+use std::ops::RangeInclusive;
+
 use marrowgate_treasury::CashOutStage::{self, Asked, Exported};
 use marrowgate_types::{Address, Amount};
 
@@ -19,6 +21,8 @@ pub(crate) struct CashOuts {
     pub(crate) all: Vec<CashOut>,
     /// How many the runs cover.
     pub(crate) covered: u64,
+    /// The numbers of each run that is not settled.
+    unsettled: Vec<RangeInclusive<u64>>,
 }
 
 impl CashOuts {
@@ -31,14 +35,25 @@ impl CashOuts {
         let is_next = first == self.covered + 1 && (first..=self.all.len() as u64).contains(&last);
         if is_next {
             self.covered = last;
+            self.unsettled.push(first..=last);
             let waiting = self.all[..last as usize].iter_mut().filter(|it| it.stage == Asked);
             waiting.for_each(|it| it.stage = Exported);
         }
         is_next
     }
 
+    /// Whether a run covers `number`.
+    pub(crate) fn settle(&mut self, number: u64) -> bool {
+        self.unsettled.retain(|run| !run.contains(&number));
+        number <= self.covered
+    }
+
     pub(crate) fn set_aside(&self) -> Amount {
-        self.all.iter().filter(|it| it.stage == Asked).map(|it| it.amount).sum()
+        let may_return = |number| self.unsettled.iter().any(|run| run.contains(&number));
+        let held = (1..).zip(&self.all).filter(|&(number, it)| {
+            it.stage == Asked || it.stage == Exported && may_return(number)
+        });
+        held.map(|(_, it)| it.amount).sum()
     }
 
     /// The coins that came from one address, or from any.

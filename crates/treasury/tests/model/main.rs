@@ -38,6 +38,7 @@ fn tell(story: &mut Story) -> Checked {
     for _ in 0..STEPS / STEPS_PER_LOOK {
         (0..STEPS_PER_LOOK).try_for_each(|_| story.step())?;
         story.world.check_views()?;
+        story.world.check_fates(usize::MAX)?;
     }
     story.world.settle()?;
     if story.world.contracts == Contracts::Current {
@@ -93,6 +94,8 @@ fn the_contracts_do_what_the_docs_say() {
     let after_waiting = [
         Rule::LapsesWithOfficers,
         Rule::KeepsRecordDate,
+        Rule::SignedForItsMembers,
+        Rule::OutlastsOthersCancels,
         Rule::LapsesWithCancel,
         Rule::IdUsedOnce,
         Rule::VoteCounts,
@@ -196,6 +199,8 @@ fn elections_and_cash_outs_follow_the_docs_in_a_new_treasury_and_an_upgraded_one
     });
     for rule in [
         Rule::WithdrawnHasNoResult,
+        Rule::VotesEndWithdrawal,
+        Rule::SettledIsFree,
         Rule::AtMostTheSeats,
         Rule::ReturnIsCredited,
         Rule::SlateIsWhole,
@@ -220,20 +225,41 @@ fn elections_and_cash_outs_follow_the_docs_in_a_new_treasury_and_an_upgraded_one
 #[test]
 fn the_model_catches_each_fault_of_the_first_release() {
     let world = World::new(Contracts::Released);
-    let mut uncaught = BTreeSet::from([
-        Rule::LapsesWithRegister,
-        Rule::LapsesWithCancel,
-        Rule::OldApprovalsLapsed,
-        Rule::LookAlikeId,
-        Rule::RetiredIsNotPaid,
-        Rule::AddressIsFree,
-        Rule::RetiredCannotVote,
-        Rule::VoteHeldBeforeMove,
-        Rule::StatementsFollowPeople,
-        Rule::VotesFollowPeople,
-    ]);
+    catches(
+        |seed| Ok(begin(&world, seed)),
+        [
+            Rule::LapsesWithRegister,
+            Rule::LapsesWithCancel,
+            Rule::OldApprovalsLapsed,
+            Rule::LookAlikeId,
+            Rule::RetiredIsNotPaid,
+            Rule::AddressIsFree,
+            Rule::RetiredCannotVote,
+            Rule::VoteHeldBeforeMove,
+            Rule::StatementsFollowPeople,
+            Rule::VotesFollowPeople,
+        ],
+    );
+}
+
+#[test]
+fn and_of_the_fourth_on_its_own_rules() {
+    let world = World::of_fourth_release();
+    catches(
+        |seed| Ok(begin(&world, seed).with_second_thoughts()),
+        [Rule::SignedForItsMembers, Rule::OneRecordDate, Rule::OutlastsOthersCancels],
+    );
+    catches(
+        |seed| begin(&world, seed).with_elections_and_a_bank(),
+        [Rule::CoinsAreSetAside, Rule::VotesEndWithdrawal],
+    );
+}
+
+/// Fails unless each of these `rules` is the first that some story breaks.
+fn catches(begin: impl Fn(u64) -> Result<Story, Fault> + Sync, rules: impl Into<BTreeSet<Rule>>) {
+    let mut uncaught = rules.into();
     for first in (0..2_000).step_by(20) {
-        let told = (first..first + 20).into_par_iter().map(|seed| tell(&mut begin(&world, seed)));
+        let told = (first..first + 20).into_par_iter().map(|seed| tell(&mut begin(seed)?));
         for (seed, fault) in (first..).zip(told.map(Result::err).collect::<Vec<_>>()) {
             if let Some(fault) = fault.filter(|fault| uncaught.remove(&fault.rule)) {
                 println!("seed {seed} breaks {}", fault.story.lines().last().unwrap());

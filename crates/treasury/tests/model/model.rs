@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_treasury::{
-    BallotRules, CashOutStage, CashOutTerms, LastVote, Member, NOBODY, Officers, Order, Part,
+    BallotRules, CashOutStage, CashOutTerms, Fate, LastVote, Member, NOBODY, Officers, Order, Part,
     PaymentKind, Quorum, Quota, Role, ShareTransfer, Slate, Terms,
 };
 use marrowgate_types::{Address, Amount, Rules};
@@ -19,20 +19,30 @@ use crate::world::BYSTANDERS;
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Approvals {
-    cancels: u64,
+    /// Each cancel or stop. One that bears on every proposal is `None`.
+    cancels: Vec<Option<Cancelled>>,
     all: Vec<(Act, Seen, BTreeSet<Address>)>,
-    /// The members when each payment or ballot was last proposed anew.
-    records: Vec<(Act, Members)>,
-    /// What was so then, unless officers have revoked it since.
-    dated: Vec<(Act, Seen)>,
+    /// What was so when each payment or ballot was first proposed in a term, with the members unless it has
+    /// been revoked since.
+    records: Vec<(Act, Seen, Option<Members>)>,
     /// Each approval that was taken back, in order.
     revoked: Vec<(Act, Seen, Address)>,
+    /// What was carried out, and has not been proposed since.
+    done: Vec<Act>,
+}
+
+/// A call that its sender cancelled.
+#[derive(Debug, Clone)]
+pub(crate) struct Cancelled {
+    pub(crate) request: Request,
+    /// Its [`Moment::place`], if it only waited.
+    pub(crate) place: Option<u64>,
 }
 
 impl Approvals {
     fn forget_date_if_unapproved(&mut self, act: &Act) {
         if self.all.iter().all(|(known, _, approvers)| known != act || approvers.is_empty()) {
-            self.dated.retain(|(known, _)| known != act);
+            self.records.iter_mut().filter(|it| it.0 == *act).for_each(|it| it.2 = None);
         }
     }
 }
@@ -167,6 +177,8 @@ pub(crate) struct Model {
 pub(crate) struct Moment {
     pub(crate) sender: Address,
     pub(crate) nonce: u64,
+    /// It rises with each call that is sent.
+    pub(crate) place: u64,
     pub(crate) held_ms: u64,
     pub(crate) now_ms: u64,
 }
@@ -205,7 +217,7 @@ impl Model {
 
     pub(crate) fn seen(&mut self, part: Part) -> Seen {
         let (term, revision, approvals) = (self.term, self.revision, self.approvals(part));
-        let (cancels, revocations) = (approvals.cancels, approvals.revoked.len());
+        let (cancels, revocations) = (approvals.cancels.len() as u64, approvals.revoked.len());
         Seen { term, revision, cancels, revocations, is_old: self.upgraded_ms == u64::MAX }
     }
 
@@ -248,7 +260,7 @@ impl Model {
 
     pub(crate) fn land(&mut self, part: Part, mut next: Self) {
         // A call that waited behind this one may have been cancelled meanwhile.
-        next.approvals(part).cancels = self.approvals(part).cancels;
+        next.approvals(part).cancels = self.approvals(part).cancels.clone();
         match part {
             Part::Fund => self.fund = next.fund,
             Part::Ballots => self.ballots = next.ballots,
@@ -264,7 +276,7 @@ impl Model {
             let Approvals { all, cancels, .. } = self.approvals(part);
             // The first release promised that a cancel ends a payout, and nothing more.
             for (act, seen, _) in all.iter_mut().filter(|_| rules == Rules::FIRST) {
-                seen.cancels = if act.uses_members() { seen.cancels } else { *cancels };
+                seen.cancels = if act.uses_members() { seen.cancels } else { cancels.len() as u64 };
             }
         }
         for vote in self.ballots.opened.values_mut().flat_map(|it| it.votes.values_mut()) {
@@ -276,8 +288,21 @@ impl Model {
         self.register.end_release();
     }
 
-    pub(crate) fn count_cancel(&mut self, part: Part) {
-        self.approvals(part).cancels += 1;
+    pub(crate) fn count_cancel(&mut self, part: Part, call: Option<Cancelled>) {
+        self.approvals(part).cancels.push(call);
+    }
+
+    /// What has become of the proposal that `act` had in `term`, unless it has had another since.
+    pub(crate) fn fate(&mut self, act: &Act, term: u64) -> Option<Fate> {
+        let (now, Approvals { all, done, .. }) =
+            (self.seen(act.part()), self.approvals(act.part()));
+        let (_, then, approvers) = all.iter().find(|it| it.0 == *act && it.1.term == term)?.clone();
+        Some(match (approvers.is_empty(), done.contains(act)) {
+            (true, true) => Fate::Done,
+            (true, false) => Fate::Revoked,
+            _ if self.still_holds(act, then, now, None).is_ok() => Fate::Pending,
+            _ => Fate::Lapsed,
+        })
     }
 
     pub(crate) fn finish_import(&mut self, sheet: &[Member]) {
@@ -362,10 +387,10 @@ impl Model {
                 Ok((Verdict::Done, Rule::MembersCashOut))
             }
             &Request::CancelCashOut(number) => {
-                let CashOut { person, stage, .. } =
+                let CashOut { person, from, stage, .. } =
                     self.fund.cash_outs.get(number).ok_or(Rule::MembersCashOut)?;
                 may_propose.or(require(
-                    self.register.address_of(person) == at.sender,
+                    self.register.refund_address(person, from) == at.sender,
                     Rule::OnlyOfficers,
                 ))?;
                 require(stage == CashOutStage::Asked, Rule::CreditedOnce)?;
@@ -377,6 +402,11 @@ impl Model {
                 require(self.fund.cash_outs.close_run(first, last), Rule::InOneRun)?;
                 Ok((Verdict::Done, Rule::InOneRun))
             }
+            &Request::SettleRun(number) => {
+                may_propose?;
+                require(self.fund.cash_outs.settle(number), Rule::InOneRun)?;
+                Ok((Verdict::Done, Rule::SettledIsFree))
+            }
             Request::Vote { ballot, marks, replaces, owner } => {
                 self.vote(ballot, marks.clone(), replaces, *owner, at)
             }
@@ -385,7 +415,8 @@ impl Model {
                 let ballot = self.ballots.opened.get_mut(id).ok_or(Rule::BallotsTime)?;
                 require(!ballot.is_open_at(at.held_ms), Rule::BallotsTime)?;
                 require(!ballot.is_withdrawn, Rule::WithdrawnHasNoResult)?;
-                let stands = ballot.is_tallied || *cancels == self.ballots.approvals.cancels;
+                let stands =
+                    ballot.is_tallied || *cancels == self.ballots.approvals.cancels.len() as u64;
                 require(stands, Rule::LapsesWithCancel)?;
                 (ballot.is_closed, ballot.is_tallied) = (true, true);
                 // A slate's counts are too many for a receipt, so only a view has them.
@@ -403,7 +434,14 @@ impl Model {
         one.term == other.term && revision(one) == revision(other)
     }
 
-    fn still_holds(&self, act: &Act, then: Seen, now: Seen) -> Result<(), Rule> {
+    /// Of a recorded approval, or of the call with this `place`.
+    fn still_holds(
+        &mut self,
+        act: &Act,
+        then: Seen,
+        now: Seen,
+        place: Option<u64>,
+    ) -> Result<(), Rule> {
         require(then.term == now.term, Rule::LapsesWithOfficers)?;
         let is_outdated = matches!(act, Act::Offer { after, .. } if *after != self.offer.1);
         require(!is_outdated, Rule::LapsesWithOffer)?;
@@ -419,8 +457,20 @@ impl Model {
             _ => act.uses_members() && then.revision != now.revision,
         };
         require(!is_overtaken, Rule::LapsesWithRegister)?;
+        let ends = |call: &Cancelled| {
+            let (Request::Approve { act: other, seen, .. } | Request::Enter(other, seen)) =
+                &call.request
+            else {
+                return false;
+            };
+            let names_another = matches!(call.request, Request::Approve { joins: true, .. })
+                && !Self::is_one_proposal(act, *seen, then);
+            other == act && !names_another && call.place.is_none_or(|it| Some(it) < place)
+        };
+        let since = &self.approvals(act.part()).cancels[then.cancels as usize..];
         require(
-            then.cancels == now.cancels || matches!(act, Act::SetOfficers(_) | Act::Appoint { .. }),
+            !since.iter().any(|it| it.as_ref().is_none_or(ends))
+                || matches!(act, Act::SetOfficers(_) | Act::Appoint { .. }),
             Rule::LapsesWithCancel,
         )
     }
@@ -436,7 +486,7 @@ impl Model {
         });
         let then = std::mem::replace(&mut all[known].1, now);
         let holds = require(is_old || !then.is_old, Rule::LapsesWithUpgrade);
-        let lapse = holds.and(self.still_holds(act, then, now)).err();
+        let lapse = holds.and(self.still_holds(act, then, now, None)).err();
         let approvers = &mut self.approvals(act.part()).all[known].2;
         let lapse = lapse.filter(|_| !std::mem::take(approvers).is_empty());
         (approvers, lapse)
@@ -446,7 +496,7 @@ impl Model {
         self.may_propose(act, seen, at)?;
         require(!seen.is_old || at.held_ms <= self.upgraded_ms, Rule::NeedsCurrentBasis)?;
         let now = self.seen(act.part());
-        self.still_holds(act, seen, now)?;
+        self.still_holds(act, seen, now, Some(at.place))?;
         let threshold = usize::from(self.officers.threshold);
         let is_officer = self.officers.addresses.contains(&at.sender);
         self.is_not_revoked(act, seen, at)?;
@@ -457,7 +507,6 @@ impl Model {
             None => otherwise,
         };
         require(!joins || !approvers.is_empty(), rule(Rule::NeedsProposal))?;
-        let is_first = approvers.is_empty();
         approvers.remove(&NOBODY);
         approvers.extend(is_officer.then_some(at.sender));
         let count = approvers.len();
@@ -465,9 +514,9 @@ impl Model {
         if count >= threshold {
             approvers.clear();
         }
-        let record =
-            (!seen.is_old).then(|| self.record(act, is_first, is_officer)).transpose()?.flatten();
+        let record = (!seen.is_old).then(|| self.record(act, seen)).transpose()?.flatten();
         if count < threshold {
+            self.approvals(act.part()).done.retain(|it| it != act);
             let otherwise =
                 if is_officer { Rule::EnoughApprovals } else { Rule::StaffOnlyProposes };
             return Ok((Verdict::Pending(count), rule(otherwise)));
@@ -485,6 +534,7 @@ impl Model {
             _ if matches!(act, Act::Move { .. }) && seen.revision != now.revision => {
                 Rule::OutlastsOthersChanges
             }
+            _ if seen.cancels != now.cancels => Rule::OutlastsOthersCancels,
             _ => Rule::EnoughApprovals,
         };
         self.take(act, record)?;
@@ -502,7 +552,7 @@ impl Model {
     fn enter(&mut self, act: &Act, seen: Seen, at: Moment) -> Judged {
         self.may_propose(act, seen, at)?;
         let now = self.seen(Part::Register);
-        self.still_holds(act, seen, now)?;
+        self.still_holds(act, seen, now, Some(at.place))?;
         self.is_not_revoked(act, seen, at)?;
         let Some(&(Some(Role::Registrar(most)), _, mut used)) = self.staff.get(&at.sender) else {
             return Err(Rule::StaffOnlyProposes);
@@ -530,29 +580,23 @@ impl Model {
     }
 
     /// The members that a dividend, a grant or a ballot goes by: those of its first approval.
-    fn record(
-        &mut self,
-        act: &Act,
-        is_first: bool,
-        is_officer: bool,
-    ) -> Result<Option<Members>, Rule> {
+    fn record(&mut self, act: &Act, seen: Seen) -> Result<Option<Members>, Rule> {
         let is_list = matches!(act, Act::Pay(Order { kind: PaymentKind::List(_), .. }));
         if is_list || !act.uses_members() || act.part() == Part::Register {
             return Ok(None);
         }
-        if is_first {
-            require(!self.is_half_loaded, Rule::HalfLoaded)?;
-            let now = self.seen(act.part());
-            let dated = &mut self.approvals(act.part()).dated;
-            let then = dated.iter().rfind(|(known, then)| known == act && then.term == now.term);
-            let is_same = then.is_none_or(|(_, then)| then.revision == now.revision);
-            require(is_officer || is_same, Rule::StaffMoveNoRecordDate)?;
-            dated.push((act.clone(), now));
-            let record = (act.clone(), self.register.members.clone());
-            self.approvals(act.part()).records.push(record);
+        let (now, records) = (self.seen(act.part()), &self.approvals(act.part()).records);
+        let first = records.iter().rfind(|it| it.0 == *act && it.1.term == now.term).cloned();
+        if let Some((_, then, Some(members))) = first {
+            return require(then.revision <= seen.revision, Rule::SignedForItsMembers)
+                .map(|()| Some(members));
         }
-        let mut records = self.approvals(act.part()).records.iter();
-        Ok(records.rfind(|(known, _)| known == act).map(|(_, members)| members.clone()))
+        require(!self.is_half_loaded, Rule::HalfLoaded)?;
+        require(first.is_none_or(|it| it.1.revision == now.revision), Rule::OneRecordDate)?;
+        require(seen.revision == now.revision, Rule::SignedForItsMembers)?;
+        let members = Some(self.register.members.clone());
+        self.approvals(act.part()).records.push((act.clone(), now, members.clone()));
+        Ok(members)
     }
 
     /// What stops even a first approval.
@@ -583,7 +627,8 @@ impl Model {
             }
             Act::Withdraw { id } => {
                 let ballot = self.ballots.opened.get(id).ok_or(Rule::BallotsTime)?;
-                require(ballot.is_open_at(at.held_ms), Rule::BallotsTime)
+                require(ballot.is_open_at(at.held_ms), Rule::BallotsTime)?;
+                require(ballot.votes.is_empty() && !ballot.is_miscounted, Rule::VotesEndWithdrawal)
             }
             Act::Open { id, closes_ms, rules } => {
                 is_new(id, self.ballots.opened.keys().collect())?;
@@ -614,6 +659,7 @@ impl Model {
     }
 
     fn take(&mut self, act: &Act, record: Option<Members>) -> Result<(), Rule> {
+        self.approvals(act.part()).done.push(act.clone());
         let has_record = record.is_some();
         let members = record.unwrap_or_else(|| self.register.members.clone());
         match act {
@@ -627,6 +673,10 @@ impl Model {
                 self.pay(order, &members);
             }
             Act::Credit { order, numbers } => {
+                // Their own coins pay for those that are still set aside.
+                numbers.iter().for_each(|&it| {
+                    self.fund.cash_outs.all[it as usize - 1].stage = CashOutStage::Returned
+                });
                 self.fund.can_spend(order.amount)?;
                 numbers.iter().try_for_each(|&it| self.credit(it, CashOutStage::Returned))?;
                 self.fund.paid.insert(order.id.clone(), order.clone());
@@ -694,7 +744,7 @@ impl Model {
         require(!self.is_half_loaded, Rule::HalfLoaded)?;
         let cash_out = &mut self.fund.cash_outs.all[number as usize - 1];
         cash_out.stage = stage;
-        let to = self.register.address_of(cash_out.person);
+        let to = self.register.refund_address(cash_out.person, cash_out.from);
         *self.fund.credits.entry(to).or_default() += cash_out.amount;
         Ok(())
     }

@@ -23,6 +23,8 @@ pub(crate) struct Register {
     holders: BTreeMap<Address, Person>,
     /// Who last gave up each address.
     givers: BTreeMap<Address, Person>,
+    /// Everyone who has left, in order.
+    exits: Vec<Person>,
     pub(crate) retired: BTreeMap<Address, Retired>,
     /// Who last left the register with each id.
     last_with_id: BTreeMap<String, Person>,
@@ -55,6 +57,13 @@ impl Register {
     /// A member's address, or the one with which they left.
     pub(crate) fn address_of(&self, person: Person) -> Address {
         self.members.get(&person).unwrap_or_else(|| &self.leavers[&person]).address
+    }
+
+    /// Where the coins go back to that `person` handed in `from` a key. If they have given that key up to
+    /// another, the coins are the other's.
+    pub(crate) fn refund_address(&self, person: Person, from: Address) -> Address {
+        let is_still_theirs = self.address_of(person) == from;
+        if is_still_theirs { from } else { self.address_of(self.holders[&from]) }
     }
 
     /// The leavers whom a list can name: nobody has had their id or their address since.
@@ -116,11 +125,14 @@ impl Register {
         (row.address == key).then_some(person)
     }
 
-    /// For whom a key may vote: its owner first, and then whoever left the register with it.
+    /// For whom a key may vote: its owner first, and then whoever left the register with it, latest first.
     pub(crate) fn voters(&self, key: Address) -> impl Iterator<Item = Person> + use<> {
         let left_with_it =
             |person: &Person| self.leavers.get(person).is_some_and(|it| it.address == key);
-        self.owner_of(key).into_iter().chain(self.givers.get(&key).copied().filter(left_with_it))
+        let earlier = self.exits.iter().rev().filter(|_| !self.retired.contains_key(&key));
+        let leavers =
+            self.givers.get(&key).into_iter().chain(earlier).copied().filter(left_with_it);
+        self.owner_of(key).into_iter().chain(Vec::from_iter(leavers))
     }
 
     /// Whether the move was made. Only a move that says so goes back to a retired address.
@@ -178,6 +190,7 @@ impl Register {
             if !staying.contains(&person) {
                 self.last_with_id.insert(old.id.clone(), person);
                 self.leavers.insert(person, old);
+                self.exits.push(person);
             } else if !listed.contains_key(&old.address) {
                 self.retired.insert(old.address, Retired::ByImport);
             }

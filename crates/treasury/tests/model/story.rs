@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::chain::yes_or_no;
-use crate::model::{Moment, Rows};
+use crate::model::Rows;
 use crate::terms::{Act, Replaces, Request, Rule, Seen, Verdict};
 use crate::world::{BYSTANDERS, Checked, Contracts, KEYS, SLOT_MS, STAFF, World, key};
 
@@ -142,7 +142,9 @@ impl Story {
 
     pub(crate) fn step(&mut self) -> Checked {
         let step = *self.steps.choose(&mut self.rng).unwrap();
-        step(self)
+        step(self)?;
+        self.world.check_fates(3)?;
+        self.acts.last().map_or(Ok(()), |(act, call)| self.world.check_rehearsal(act, call))
     }
 
     /// Whether the release that runs is a later one than the first.
@@ -225,8 +227,7 @@ impl Story {
         }
         let revision = self.world.chain.summary().revision;
         let import = self.imports.iter().rfind(|(known, ..)| known == act).cloned();
-        let now_ms = self.world.next_ms();
-        let at = Moment { sender: officer, nonce: 0, held_ms: now_ms, now_ms };
+        let at = self.world.next_moment(officer);
         let is_last = self.world.model.judge(&request, at).0 == Verdict::Done;
         self.world.send(officer, call, request);
         let Some((_, plan, sheet)) = import else { return self.world.block() };

@@ -114,6 +114,8 @@ pub(crate) enum Request {
         first: u64,
         last: u64,
     },
+    /// Of the run that covers this number.
+    SettleRun(u64),
     /// `cancels` is the count when a block first held it.
     Tally {
         id: String,
@@ -134,7 +136,10 @@ impl Request {
     pub(crate) fn part(&self) -> Part {
         match self {
             Self::Approve { act, .. } | Self::Revoke(act) | Self::RevokeAll(act, _) => act.part(),
-            Self::CashOut(..) | Self::CancelCashOut(_) | Self::CloseRun { .. } => Part::Fund,
+            Self::CashOut(..)
+            | Self::CancelCashOut(_)
+            | Self::CloseRun { .. }
+            | Self::SettleRun(_) => Part::Fund,
             Self::Enter(..) => Part::Register,
             Self::Vote { .. } | Self::Tally { .. } | Self::LoadSlate(..) => Part::Ballots,
         }
@@ -165,7 +170,13 @@ pub(crate) enum Rule {
     RegistrarBeyondLimits,
     SharesMoveOnce,
     KeepsRecordDate,
-    StaffMoveNoRecordDate,
+    OneRecordDate,
+    SignedForItsMembers,
+    OutlastsOthersCancels,
+    FateIsTold,
+    RehearsalIsTrue,
+    VotesEndWithdrawal,
+    SettledIsFree,
     PaysPresentAddress,
     ListIsPaid,
     OutlastsOthersChanges,

@@ -10,14 +10,14 @@ use std::convert::Infallible;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_treasury::{
-    BallotDetails, BallotRules, Decision, ImportPlan, LastVote, Member, Officers, Part, Payment,
-    ProposalId, Row, Standing, StatementLine, Tally, Traced, Treasury, Who,
+    BallotDetails, BallotRules, Decision, Fate, ImportPlan, LastVote, Member, Officers, Part,
+    Payment, ProposalId, Row, Standing, StatementLine, Tally, Traced, Treasury, Who,
 };
 use marrowgate_treasury_types::MAX_REPLACED;
 use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units, encode};
 
 use crate::chain::{ANN, BOB, CAT, Chain, STRANGER, WEALTH, by_address};
-use crate::model::{Model, Moment};
+use crate::model::{Cancelled, Model, Moment};
 use crate::register::Person;
 use crate::terms::{Act, Request, Rule, Seen, Verdict};
 
@@ -30,6 +30,11 @@ const RELEASED: [&[u8]; 3] = [
     include_bytes!("../sandbox/released/register.wasm"),
     include_bytes!("../sandbox/released/fund.wasm"),
     include_bytes!("../sandbox/released/ballots.wasm"),
+];
+const FOURTH: [&[u8]; 3] = [
+    include_bytes!("../../../ledger/src/migrate/to_rules_4/register.wasm"),
+    include_bytes!("../../../ledger/src/migrate/to_rules_4/fund.wasm"),
+    include_bytes!("../../../ledger/src/migrate/to_rules_4/ballots.wasm"),
 ];
 
 /// Which contracts run.
@@ -78,8 +83,10 @@ pub(crate) struct World {
     pub(crate) chain: Chain,
     pub(crate) model: Model,
     pub(crate) open: BTreeMap<TxId, Open>,
-    /// The proposal that each act last had.
-    proposals: Vec<(Act, ProposalId)>,
+    /// The proposal that each act last had, and what its approver saw.
+    proposals: Vec<(Act, (ProposalId, Seen))>,
+    /// Whether 0.4.0's modules and rules stand in for the current ones.
+    is_fourth: bool,
     /// The rules that decided a call, each with whether the call had waited.
     pub(crate) reached: BTreeSet<(Rule, bool)>,
     pub(crate) log: Vec<String>,
@@ -100,19 +107,31 @@ pub(crate) fn key(index: u8) -> Address {
 
 impl World {
     pub(crate) fn new(contracts: Contracts) -> Self {
+        Self::deploy(contracts, false)
+    }
+
+    /// Release 0.4.0, which is held to all that the current contracts are.
+    pub(crate) fn of_fourth_release() -> Self {
+        Self::deploy(Contracts::Current, true)
+    }
+
+    fn deploy(contracts: Contracts, is_fourth: bool) -> Self {
         let params = Params { block_units: Units(600), max_live: 4, ..Params::default() };
         let mut sandbox = match contracts {
             Contracts::Old(_) => Sandbox::under_first_rules(params),
             _ => Sandbox::with_params(params),
         };
+        if is_fourth {
+            sandbox.go_on_under(Rules::FOURTH);
+        }
         let payers = || STAFF.into_iter().chain((0..KEYS).map(key));
         payers().for_each(|who| sandbox.fund(who, Amount(WEALTH.0 / 100)));
-        let mut released = RELEASED.into_iter();
+        let mut released = if is_fourth { FOURTH } else { RELEASED }.into_iter();
         let Ok(treasury) = Treasury::deploy(|action| {
             let Action::Deploy { code, reads } = action else { unreachable!() };
             let code = match contracts {
-                Contracts::Current => code,
-                Contracts::Old(_) => released.next().unwrap().to_vec(),
+                Contracts::Current if !is_fourth => code,
+                Contracts::Current | Contracts::Old(_) => released.next().unwrap().to_vec(),
                 // An empty custom section.
                 Contracts::Released => [released.next().unwrap(), &[0, 1, 0]].concat(),
             };
@@ -154,6 +173,7 @@ impl World {
             model,
             open,
             proposals,
+            is_fourth,
             reached,
             log,
             own_money,
@@ -241,9 +261,50 @@ impl World {
         }
     }
 
+    /// That of a call which is sent now.
+    pub(crate) fn next_moment(&self, sender: Address) -> Moment {
+        let (place, now_ms) = (self.log.len() as u64, self.next_ms());
+        Moment { sender, nonce: 0, place, held_ms: now_ms, now_ms }
+    }
+
+    /// Compares the fates of the `most` latest proposals.
+    pub(crate) fn check_fates(&mut self, most: usize) -> Checked {
+        if self.contracts != Contracts::Current || self.is_fourth {
+            return Ok(());
+        }
+        for (act, (id, seen)) in self.proposals.iter().rev().take(most).filter(|it| !it.1.1.is_old)
+        {
+            let Some(right) = self.model.fate(act, seen.term) else { continue };
+            let found: Fate =
+                self.chain.view(self.chain.treasury.address_of(act.part()), "fate", id);
+            self.expect(Rule::FateIsTold, (act, found), (act, right))?;
+        }
+        Ok(())
+    }
+
+    /// Compares what a simulation says of the last officer's approval of `act`.
+    pub(crate) fn check_rehearsal(&mut self, act: &Act, propose: &Call) -> Checked {
+        if self.contracts != Contracts::Current || self.is_fourth {
+            return Ok(());
+        }
+        let officer = *self.model.officers.addresses.last().unwrap();
+        let (call, seen) = self.bound(propose.clone(), act.part());
+        let (request, now_ms) =
+            (Request::Approve { act: act.clone(), seen, joins: false }, self.next_ms() - SLOT_MS);
+        let at = Moment { held_ms: now_ms, now_ms, ..self.next_moment(officer) };
+        let output =
+            self.chain.sandbox.state().simulate(officer, &call).unwrap().result.unwrap_or_default();
+        let found = match borsh::BorshDeserialize::deserialize(&mut &output[..]) {
+            Ok(Decision::Pending { approvals, .. }) => Verdict::Pending(approvals.into()),
+            Ok(Decision::Done(())) => Verdict::Done,
+            _ => Verdict::Nothing,
+        };
+        self.expect(Rule::RehearsalIsTrue, (act, found), (act, self.model.judge(&request, at).0))
+    }
+
     /// Queues a call for the next block.
     pub(crate) fn send(&mut self, sender: Address, call: Call, request: Request) {
-        let at = Moment { sender, nonce: 0, held_ms: self.next_ms(), now_ms: self.next_ms() };
+        let at = self.next_moment(sender);
         self.log.push(format!("{}: {sender} sends {}: {request:?}", at.held_ms, call.method));
         let id = self.chain.send_as_it_is(sender, call);
         self.open.insert(id, Open { request, at, judged: None, may_be_ended: false });
@@ -273,7 +334,11 @@ impl World {
         if receipt.failure().is_some_and(|it| ["cancelled", "stopped"].contains(&it.cause.code())) {
             self.log.push(format!("{now_ms}:   the call of {} is ended", open.at.held_ms));
             if open.judged.is_some() || self.model.officers.addresses.contains(&open.at.sender) {
-                self.model.count_cancel(part);
+                let is_recorded = self.contracts == Contracts::Current
+                    && receipt.failure().is_some_and(|it| it.cause.code() == "cancelled");
+                let place = open.judged.is_none().then_some(open.at.place);
+                let call = is_recorded.then_some(Cancelled { request: open.request, place });
+                self.model.count_cancel(part, call);
             }
             return self.expect(Rule::OnlyOfficers, true, open.may_be_ended);
         }
@@ -364,15 +429,16 @@ impl World {
             | Request::LoadSlate(..)
             | Request::CashOut(..)
             | Request::CancelCashOut(_)
-            | Request::CloseRun { .. } => Verdict::Done,
+            | Request::CloseRun { .. }
+            | Request::SettleRun(_) => Verdict::Done,
             Request::Tally { .. } => {
                 Verdict::Tallied(borsh::from_slice::<Tally>(output).unwrap().shares)
             }
-            Request::Approve { act, .. } | Request::Enter(act, _) => {
+            Request::Approve { act, seen, .. } | Request::Enter(act, seen) => {
                 match borsh::BorshDeserialize::deserialize(&mut output) {
                     Ok(Decision::Pending { proposal, approvals, .. }) => {
                         self.proposals.retain(|(known, _)| known != act);
-                        self.proposals.push((act.clone(), proposal));
+                        self.proposals.push((act.clone(), (proposal, *seen)));
                         Verdict::Pending(approvals.into())
                     }
                     Ok(Decision::Done(())) => Verdict::Done,
@@ -386,7 +452,7 @@ impl World {
     pub(crate) fn proposal_of(&self, act: &Act) -> Option<ProposalId> {
         let begins = |open: &Open| matches!(&open.request, Request::Approve { act: other, joins: false, .. } if other == act);
         let known = self.proposals.iter().find(|(known, _)| known == act);
-        known.map(|(_, id)| *id).filter(|_| !self.open.values().any(begins))
+        known.map(|(_, (id, _))| *id).filter(|_| !self.open.values().any(begins))
     }
 
     /// The call that is running on one of the contracts.

@@ -8,6 +8,7 @@ use marrowgate_types::{Amount, Call};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
+use crate::fifth_rules::of_release_4;
 
 fn offering(chain: &Chain, currency: &str, after: u32) -> Call {
     let terms =
@@ -124,6 +125,11 @@ fn no_payment_spends_the_coins_of_a_cash_out_that_waits() {
         let cancels = [last, last + 2].into_iter().filter(|&it| it <= 800);
         chain.run_all(cancels.map(|it| (BOB, treasury.cancel_cash_out(it))));
         chain.run::<()>(ANN, treasury.close_bank_run("r", first, last, [0; 32]));
+        let unsettled: Amount = chain.view(treasury.fund, "set_aside", ());
+        assert_eq!(unsettled, chain.sandbox.balance(treasury.fund), "after {last}");
+        chain.refuses(BOB, treasury.settle_bank_run(last, [0; 32]), "only an officer");
+        chain.run::<Amount>(ANN, treasury.settle_bank_run(last, [0; 32]));
+        assert_eq!(chain.run::<Amount>(ANN, treasury.settle_bank_run(last, [0; 32])), Amount::ZERO);
         let waiting = (0..2u64).flat_map(|page| {
             chain.view::<Vec<Traced>>(treasury.fund, "cash_outs", Some(page * 500))
         });
@@ -143,4 +149,43 @@ fn a_request_fails_and_keeps_its_coins_if_the_currency_changes_on_its_way() {
     chain.refuses(BOB, signed, "another currency");
     assert_eq!((all(&chain), chain.sandbox.balance(treasury.fund)), (Vec::new(), held));
     chain.run::<u64>(BOB, treasury.cash_out(Amount(50), "JPY"));
+}
+
+#[test]
+fn coins_go_back_to_the_key_that_gave_them_after_a_mistaken_import_is_undone() {
+    let right = [member("ada", BOB, 1), member("ben", CAT, 1)];
+    let mut chain = Chain::with(&right);
+    let treasury = chain.treasury;
+    offer(&mut chain);
+    chain.import(&chain.plan(&[member("ada", CAT, 1), member("ben", BOB, 1)]));
+    chain.run_all([50, 70].map(|it| (BOB, treasury.cash_out(Amount(it), "EUR"))));
+    chain.import(&chain.plan(&right));
+    chain.refuses(CAT, treasury.cancel_cash_out(1), "only an officer");
+    assert_eq!((BOB, Amount(50)), chain.run(BOB, treasury.cancel_cash_out(1)));
+
+    chain.run::<()>(ANN, treasury.close_bank_run("r", 1, 2, [0; 32]));
+    chain.amend(&[Change::Move { id: "ada".into(), address: NEWER }]);
+    let returned = [all(&chain).remove(1).0];
+    chain.run::<()>(ANN, treasury.note_returns(&returned));
+    chain.done::<Payment>(ANN, chain.paying(&returns_order("back", &returned)));
+    assert_eq!(chain.sandbox.balance(NEWER), Amount(70));
+}
+
+#[test]
+fn a_run_of_the_fourth_release_counts_as_settled_and_its_requests_can_still_be_credited() {
+    let mut chain = of_release_4(&[member("ada", BOB, 1)]);
+    let treasury = chain.treasury;
+    offer(&mut chain);
+    chain.run_all([50, 70, 90].map(|it| (BOB, treasury.cash_out(Amount(it), "EUR"))));
+    chain.run::<()>(ANN, treasury.close_bank_run("r", 1, 1, [0; 32]));
+    chain.sandbox.upgrade();
+    chain.run::<()>(ANN, treasury.close_bank_run("s", 2, 3, [0; 32]));
+    assert_eq!(chain.view::<Amount>(treasury.fund, "set_aside", ()), Amount(160));
+    let returned = Vec::from_iter(all(&chain).into_iter().map(|it| it.0).take(2));
+    chain.run::<()>(ANN, treasury.note_returns(&returned));
+    assert_eq!(
+        chain.done::<Payment>(ANN, chain.paying(&returns_order("back", &returned))).paid,
+        Amount(120)
+    );
+    assert_eq!(chain.view::<Amount>(treasury.fund, "set_aside", ()), Amount(90));
 }

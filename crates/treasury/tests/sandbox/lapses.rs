@@ -3,7 +3,7 @@
 use marrowgate_ledger::Status;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_treasury::{
-    Change, Decision, FundAction, Officers, Part, Payment, Proposal, ProposalId, Summary,
+    Change, Decision, Fate, FundAction, Officers, Part, Payment, Proposal, ProposalId, Summary,
 };
 use marrowgate_types::{Action, Address, Amount, Params, TxId, Units};
 
@@ -34,7 +34,7 @@ fn newcomer() -> Change {
 }
 
 #[test]
-fn a_waiting_dividend_goes_by_the_register_of_its_start_unless_that_has_outgrown_its_units() {
+fn a_waiting_dividend_never_goes_by_a_later_register_than_its_officers_saw() {
     let (mut chain, _) = busy();
     let dividend = chain.bound(chain.treasury.dividend("d", AMOUNT, COUNT));
     let payee = Address([77; 32]);
@@ -43,27 +43,13 @@ fn a_waiting_dividend_goes_by_the_register_of_its_start_unless_that_has_outgrown
     let [_, withdrawn] = [ANN, BOB].map(|officer| chain.send(officer, withdrawal.clone()));
     chain.sandbox.block();
     amend_by_two(&mut chain, newcomer());
-    let Decision::<Payment>::Done(paid) = output(&chain.sandbox.wait(last)) else { panic!() };
-    assert_eq!(paid.members, COUNT + 1);
+    let receipt = chain.fails(last, "has changed since this was signed");
+    let call = receipt.call().unwrap();
+    assert_eq!(call.steps, 0, "it took the lock before it failed");
+    assert!(call.used.0 < 200, "{}", call.used.0);
     // A withdrawal that waits outlasts the change too.
     chain.sandbox.wait(withdrawn);
     assert_eq!(chain.sandbox.balance(payee), Amount(5));
-
-    for (joiners, is_paid) in [(130, true), (131, false)] {
-        let all = members(3_000 + joiners, 64);
-        let mut chain = Chain::with(&all[..3_000]);
-        let late = chain.bound(chain.treasury.dividend("d", AMOUNT, 3_000));
-        chain.import(&chain.plan(&all));
-        if is_paid {
-            chain.done::<Payment>(ANN, late);
-        } else {
-            let late = chain.send(ANN, late);
-            let receipt = chain.fails(late, "has grown by over 1%");
-            let call = receipt.call().unwrap();
-            assert_eq!(call.steps, 0, "it took the lock before it failed");
-            assert!(call.used.0 < 200, "{}", call.used.0);
-        }
-    }
 }
 
 /// Otherwise a payout that prepaid what its simulation took would fail in its last step.
@@ -156,6 +142,40 @@ fn cancelling_a_last_approval_that_only_waits_ends_the_spare_one_and_a_strangers
         assert_eq!(chain.sandbox.wait(running).status, Status::Succeeded);
         assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH - Amount(COUNT.into()));
     }
+}
+
+#[test]
+fn a_cancel_ends_no_other_proposal_but_a_stop_ends_all() {
+    let mut chain = Chain::with(&members(COUNT, 8)).with_officers(2);
+    let (fund, rent) = (chain.treasury.fund, chain.treasury.withdraw("w", NEWER, Amount(5)));
+    let grant = chain.treasury.grant("g", Amount(1), COUNT);
+    let proposals = [rent, grant.clone()].map(|it| first_approval::<Payment>(&mut chain, ANN, it));
+    let fates = |chain: &Chain| proposals.map(|id| chain.view::<Fate>(fund, "fate", id));
+    let computation = chain.send(BOB, grant);
+    let own = chain.send(CAT, chain.treasury.withdraw("own", CAT, Amount(1)));
+    chain.sandbox.block();
+    cancel(&mut chain, own);
+    assert_eq!(fates(&chain), [Fate::Pending; 2]);
+
+    let mut stopped = chain.clone();
+    cancel(&mut chain, computation);
+    assert_eq!(fates(&chain), [Fate::Pending, Fate::Lapsed]);
+    for officer in [ANN, CAT] {
+        stopped.sandbox.send(officer, Action::Stop { contract: fund, computation });
+    }
+    stopped.fails(computation, "stopped");
+    assert_eq!(fates(&stopped), [Fate::Lapsed; 2]);
+}
+
+#[test]
+fn cancelling_a_spare_approval_leaves_the_one_ahead_of_it_even_in_the_same_block() {
+    let (mut chain, _) = busy();
+    let call = chain.bound(chain.treasury.withdraw("w", NEWER, Amount(5)));
+    let [_, real, spare] = [ANN, BOB, CAT].map(|sender| chain.send(sender, call.clone()));
+    chain.sandbox.block();
+    cancel(&mut chain, spare);
+    chain.sandbox.wait(real);
+    assert_eq!(chain.sandbox.balance(NEWER), Amount(5));
 }
 
 #[test]

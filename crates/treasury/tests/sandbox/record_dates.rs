@@ -67,6 +67,22 @@ fn a_pending_dividend_grant_and_ballot_outlast_changes_and_follow_a_moved_member
 }
 
 #[test]
+fn not_even_an_officer_can_give_a_proposals_id_other_rows() {
+    let mut chain = board();
+    let treasury = chain.treasury;
+    let calls = [
+        (Part::Fund, chain.paying(&dividend("d", 400))),
+        (Part::Ballots, treasury.open_ballot("b", &yes_or_no(None))),
+    ];
+    for (part, call) in calls.iter().chain(&calls) {
+        let proposal = chain.propose(call.clone());
+        chain.run::<bool>(ANN, treasury.revoke_all(*part, proposal));
+    }
+    chain.amend_as_board(&[Change::Add(member("friend", NEW, 60))]);
+    calls.into_iter().for_each(|(_, call)| chain.refuses(ANN, call, "under a new id"));
+}
+
+#[test]
 fn members_who_trade_addresses_in_an_import_each_get_their_own_part() {
     let mut chain = board();
     let order = dividend("d", 400);

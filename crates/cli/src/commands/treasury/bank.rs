@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
+use marrowgate_client::api::CallRequest;
 use marrowgate_treasury::{
-    BankRun, CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, RegisterAction, check_new_name,
-    currency_decimals, returns_order,
+    CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, RegisterAction, check_new_name,
+    currency_decimals, returns_order, run_of,
 };
 use marrowgate_types::{Amount, Timestamp};
 
@@ -14,7 +15,7 @@ use super::bank_export::{self, Export};
 use super::books::{Books, ReadArgs};
 use super::cash_out::{number_of, offer_in_words, stage_name};
 use super::changes;
-use super::desk::{Desk, SendArgs};
+use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::stream::{Cell, Stream};
@@ -61,6 +62,14 @@ enum Command {
         #[command(flatten)]
         title: Title,
     },
+    /// Say that the bank will return no more of a run, so that the board may spend its coins
+    Settle {
+        #[command(flatten)]
+        send: SendArgs,
+        /// The name of the run
+        #[arg(long, value_name = "NAME")]
+        id: String,
+    },
 }
 
 pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
@@ -84,6 +93,7 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             table.finish(listed, global)
         }
         Command::Export(args) => bank_export::run(*args, global).await,
+        Command::Settle { send, id } => settle(&send.open(global).await?, &id).await,
         Command::Return { send, references, id, title } => {
             credit(&send.open(global).await?, &references, &id, &title).await
         }
@@ -137,8 +147,30 @@ async fn list(books: &Books, table: &mut Stream<'_>) -> anyhow::Result<Notes> {
     Ok(notes)
 }
 
-fn run_of(runs: &[BankRun], number: u64) -> Option<&BankRun> {
-    runs.get(runs.partition_point(|run| run.last < number))
+async fn settle(desk: &Desk<'_>, id: &str) -> anyhow::Result<()> {
+    let mut runs = desk.books.reader.bank_runs().await?;
+    runs.retain(|it| it.id.eq_ignore_ascii_case(id));
+    ensure!(!runs.is_empty(), "nothing was sent: no run is named {id:?}");
+    let mut freed = Amount::ZERO;
+    // A run that was put back may be in several parts.
+    for run in runs {
+        let call = desk.treasury.settle_bank_run(run.last, run.seal);
+        let trial = CallRequest::new(&call.method, call.input.clone());
+        let failure = desk.books.client.simulate(call.contract, &trial).await?.failure;
+        ensure!(
+            failure.is_none_or(|it| it.code != "no_such_method"),
+            "nothing was sent: this treasury sets no run's coins aside until the chain has moved to rules 5"
+        );
+        let sent = desk.confirm(call).await?;
+        sent.failure.map_or(Ok(()), |it| bail!("{}", show::printable(&it.to_string())))?;
+        freed += borsh::from_slice(sent.output.as_deref().unwrap_or_default())?;
+    }
+    await_what_was_read(&desk.session, desk.books.client.height()).await?;
+    let mut notes = Notes::default();
+    notes
+        .add("settled", id)
+        .add_money("freed", freed, desk.books.params.decimals)
+        .print(desk.global)
 }
 
 async fn credit(
@@ -185,12 +217,15 @@ async fn credit(
     }
     let order = returns_order(id, &returned);
     if books.reader.payment(id).await?.is_none() {
-        for CashOut { number, stage, .. } in &returned {
+        for CashOut { number, stage, member, amount, .. } in &returned {
             let why = match stage {
                 CashOutStage::Exported => continue,
-                CashOutStage::Asked => {
-                    "is in no file for the bank: `cash-out --cancel` gives it back"
-                }
+                CashOutStage::Asked => &format!(
+                    "is in no file for the bank, as far as this chain knows: it is a request that waits, for {} \
+                     of member {member:?}. If the bank has returned a payment with that reference, a restore has \
+                     lost its run. Export with that run's --id, which says whose it was",
+                    books.coins(*amount)
+                ),
                 CashOutStage::Cancelled | CashOutStage::Returned => {
                     "has been credited again already"
                 }

@@ -4,7 +4,6 @@
 //! until the treasurer has said who is meant.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::path::Path;
 
 use marrowgate_treasury::pain001::BankAccount;
 use marrowgate_treasury::{
@@ -12,8 +11,8 @@ use marrowgate_treasury::{
     proposed_import,
 };
 
+use super::bank_past::{Found, Past};
 use super::bank_payees::NewPayees;
-use super::bank_record::Record;
 
 /// What is known, apart from the file, of whom each id means.
 pub(super) struct Evidence {
@@ -30,28 +29,25 @@ pub(super) struct Evidence {
 impl Evidence {
     pub(super) async fn read(
         reader: &Reader,
-        details: &Path,
+        past: &Past,
         waiting: &[&CashOut],
     ) -> anyhow::Result<Self> {
         if reader.summary().await?.unfinished_import().is_some() {
             return Err(Error::HalfLoaded.into());
         }
         let mut paid = Vec::new();
-        for run in reader.bank_runs().await? {
-            if !Record::is_beside(details, &run)? {
-                continue;
-            }
-            let record = Record::load(details, &run)?;
-            let all = reader.many_cash_outs(Some(run.first - 1), run.last - run.first + 1).await?;
-            for (it, _) in all.into_iter().filter(|it| it.0.stage == CashOutStage::Exported) {
-                let account = record.payee(it.number)?;
-                paid.push((run.id.clone(), it, account));
+        for (file, payment) in past.payments() {
+            if let Found::Closed(number) = payment.found
+                && let Some(it) = past.request(number).map(|it| &it.cash_out)
+                && it.stage == CashOutStage::Exported
+            {
+                paid.push((file.run.id.clone(), it.clone(), file.record.payee(payment.number)?));
             }
         }
         Ok(Self {
             changing: changing_ids(reader).await?,
             paid,
-            owners: reader.cash_out_owners().await?,
+            owners: past.requests.iter().map(|it| (it.cash_out.number, it.owner)).collect(),
             later_holders: reader.later_holders(waiting).await?,
         })
     }

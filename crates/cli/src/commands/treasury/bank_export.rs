@@ -13,13 +13,16 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::api::Level;
 use marrowgate_treasury::pain001::{BankAccount, BankFile, Version};
 use marrowgate_treasury::sheet::bank_details;
-use marrowgate_treasury::{BankRun, CashOut, CashOutStage, IdSet, Payee, Reader, Traced};
+use marrowgate_treasury::{
+    BankRun, CashOut, CashOutStage, IdSet, Payee, Reader, Traced, is_put_back,
+};
 use marrowgate_types::{Call, Timestamp};
 
 use super::bank_doubts::Evidence;
-use super::bank_lost::{LostRun, Past, Reclosing};
+use super::bank_lost::Reclosing;
+use super::bank_past::Past;
 use super::bank_payees::{Code, NewPayees};
-use super::bank_record::{Instruction, Record, folder_of};
+use super::bank_record::{Instruction, Record, UNFINISHED, folder_of};
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
 use super::{cash_out, table_file};
@@ -31,7 +34,7 @@ const MOST_PER_RUN: usize = 100_000;
 const MOST_BEHIND_UTC: Duration = Duration::from_hours(12);
 /// Banks take no order further ahead.
 const MOST_AHEAD: Duration = Duration::from_hours(366 * 24);
-const NAMED_IN_ERRORS: usize = 20;
+pub(super) const NAMED_IN_ERRORS: usize = 20;
 const CANCELS_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
@@ -83,6 +86,12 @@ pub(super) struct Export {
     /// The ids that the register has never had are not those of renumbered members [default: refuse, if some member has no row]
     #[arg(long)]
     ignore_unknown_ids: bool,
+    /// After a restore, if the command cannot tell: these cash-outs are ones that the lost run has paid
+    #[arg(long, value_name = "REFERENCES", value_delimiter = ',')]
+    paid: Vec<String>,
+    /// The same for those that it has not paid
+    #[arg(long, value_name = "REFERENCES", value_delimiter = ',')]
+    unpaid: Vec<String>,
     /// Send and write nothing. Check the details, and print the payments
     #[arg(long)]
     dry_run: bool,
@@ -136,6 +145,21 @@ impl Export {
         })
     }
 
+    async fn past(&self, desk: &Desk<'_>) -> anyhow::Result<Past> {
+        let mut verdicts = HashMap::new();
+        for (references, is_paid) in [(&self.paid, true), (&self.unpaid, false)] {
+            for reference in references {
+                let other =
+                    verdicts.insert(cash_out::number_of(desk.treasury, reference)?, is_paid);
+                ensure!(
+                    other != Some(!is_paid),
+                    "nothing was sent: {reference} is both --paid and --unpaid"
+                );
+            }
+        }
+        Past::read(&desk.books, &self.details, &verdicts).await
+    }
+
     fn headings(&self) -> [Option<&str>; 4] {
         [&self.member_column, &self.name_column, &self.iban_column, &self.bic_column]
             .map(Option::as_deref)
@@ -151,6 +175,7 @@ impl Export {
     async fn check_numbering(
         &self,
         desk: &Desk<'_>,
+        past: &Past,
         matched: &Matched,
     ) -> anyhow::Result<NewPayees> {
         let by_id = Vec::from_iter(
@@ -160,7 +185,7 @@ impl Export {
             return Ok(NewPayees::default());
         }
         let waiting = Vec::from_iter(by_id.iter().map(|it| &it.0));
-        let evidence = Evidence::read(&desk.books.reader, &self.details, &waiting).await;
+        let evidence = Evidence::read(&desk.books.reader, past, &waiting).await;
         let evidence = evidence.context("nothing was sent")?;
         let doubts = evidence.doubts(&by_id, |ids| self.accounts_of(ids))?;
         let shown = doubts.iter().take(NAMED_IN_ERRORS).map(|(it, why)| {
@@ -275,20 +300,24 @@ impl Export {
         }
     }
 
-    /// The run with this name and its cash-outs, if it has been closed.
+    /// The run with this name and its cash-outs, if it has been closed and not lost since.
     async fn closed(&self, reader: &Reader) -> anyhow::Result<Option<(BankRun, Matched)>> {
         let mut runs = reader.bank_runs().await?.into_iter();
-        let Some(run) = runs.find(|it| it.id.eq_ignore_ascii_case(&self.id)) else {
+        let Some(run) = runs.find(|it| it.id.eq_ignore_ascii_case(&self.id) && !is_put_back(it))
+        else {
             return Ok(None);
         };
         let all = reader.many_cash_outs(Some(run.first - 1), run.last - run.first + 1).await?;
         let (record, mut matched) = (Record::load(&self.details, &run)?, Matched::default());
         record.require(&self.instruction()?)?;
-        ensure!(
-            record.paid_numbers().all(|number| number <= run.last),
-            "the chain has lost some of this run's cash-outs, so its file cannot be written again"
-        );
         for (cash_out, _) in all.into_iter().filter(|it| it.0.stage != CashOutStage::Cancelled) {
+            let marks = record.marks(cash_out.number);
+            ensure!(
+                marks.is_none_or(|it| (it.address, it.amount) == (cash_out.address, cash_out.amount)),
+                "cash-out {} is not the one of this run's record, so no file can pay it: credit it again with \
+                 `bank return`",
+                cash_out.number
+            );
             let payee = record.payee(cash_out.number)?;
             matched.payments.push((cash_out, payee));
         }
@@ -343,16 +372,28 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let seen = args.new_payees.as_ref().map_or(u64::MAX, |code| code.last);
     let unseen = waiting.extract_if(.., |it| it.0.number > seen).count();
     let next_currency = keep_one_currency(&mut waiting);
+    let past = args.past(&desk).await?;
+    past.require_sure(&desk.books)?;
+    let reclosing = past.reclosing(&desk.books, &args.id)?;
+    if !reclosing.runs.is_empty() {
+        return put_back(&args, &desk, past, reclosing).await;
+    }
     let earlier = args.closed(&desk.books.reader).await?;
     let mut is_new = earlier.is_none();
-    let past = if is_new {
-        Past::read(&desk.books.reader, &args.details, &args.id, &waiting).await?
-    } else {
-        Past::default()
-    };
-    if let Some(lost) = past.first_lost()? {
-        return put_back(&args, &desk, lost).await;
+    if is_new && past.has_lost(&args.id) {
+        return put_back(&args, &desk, past, reclosing).await;
     }
+    let is_whole = match &earlier {
+        Some((run, _)) => {
+            !past.files.iter().any(|it| it.run.seal == run.seal && it.lacks_requests())
+        }
+        None => !past.runs.iter().any(|it| it.id.eq_ignore_ascii_case(&args.id)),
+    };
+    ensure!(
+        is_whole,
+        "nothing was sent: a restore has lost this run, so its file cannot be written again. Give a new run \
+         another --id"
+    );
     ensure!(
         !is_new || unseen == 0 || !waiting.is_empty(),
         "nothing was sent: the code of --new-payees is older than every cash-out that waits"
@@ -367,7 +408,7 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let (file, mut new_payees) =
         (args.file(&desk, (&run, String::new(), &payer), &matched.payments), NewPayees::default());
     if is_new {
-        new_payees = args.check_numbering(&desk, &matched).await?;
+        new_payees = args.check_numbering(&desk, &past, &matched).await?;
         file.check().context("nothing was sent")?;
     }
     let seen = args.new_payees.as_ref().map_or(run.last, |code| code.last);
@@ -375,6 +416,10 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let mut notes = Notes::default();
     notes.add("run", &*run.id).add("without_details", matched.missing.len());
     add_cancels(&args, &desk, matched.missing.iter().map(|it| &it.0), &mut notes);
+    if past.has_lost(&args.id) {
+        past.describe_lost(&desk.books, &args.id, &mut notes).await?;
+    }
+    past.mention_losses(&mut notes);
     if let Some(currency) = next_currency.filter(|_| is_new) {
         notes.add(
             "still_waiting",
@@ -398,16 +443,24 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
         let closing = async {
             check_closing(&desk, &run).await?;
             new_payees.require_confirmed(seen, args.new_payees.as_ref())?;
-            let reuses_numbers = run.first <= past.last_filed;
+            let reuses_numbers = run.first <= past.last_filed();
+            let stored = matched.payments.iter().map(|(it, to)| {
+                let stored = past.request(it.number)?;
+                (CashOut { stage: it.stage, ..stored.cash_out.clone() } == *it)
+                    .then_some((stored, to))
+            });
+            let stored = Option::<Vec<_>>::from_iter(stored);
             Record::save(
                 &args.details,
                 desk.treasury.fund,
                 &mut run,
                 reuses_numbers,
                 args.instruction()?,
-                &matched.payments,
+                &stored.context(
+                    "nothing was sent: the cash-outs have just changed, so run this again",
+                )?,
             )?;
-            close(&desk, &run, matched.missing.iter().map(|it| &it.0)).await
+            close(&desk, std::slice::from_ref(&run), matched.missing.iter().map(|it| &it.0)).await
         };
         if let Err(error) = closing.await {
             // An earlier command with this name may have got there first.
@@ -417,7 +470,7 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     }
     let written = async {
         let (run, payments) = read_final(&args, &desk).await?;
-        Record::keep(&args.details, &run)?;
+        Record::keep(&args.details, &run, &payments)?;
         let key = Record::load(&args.details, &run)?.key(&run);
         let file = args.file(&desk, (&run, key, &payer), &payments);
         save(&file, path).with_context(cannot_write)?;
@@ -435,10 +488,9 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     notes.print(global)
 }
 
-/// The file appears whole or not at all. What a crash leaves has bank details, so its name is not hidden.
+/// The file appears whole or not at all.
 fn save(file: &BankFile<'_>, path: &Path) -> io::Result<()> {
-    let draft =
-        tempfile::Builder::new().prefix("unfinished-bank-file-").tempfile_in(folder_of(path))?;
+    let draft = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(folder_of(path))?;
     let mut out = BufWriter::new(draft);
     file.write(&mut out)?;
     let draft = out.into_inner()?;
@@ -475,43 +527,35 @@ fn add_cancels<'a>(
     notes.json.insert("cancels".into(), cancels.into());
 }
 
-/// Closes a run again that the chain has lost. It writes no file, since the bank has had that.
-async fn put_back(args: &Export, desk: &Desk<'_>, lost: &LostRun) -> anyhow::Result<()> {
-    lost.require_named(&args.id)?;
-    let Reclosing { run, mut paid, to_cancel, mut unmatched } =
-        lost.reclosing(&desk.books.reader).await?;
-    if let Some(run) = run.as_ref().filter(|_| !args.dry_run) {
-        check_closing(desk, run).await?;
-        close(desk, run, to_cancel.iter()).await?;
-        await_what_was_read(&desk.session, desk.books.client.height()).await?;
+/// Closes again what waits of a run that the chain has lost. It writes no file, since the bank has had that.
+async fn put_back(
+    args: &Export,
+    desk: &Desk<'_>,
+    mut past: Past,
+    Reclosing { mut to_cancel, runs }: Reclosing,
+) -> anyhow::Result<()> {
+    let first = runs.first().filter(|_| !args.dry_run);
+    if let Some(first) = first {
+        check_closing(desk, first).await?;
+        close(desk, &runs, to_cancel.iter()).await?;
         // A member's cancel may have been ahead of the closing in the fund's line.
-        let count = run.last - run.first + 1;
-        let closed = desk.books.reader.many_cash_outs(Some(run.first - 1), count).await?;
-        let kept =
-            closed.into_iter().map(|it| it.0).filter(|it| it.stage != CashOutStage::Cancelled);
-        let planned = std::mem::replace(&mut paid, kept.collect());
-        let is_gone = |number: &u64| paid.binary_search_by_key(number, |it| it.number).is_err();
-        unmatched.extend(planned.iter().map(|it| it.number).filter(is_gone));
+        past = args.past(desk).await?;
+        // So may requests of this run, which waited when the backup was made.
+        if let Ok(more) = past.reclosing(&desk.books, &args.id)
+            && !more.runs.is_empty()
+        {
+            close(desk, &more.runs, more.to_cancel.iter()).await?;
+            to_cancel.extend(more.to_cancel);
+            past = args.past(desk).await?;
+        }
     }
+    await_what_was_read(&desk.session, desk.books.client.height()).await?;
     let mut notes = Notes::default();
-    notes.add("run", &*lost.run.id).add("put_back", run.is_some() && !args.dry_run);
-    cash_out::describe(&desk.books, &paid, &mut notes);
+    notes.add("run", &*args.id).add("put_back", first.is_some());
+    past.describe_lost(&desk.books, &args.id, &mut notes).await?;
     add_cancels(args, desk, to_cancel.iter(), &mut notes);
-    let mut references = Vec::new();
-    for number in unmatched {
-        let (reference, name) =
-            (desk.treasury.reference_in(&lost.run, number), lost.payee(number)?);
-        notes.text.add(
-            "lost request",
-            format_args!("{reference} paid {name:?}, who still has the coins or was paid twice"),
-        );
-        references.push(reference);
-    }
     notes.text.add("file", "none was written, since the bank has had it");
-    notes.json.insert("lost_requests".into(), references.into());
-    notes.print(desk.global)?;
-    // Last, so that an interruption cannot hide the lost requests.
-    if args.dry_run { Ok(()) } else { lost.settle(run.is_some()) }
+    notes.print(desk.global)
 }
 
 fn closing(desk: &Desk<'_>, run: &BankRun) -> Call {
@@ -525,7 +569,7 @@ async fn check_closing(desk: &Desk<'_>, run: &BankRun) -> anyhow::Result<()> {
 
 async fn close(
     desk: &Desk<'_>,
-    run: &BankRun,
+    runs: &[BankRun],
     to_cancel: impl Iterator<Item = &CashOut>,
 ) -> anyhow::Result<()> {
     let confirm = async |call: Call| match desk.confirm(call).await?.failure {
@@ -534,7 +578,10 @@ async fn close(
     };
     let cancels = to_cancel.map(|it| confirm(desk.treasury.cancel_cash_out(it.number)));
     stream::iter(cancels).buffer_unordered(CANCELS_AT_ONCE).try_collect::<()>().await?;
-    confirm(closing(desk, run)).await
+    for run in runs {
+        confirm(closing(desk, run)).await?;
+    }
+    Ok(())
 }
 
 async fn read_final(

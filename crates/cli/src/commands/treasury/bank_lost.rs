@@ -1,154 +1,177 @@
-//! Bank runs whose file has been written, and which the chain has lost, as after a restore from an
-//! older backup.
+//! Puts back the requests that the bank has paid, and that wait again because a restore has lost their run.
 //!
-//! Their cash-outs wait again although the bank may have paid them. So no other run is closed until
-//! the treasurer has dealt with such a run. The requests that its record proves to be paid are put back
-//! under its old seal. If there are none, the record is renamed, and holds nothing up until such a
-//! request waits after all. Nothing is ever closed or cancelled because of a record of 0.4.0.
+//! No new run is closed while such a request waits, or one that may be such.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
 
-use anyhow::{Context, ensure};
-use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Reader, Traced};
+use anyhow::{bail, ensure};
+use marrowgate_treasury::{BankRun, CashOut, CashOutStage, put_back_seal, run_of};
+use marrowgate_types::Timestamp;
 
-use super::bank_record::{LOST, Record, folder_of, run_id_in};
+use super::bank_export::NAMED_IN_ERRORS;
+use super::bank_past::{Filed, Found, Past};
+use super::books::Books;
+use super::cash_out;
+use super::notes::Notes;
+use crate::show;
 
-/// What the records beside the bank details know, and the chain may not.
+/// The calls that put paid requests back.
 #[derive(Default)]
-pub(super) struct Past {
-    /// The runs that the treasurer has yet to deal with, earliest first.
-    lost: Vec<LostRun>,
-    /// The highest number that any file has had.
-    pub(super) last_filed: u64,
-}
-
-pub(super) struct LostRun {
-    path: PathBuf,
-    pub(super) run: BankRun,
-    record: Record,
-}
-
-/// How the chain gets a lost run back.
 pub(super) struct Reclosing {
-    /// It ends with the last of its cash-outs that the chain still has, if there is any.
-    pub(super) run: Option<BankRun>,
-    pub(super) paid: Vec<CashOut>,
-    /// The others among its numbers, which the bank has not paid.
+    /// Runs cover every number, so the unpaid requests between the paid ones get their coins back.
     pub(super) to_cancel: Vec<CashOut>,
-    /// The numbers that the bank has paid, and whose requests the chain has lost too.
-    pub(super) unmatched: Vec<u64>,
+    pub(super) runs: Vec<BankRun>,
 }
 
 impl Past {
-    /// Fails if a run that was given up has the name `new_id`.
-    pub(super) async fn read(
-        reader: &Reader,
-        details: &Path,
-        new_id: &str,
-        waiting: &[Traced],
-    ) -> anyhow::Result<Self> {
-        // Listed first, so that a run which is closed meanwhile is not taken for lost.
-        let folder = folder_of(details);
-        let entries: Vec<_> = fs::read_dir(folder)
-            .and_then(Iterator::collect)
-            .with_context(|| format!("cannot look for earlier runs in {}", folder.display()))?;
-        let (runs, mut lost, mut last_filed) = (reader.bank_runs().await?, Vec::new(), 0);
-        for path in entries.iter().map(fs::DirEntry::path) {
-            let Some(id) = run_id_in(&path) else { continue };
-            let (record, seal) =
-                Record::read(&path).with_context(|| format!("cannot use {}", path.display()))?;
-            let (first, last) = record.numbers();
-            // A record of 0.4.0 names no treasury, and matters no more once runs cover its numbers.
-            let is_uncovered = runs.last().is_none_or(|it| it.last < last);
-            if !record.treasury().map_or(is_uncovered, |it| it == reader.treasury().fund) {
-                continue;
-            }
-            last_filed = last_filed.max(last);
-            let is_given_up = path.extension() == Some(LOST.as_ref());
-            if is_given_up && !waiting.iter().any(|(it, _)| record.pays(it)) {
-                ensure!(
-                    record.treasury().is_none() || !id.eq_ignore_ascii_case(new_id),
-                    "nothing was sent: the chain has lost the run {id:?} and all its cash-outs. Give a \
-                     new run another --id"
-                );
-            } else if runs.iter().all(|it| it.seal != seal) {
-                let run = BankRun { id: id.into(), first, last, seal, time_ms: 0 };
-                lost.push(LostRun { path, run, record });
-            }
-        }
-        lost.sort_by_key(|it| it.run.first);
-        Ok(Self { lost, last_filed })
-    }
-
-    /// The run to put back first. Fails unless every record proves what it has paid.
-    pub(super) fn first_lost(&self) -> anyhow::Result<Option<&LostRun>> {
-        let unproven = self.lost.iter().filter(|it| it.record.treasury().is_none());
-        let unproven = Vec::from_iter(unproven.map(|it| it.path.display().to_string()));
+    /// Fails if only the treasurer can tell whether a request that waits has been paid.
+    pub(super) fn require_sure(&self, books: &Books) -> anyhow::Result<()> {
+        let unsure = self.payments().filter_map(|(file, payment)| match payment.found {
+            Found::Unsure(number) => Some((file, &self.request(number)?.cash_out)),
+            _ => None,
+        });
+        let unsure = Vec::from_iter(unsure);
+        let shown = unsure.iter().take(NAMED_IN_ERRORS).map(|(file, it)| {
+            format!(
+                "\n  {}: {} for {:?}, of {}, by {}",
+                books.reader.treasury().bank_reference(it.number),
+                books.coins(it.amount),
+                it.member,
+                show::time(Timestamp(it.time_ms)),
+                file.path.display()
+            )
+        });
+        let of_old_records = "\nRelease 0.4.0 did not note what became of a record. If that export failed, or was \
+            another treasury's, move the record to another folder. If the bank has had its file, copy that \
+            beside the record, with a name that ends in .xml";
         ensure!(
-            unproven.is_empty(),
-            "nothing was sent: this treasury has no run for the record {}, and release 0.4.0 did not \
-             note why.\n  \
-             If that export failed, or the bank has not had its file, move the record to another folder.\n  \
-             If it is another treasury's, keep each treasury's details and records in a folder of its own.\n  \
-             If the bank has had its file and the chain was restored since, the paid cash-outs may wait \
-             again. Rename the record to end in .{LOST}. If `bank list` shows one as asked, with any \
-             such file's member and amount, cancel all unpaid ones, export, and do NOT send that file",
-            unproven.join(", nor for ")
-        );
-        Ok(self.lost.first())
-    }
-}
-
-impl LostRun {
-    pub(super) fn require_named(&self, id: &str) -> anyhow::Result<()> {
-        ensure!(
-            self.run.id.eq_ignore_ascii_case(id),
-            "{}. If the bank has had its file, first export with --id {}, which puts the run back and \
-             writes no file. If it has not, delete that file, and move the record to another folder",
-            self.in_words(),
-            self.run.id
+            unsure.is_empty(),
+            "nothing was sent: {} of the cash-outs that wait may have been paid, by a run that this chain lacks, \
+             as after a restore:{}\nCheck each against the bank's statement, or ask its member whether it is a \
+             new request. Then name it after --paid or --unpaid{}",
+            unsure.len(),
+            String::from_iter(shown),
+            if unsure.iter().all(|it| it.0.is_proven) { "" } else { of_old_records }
         );
         Ok(())
     }
 
-    pub(super) async fn reclosing(&self, reader: &Reader) -> anyhow::Result<Reclosing> {
-        let covered = reader.bank_runs().await?.last().map_or(0, |it| it.last);
-        let all =
-            reader.many_cash_outs(Some(covered), self.run.last.saturating_sub(covered)).await?;
-        let waiting = all.into_iter().map(|it| it.0).filter(|it| it.stage == CashOutStage::Asked);
-        let (paid, mut to_cancel): (Vec<_>, _) = waiting.partition(|it| self.record.pays(it));
-        let last = paid.last().map(|it| it.number);
-        to_cancel.retain(|it| Some(it.number) < last);
-        ensure!(
-            to_cancel.first().is_none_or(|it| it.number >= self.run.first),
-            "{}, and cash-outs before {} wait too. If an earlier run has paid them, copy its record beside \
-             this one. If none has, give their coins back with `treasury cash-out --cancel`",
-            self.in_words(),
-            reader.treasury().bank_reference(self.run.first)
-        );
-        let is_unmatched =
-            |number: &u64| paid.binary_search_by_key(number, |it| it.number).is_err();
-        let unmatched = self.record.paid_numbers().filter(is_unmatched).collect();
-        let run = last.map(|last| BankRun { first: covered + 1, last, ..self.run.clone() });
-        Ok(Reclosing { run, paid, to_cancel, unmatched })
+    /// Whether a run of this name is lost, wholly or in part.
+    pub(super) fn has_lost(&self, id: &str) -> bool {
+        self.named(id).any(|file| {
+            file.payments.iter().any(|it| matches!(it.found, Found::Waiting(_)))
+                || file.is_proven && self.runs.iter().all(|it| it.seal != file.run.seal)
+        })
     }
 
-    /// Whom the bank has paid under a number that the chain knows nothing of.
-    pub(super) fn payee(&self, number: u64) -> anyhow::Result<String> {
-        Ok(self.record.payee(number)?.parts()[0].into())
+    fn named(&self, id: &str) -> impl Iterator<Item = &Filed> {
+        self.files.iter().filter(move |it| it.run.id.eq_ignore_ascii_case(id))
     }
 
-    /// Names the record as that of a run which is back, or else of one that has been given up.
-    pub(super) fn settle(&self, is_back: bool) -> anyhow::Result<()> {
-        fs::rename(&self.path, self.path.with_extension(if is_back { "json" } else { LOST }))
-            .with_context(|| format!("cannot rename {}", self.path.display()))
+    /// What puts back the first paid requests that wait, if any do. Fails unless their run has the name `id`.
+    pub(super) fn reclosing(&self, books: &Books, id: &str) -> anyhow::Result<Reclosing> {
+        let paid = BTreeMap::from_iter(self.payments().filter_map(|(file, it)| match it.found {
+            Found::Waiting(number) => Some((number, (file, number != it.number))),
+            _ => None,
+        }));
+        let (mut plan, mut covered) =
+            (Reclosing::default(), self.runs.last().map_or(0, |it| it.last));
+        for (last, (Filed { path, run, .. }, is_renumbered)) in paid {
+            let is_lost = || {
+                format!(
+                    "nothing was sent: {} is the record of a run that this chain lacks, as after a restore",
+                    path.display()
+                )
+            };
+            if !run.id.eq_ignore_ascii_case(id) {
+                ensure!(
+                    !plan.runs.is_empty(),
+                    "{}. If the bank has had its file, first export with --id {}, which puts the run back and \
+                     writes no file. If it has not, delete that file, and move the record to another folder",
+                    is_lost(),
+                    run.id
+                );
+                break;
+            }
+            let between =
+                (covered + 1..last).filter_map(|it| self.request(it)).map(|it| &it.cash_out);
+            for unpaid in between.filter(|it| it.stage == CashOutStage::Asked) {
+                if unpaid.number < run.first {
+                    bail!(
+                        "{}, and cash-outs before {} wait too. If an earlier run has paid them, copy its record \
+                         beside this one. If none has, give their coins back with `treasury cash-out --cancel`",
+                        is_lost(),
+                        books.reader.treasury().bank_reference(run.first)
+                    );
+                }
+                plan.to_cancel.push(unpaid.clone());
+            }
+            let seal = put_back_seal(run.seal, is_renumbered);
+            match plan.runs.last_mut().filter(|it| it.seal == seal) {
+                Some(begun) => begun.last = last,
+                None => plan.runs.push(BankRun { first: covered + 1, last, seal, ..run.clone() }),
+            }
+            covered = last;
+        }
+        Ok(plan)
     }
 
-    fn in_words(&self) -> String {
-        format!(
-            "nothing was sent: {} is the record of a run that this chain lacks, as after a restore",
-            self.path.display()
-        )
+    /// Notes what has become of each payment of the lost runs with this name.
+    pub(super) async fn describe_lost(
+        &self,
+        books: &Books,
+        id: &str,
+        notes: &mut Notes,
+    ) -> anyhow::Result<()> {
+        let (treasury, mut found, mut lost) = (books.reader.treasury(), Vec::new(), Vec::new());
+        for file in
+            self.named(id).filter(|file| self.runs.iter().all(|it| it.seal != file.run.seal))
+        {
+            let has_paid = file.is_proven || file.payments.iter().any(|it| it.found != Found::Lost);
+            for payment in file.payments.iter().filter(|_| has_paid) {
+                let reference = treasury.reference_in(&file.run, payment.number);
+                let (Found::Closed(number) | Found::Waiting(number) | Found::Unsure(number)) =
+                    payment.found
+                else {
+                    let payee = file.record.payee(payment.number)?;
+                    let name = payee.parts()[0];
+                    let words =
+                        format!("{reference} paid {name:?}, who kept the coins or was paid twice");
+                    notes.text.add("lost request", words);
+                    lost.push(reference);
+                    continue;
+                };
+                found.extend(self.request(number).map(|it| it.cash_out.clone()));
+                if let Some(run) = run_of(&self.runs, number).filter(|_| number != payment.number) {
+                    let now = treasury.reference_in(run, number);
+                    notes.text.add("renumbered", format_args!("{reference} is now {now}"));
+                }
+            }
+        }
+        if !lost.is_empty() && books.client.account(treasury.fund).await?.computation.is_some() {
+            let words = "a lost request may only wait behind the payout that runs. Run this again when that has \
+                ended, before you settle with anyone";
+            notes.add("unfinished", words);
+        }
+        cash_out::describe(books, &found, notes);
+        notes.json.insert("lost_requests".into(), lost.into());
+        Ok(())
+    }
+
+    /// Notes each run that has paid requests which the chain does not show as paid by it.
+    pub(super) fn mention_losses(&self, notes: &mut Notes) {
+        let lacking = self.files.iter().filter(|it| it.lacks_requests());
+        let ids = Vec::from_iter(lacking.map(|it| &*it.run.id));
+        let words = |id| {
+            format!("{id} paid requests that a restore has lost: --id {id} --dry-run lists them")
+        };
+        notes.text.add_each("earlier run", ids.iter().map(words));
+        notes.json.insert("runs_with_lost_requests".into(), ids.into());
+    }
+}
+
+impl Filed {
+    pub(super) fn lacks_requests(&self) -> bool {
+        self.is_proven && self.payments.iter().any(|it| it.found == Found::Lost)
     }
 }

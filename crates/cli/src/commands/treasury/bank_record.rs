@@ -7,21 +7,23 @@
 //! It is a *draft* until its run is final, and gets its lasting name before any file is written. So a
 //! record with that name says that the bank may have paid, whatever the chain remembers. Release 0.4.0
 //! had no drafts, so its records do not say that.
+//!
+//! If requests were cancelled just before the run closed, a second line lists them, which the seal does not cover.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use marrowgate_treasury::pain001::BankAccount;
-use marrowgate_treasury::{BankRun, CashOut, Digest, seal_of};
+use marrowgate_treasury::{BankRun, CashOut, Digest, Request, seal_of};
 use marrowgate_types::{Address, Amount, Hash};
 use serde::{Deserialize, Serialize};
 
-/// The extension of a record whose file the bank has had, and whose run cannot be put back.
-pub(super) const LOST: &str = "lost";
+/// How the name of a file begins until it is whole. What a crash leaves has bank details, so it is not hidden.
+pub(super) const UNFINISHED: &str = "unfinished-bank-file-";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record {
@@ -34,6 +36,9 @@ pub(super) struct Record {
     payees: BTreeMap<u64, [String; 3]>,
     /// The records of 0.4.0 have none.
     origin: Option<Origin>,
+    /// The numbers of the payees whom the file does not pay after all.
+    #[serde(skip)]
+    dropped: BTreeSet<u64>,
 }
 
 /// What the chain held when a run was closed.
@@ -42,10 +47,27 @@ struct Origin {
     treasury: Address,
     first: u64,
     last: u64,
-    /// By a cash-out's number: where its coins came from, and how many.
-    requests: BTreeMap<u64, (Address, Amount)>,
+    /// By their numbers.
+    requests: BTreeMap<u64, Marks>,
     /// Whether the file of a lost run may have had some of these numbers.
     reuses_numbers: bool,
+}
+
+/// By what a request is known again, whatever its number.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Marks {
+    pub(super) address: Address,
+    pub(super) amount: Amount,
+    pub(super) time_ms: u64,
+    /// The time and the nonce of its [`Stamp`](marrowgate_treasury::Stamp).
+    pub(super) stamp: Option<(u64, u64)>,
+}
+
+impl Marks {
+    pub(super) fn of(Request { cash_out, stamp, .. }: &Request) -> Self {
+        let CashOut { address, amount, time_ms, .. } = *cash_out;
+        Self { address, amount, time_ms, stamp: stamp.map(|it| (it.held_ms, it.nonce)) }
+    }
 }
 
 /// From which account a run is paid, and when.
@@ -66,16 +88,17 @@ impl Record {
         run: &mut BankRun,
         reuses_numbers: bool,
         instruction: Instruction,
-        payments: &[(CashOut, BankAccount)],
+        payments: &[(&Request, &BankAccount)],
     ) -> anyhow::Result<()> {
-        let payees = payments.iter().map(|(it, to)| (it.number, to.parts().map(String::from)));
+        let payees =
+            payments.iter().map(|(it, to)| (it.cash_out.number, to.parts().map(String::from)));
         let mut salt = Hash([0; 32]);
         getrandom::fill(&mut salt.0).expect("the system has random numbers");
-        let requests =
-            payments.iter().map(|(it, _)| (it.number, (it.address, it.amount))).collect();
+        let requests = payments.iter().map(|(it, _)| (it.cash_out.number, Marks::of(it))).collect();
         let origin =
             Some(Origin { treasury, first: run.first, last: run.last, requests, reuses_numbers });
-        let record = Self { salt, instruction, payees: payees.collect(), origin };
+        let record =
+            Self { salt, instruction, payees: payees.collect(), origin, dropped: BTreeSet::new() };
         let bytes = serde_json::to_vec(&record)?;
         run.seal = seal_of(&bytes, reuses_numbers);
         let (folder, path) = (folder_of(details), draft_of(details, run));
@@ -89,26 +112,45 @@ impl Record {
         write().with_context(|| format!("nothing was sent: cannot write {}", path.display()))
     }
 
-    /// Gives the draft of a final `run` its lasting name, unless it has that.
-    pub(super) fn keep(details: &Path, run: &BankRun) -> anyhow::Result<()> {
-        let path = path_of(details, run);
-        match fs::rename(draft_of(details, run), &path) {
+    /// Gives the draft of a final `run` its lasting name, unless it has that. Its file has these `payments`.
+    pub(super) fn keep(
+        details: &Path,
+        run: &BankRun,
+        payments: &[(CashOut, BankAccount)],
+    ) -> anyhow::Result<()> {
+        let (folder, draft, path) =
+            (folder_of(details), draft_of(details, run), path_of(details, run));
+        let mut dropped = BTreeSet::from_iter(Self::load(details, run)?.payees.into_keys());
+        payments.iter().for_each(|(it, _)| _ = dropped.remove(&it.number));
+        let write = || {
+            let mut bytes = fs::read(&draft)?;
+            if !dropped.is_empty() {
+                write!(bytes, "\n{}", serde_json::to_string(&dropped)?)?;
+            }
+            let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(folder)?;
+            file.write_all(&bytes)?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            File::open(folder)?.sync_all()?;
+            fs::remove_file(&draft)
+        };
+        match write() {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            renamed => renamed.and_then(|()| File::open(folder_of(details))?.sync_all()),
+            written => written.with_context(|| format!("cannot write {}", path.display())),
         }
-        .with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    pub(super) fn is_beside(details: &Path, run: &BankRun) -> io::Result<bool> {
-        Ok(draft_of(details, run).try_exists()? || path_of(details, run).try_exists()?)
     }
 
     /// The record in a file, and its seal.
     pub(super) fn read(path: &Path) -> anyhow::Result<(Self, Digest)> {
-        let bytes = fs::read(path)?;
-        let record: Self = serde_json::from_slice(&bytes).context("it has been changed")?;
-        let seal = seal_of(&bytes, record.origin.as_ref().is_some_and(|it| it.reuses_numbers));
-        Ok((record, seal))
+        let text = fs::read_to_string(path)?;
+        let (sealed, dropped) = text.split_once('\n').unwrap_or((&text, "[]"));
+        let record: Self = serde_json::from_str(sealed).context("it has been changed")?;
+        let dropped = serde_json::from_str(dropped).context("it has been changed")?;
+        let seal =
+            seal_of(sealed.as_bytes(), record.origin.as_ref().is_some_and(|it| it.reuses_numbers));
+        let is_as_named = name_parts(path).is_some_and(|(_, start)| seal.starts_with(&start));
+        ensure!(is_as_named, "it has been changed");
+        Ok((Self { dropped, ..record }, seal))
     }
 
     pub(super) fn load(details: &Path, run: &BankRun) -> anyhow::Result<Self> {
@@ -153,7 +195,7 @@ impl Record {
     }
 
     pub(super) fn paid_numbers(&self) -> impl Iterator<Item = u64> {
-        self.payees.keys().copied()
+        self.payees.keys().copied().filter(|number| !self.dropped.contains(number))
     }
 
     /// The first and the last number of its run.
@@ -163,9 +205,9 @@ impl Record {
         self.origin.as_ref().map_or_else(paid, |it| (it.first, it.last))
     }
 
-    /// Whether it proves that it pays this very request, as no record of 0.4.0 can.
-    pub(super) fn pays(&self, &CashOut { number, address, amount, .. }: &CashOut) -> bool {
-        self.origin.as_ref().is_some_and(|it| it.requests.get(&number) == Some(&(address, amount)))
+    /// Those of the request that had this number. A record of 0.4.0 has none.
+    pub(super) fn marks(&self, number: u64) -> Option<Marks> {
+        self.origin.as_ref()?.requests.get(&number).copied()
     }
 
     pub(super) fn payee(&self, number: u64) -> anyhow::Result<BankAccount> {
@@ -183,11 +225,15 @@ fn draft_of(details: &Path, run: &BankRun) -> PathBuf {
     path_of(details, run).with_extension("draft")
 }
 
-/// The run's id in the name of a record that is no draft.
-pub(super) fn run_id_in(path: &Path) -> Option<&str> {
-    path.extension().filter(|&it| it == "json" || it == LOST)?;
+/// The run's id and the start of its seal, if `path` is that of a record or a draft.
+pub(super) fn name_parts(path: &Path) -> Option<(&str, [u8; 4])> {
+    path.extension().filter(|&it| it == "json" || is_draft(path))?;
     let (id, seal) = path.file_stem()?.to_str()?.strip_prefix("bank-run-")?.rsplit_once('-')?;
-    (seal.len() == 8 && hex::decode(seal).is_ok()).then_some(id)
+    Some((id, hex::decode(seal).ok()?.try_into().ok()?))
+}
+
+pub(super) fn is_draft(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == "draft")
 }
 
 pub(super) fn folder_of(file: &Path) -> &Path {

@@ -4,8 +4,8 @@ use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{Level, MotionFate};
 use marrowgate_treasury::{
-    Ballot, BallotAction, Batch, CashOutStage, Change, Decision, FundAction, Officers, Order, Part,
-    PaymentKind, Proposal, ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced,
+    Ballot, BallotAction, Batch, CashOutStage, Change, Decision, Fate, FundAction, Officers, Order,
+    Part, PaymentKind, Proposal, ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced,
     ShareTransfer, Summary, check_each_payable, check_payable, deciding_call, proposed_batch,
     proposed_import, units,
 };
@@ -30,13 +30,8 @@ use crate::show::{self, Fields};
 
 const UNSEEN: &str = "the rows of this import are not published, or are not the ones that it loads. \
     Approve it by running `treasury import` with your own copy of the sheet";
-const NOT_PENDING: &str = "no such proposal is pending: it may be done or revoked, or it has lapsed \
-    because the officers or the members whom it concerns have changed, a payout was cancelled or the chain was upgraded. \
-    `marrowgate treasury proposals` lists those that are";
 const NOT_APPROVED: &str = "you have not approved this proposal, or had revoked it already, or it was \
     done first. Any approval of yours that is still on its way will not count";
-const NOT_PAID: &str = "no such proposal is pending, and no payment of it is on record: it was revoked \
-    already, or has lapsed. Only a ballot's, or one from before 0.3.0, may have been carried out";
 const MAY_BE_PAID: &str = "If it was for a payment, run that command with the same --id, which \
     gives its result and never pays twice";
 
@@ -370,7 +365,32 @@ async fn report_done(
         return desk.report_earlier(None, |(), _| (), ()).await;
     }
     ensure!(unlisted.is_empty(), "this proposal cannot be shown: {}", why_unlisted(unlisted));
-    bail!("{NOT_PENDING}. {MAY_BE_PAID}")
+    match reader.fate(id).await?.0 {
+        Fate::Done => desk.report_earlier(None, |(), _| (), ()).await,
+        Fate::Unknown => bail!("{}. {MAY_BE_PAID}", fate_in_words(Fate::Unknown)),
+        fate => bail!(fate_in_words(fate)),
+    }
+}
+
+/// Why a proposal that was not listed as pending cannot be approved or revoked.
+fn fate_in_words(fate: Fate) -> &'static str {
+    match fate {
+        Fate::Pending => "this proposal has only just been made: run the command again",
+        Fate::Running => {
+            "it is too late, because this is being carried out: only `treasury stop` ends it"
+        }
+        Fate::Done => "it is too late, because this has been carried out",
+        Fate::Revoked => "no such proposal is pending: it was revoked",
+        Fate::Lapsed => {
+            "no such proposal is pending: it has lapsed, because the officers or the members whom it concerns \
+             have changed, a call was cancelled or stopped, or the chain was upgraded"
+        }
+        Fate::Unknown => {
+            "no such proposal is pending, and none is on record. Before rules 5 that may mean that it was \
+             revoked or has lapsed, or that it was a ballot's or from before 0.3.0 and has been carried out. \
+             `marrowgate treasury proposals` lists those that are pending"
+        }
+    }
 }
 
 pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> {
@@ -384,6 +404,8 @@ pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> 
         Some(Pending { part, action, .. }) => (part, action),
         None => (holder(&desk, id, &unlisted).await?, args.proposal.to_string()),
     };
+    let is_running = desk.books.reader.fate(id).await?.0 == Fate::Running;
+    ensure!(!is_running, "nothing was sent: {}", fate_in_words(Fate::Running));
     let sent = desk.send_anew(desk.treasury.revoke_all(part, id)).await?;
     let found_none = sent.output.as_deref() == Some(&encode(&false));
     ensure!(!found_none, NOT_APPROVED);
@@ -397,9 +419,7 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
             return Ok(part);
         }
     }
-    // A payout runs on though its proposal has lapsed. Read first, so that its end is not missed.
-    let is_paying =
-        desk.books.all_running().await?.iter().any(|it| it.contract == desk.treasury.fund);
+    let (fate, part) = desk.books.reader.fate(id).await?;
     let await_finality = async || {
         let waited = await_what_was_read(&desk.session, desk.books.client.height()).await;
         waited.context("nothing was sent: a confirmed block has done this, but it is not final yet")
@@ -407,18 +427,19 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
     // What an old final state has stays final.
     let final_state = desk.books.client.at(Level::Final).allow_stale();
     let settled = Reader::new(&final_state, desk.treasury);
-    if let Some(paid) = desk.books.reader.payment_of(id).await? {
-        if !matches!(settled.payment_of(id).await, Ok(Some(_))) {
-            await_finality().await?;
+    match (fate, part) {
+        (Fate::Pending, Some(part)) => return Ok(part),
+        (Fate::Done, Some(part)) => {
+            if !matches!(settled.recorded_fate(part, id).await, Ok(Fate::Done)) {
+                await_finality().await?;
+            }
+            let Some(paid) = desk.books.reader.payment_of(id).await? else {
+                bail!("nothing was sent: it is too late, because this change has been made");
+            };
+            let order = pay::summarise(&paid.order, desk.books.params.decimals);
+            bail!("nothing was sent: it is too late, because the {order} has been paid");
         }
-        let order = pay::summarise(&paid.order, desk.books.params.decimals);
-        bail!("nothing was sent: it is too late, because the {order} has been paid");
-    }
-    if desk.books.reader.was_taken(id).await? {
-        if !matches!(settled.was_taken(id).await, Ok(true)) {
-            await_finality().await?;
-        }
-        bail!("nothing was sent: it is too late, because this change has been made");
+        _ => {}
     }
     if motions::is_done(&desk.books, Hash(id)).await? {
         let fate = final_state.motion_fate(desk.treasury.register, Hash(id)).await;
@@ -427,7 +448,7 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
         }
         bail!("nothing was sent: it is too late, because this has been carried out");
     }
-    let why = if is_paying || !unlisted.is_empty() { NOT_PENDING } else { NOT_PAID };
+    let why = fate_in_words(fate);
     bail!(
         "nothing was sent: {why}. To take back a first approval that is still on its way, `cancel` it"
     )

@@ -344,9 +344,8 @@ fn a_code_confirms_only_the_payees_that_were_seen_and_each_only_once() {
     assert_eq!(office.run("ann", &format!("{export} june --out c.xml"))["total"], "6000000");
 }
 
-#[test]
-fn a_record_of_the_fourth_release_closes_no_run_and_keeps_its_message_id() {
-    let (office, treasury, _, export) = with_a_request();
+/// Writes a record as release 0.4.0 did, of a run "may" that pays the first request.
+fn write_old_record(office: &Office) -> String {
     let record = json!({
         "secret": Hash([7; 32]),
         "instruction": { "payer": ["Co-op", "DE89370400440532013000", ""], "day": null },
@@ -355,9 +354,41 @@ fn a_record_of_the_fourth_release_closes_no_run_and_keeps_its_message_id() {
     .to_string();
     let seal = Hash::of(record.as_bytes()).to_string();
     office.write(&format!("bank-run-may-{seal:.8}.json"), &record);
+    record
+}
+
+#[test]
+fn the_treasurers_word_settles_only_the_requests_that_it_names_and_is_asked_for_once() {
+    for (verdict, june) in [("--paid", "6000000"), ("--unpaid", "11000000")] {
+        let (office, treasury, _, export) = with_a_request();
+        let reference =
+            office.run("ann", &format!("{export} may --dry-run"))["cash_outs"][0]["reference"]
+                .take();
+        let word = format!("{verdict} {}", reference.as_str().unwrap());
+        write_old_record(&office);
+        office.run("ann", &format!("treasury cash-out {treasury} 6"));
+        office.refuses("ann", &format!("{export} june --out a.xml"), "--paid or --unpaid");
+        if verdict == "--paid" {
+            assert_eq!(
+                office.run("ann", &format!("{export} may --out a.xml {word}"))["put_back"],
+                true
+            );
+        }
+        assert_eq!(office.export(&format!("{export} june --out a.xml {word}"))["total"], june);
+        office.run("ann", &format!("treasury cash-out {treasury} 7"));
+        assert_eq!(office.export(&format!("{export} july --out b.xml"))["total"], "7000000");
+        let settled = office.run("ann", &format!("treasury bank settle {treasury} --id june"));
+        assert_eq!(settled["freed"], june);
+    }
+}
+
+#[test]
+fn a_record_of_the_fourth_release_closes_no_run_and_keeps_its_message_id() {
+    let (office, treasury, _, export) = with_a_request();
+    let record = write_old_record(&office);
     let [may, june] = ["may", "june"].map(|id| format!("{export} {id} --out {id}.xml"));
     for words in [&june, &may] {
-        office.refuses("ann", words, "release 0.4.0 did not note why");
+        office.refuses("ann", words, "Release 0.4.0 did not note what became of a record");
     }
     let client = office.network.client(0);
     let parts = block_on(Reader::open(&client, treasury)).unwrap().treasury();

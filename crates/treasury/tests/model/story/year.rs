@@ -179,6 +179,10 @@ impl Story {
         let request = Request::CloseRun { first, last };
         self.in_the_post.push((officer, call.clone(), request.clone()));
         self.world.send(officer, call, request);
+        if first.is_multiple_of(3) {
+            let call = self.world.chain.treasury.settle_bank_run(first - 2, [0; 32]);
+            self.world.send(officer, call, Request::SettleRun(first - 2));
+        }
         self.world.block()
     }
 

@@ -1,0 +1,210 @@
+//! Every record beside the bank details, held against every request on the chain.
+//!
+//! The two differ once the chain has been restored from an older backup. Each export compares them anew, and
+//! nothing of that is stored. So it does not matter how often the chain is restored, when a request comes back,
+//! or where a command is interrupted.
+
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use marrowgate_treasury::pain001::Written;
+use marrowgate_treasury::{BankRun, CashOutStage, Request, put_back_seal, run_of};
+
+use super::bank_likeness::{Known, Likeness};
+use super::bank_record::{Record, folder_of, is_draft, name_parts};
+use super::books::Books;
+
+pub(super) struct Past {
+    pub(super) runs: Vec<BankRun>,
+    /// In the order of their numbers, which begin with 1.
+    pub(super) requests: Vec<Request>,
+    /// In the order of their first numbers.
+    pub(super) files: Vec<Filed>,
+}
+
+/// A run as its record has it.
+pub(super) struct Filed {
+    pub(super) path: PathBuf,
+    pub(super) run: BankRun,
+    pub(super) record: Record,
+    /// Whether a file is known to have just these payments. Release 0.4.0 also left records of failed exports.
+    pub(super) is_proven: bool,
+    pub(super) payments: Vec<Payment>,
+}
+
+pub(super) struct Payment {
+    /// Its number in the file.
+    pub(super) number: u64,
+    known: Known,
+    pub(super) found: Found,
+}
+
+/// What has become of a paid request, with the number that it has now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Found {
+    /// It is in its run, or has been put back.
+    Closed(u64),
+    /// It waits as if it were unpaid.
+    Waiting(u64),
+    /// One waits that may be it.
+    Unsure(u64),
+    /// It is gone, has been cancelled, or is in another file too.
+    Lost,
+}
+
+impl Past {
+    /// `verdicts` has the treasurer's word on whether some requests were paid. It counts only for unsure ones.
+    pub(super) async fn read(
+        books: &Books,
+        details: &Path,
+        verdicts: &HashMap<u64, bool>,
+    ) -> anyhow::Result<Self> {
+        // Listed first, so that a run which is closed meanwhile is not taken for lost.
+        let folder = folder_of(details);
+        let mut paths: Vec<_> = fs::read_dir(folder)
+            .and_then(|entries| entries.map(|it| Ok(it?.path())).collect())
+            .with_context(|| format!("cannot look for earlier runs in {}", folder.display()))?;
+        paths.sort();
+        let runs = books.reader.bank_runs().await?;
+        let files = read_records(books, &paths, &runs)?;
+        let mut past = Self { requests: books.reader.requests(&runs).await?, runs, files };
+        past.compare(verdicts);
+        Ok(past)
+    }
+
+    pub(super) fn request(&self, number: u64) -> Option<&Request> {
+        numbered(&self.requests, number)
+    }
+
+    /// The highest number that any file may have had.
+    pub(super) fn last_filed(&self) -> u64 {
+        self.files.iter().map(|it| it.run.last).max().unwrap_or(0)
+    }
+
+    pub(super) fn payments(&self) -> impl Iterator<Item = (&Filed, &Payment)> {
+        self.files.iter().flat_map(|file| file.payments.iter().map(move |it| (file, it)))
+    }
+
+    fn compare(&mut self, verdicts: &HashMap<u64, bool>) {
+        let Self { runs, requests, files } = self;
+        let mut alike = HashMap::<_, Vec<_>>::new();
+        for it in &*requests {
+            alike.entry((it.cash_out.address, it.cash_out.amount)).or_default().push(it);
+        }
+        let candidates = |payment: &Payment| match payment.known {
+            Known::Marks(it) => alike.get(&(it.address, it.amount)).cloned().unwrap_or_default(),
+            _ => Vec::from_iter(numbered(requests, payment.number)),
+        };
+        // A payment is the first request that it may be, of those that no other payment is known to be.
+        let (mut taken, mut matched) = (HashSet::new(), HashSet::new());
+        for likeness in [Likeness::Same, Likeness::Unsure] {
+            for (index, Filed { run, payments, .. }) in files.iter_mut().enumerate() {
+                let own_seals =
+                    [run.seal, put_back_seal(run.seal, false), put_back_seal(run.seal, true)];
+                for payment in payments {
+                    if matched.contains(&(index, payment.number)) {
+                        continue;
+                    }
+                    let Some(Request { cash_out, .. }) =
+                        candidates(payment).into_iter().find(|it| {
+                            payment.known.likeness(payment.number, it) == likeness
+                                && (likeness == Likeness::Same
+                                    || !taken.contains(&it.cash_out.number))
+                        })
+                    else {
+                        continue;
+                    };
+                    let number = cash_out.number;
+                    let is_paid = if likeness == Likeness::Same {
+                        Some(&true)
+                    } else {
+                        verdicts.get(&number)
+                    };
+                    payment.found = match (cash_out.stage, is_paid) {
+                        (CashOutStage::Asked, Some(true)) => Found::Waiting(number),
+                        (CashOutStage::Asked, None) => Found::Unsure(number),
+                        (CashOutStage::Exported | CashOutStage::Returned, _)
+                            if run_of(runs, number)
+                                .is_some_and(|it| own_seals.contains(&it.seal)) =>
+                        {
+                            Found::Closed(number)
+                        }
+                        _ => Found::Lost,
+                    };
+                    matched.insert((index, payment.number));
+                    // One that a later run has paid, on the treasurer's word, stays the answer to that question.
+                    if likeness == Likeness::Unsure || cash_out.stage == CashOutStage::Asked {
+                        taken.insert(number);
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn numbered(requests: &[Request], number: u64) -> Option<&Request> {
+    requests.binary_search_by_key(&number, |it| it.cash_out.number).ok().map(|at| &requests[at])
+}
+
+fn read_records(books: &Books, paths: &[PathBuf], runs: &[BankRun]) -> anyhow::Result<Vec<Filed>> {
+    let (mut files, mut old_files) = (Vec::new(), None);
+    for path in paths {
+        let Some((id, start)) = name_parts(path) else { continue };
+        // No file has been written from a draft, so it matters only once its run is closed.
+        if is_draft(path) && !runs.iter().any(|it| it.seal.starts_with(&start)) {
+            continue;
+        }
+        // Another command may have given a draft its lasting name.
+        let read = Record::read(path)
+            .or_else(|error| Record::read(&path.with_extension("json")).or(Err(error)));
+        let (record, seal) = read.with_context(|| format!("cannot use {}", path.display()))?;
+        if record.treasury().is_some_and(|it| it != books.reader.treasury().fund) {
+            continue;
+        }
+        let is_closed = runs.iter().any(|it| it.seal == seal);
+        let unmarked = if is_closed { Known::Run } else { Known::Nothing };
+        let payment = |number, known| Payment { number, known, found: Found::Lost };
+        let from_record =
+            |number| payment(number, record.marks(number).map_or(unmarked, Known::Marks));
+        let mut payments = Vec::from_iter(record.paid_numbers().map(from_record));
+        let ((mut first, last), mut is_proven) =
+            (record.numbers(), record.treasury().is_some() && !is_draft(path));
+        if record.treasury().is_none() && !is_closed {
+            let old_files = old_files.get_or_insert_with(|| lost_old_files(books, paths, runs));
+            let pays = |(number, _, iban): &(u64, _, String)| {
+                record.payee(*number).is_ok_and(|it| it.parts()[1] == iban)
+            };
+            if let Some(file) = old_files.extract_if(.., |it| it.payments.iter().all(pays)).next() {
+                let closed_ms = file.closed_s * 1_000 + 999;
+                let from_file =
+                    |&(number, amount, _): &_| payment(number, Known::Amount { amount, closed_ms });
+                payments = file.payments.iter().map(from_file).collect();
+                (first, is_proven) = (file.first, true);
+            }
+        }
+        let run = BankRun { id: id.into(), first, last, seal, time_ms: 0 };
+        files.push(Filed { path: path.clone(), run, record, is_proven, payments });
+    }
+    files.sort_by_key(|it| (it.run.first, it.run.seal, !it.is_proven));
+    files.dedup_by_key(|it| it.run.seal);
+    Ok(files)
+}
+
+/// The files for the bank that 0.4.0 wrote for runs which the chain lacks.
+fn lost_old_files(books: &Books, paths: &[PathBuf], runs: &[BankRun]) -> Vec<Written> {
+    let read = |path| {
+        Written::read(
+            &fs::read_to_string(path).ok()?,
+            books.reader.treasury(),
+            books.params.decimals,
+        )
+    };
+    let is_lost = |file: &Written| {
+        runs.iter().all(|it| (it.first, it.time_ms / 1_000) != (file.first, file.closed_s))
+    };
+    let named =
+        paths.iter().filter(|it| it.extension().is_some_and(|it| it.eq_ignore_ascii_case("xml")));
+    named.filter_map(read).filter(is_lost).collect()
+}
