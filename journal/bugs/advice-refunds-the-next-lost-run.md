@@ -9,8 +9,8 @@ the bank has paid. Only then does the command mention June's record. With --cont
 
 **Cause.** Only the earliest lost record was kept, so the refusal named no other.
 
-**Fix.** The refusal names every record of 0.4.0 that has no run, and the manual compares all their files.
+**Fix.** At first the refusal named every record of 0.4.0 that had no run. The steps by hand have since been [replaced](../lost-bank-runs.md).
 
 **Test.** [`runs/advice_refunds_the_next_lost_run`](../../known-bugs/cases/runs/advice_refunds_the_next_lost_run.py).
 
-**Cost.** None. Those steps are still done by hand, and F1609 and F1610 show how they can go wrong.
+**Cost.** None.

@@ -6,6 +6,8 @@
 
 **Cause.** Votes are public, and a ballot can be withdrawn for as long as it takes them. See [elections](../elections.md).
 
-**Fix.** None yet.
+**Fix.** A ballot cannot be withdrawn once it has a vote. Tallying a withdrawn ballot was the other way, but the board could then end one early while it is ahead.
 
-**Test.** `known-bugs/run F1550`, which is expected to fail.
+**Cost.** A mistaken ballot that has a vote runs to its end.
+
+**Test.** `known-bugs/run F1550`. The model has the rule `VotesEndWithdrawal`.

@@ -11,6 +11,6 @@ With --control the id is not corrected.
 
 **Cause,** from reading the code. The register keeps only the last departure from an address.
 
-**Fix.** None has been tried yet.
+**Fix.** The register already kept the overwritten departures, for votes that wait. If neither a key's holder nor its last leaver is on the roll, the ballots now look through those.
 
-**Test.** [`authors/corrected_id_takes_a_leavers_vote`](../../known-bugs/cases/authors/corrected_id_takes_a_leavers_vote.py), which is expected to fail.
+**Test.** [`authors/corrected_id_takes_a_leavers_vote`](../../known-bugs/cases/authors/corrected_id_takes_a_leavers_vote.py). The model lets a key vote for any who left with it.

@@ -10,6 +10,6 @@ With --control the treasurer waits for the payout to end.
 
 **Cause,** from reading the code. A record whose seal the chain has is never compared with the waiting requests.
 
-**Fix.** None has been tried yet.
+**Fix.** Every export compares every record with every request, whatever was put back before. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`moves/half_put_back_pays_twice`](../../known-bugs/cases/moves/half_put_back_pays_twice.py), which is expected to fail.
+**Test.** [`moves/half_put_back_pays_twice`](../../known-bugs/cases/moves/half_put_back_pays_twice.py).

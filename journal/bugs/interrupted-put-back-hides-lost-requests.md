@@ -8,6 +8,6 @@ Nothing ever names Ben, who has both the money and the coins. With --control it 
 
 **Cause,** from reading the code. They are printed only after the closing is final, and a rerun takes another path.
 
-**Fix.** None has been tried yet.
+**Fix.** The list is worked out from the record and the chain each time, so a rerun or a dry run gives it too. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/interrupted_put_back_hides_lost_requests`](../../known-bugs/cases/runs/interrupted_put_back_hides_lost_requests.py), which is expected to fail.
+**Test.** [`runs/interrupted_put_back_hides_lost_requests`](../../known-bugs/cases/runs/interrupted_put_back_hides_lost_requests.py).

@@ -10,6 +10,6 @@ passes. The tally runs out of units and keeps the fee. With --control the electi
 
 **Cause,** from reading the code. Its estimate allows too little for the two passes that each seat takes.
 
-**Fix.** None has been tried yet.
+**Fix.** It allows half a unit for each seat and candidate, in place of a tenth. What is not used is refunded.
 
-**Test.** [`authors/large_election_outruns_its_tally`](../../known-bugs/cases/authors/large_election_outruns_its_tally.py), which is expected to fail.
+**Test.** [`authors/large_election_outruns_its_tally`](../../known-bugs/cases/authors/large_election_outruns_its_tally.py).

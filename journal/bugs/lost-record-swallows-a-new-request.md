@@ -10,6 +10,6 @@ With --control Ada asks for 101.
 
 **Cause,** from reading the code. A record knows a request only by its number, address and amount. The fix of F1606 made a given-up record count too, and is kept because a second payment by the bank cannot be undone.
 
-**Fix.** None has been tried yet.
+**Fix.** The fund stamps each request with its nonce and the time at which a block first held it, and records hold that stamp. On the modules of 0.4.0 the command asks. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`moves/lost_record_swallows_a_new_request`](../../known-bugs/cases/moves/lost_record_swallows_a_new_request.py), which is expected to fail.
+**Test.** [`moves/lost_record_swallows_a_new_request`](../../known-bugs/cases/moves/lost_record_swallows_a_new_request.py).

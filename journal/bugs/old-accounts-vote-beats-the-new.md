@@ -11,6 +11,8 @@ key of their own.
 
 **Cause,** from reading the code. The ballots tell keys apart by their first 8 bytes, which all of a treasury's accounts share.
 
-**Fix.** None has been tried yet.
+**Fix.** A vote also stores the last 8 bytes of its key, which hold an account's number. It is an added field, so stored votes keep their meaning.
 
-**Test.** [`treasury/old_accounts_vote_beats_the_new`](../../known-bugs/cases/treasury/old_accounts_vote_beats_the_new.py), which is expected to fail.
+**Cost.** 9 bytes for each vote. One that 0.4.0 stored must still be named by the vote that replaces it, as the commands and the console do if it stands by then.
+
+**Test.** [`treasury/old_accounts_vote_beats_the_new`](../../known-bugs/cases/treasury/old_accounts_vote_beats_the_new.py).

@@ -9,6 +9,6 @@ saw. With --control the new release wrote the record.
 
 **Cause,** from reading the code. The run that stands in for it counts as reusing numbers.
 
-**Fix.** None has been tried yet.
+**Fix.** No run stands in any more. The old run is put back from its own file, and keeps its references. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/old_runs_return_is_refused`](../../known-bugs/cases/runs/old_runs_return_is_refused.py), which is expected to fail.
+**Test.** [`runs/old_runs_return_is_refused`](../../known-bugs/cases/runs/old_runs_return_is_refused.py).

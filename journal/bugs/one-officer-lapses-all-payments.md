@@ -10,13 +10,13 @@ proposal one was for.
 
 **Test.** `known-bugs/run F32` shows both parts.
 
-**Why it is open.** The docs promise that the count rises with each waiting call that an officer cancels, that every approval of a
-payment lapses with it, and that a cancelled payout cannot be restarted by an approval that was recorded or waiting.
+**Fix.** Under rules 5 the ledger remembers each contract's last 64 cancels, with the method, the start of the input and the place in
+line. A cancel then bears only on the proposal that its call approved. See [what an approval rests on](../one-record-date.md).
 
-| Rule | Verdict |
+| Rule that was tried on paper | Verdict |
 | --- | --- |
 | count only running calls | a spare approval then pays what was just cancelled in line, which is the fault that the count was made for |
 | lapse only the canceller's own approvals | the same, if the spare is another officer's |
-| lapse only the cancelled proposal | right, but the ledger would have to keep every cancelled input outside the locked storage, for a new host call. It ends the second promise too, and still cannot tell a spare from the real one |
+| lapse the whole of the cancelled proposal | cancelling a spare still lapses the real one |
 
-So it errs towards paying nothing. The others can remove the officer, since that approval never lapses at a cancel.
+**Cost.** A proposal still lapses if more than 64 cancels follow its last approval. The others can remove an officer who does that.

@@ -8,8 +8,10 @@ Both approvals are in final blocks, and wait in the fund's line. A member then l
 joiner is paid, and the leaver is not. With --control no other payout runs, and the last approval comes after
 the change.
 
-**Cause,** from reading the code. Probably the register is pinned when the call runs, and not when it was signed.
+**Cause.** The record date was the register at the start of the first proposal, whatever its signer had seen.
 
-**Fix.** None has been tried yet.
+**Fix.** An approval fails if the record date is later than the revision that it names. A waiting call holds no snapshot, so the earlier register cannot be had. See [what an approval rests on](../one-record-date.md).
 
-**Test.** [`treasury/queued_dividend_takes_a_later_record_date`](../../known-bugs/cases/treasury/queued_dividend_takes_a_later_record_date.py), which is expected to fail.
+**Cost.** A first proposal that a change of the register overtakes must be sent again.
+
+**Test.** [`treasury/queued_dividend_takes_a_later_record_date`](../../known-bugs/cases/treasury/queued_dividend_takes_a_later_record_date.py).

@@ -12,6 +12,6 @@ cancels nothing.
 
 **Cause.** An officer who proposes a known id again takes the present register, and a proposal from rules 4 has no row in `REVISIONS`.
 
-**Fix.** Open. The register's revision should be part of what an officer approves.
+**Fix.** A proposal's id never gets a second record date, whoever asks. The same ends an officer's way to swap the rows by revoking. See [what an approval rests on](../one-record-date.md).
 
-**Test.** `known-bugs/cases/motions/registrar_lapses_and_swaps_the_rows.py`.
+**Test.** `known-bugs/cases/motions/registrar_lapses_and_swaps_the_rows.py`. `not_even_an_officer_can_give_a_proposals_id_other_rows` has the officer's way.

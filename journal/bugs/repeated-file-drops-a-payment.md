@@ -8,6 +8,6 @@ request. But Ada's payment is missing from it. With --control she does not cance
 
 **Cause,** from reading the code. The export checks only that the record's numbers lie within the run.
 
-**Fix.** None has been tried yet.
+**Fix.** A run that was put back has a seal of its own, and no file is ever written for it. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/repeated_file_drops_a_payment`](../../known-bugs/cases/runs/repeated_file_drops_a_payment.py), which is expected to fail.
+**Test.** [`runs/repeated_file_drops_a_payment`](../../known-bugs/cases/runs/repeated_file_drops_a_payment.py).

@@ -9,6 +9,8 @@ is counted later. With --control the vote comes a block after the move.
 
 **Cause,** from reading the code. A contract sees only the block's time, and not the register's revision when the call was parked.
 
-**Fix.** None has been tried yet.
+**Fix.** A waiting vote counts for a retired key only if an earlier block than the move's held it.
 
-**Test.** [`admitted/retired_keys_vote_counts`](../../known-bugs/cases/admitted/retired_keys_vote_counts.py), which is expected to fail.
+**Cost.** A vote that came just before the move, in the same block, now fails too, and says to vote with the new key. Telling the two apart would take a new host function, which the modules cannot import while they must deploy under rules 4.
+
+**Test.** [`admitted/retired_keys_vote_counts`](../../known-bugs/cases/admitted/retired_keys_vote_counts.py).

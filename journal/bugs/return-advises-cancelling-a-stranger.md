@@ -8,6 +8,6 @@ returns Ada's payment. `bank return` says that the bank's own reference "is in n
 
 **Cause,** from reading the code. Its check of reused numbers skips requests that are in no run.
 
-**Fix.** None has been tried yet.
+**Fix.** The refusal names the member and the amount of the request that waits, and advises no cancel. It leads to the lost run's record, which says whose the payment was.
 
-**Test.** [`runs/return_advises_cancelling_a_stranger`](../../known-bugs/cases/runs/return_advises_cancelling_a_stranger.py), which is expected to fail.
+**Test.** [`runs/return_advises_cancelling_a_stranger`](../../known-bugs/cases/runs/return_advises_cancelling_a_stranger.py).

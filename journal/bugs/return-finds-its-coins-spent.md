@@ -10,6 +10,8 @@ out only its own 1,000 coins.
 
 **Cause,** from reading the code. The fund sets the coins aside only until the run is closed.
 
-**Fix.** None has been tried yet.
+**Fix.** A run's coins stay set aside until an officer or a clerk runs `bank settle`, and a return is paid from them. A fixed period was considered, but `--date` may be a year ahead, and only the treasurer sees the bank's statement.
 
-**Test.** [`admitted/return_finds_its_coins_spent`](../../known-bugs/cases/admitted/return_finds_its_coins_spent.py), which is expected to fail.
+**Cost.** One more step for each run. The fund of 0.4.0 cannot do this, so its runs count as settled.
+
+**Test.** [`admitted/return_finds_its_coins_spent`](../../known-bugs/cases/admitted/return_finds_its_coins_spent.py). The model compares what is set aside, and fails on the modules of 0.4.0.

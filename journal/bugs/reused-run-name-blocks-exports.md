@@ -9,6 +9,6 @@ With --control the colleague's run has another name.
 
 **Cause,** from reading the code. A name that the chain has never reaches the code that puts a run back.
 
-**Fix.** None has been tried yet.
+**Fix.** A lost run holds exports up only while one of its paid requests waits, and then its name reaches it first. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/reused_run_name_blocks_exports`](../../known-bugs/cases/runs/reused_run_name_blocks_exports.py), which is expected to fail.
+**Test.** [`runs/reused_run_name_blocks_exports`](../../known-bugs/cases/runs/reused_run_name_blocks_exports.py).

@@ -9,6 +9,6 @@ paid. That refunds her. With --control the new release wrote the record.
 
 **Cause,** from reading the code. The export does not look at the numbers in a `.lost` record of 0.4.0.
 
-**Fix.** None has been tried yet.
+**Fix.** The steps by hand are gone. The command reads the old run's file for the bank, and puts back just what that paid. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/stand_in_run_offers_a_refund`](../../known-bugs/cases/runs/stand_in_run_offers_a_refund.py), which is expected to fail.
+**Test.** [`runs/stand_in_run_offers_a_refund`](../../known-bugs/cases/runs/stand_in_run_offers_a_refund.py).

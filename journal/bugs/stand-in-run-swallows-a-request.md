@@ -9,6 +9,6 @@ no request that it closes. With --control he asks after that export.
 
 **Cause,** from reading the code. Those steps end in a plain export, and nothing binds it to the requests that were compared.
 
-**Fix.** None has been tried yet.
+**Fix.** The steps by hand are gone. Only requests that the old run's file proves to be paid are closed, or those that the treasurer names. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/stand_in_run_swallows_a_request`](../../known-bugs/cases/runs/stand_in_run_swallows_a_request.py), which is expected to fail.
+**Test.** [`runs/stand_in_run_swallows_a_request`](../../known-bugs/cases/runs/stand_in_run_swallows_a_request.py).

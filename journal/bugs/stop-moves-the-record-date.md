@@ -11,6 +11,6 @@ is not stopped.
 
 **Cause,** from reading the code. `decide` takes a new record for any proposal that has lapsed.
 
-**Fix.** None has been tried yet.
+**Fix.** A proposal that has lapsed keeps its record date, and the command prints it. On the fund of 0.4.0 the command refuses, and asks for a new id. See [what an approval rests on](../one-record-date.md).
 
-**Test.** [`treasury/stop_moves_the_record_date`](../../known-bugs/cases/treasury/stop_moves_the_record_date.py), which is expected to fail.
+**Test.** [`treasury/stop_moves_the_record_date`](../../known-bugs/cases/treasury/stop_moves_the_record_date.py).

@@ -242,7 +242,7 @@ class Society:
         await self.read_results()
 
     async def cancel_in_line(self, uncounted: str) -> None:
-        """A waiting call is cancelled between two approvals. Before rules 5, an officer's lapses the first."""
+        """A waiting call is cancelled between two approvals. Before rules 5, an officer's lapses both."""
         sender, ballots = self.sender, self.treasury.ballots
         question = {"text": "Still?", "choices": ["a", "b"], "closes_ms": None}
         earlier, later = self.enact(ballots, {"Open": {"id": new_name(), "question": question}})

@@ -121,14 +121,15 @@ fn no_payment_spends_the_coins_of_a_cash_out_that_waits() {
         chain.fails(id, "beside the cash-outs that wait");
     }
     chain.done::<Payment>(ANN, chain.paying(&order(withdrawal, own)));
+    let mut freed = Amount::ZERO;
     for (first, last) in [(1, 3), (4, 255), (256, 256), (257, 300), (301, 790), (791, 800)] {
         let cancels = [last, last + 2].into_iter().filter(|&it| it <= 800);
         chain.run_all(cancels.map(|it| (BOB, treasury.cancel_cash_out(it))));
         chain.run::<()>(ANN, treasury.close_bank_run("r", first, last, [0; 32]));
         let unsettled: Amount = chain.view(treasury.fund, "set_aside", ());
-        assert_eq!(unsettled, chain.sandbox.balance(treasury.fund), "after {last}");
+        assert_eq!(unsettled + freed, chain.sandbox.balance(treasury.fund), "after {last}");
         chain.refuses(BOB, treasury.settle_bank_run(last, [0; 32]), "only an officer");
-        chain.run::<Amount>(ANN, treasury.settle_bank_run(last, [0; 32]));
+        freed += chain.run::<Amount>(ANN, treasury.settle_bank_run(last, [0; 32]));
         assert_eq!(chain.run::<Amount>(ANN, treasury.settle_bank_run(last, [0; 32])), Amount::ZERO);
         let waiting = (0..2u64).flat_map(|page| {
             chain.view::<Vec<Traced>>(treasury.fund, "cash_outs", Some(page * 500))

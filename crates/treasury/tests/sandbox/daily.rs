@@ -239,7 +239,7 @@ fn the_staff_cannot_give_a_proposal_other_rows_than_the_board_has_read() {
 
         let mut by_an_officer = chain.clone();
         assert!(by_an_officer.run::<bool>(ANN, treasury.revoke_all(part, id)));
-        assert_eq!(propose(&mut by_an_officer), id);
+        by_an_officer.refuses(REG, call.clone(), "under a new id");
 
         assert!(chain.run::<bool>(REG, treasury.revoke_all(part, id)));
         [REG, ANN].into_iter().for_each(|it| chain.refuses(it, call.clone(), "under a new id"));

@@ -91,7 +91,7 @@ fn a_vote_marks_no_choice_twice_and_no_more_than_the_seats() {
 }
 
 #[test]
-fn only_a_ballot_that_takes_votes_is_withdrawn_and_it_never_has_a_result() {
+fn only_an_open_ballot_without_votes_is_withdrawn_and_it_never_has_a_result() {
     let mut chain = open(EQUAL);
     let treasury = chain.treasury;
     let withdraw = || treasury.propose_to_ballots(&BallotAction::Withdraw { id: "e".into() });
@@ -99,7 +99,10 @@ fn only_a_ballot_that_takes_votes_is_withdrawn_and_it_never_has_a_result() {
     closed.done::<Ballot>(ANN, treasury.close_ballot("e"));
     closed.refuses(ANN, withdraw(), "its result stands");
 
-    chain.vote(BOB, "e", 0);
+    let mut losing = chain.clone();
+    losing.vote(BOB, "e", 0);
+    losing.refuses(ANN, withdraw(), "members have voted");
+
     chain.refuses(BOB, withdraw(), "only an officer");
     chain.done::<Ballot>(ANN, withdraw());
     assert!(matches!(chain.run::<Decision<Ballot>>(ANN, withdraw()), Decision::AlreadyDone(_)));

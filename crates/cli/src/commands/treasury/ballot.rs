@@ -59,7 +59,7 @@ enum Command {
     },
     /// Close a ballot that has no deadline
     Close(Target),
-    /// End a mistaken ballot with no result, while it still takes votes
+    /// End a mistaken ballot with no result, before anyone has voted
     Withdraw(Target),
     /// Count the votes of a closed ballot, and state the result
     Tally {

@@ -2,8 +2,8 @@
 
 use anyhow::{bail, ensure};
 use marrowgate_treasury::{
-    Ahead, List, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, Terms, on, strands,
-    units,
+    Ahead, Fate, List, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, Prospect,
+    Terms, on, strands, units,
 };
 use marrowgate_types::{Address, Amount, Call, Hash, Params, TxId};
 
@@ -230,13 +230,48 @@ pub(super) async fn approval(
     }
     let (reader, treasury) = (&books.reader, books.reader.treasury());
     let basis = reader.basis(treasury.fund).await?;
-    let max_units = units::paying(order, &reader.prospect(order).await?);
+    let prospect = reader.prospect(order).await?;
+    if matches!(asked, Asked::Anew(_)) {
+        check_record_date(books, order, &prospect, basis.revision).await?;
+    }
+    let max_units = units::paying(order, &prospect);
     let call = match asked {
         Asked::Anew(Title { title: None }) => treasury.pay(order, 0),
         Asked::Anew(Title { title: Some(title) }) => treasury.pay_titled(order, title, 0),
         Asked::Proposal(id) => treasury.approve(Part::Fund, id, 0),
     };
     Ok(on(Call { max_units, ..call }, basis))
+}
+
+/// Says so if `order` goes by another register than that of the present `revision`. Fails if the fund of
+/// 0.4.0 would give a lapsed proposal a second record date.
+async fn check_record_date(
+    books: &Books,
+    order: &Order,
+    prospect: &Prospect,
+    revision: u64,
+) -> anyhow::Result<()> {
+    if prospect.record.revision < revision {
+        let mut notes = Notes::default();
+        notes
+            .add_record_date(prospect.record)
+            .text
+            .add("", "the register has changed since, but this pays the members of that date");
+        eprintln!("{}", notes.text);
+    } else if !prospect.is_fixed
+        && (order.kind.terms().is_some() || order.kind == PaymentKind::Grant)
+    {
+        let (proposal, term) = books.reader.proposal_of(order).await?;
+        let was_proposed = books.reader.order_of(term, proposal).await?.is_some();
+        ensure!(
+            // Another officer may have proposed it just now.
+            !was_proposed
+                || books.reader.fate(proposal).await?.0 != Fate::Unknown,
+            "nothing was sent: this was proposed before, and has lapsed. Until the chain has moved to rules 5, it \
+             cannot keep its record date. To pay today's members, use a new --id"
+        );
+    }
+    Ok(())
 }
 
 pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<()> {
