@@ -279,7 +279,7 @@ class Model:
         match signed.transaction.action:
             case api.Guard() | api.Keys({"type": "claim" | "add"}):
                 life.size_units += NEW_ROW_UNITS
-            case api.Keys({"type": "object"}) if self.accounts.of[sender].waiting:
+            case api.Keys(change) if self.accounts.of[sender].is_defended_by(signed.transaction.key, change):
                 life.size_units = 0
         if signed.transaction.key and life.size_units:
             account, fee = self.accounts.of[sender], life.size_units * self.price

@@ -10,8 +10,8 @@
 
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::interface::Describe;
-use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
+use marrowgate_sdk::{Cancelled, origin};
 use marrowgate_treasury_types::{
     BallotAction, Basis, Decision, Fate, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
     NEEDS_CURRENT_BASIS, PaymentKind, Proposal, ProposalId, RegisterAction, WAS_CANCELLED,
@@ -50,9 +50,9 @@ pub trait Action: BorshSerialize + BorshDeserialize + Describe {
         false
     }
 
-    /// What the input of a call that proposes it begins with.
-    fn terms(&self) -> Vec<u8> {
-        bytes_of(self)
+    /// Whether it is what a call that proposes something has named.
+    fn is_named_by(&self, call: &Cancelled) -> bool {
+        call.began_with(self)
     }
 
     /// Whether a cancel or a stop can end it.
@@ -61,13 +61,9 @@ pub trait Action: BorshSerialize + BorshDeserialize + Describe {
     }
 }
 
-fn bytes_of(value: &impl BorshSerialize) -> Vec<u8> {
-    marrowgate_sdk::borsh::to_vec(value).unwrap_or_default()
-}
-
 impl Action for FundAction {
-    fn terms(&self) -> Vec<u8> {
-        bytes_of(&self.order)
+    fn is_named_by(&self, call: &Cancelled) -> bool {
+        call.began_with(&self.order)
     }
 
     fn reads_members(&self) -> bool {

@@ -13,6 +13,8 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_sdk::{Cancelled, cancelled, origin};
 use marrowgate_treasury_types::ProposalId;
 
+use crate::approvals::Action;
+
 /// Which approval is asked about.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Approval {
@@ -21,13 +23,18 @@ pub(crate) enum Approval {
 }
 
 /// Whether one of the cancels that raised their count from `then` to `now` ends an `approval` of the
-/// proposal with this `id`, whose proposers' inputs begin with `terms`.
-pub(crate) fn end(approval: Approval, id: &ProposalId, terms: &[u8], then: u32, now: u32) -> bool {
+/// proposal of `action`, which has this `id`.
+pub(crate) fn end(
+    approval: Approval,
+    id: &ProposalId,
+    action: &impl Action,
+    then: u32,
+    now: u32,
+) -> bool {
     let approves = |call: &Cancelled| {
-        let (method, input) = (&call.method, &call.input);
-        method.starts_with("approve") && input.starts_with(id)
-            || (method.starts_with("propose") || method == "enter_on")
-                && input.starts_with(&terms[..terms.len().min(Cancelled::INPUT_BYTES)])
+        let method = &call.method;
+        method.starts_with("approve") && call.input.starts_with(id)
+            || (method.starts_with("propose") || method == "enter_on") && action.is_named_by(call)
     };
     let ends = |call: Cancelled| {
         approves(&call)

@@ -3,8 +3,9 @@
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::entry::with_encoding;
 use crate::{Address, host};
 
 /// Where a call comes from. Like the context, it is pinned at the start.
@@ -46,6 +47,11 @@ pub struct Cancelled {
 impl Cancelled {
     /// How much of an input is remembered.
     pub const INPUT_BYTES: usize = 128;
+
+    /// Whether its first argument was `value`, as far as the remembered input shows.
+    pub fn began_with(&self, value: &impl BorshSerialize) -> bool {
+        with_encoding(value, |all| self.input.starts_with(&all[..all.len().min(Self::INPUT_BYTES)]))
+    }
 }
 
 /// The call whose cancel raised [`Origin::cancels`] from `count`. The chain remembers the last 64. It gives

@@ -265,8 +265,7 @@ async fn check_record_date(
         let was_proposed = books.reader.order_of(term, proposal).await?.is_some();
         ensure!(
             // Another officer may have proposed it just now.
-            !was_proposed
-                || books.reader.fate(proposal).await?.0 != Fate::Unknown,
+            !was_proposed || books.reader.fate(proposal).await?.0 != Fate::Unknown,
             "nothing was sent: this was proposed before, and has lapsed. Until the chain has moved to rules 5, it \
              cannot keep its record date. To pay today's members, use a new --id"
         );

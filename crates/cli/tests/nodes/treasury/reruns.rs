@@ -239,7 +239,7 @@ fn a_revocation_that_finds_no_proposal_says_whether_that_was_paid() {
     let withdraw = format!("treasury withdraw {treasury} {shop} 1 --id rent");
     let revoke = approval_of(&office, treasury, &withdraw).replace("approve", "revoke");
     office.run("ann", &revoke);
-    office.refuses("ann", &revoke, "no payment of it is on record");
+    office.refuses("ann", &revoke, "it was revoked");
     office.run("bob", &approval_of(&office, treasury, &withdraw));
     office.refuses("ann", &revoke, "too late, because the withdrawal \"rent\"");
     let approve =

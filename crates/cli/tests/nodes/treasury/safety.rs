@@ -172,7 +172,7 @@ fn a_withdrawal_with_no_id_is_not_repeated_while_its_outcome_is_unknown() {
     assert_eq!(lines[0].length, 1);
 
     // The waiting one lapses, for good, so it can now be made anew.
-    office.run("ann", &format!("cancel {payout}"));
+    office.run("ann", &format!("treasury stop {treasury}"));
     support::until("the lapse", || {
         block_on(office.network.client(0).lines()).unwrap().lines.is_empty().then_some(())
     });
