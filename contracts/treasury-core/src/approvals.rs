@@ -202,8 +202,7 @@ impl Present {
             Some(Lapse::Members)
         } else if action.lapses_on_cancel() && given.cancels != now.cancels {
             let id = proposal_id(context().contract, now.term, action);
-            cancels::end(which, &id, &action.terms(), given.cancels, now.cancels)
-                .then_some(Lapse::Cancel)
+            cancels::end(which, &id, action, given.cancels, now.cancels).then_some(Lapse::Cancel)
         } else {
             None
         }
