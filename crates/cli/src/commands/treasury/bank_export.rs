@@ -383,17 +383,7 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     if is_new && past.has_lost(&args.id) {
         return put_back(&args, &desk, past, reclosing).await;
     }
-    let is_whole = match &earlier {
-        Some((run, _)) => {
-            !past.files.iter().any(|it| it.run.seal == run.seal && it.lacks_requests())
-        }
-        None => !past.runs.iter().any(|it| it.id.eq_ignore_ascii_case(&args.id)),
-    };
-    ensure!(
-        is_whole,
-        "nothing was sent: a restore has lost this run, so its file cannot be written again. Give a new run \
-         another --id"
-    );
+    past.require_whole(&args.id, earlier.as_ref().map(|it| &it.0))?;
     ensure!(
         !is_new || unseen == 0 || !waiting.is_empty(),
         "nothing was sent: the code of --new-payees is older than every cash-out that waits"
@@ -416,9 +406,7 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let mut notes = Notes::default();
     notes.add("run", &*run.id).add("without_details", matched.missing.len());
     add_cancels(&args, &desk, matched.missing.iter().map(|it| &it.0), &mut notes);
-    if past.has_lost(&args.id) {
-        past.describe_lost(&desk.books, &args.id, &mut notes).await?;
-    }
+    past.describe_lost(&desk.books, &args.id, &mut notes).await?;
     past.mention_losses(&mut notes);
     if let Some(currency) = next_currency.filter(|_| is_new) {
         notes.add(
@@ -444,12 +432,7 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
             check_closing(&desk, &run).await?;
             new_payees.require_confirmed(seen, args.new_payees.as_ref())?;
             let reuses_numbers = run.first <= past.last_filed();
-            let stored = matched.payments.iter().map(|(it, to)| {
-                let stored = past.request(it.number)?;
-                (CashOut { stage: it.stage, ..stored.cash_out.clone() } == *it)
-                    .then_some((stored, to))
-            });
-            let stored = Option::<Vec<_>>::from_iter(stored);
+            let stored = past.as_stored(&matched.payments);
             Record::save(
                 &args.details,
                 desk.treasury.fund,

@@ -58,14 +58,29 @@ impl Past {
 
     /// Whether a run of this name is lost, wholly or in part.
     pub(super) fn has_lost(&self, id: &str) -> bool {
-        self.named(id).any(|file| {
-            file.payments.iter().any(|it| matches!(it.found, Found::Waiting(_)))
-                || file.is_proven && self.runs.iter().all(|it| it.seal != file.run.seal)
-        })
+        self.lost(id).next().is_some()
     }
 
-    fn named(&self, id: &str) -> impl Iterator<Item = &Filed> {
-        self.files.iter().filter(move |it| it.run.id.eq_ignore_ascii_case(id))
+    /// Fails if a restore has lost any of the run with this name. The chain may have it as `closed`.
+    pub(super) fn require_whole(&self, id: &str, closed: Option<&BankRun>) -> anyhow::Result<()> {
+        let is_lost = match closed {
+            Some(run) => self.files.iter().any(|it| it.run.seal == run.seal && it.lacks_requests()),
+            None => self.runs.iter().any(|it| it.id.eq_ignore_ascii_case(id)),
+        };
+        ensure!(
+            !is_lost,
+            "nothing was sent: a restore has lost this run, so its file cannot be written again. Give a \
+             new run another --id"
+        );
+        Ok(())
+    }
+
+    fn lost(&self, id: &str) -> impl Iterator<Item = &Filed> {
+        self.files.iter().filter(move |file| {
+            let has_paid = file.is_proven || file.payments.iter().any(|it| it.found != Found::Lost);
+            let is_kept = self.runs.iter().any(|it| it.seal == file.run.seal);
+            file.run.id.eq_ignore_ascii_case(id) && has_paid && !is_kept
+        })
     }
 
     /// What puts back the first paid requests that wait, if any do. Fails unless their run has the name `id`.
@@ -123,12 +138,12 @@ impl Past {
         id: &str,
         notes: &mut Notes,
     ) -> anyhow::Result<()> {
+        if !self.has_lost(id) {
+            return Ok(());
+        }
         let (treasury, mut found, mut lost) = (books.reader.treasury(), Vec::new(), Vec::new());
-        for file in
-            self.named(id).filter(|file| self.runs.iter().all(|it| it.seal != file.run.seal))
-        {
-            let has_paid = file.is_proven || file.payments.iter().any(|it| it.found != Found::Lost);
-            for payment in file.payments.iter().filter(|_| has_paid) {
+        for file in self.lost(id) {
+            for payment in &file.payments {
                 let reference = treasury.reference_in(&file.run, payment.number);
                 let (Found::Closed(number) | Found::Waiting(number) | Found::Unsure(number)) =
                     payment.found

@@ -9,8 +9,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use marrowgate_treasury::pain001::Written;
-use marrowgate_treasury::{BankRun, CashOutStage, Request, put_back_seal, run_of};
+use marrowgate_treasury::pain001::{BankAccount, Written};
+use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Request, put_back_seal, run_of};
 
 use super::bank_likeness::{Known, Likeness};
 use super::bank_record::{Record, folder_of, is_draft, name_parts};
@@ -76,6 +76,18 @@ impl Past {
 
     pub(super) fn request(&self, number: u64) -> Option<&Request> {
         numbered(&self.requests, number)
+    }
+
+    /// These payments with all that is stored of their requests, unless one of those has changed.
+    pub(super) fn as_stored<'a>(
+        &'a self,
+        payments: &'a [(CashOut, BankAccount)],
+    ) -> Option<Vec<(&'a Request, &'a BankAccount)>> {
+        let stored = payments.iter().map(|(it, to)| {
+            let stored = self.request(it.number)?;
+            (CashOut { stage: it.stage, ..stored.cash_out.clone() } == *it).then_some((stored, to))
+        });
+        stored.collect()
     }
 
     /// The highest number that any file may have had.
