@@ -362,6 +362,17 @@ fn keep_one_currency(waiting: &mut Vec<Traced>) -> Option<String> {
     waiting.drain(end..).next().map(|(it, _)| it.currency)
 }
 
+/// Takes from each cash-out an id that may mean another member too.
+async fn forget_shared_ids(reader: &Reader, waiting: &mut [Traced]) -> anyhow::Result<()> {
+    let ids = || waiting.iter().filter_map(|(_, id)| id.as_deref());
+    let twins = reader.twins(ids(), |_, _| ()).await?;
+    let reused = reader.reused_ids(ids()).await?;
+    for (_, id) in waiting {
+        id.take_if(|id| twins.contains_key(id) || reused.contains_key(id));
+    }
+    Ok(())
+}
+
 pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let payer = args.payer()?;
     let desk = args.send.open(global).await?;
@@ -388,12 +399,7 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
         !is_new || unseen == 0 || !waiting.is_empty(),
         "nothing was sent: the code of --new-payees is older than every cash-out that waits"
     );
-    let ids = || waiting.iter().filter_map(|(_, id)| id.as_deref());
-    let twins = desk.books.reader.twins(ids(), |_, _| ()).await?;
-    let reused = desk.books.reader.reused_ids(ids()).await?;
-    for (_, id) in &mut waiting {
-        id.take_if(|id| twins.contains_key(id) || reused.contains_key(id));
-    }
+    forget_shared_ids(&desk.books.reader, &mut waiting).await?;
     let (mut run, matched) = earlier.map_or_else(|| args.next(&desk, first, waiting), Ok)?;
     let (file, mut new_payees) =
         (args.file(&desk, (&run, String::new(), &payer), &matched.payments), NewPayees::default());
