@@ -16,7 +16,7 @@ use marrowgate_treasury_types::{
     ListChunk, NOBODY, Order, Page, Particulars, Payee, Payment, PaymentKind, Proposal, ProposalId,
     Prospect, Row, StatementLine, Terms, Upload, Who, check_new_name, check_title,
 };
-use treasury_core::approvals::{Approvals, Proposals};
+use treasury_core::approvals::{Approvals, Place, Proposals};
 use treasury_core::layout::Register;
 use treasury_core::record_dates::Record;
 use treasury_core::{labels, page};
@@ -355,6 +355,13 @@ mod methods {
             StatementLine { dividend, is_unknown: row.is_err(), row: row.unwrap_or(None) }
         };
         dividends(skip).into_iter().map(line).collect()
+    }
+
+    /// Whether a cancel ends the approval of `order` that waits at this `place`, and whose basis has that
+    /// count of `cancels`. A simulation cannot tell, since it comes after every call.
+    #[view]
+    fn is_cancelled(order: Order, cancels: u32, place: Place) -> bool {
+        APPROVALS.is_cancelled(&FundAction { order, revision: None }, cancels, place)
     }
 
     #[view]

@@ -33,6 +33,8 @@ marrowgate_sdk::board!(store = 0, key = b"o", skip = 4, goes_first = true);
 /// Room for the longest amendment. An officer's junk must not be able to hold the register for long.
 const MAX_INPUT_BYTES: usize = 4_400;
 const PIECES_PER_PAGE: usize = 200;
+/// How many changes of officers an unfinished import is traced back through, within a proposal's units.
+const TERMS_SEARCHED: u32 = 16;
 
 const REGISTER: Register = Register::OWN;
 const PROPOSALS: Proposals<RegisterAction> = Map::new(b'p');
@@ -378,10 +380,23 @@ fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
     decision
 }
 
+/// An import that another replaces is not done. Its proposal's id depends on the term in which it began.
+fn abandon(&Import { revision, root, chunks, .. }: &Import) {
+    let (action, now) = (RegisterAction::Import { revision, root, chunks }, REGISTER.term().number);
+    for term in now.saturating_sub(TERMS_SEARCHED)..now + 1 {
+        let id = proposal_id(context().contract, term, &action);
+        if TAKEN.contains(&id) {
+            TAKEN.remove(&id);
+            APPROVALS.abandon(&id);
+        }
+    }
+}
+
 fn take(action: RegisterAction) -> Summary {
     match action {
         RegisterAction::Import { revision, root, chunks } => {
             let mut edit = Edit::begin_approved();
+            edit.summary.unfinished_import().into_iter().for_each(abandon);
             edit.summary.import = Some(Import { revision, root, chunks, loaded: 0 });
             edit.apply([])
         }

@@ -14,10 +14,10 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_sdk::{Cancelled, origin};
 use marrowgate_treasury_types::{
     BallotAction, Basis, Decision, Fate, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
-    NEEDS_CURRENT_BASIS, PaymentKind, Proposal, ProposalId, RegisterAction, WAS_CANCELLED,
-    proposal_id,
+    NEEDS_CURRENT_BASIS, PaymentKind, Proposal, ProposalId, RegisterAction, proposal_id,
 };
 
+pub use crate::cancels::Place;
 use crate::cancels::{self, Approval};
 use crate::layout::{Register, Term};
 use crate::record_dates::{self, Record};
@@ -28,7 +28,7 @@ const REVOCATION_COUNT: Value<u32> = Value::new(b'y');
 /// The count just after each officer last revoked their approval of a proposal.
 #[collection]
 const REVOKED: Map<(ProposalId, Address), u32> = Map::new(b'w');
-/// The proposals that a revocation has left without any approval.
+/// The proposals that a revocation has left without any approval, or whose action was given up half way.
 #[collection]
 const ABANDONED: Map<ProposalId, ()> = Map::new(b'G');
 /// Stands in [`REVOKED`] for every proposal.
@@ -149,7 +149,7 @@ impl Lapse {
         let cause = match self {
             Self::Officers => "the officers have changed",
             Self::Members => "the register has changed",
-            Self::Cancel => WAS_CANCELLED,
+            Self::Cancel => "an officer's call was cancelled or stopped",
             Self::Unrecorded => "the first release may have changed the register or the officers",
             Self::Upgrade => "the chain has been upgraded",
             Self::Release => fail!("{NEEDS_CURRENT_BASIS}"),
@@ -335,6 +335,15 @@ impl<A: Action> Approvals<A> {
         }
     }
 
+    /// Whether a cancel ends the approval of `action` that waits at this `place`, and whose basis has that
+    /// count of `cancels`.
+    pub fn is_cancelled(&self, action: &A, cancels: u32, place: Place) -> bool {
+        let present = Present::of(self.register);
+        let lapse =
+            present.lapse(action, Basis { cancels, ..present.basis }, Approval::Waiting(place));
+        matches!(lapse, Some(Lapse::Cancel))
+    }
+
     fn stands(&self, present: &Present, id: &ProposalId) -> bool {
         self.proposals.get(&(present.term.number, *id)).is_some_and(|(it, then)| {
             self.lapse_of_recorded(present, &it.action, then, Some(present.basis)).is_none()
@@ -403,11 +412,16 @@ impl<A: Action> Approvals<A> {
             return true;
         }
         self.proposals.remove(&key);
-        ABANDONED.insert(&id, &());
+        self.abandon(&id);
         if proposal.action.has_record_date() {
             record_dates::withdraw(&id);
         }
         true
+    }
+
+    /// Records that the board has given up an action which it had begun.
+    pub fn abandon(&self, id: &ProposalId) {
+        ABANDONED.insert(id, &());
     }
 
     /// Voids every approval that the caller has signed so far and that has not run yet.

@@ -16,11 +16,15 @@ use marrowgate_treasury_types::ProposalId;
 use crate::approvals::Action;
 
 /// Which approval is asked about.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(crate) enum Approval {
     Recorded,
     ThisCall,
+    Waiting(Place),
 }
+
+/// A call's sender, its nonce, and the first block that held it.
+pub type Place = (Address, u64, u64);
 
 /// Whether one of the cancels that raised their count from `then` to `now` ends an `approval` of the
 /// proposal of `action`, which has this `id`.
@@ -36,14 +40,18 @@ pub(crate) fn end(
         method.starts_with("approve") && call.input.starts_with(id)
             || (method.starts_with("propose") || method == "enter_on") && action.is_named_by(call)
     };
-    let ends = |call: Cancelled| {
-        approves(&call)
-            && (call.was_running || approval == Approval::ThisCall && !is_ahead_of(&call))
-    };
+    let ends =
+        |call: Cancelled| approves(&call) && (call.was_running || approval.comes_after(&call));
     then > now || (then..now).any(|count| cancelled(count.into()).is_none_or(ends))
 }
 
-fn is_ahead_of(other: &Cancelled) -> bool {
-    let own = origin();
-    own.held_height < other.held_height || other.ahead.contains(&(context().caller, own.nonce))
+impl Approval {
+    fn comes_after(self, other: &Cancelled) -> bool {
+        let (sender, nonce, held_height) = match self {
+            Self::Recorded => return false,
+            Self::ThisCall => (context().caller, origin().nonce, origin().held_height),
+            Self::Waiting(place) => place,
+        };
+        held_height >= other.held_height && !other.ahead.contains(&(sender, nonce))
+    }
 }

@@ -12,9 +12,6 @@ pub const MAX_PROPOSALS_PER_PAGE: usize = 100;
 pub const IS_REVOKED: &str = "you have revoked this approval, or voided it with a later command: \
     to give it again, send it with the present basis, as the `treasury` commands do";
 
-/// Why an approval has lapsed, if a cancel or a stop has ended it.
-pub const WAS_CANCELLED: &str = "an officer's call was cancelled or stopped";
-
 /// What an approval fails with if it names no basis, or one from before the move to rules 4.
 pub const NEEDS_CURRENT_BASIS: &str = "the approval has lapsed, because it does not name a basis of \
     this release: send it with `propose_on` or `approve_on` and the result of the view `basis`, as the \
@@ -105,7 +102,7 @@ pub enum Fate {
     Running,
     /// Its action was taken.
     Done,
-    /// All who had proposed or approved it took that back.
+    /// All who had proposed or approved it took that back, or another import replaced it half way.
     Revoked,
     /// Its approvals no longer hold.
     Lapsed,

@@ -6,9 +6,10 @@ use borsh::BorshDeserialize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, Level, Simulation, TxStatus};
-use marrowgate_treasury_types::{IS_REVOKED, WAS_CANCELLED, proposal_id, skeleton};
-use marrowgate_types::{Action, Address, Amount, Body, Call, Height, Rules, TxId};
+use marrowgate_treasury_types::{IS_REVOKED, proposal_id, skeleton};
+use marrowgate_types::{Action, Address, Amount, Body, Call, Height, Nonce, Rules, TxId};
 
+use crate::reader::view;
 use crate::{
     Basis, Decision, Error, FundAction, Officers, Order, PaymentKind, Proposal, ProposalId,
     Prospect, Reader, units, without_basis,
@@ -153,7 +154,7 @@ impl Ahead {
             let then = given.unwrap_or(self.basis);
             if !stands(&order, then, self.basis)
                 || self.revocation(&order, sender).is_some()
-                || is_void(client, (id, sender), &next.call, self.basis).await?
+                || is_void(client, (id, sender), (&next.call, &order), self.basis).await?
             {
                 return Ok(());
             }
@@ -272,24 +273,35 @@ fn is_old(approval: &Call) -> bool {
 pub(crate) async fn is_void(
     client: &Client,
     (id, officer): (TxId, Address),
-    approval: &Call,
+    (approval, order): (&Call, &Order),
     now: Basis,
 ) -> Result<bool, Error> {
-    match without_basis(approval.clone()).1.filter(|then| then.is_current()) {
-        Some(then) if then.revocations >= now.revocations && then.cancels == now.cancels => {
-            Ok(false)
-        }
-        Some(_) => {
-            let failure = trial(client, officer, approval).await?.failure;
-            Ok(failure.is_some_and(|it| {
-                [IS_REVOKED, WAS_CANCELLED].iter().any(|why| it.message.contains(why))
-            }))
-        }
-        None => match client.transaction(id).await?.and_then(|it| it.waiting?.held_height) {
-            Some(held) => Ok(client.raw_block(held).await?.block.rules > Rules::THIRD),
+    let place = async || {
+        let call = client.transaction(id).await?;
+        Ok::<_, Error>(call.and_then(|it| Some((officer, it.nonce, it.waiting?.held_height?))))
+    };
+    let Some(then) = without_basis(approval.clone()).1.filter(|then| then.is_current()) else {
+        return match place().await? {
+            Some((.., held)) => Ok(client.raw_block(held).await?.block.rules > Rules::THIRD),
             None => Ok(false),
-        },
+        };
+    };
+    if then.cancels != now.cancels {
+        // One that has left the line meanwhile is judged as the last.
+        let place = place().await?.unwrap_or((officer, Nonce::ZERO, Height(u64::MAX)));
+        let input = (order, then.cancels, place);
+        match view(client, approval.contract, "is_cancelled", &input).await {
+            Ok(false) => {}
+            // In the fund of 0.4.0, which lacks the view, every cancel ends every approval.
+            Err(error) if error.is_failed_view() => return Ok(true),
+            other => return other,
+        }
     }
+    if then.revocations >= now.revocations {
+        return Ok(false);
+    }
+    let failure = trial(client, officer, approval).await?.failure;
+    Ok(failure.is_some_and(|it| it.message.contains(IS_REVOKED)))
 }
 
 /// Whether the running call `id` only records an approval, and leaves its action to a later one.

@@ -72,7 +72,8 @@ pub async fn next_attempt(
         _ => false,
     };
     let counts = own.status == TxStatus::Running
-        || (stands(order, then, now) && !is_void(client, (own.id, officer), &signed, now).await?);
+        || (stands(order, then, now)
+            && !is_void(client, (own.id, officer), (&signed, order), now).await?);
     if is_for_order && counts { Ok(Attempt::Follow(own.id)) } else { Err(under_way(own.id)) }
 }
 

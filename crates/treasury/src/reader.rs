@@ -23,6 +23,8 @@ pub(crate) const ATTEMPTS: usize = 30;
 /// What comes before an address in the keys of the register's members. In every release, their values
 /// begin with the shares and the id.
 const HOLDINGS: &[u8] = b"h";
+/// What comes before a ballot's number in the keys of its votes.
+const VOTES: &[u8] = b"v";
 
 type Result<T> = std::result::Result<T, Error>;
 
@@ -458,6 +460,19 @@ impl Reader {
     /// Every ballot, oldest first.
     pub async fn ballots(&self) -> Result<Vec<Ballot>> {
         self.list(self.treasury.ballots, "ballots", &()).await
+    }
+
+    /// Whether anyone has voted in the ballot with this id.
+    pub async fn has_votes(&self, ballot: &str) -> Result<bool> {
+        let Some(number) = self.ballots().await?.iter().position(|it| it.id == ballot) else {
+            return Ok(false);
+        };
+        let (prefix, mut has_any) = ([VOTES, &(number as u32).to_be_bytes()].concat(), false);
+        self.client.storage(self.treasury.ballots, &prefix, &[]).await?.each(|_, _| {
+            has_any = true;
+            None
+        });
+        Ok(has_any)
     }
 
     /// A member's weight and vote in a ballot, if they may vote.

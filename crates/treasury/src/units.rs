@@ -20,8 +20,7 @@ pub(crate) const OPENING: Units = Units(4_000);
 pub(crate) const VOTE: Units = Units(250);
 pub(crate) const PIECE: Units = Units(600);
 pub(crate) const CASH_OUT: Units = Units(250);
-const PER_RETURN: u64 = 200;
-const PER_CLOSED: u64 = 80;
+const PER_RETURN: u64 = 80;
 const PER_CHANGE: u64 = 150;
 /// A batch also reads each change from its piece, and checks it against later changes and a registrar's limits.
 const PER_BATCHED_CHANGE: u64 = 180;
@@ -111,5 +110,5 @@ pub fn amendment(changes: usize) -> Units {
 
 /// Closing a run of `count` cash-outs reads up to 256 of them, and a sum for every 256.
 pub(crate) fn bank_run(count: u64) -> Units {
-    SHORT + Units((count.min(256) + count / 256) * PER_CLOSED)
+    SHORT + Units((count.min(256) + count / 256) * PER_RETURN)
 }

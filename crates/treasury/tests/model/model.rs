@@ -659,6 +659,10 @@ impl Model {
     }
 
     fn take(&mut self, act: &Act, record: Option<Members>) -> Result<(), Rule> {
+        if self.is_half_loaded && matches!(act, Act::Import { .. }) {
+            let done = &mut self.approvals.done;
+            done.remove(done.iter().rposition(|it| matches!(it, Act::Import { .. })).unwrap());
+        }
         self.approvals(act.part()).done.push(act.clone());
         let has_record = record.is_some();
         let members = record.unwrap_or_else(|| self.register.members.clone());

@@ -1,10 +1,10 @@
 //! What cash-outs cost, and whose they are. The model covers their stages.
 
 use marrowgate_treasury::{
-    CashOutTerms, Change, MAX_RETURNS, Order, Payment, PaymentKind, RegisterAction, Summary,
-    Traced, returns_order,
+    CashOutTerms, Change, MAX_RETURNS, Member, Order, Payment, PaymentKind, RegisterAction,
+    Summary, Traced, returns_order,
 };
-use marrowgate_types::{Amount, Call};
+use marrowgate_types::{Address, Amount, Call, Hash};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
@@ -48,6 +48,11 @@ fn no_members_call_locks_the_fund_and_the_most_returns_fit_their_units() {
     let order = returns_order("back", &returned);
     let id = chain.send(ANN, chain.paying(&Order { amount: Amount(70), ..order.clone() }));
     chain.fails(id, "another count or total");
+    // Following a member to another address costs the most.
+    let moved = members
+        .iter()
+        .map(|it| Member { address: Address(Hash::of(&it.address.0).0), ..it.clone() });
+    chain.import(&chain.plan(&Vec::from_iter(moved)));
     assert_eq!(chain.done::<Payment>(ANN, chain.paying(&order)).paid, Amount(35_000));
 }
 

@@ -3,7 +3,8 @@
 use marrowgate_ledger::Status;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_treasury::{
-    Change, Decision, Fate, FundAction, Officers, Part, Payment, Proposal, ProposalId, Summary,
+    Change, Decision, Fate, FundAction, Officers, Order, Part, Payment, PaymentKind, Proposal,
+    ProposalId, Summary,
 };
 use marrowgate_types::{Action, Address, Amount, Params, TxId, Units};
 
@@ -173,7 +174,17 @@ fn cancelling_a_spare_approval_leaves_the_one_ahead_of_it_even_in_the_same_block
     let call = chain.bound(chain.treasury.withdraw("w", NEWER, Amount(5)));
     let [_, real, spare] = [ANN, BOB, CAT].map(|sender| chain.send(sender, call.clone()));
     chain.sandbox.block();
+    let is_cancelled = |chain: &Chain, id| -> bool {
+        let (receipt, kind) =
+            (chain.sandbox.receipt(id).unwrap(), PaymentKind::Withdrawal { to: NEWER });
+        let place = (receipt.sender, receipt.nonce, receipt.call().unwrap().held);
+        let order = Order { id: "w".into(), kind, amount: Amount(5) };
+        chain.view(chain.treasury.fund, "is_cancelled", (order, 0u32, place))
+    };
+    let mut other_way = chain.clone();
+    cancel(&mut other_way, real);
     cancel(&mut chain, spare);
+    assert!(is_cancelled(&other_way, spare) && !is_cancelled(&chain, real));
     chain.sandbox.wait(real);
     assert_eq!(chain.sandbox.balance(NEWER), Amount(5));
 }

@@ -112,6 +112,16 @@ struct Target {
     id: String,
 }
 
+pub(super) const HAS_VOTES: &str = "members have voted, so the ballot can no longer be withdrawn";
+
+/// The ballots of 0.4.0 do not check this themselves.
+pub(super) async fn check_withdrawal(books: &Books, id: &str) -> anyhow::Result<()> {
+    let is_too_late =
+        books.reader.has_votes(id).await? && !books.reader.details(id).await?.withdrawn;
+    ensure!(!is_too_late, "nothing was sent: {HAS_VOTES}");
+    Ok(())
+}
+
 pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     match args.command {
         Command::Open { target: Target { send, id }, question, choices, closes, counting } => {
@@ -161,6 +171,7 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         }
         Command::Withdraw(Target { send, id }) => {
             let desk = send.open(global).await?;
+            check_withdrawal(&desk.books, &id).await?;
             decide(&desk, desk.treasury.propose_to_ballots(&BallotAction::Withdraw { id })).await
         }
         Command::Tally { target: Target { send, id }, dry_run: true } => {

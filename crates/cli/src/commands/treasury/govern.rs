@@ -108,6 +108,8 @@ impl Subject {
             Self::Ballot(BallotAction::Withdraw { id }) => {
                 if Poll::find(reader, id).await?.is_over {
                     add_obstacle("the ballot is closed", notes);
+                } else if reader.has_votes(id).await? {
+                    add_obstacle(ballot::HAS_VOTES, notes);
                 }
                 None
             }
@@ -252,6 +254,10 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             changes::check(&desk.books, &action).await?;
             desk.decide(call, sheet::describe).await
         }
+        Subject::Ballot(BallotAction::Withdraw { id }) => {
+            ballot::check_withdrawal(&desk.books, &id).await?;
+            ballot::decide(&desk, call).await
+        }
         Subject::Ballot(_) => ballot::decide(&desk, call).await,
     }
 }
@@ -380,7 +386,7 @@ fn fate_in_words(fate: Fate) -> &'static str {
             "it is too late, because this is being carried out: only `treasury stop` ends it"
         }
         Fate::Done => "it is too late, because this has been carried out",
-        Fate::Revoked => "no such proposal is pending: it was revoked",
+        Fate::Revoked => "no such proposal is pending: it was revoked, or given up half way",
         Fate::Lapsed => {
             "no such proposal is pending: it has lapsed, because the officers or the members whom it concerns \
              have changed, a call was cancelled or stopped, or the chain was upgraded"
