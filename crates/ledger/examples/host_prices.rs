@@ -53,7 +53,7 @@ fn cases() -> Vec<(&'static str, Script, u32)> {
         ("storage_remove", script().remove(&key).counting(0), 50_000),
         ("snapshot_keep", script().keep(0, &key).counting(1), 50_000),
         ("iter_next, own", script().open(0, b"", b"").next(0), KEYS),
-        ("iter_next, snapshot", kept().open(1, b"", b"").next(0), KEYS),
+        ("iter_next, snapshot", kept().open(OPENED, b"", b"").next(0), KEYS),
         ("transfer", script().pay(member(0), 1).counting(0), KEYS),
         ("mul_div", script().mul_div([1 << 60, 1_000, 1 << 30]), 500_000),
         ("mul_div, 256 bits", script().mul_div(large), 500_000),

@@ -199,7 +199,7 @@ fn cases() -> Vec<Case> {
             steps(chain, 2_000_000, |_| script().set(&[0; 32], b"yes").times(2_000_000).counting(0))
         }),
         case("steps that scan 2 million keys", |chain| {
-            let scan = |_| script().reopen(b"all").open(1, b"", b"").next(0).times(2_000_000);
+            let scan = |_| script().reopen(b"all").open(OPENED, b"", b"").next(0).times(2_000_000);
             steps(chain, 2_000_000, scan)
         }),
         case("the least calls, to 50,000 contracts", move |chain| {

@@ -23,6 +23,9 @@ pub(crate) struct CallRules {
     /// Whether a kept snapshot leaves out those that its store had kept, which nothing could open. That
     /// changes the depth of its keys, and so a price, so a call goes by the rules that it has pinned.
     pub(crate) flattens_snapshots: bool,
+    /// Whether opened snapshots have numbers that no named contract could have. A call holds such numbers, so it
+    /// goes by the rules that it has pinned.
+    pub(crate) numbers_snapshots_apart: bool,
     /// Whether a contract's upgrades are numbered. Otherwise they go by their position in a helping,
     /// which two in one block can share.
     pub(crate) numbers_upgrades: bool,
@@ -42,6 +45,7 @@ impl CallRules {
             has_large_lane: holds,
             counts_whole_sizes: holds,
             flattens_snapshots: holds,
+            numbers_snapshots_apart: holds,
             numbers_upgrades: holds,
             names_cancels: holds,
         }

@@ -32,6 +32,8 @@ const MAX_MESSAGE_BYTES: u32 = 1024;
 const EVENT_OVERHEAD_BYTES: usize = 16;
 /// A simulation keeps this many of what `debug` prints.
 const MAX_PRINTS: usize = 200;
+/// The SDK can name stores up to 256.
+const FIRST_OPENED_STORE: u32 = 257;
 /// The result -1.
 const ABSENT: u32 = u32::MAX;
 
@@ -237,6 +239,22 @@ impl Host {
         &self.rulebook.prices
     }
 
+    /// How many numbers lie unused between those of the named stores and the opened ones.
+    fn unused_numbers(&self) -> u32 {
+        let is_apart = self.rulebook.calls.numbers_snapshots_apart;
+        if is_apart { FIRST_OPENED_STORE - self.stores.first_count() } else { 0 }
+    }
+
+    /// The store that the contract means by a number.
+    fn store(&self, number: u32) -> Answer<u32> {
+        let first_count = self.stores.first_count();
+        if number < first_count {
+            return Ok(number);
+        }
+        let opened = number.checked_sub(self.unused_numbers()).filter(|&it| it >= first_count);
+        Ok(opened.ok_or(Cause::BadHandle)?)
+    }
+
     /// Checks, charges for and reads bytes that the contract passes.
     fn take(
         &self,
@@ -376,6 +394,7 @@ impl Host {
 
     fn storage_get(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
         let [store, key, key_len, out, cap] = args;
+        let store = self.store(store)?;
         let key = self.take_key(guest, key, key_len, self.prices().read)?;
         // In a step, a key that lies beside the last one takes no more than its fuel counts for.
         if !self.stores.is_thawed || self.stores.seek(store, &key)? {
@@ -429,7 +448,7 @@ impl Host {
         let [store, prefix, prefix_len, from, from_len] = args;
         let prefix = self.take_key(guest, prefix, prefix_len, self.prices().read)?;
         let from = self.take(guest, from, from_len, Limit::KeyBytes, self.prices().read)?;
-        self.stores.open_cursor(store, &prefix, &from, &self.rulebook.limits)
+        self.stores.open_cursor(self.store(store)?, &prefix, &from, &self.rulebook.limits)
     }
 
     fn iter_next(&mut self, [handle, out, cap]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
@@ -463,7 +482,11 @@ impl Host {
         let key = self.take_key(guest, key, len, self.prices().keep)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
         guest.charge(self.prices().write_per_branch.times(depth))?;
-        self.stores.keep_snapshot(store, &key, self.rulebook.calls.flattens_snapshots)?;
+        self.stores.keep_snapshot(
+            self.store(store)?,
+            &key,
+            self.rulebook.calls.flattens_snapshots,
+        )?;
         self.footprint.iter_mut().for_each(Footprint::hold_versions);
         self.count_write(Space::Snapshots, &key, 0)?;
         Ok(0)
@@ -484,12 +507,13 @@ impl Host {
         guest.charge(self.prices().read_per_branch.times(depth))?;
         let mark = self.mark(OWN_STORE, Space::Snapshots, &key);
         let handle = self.stores.open_snapshot(&key, &self.rulebook.limits)?;
-        Ok(handle.inspect(|&handle| self.lookups.note_snapshot(handle, mark)).unwrap_or(ABSENT))
+        let handle = handle.inspect(|&handle| self.lookups.note_snapshot(handle, mark));
+        Ok(handle.map_or(ABSENT, |it| it + self.unused_numbers()))
     }
 
     fn snapshot_start(&mut self, []: [u32; 0], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(self.prices().read.base)?;
-        self.stores.open_start(&self.rulebook.limits)
+        Ok(self.stores.open_start(&self.rulebook.limits)? + self.unused_numbers())
     }
 
     fn transfer(&mut self, [to, amount]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {

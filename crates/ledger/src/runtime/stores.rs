@@ -134,6 +134,11 @@ impl Stores {
         Ok(self.trees[OWN_STORE as usize].store().dirty_bytes())
     }
 
+    /// How many it began with: its own, and the named ones.
+    pub(crate) fn first_count(&self) -> u32 {
+        self.trees.len() as u32 - self.opened_snapshots
+    }
+
     fn tree(&self, store: u32) -> Answer<&Tree> {
         Ok(self.trees.get(store as usize).ok_or(Cause::BadHandle)?)
     }

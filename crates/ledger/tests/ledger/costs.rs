@@ -108,7 +108,7 @@ fn a_host_call_is_charged_its_price_for_the_bytes_that_it_handles() {
         (script().keep(0, b"ab"), script().keep(0, b""), CURRENT.keep.of_bytes(2)),
         (
             kept().open(0, b"z", b"").next(0),
-            kept().open(1, b"z", b"").next(0),
+            kept().open(OPENED, b"z", b"").next(0),
             CURRENT.read.base - CURRENT.scan.base,
         ),
     ] {

@@ -42,7 +42,7 @@ fn everything() -> Call {
     let writes =
         reads.next(0).set(&[0, 0, 0, 0, 1], b"new").next(0).next(1).remove(&[0, 1]).next(0);
     let kept =
-        writes.keep(0, &[1]).reopen(&[0]).get(2, &[1]).op(Op::Close, &[0]).op(Op::Grow, &[1]);
+        writes.keep(0, &[1]).reopen(&[0]).get(OPENED, &[1]).op(Op::Close, &[0]).op(Op::Grow, &[1]);
     let rest = kept.pay(bob(), 5).event(b"paid", b"5").mul_div([7, 9, 2]).hash(b"abc").context();
     Call { value: Amount(9), ..tipped(rest.on(START.1), 2) }
 }
@@ -108,6 +108,7 @@ enum Order {
 
 fn order() -> impl Strategy<Value = Order> {
     let key = || vec(0..2u8, 0..3);
+    let store = || prop::sample::select(&[0, 1, OPENED][..]);
     let plain = prop_oneof![
         20 => Just((Op::Context, SCRATCH)),
         5 => (0..12u32).prop_map(|pages| (Op::Grow, pages)),
@@ -115,12 +116,12 @@ fn order() -> impl Strategy<Value = Order> {
         1 => Just((Op::Trap, 0)),
     ];
     prop_oneof![
-        (0..3u32, key()).prop_map(|(store, key)| Order::Get(store, key)),
+        (store(), key()).prop_map(|(store, key)| Order::Get(store, key)),
         (key(), vec(any::<u8>(), 0..20)).prop_map(|(key, value)| Order::Set(key, value)),
         key().prop_map(Order::Remove),
-        (0..3u32, key(), key()).prop_map(|(store, prefix, from)| Order::Open(store, prefix, from)),
+        (store(), key(), key()).prop_map(|(store, prefix, from)| Order::Open(store, prefix, from)),
         (0..2u32, 1..30u32).prop_map(|(handle, times)| Order::Next(handle, times)),
-        (0..3u32, key()).prop_map(|(store, key)| Order::Keep(store, key)),
+        (store(), key()).prop_map(|(store, key)| Order::Keep(store, key)),
         key().prop_map(Order::Reopen),
         (0..700u32, 0..8u128).prop_map(|(members, each)| Order::Pay(members, each)),
         vec(any::<u8>(), 0..20).prop_map(Order::Event),

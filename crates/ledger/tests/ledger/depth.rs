@@ -26,8 +26,8 @@ fn read_dives(script: Script, dives: u64) -> Script {
 }
 
 /// At the prices of rules 1 and 2, only an iterator's first entry pays for its depth.
-fn iterator_dives(script: Script, dives: u64) -> Script {
-    let round = script.reopen(b"kept").open(1, b"", b"").next(0).next(0).op(Op::Close, &[0]);
+fn iterator_dives(script: Script, opened: u32, dives: u64) -> Script {
+    let round = script.reopen(b"kept").open(opened, b"", b"").next(0).next(0).op(Op::Close, &[0]);
     round.in_turn(4, dives as usize)
 }
 
@@ -57,7 +57,12 @@ fn a_block_runs_no_more_deep_reads_than_its_slot_has_time_for_if_none_is_cached(
 fn every_entry_of_a_snapshot_pays_for_its_depth_wherever_the_call_is_cut() {
     let [now, before] = [Rules::CURRENT, Rules::SECOND].map(|rules| {
         let (mut chain, [contract, _]) = chain_under(rules);
-        let call = iterator_dives(script(), 10).open(1, b"", b"").next(0).times(600).on(contract);
+        let opened = if rules == Rules::SECOND { 1 } else { OPENED };
+        let call = iterator_dives(script(), opened, 10)
+            .open(opened, b"", b"")
+            .next(0)
+            .times(600)
+            .on(contract);
         let cut = chain.clone().call_with_cuts(
             bob(),
             call.clone(),
@@ -77,7 +82,7 @@ fn a_first_run_ends_early_at_depth_that_its_older_prices_do_not_cover() {
     for max_units in [1_900, 700] {
         let (mut before, [contract, _]) = chain_under(Rules::SECOND);
         send(&mut before, alice(), script().idle(30_000).on(contract));
-        let call = capped(iterator_dives(script(), 300).on(contract), max_units);
+        let call = capped(iterator_dives(script(), 1, 300).on(contract), max_units);
         let id = send(&mut before, bob(), call);
         before.block();
         let mut now = before.clone();
@@ -97,7 +102,7 @@ fn so_does_a_guaranteed_step_of_a_call_from_before_the_move() {
         script.keep(0, &key(0x10)).keep(0, &key(0x01))
     });
     for (which, work) in [
-        (0, iterator_dives(long(), 100)),
+        (0, iterator_dives(long(), 1, 100)),
         (1, read_dives(long().deepen(), 100)),
         (1, deep_snapshots.reopen(&DEEP_KEY).times(130)),
     ] {

@@ -67,7 +67,7 @@ fn a_named_contract_is_read_as_at_the_start_and_stays_unlocked() {
     assert_eq!(change.call().unwrap().started, Some(change.call().unwrap().held));
     assert_eq!(Report::of(&chain.wait(id)).found(), Some(&b"old"[..]));
 
-    let kept = chain.call(bob(), script().reopen(b"q1").get(2, b"shares").on(contract));
+    let kept = chain.call(bob(), script().reopen(b"q1").get(OPENED, b"shares").on(contract));
     assert_eq!(Report::of(&kept).found(), Some(&b"old"[..]));
     let now = chain.call(bob(), script().get(1, b"shares").on(contract));
     assert_eq!(Report::of(&now).found(), Some(&b"new"[..]));
@@ -129,6 +129,10 @@ fn each_misuse_of_the_host_fails_the_call_with_its_cause() {
         (script().open(0, b"", b"").times(17), limit(Limit::Iterators)),
         (script().keep(0, b"k").reopen(b"k").times(17), limit(Limit::Snapshots)),
         (script().get(1, b""), Cause::BadHandle),
+        (script().keep(0, b"k").reopen(b"k").get(1, b""), Cause::BadHandle),
+        (script().keep(0, b"k").reopen(b"k").open(1, b"", b""), Cause::BadHandle),
+        (script().keep(0, b"k").reopen(b"k").keep(1, b""), Cause::BadHandle),
+        (script().keep(0, b"k").reopen(b"k").get(OPENED + 1, b""), Cause::BadHandle),
         (script().open(0, b"", b"").op(Op::Close, &[0]).next(0), Cause::BadHandle),
         (script().event(&[0xff], b""), Cause::NotUtf8),
         (script().mul_div([1, 1, 0]), Cause::Arithmetic),

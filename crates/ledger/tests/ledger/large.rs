@@ -276,3 +276,28 @@ fn start_a_crowd_twice(bytes: u32) {
     let most_after_the_loan = second[9..].iter().max().unwrap();
     assert!((12_000_000..MOST_SAVED).contains(most_after_the_loan), "{second:?}");
 }
+
+#[test]
+fn computations_that_start_with_full_stacks_and_tables_are_held_to_24_mb_a_block() {
+    let locals = "i64 ".repeat(4_000);
+    let code = wat::parse_str(format!(
+        r#"(module (import "marrowgate" "origin" (func $origin (param i32))) (memory 1) (table 8192 funcref)
+          (func $deep (param $left i32) (param $nonce i64) (local {locals})
+            (if (local.get $left) (then
+              (call $deep (i32.sub (local.get $left) (i32.const 1)) (local.get $nonce))))
+            (loop br 0))
+          (func (export "run") (call $origin (i32.const 0))
+            (call $deep (i32.const 3) (i64.load (i32.const 0)))))"#
+    ));
+    let [now, before] = [Rules::CURRENT, Rules::FOURTH].map(|rules| {
+        let mut chain = funded_under(rules, Params::default());
+        chain.extensions = 2;
+        let contracts = [(); 500].map(|()| chain.deploy(alice(), code.as_ref().unwrap(), &[]));
+        for contract in contracts {
+            send(&mut chain, bob(), sandbox::call(contract, "run", Vec::new()));
+        }
+        until_started(&mut chain).into_iter().max().unwrap()
+    });
+    println!("{now} and {before}");
+    assert!(now < MOST_SAVED && before > MOST_SAVED);
+}

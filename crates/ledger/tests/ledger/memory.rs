@@ -283,7 +283,10 @@ fn a_snapshot_that_is_replaced_is_not_held_by_the_next() {
             let contract = chain.deploy(alice(), &CODE, &[]);
             let twice =
                 script().set(b"key", first).keep(0, b"id").set(b"key", b"last").keep(0, b"id");
-            let receipt = chain.call(bob(), twice.reopen(b"id").get(1, b"key").on(contract));
+            let receipt = chain.call(
+                bob(),
+                twice.reopen(b"id").get(if is_flat { OPENED } else { 1 }, b"key").on(contract),
+            );
             assert_eq!(Report::of(&receipt).found(), Some(&b"last"[..]));
             chain.state().storage_root(contract).unwrap()
         });

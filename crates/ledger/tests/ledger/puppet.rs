@@ -22,6 +22,8 @@ pub(crate) static LATER_CODE: LazyLock<Vec<u8>> = LazyLock::new(|| {
 
 /// Where operations write their results.
 pub(crate) const SCRATCH: u32 = 65_552;
+/// The number of the first snapshot that a call opens, from rules 5 on.
+pub(crate) const OPENED: u32 = 257;
 pub(crate) const RICH: Amount = Amount(1 << 80);
 pub(crate) const DEEP_KEY: [u8; 256] = [0; 256];
 const UNUSED_WORD: u32 = 65_536;
