@@ -9,8 +9,10 @@ it gives 2. When a contract asks for it as a view, it gives 1, and that contract
 figure: each callee's writes are dropped as it returns, and not when the view ends.
 --control has the outer contract ask with `call`.
 
-**Cause,** from reading the code. `Nest::invoke` turns each call beneath a view into a view of its own.
+**Cause.** `Nest::invoke` turned each call beneath a view into a view of its own. The earlier model of calls never read anything back, so it could not notice.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 a view saves what is staged as it begins and restores that as it ends. Calls beneath it run as usual.
 
-**Test.** [`engine/asked_view_forgets_its_callees`](../../known-bugs/cases/engine/asked_view_forgets_its_callees.py), which is expected to fail.
+**Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `known-bugs/run F1067`.
+
+**Cost.** Beneath a view, a `call` of a contract that is not callable now fails, as it does everywhere else. Use `view` there.

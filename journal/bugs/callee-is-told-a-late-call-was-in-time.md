@@ -9,8 +9,10 @@ is given that time from the outermost call. So a stranger parks a call behind a 
 own, waits until bidding is over, writes a higher bid where that contract will read it, and lifts the lock.
 --control parks the call after the deadline.
 
-**Cause,** from reading the code. A callee is given the time at which the outermost call was first held.
+**Cause.** A callee was given the time at which the outermost call was first held, although its caller chooses the input only when it runs.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 a callee is told the present block and time.
 
-**Test.** [`engine/callee_is_told_a_late_call_was_in_time`](../../known-bugs/cases/engine/callee_is_told_a_late_call_was_in_time.py), which is expected to fail.
+**Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `known-bugs/run F1069`.
+
+**Cost.** An honest call that waits, and then calls a contract with a deadline, can now be late there. The callee cannot tell it from the stranger's.

@@ -9,8 +9,12 @@ first run's instructions, but not the loading of its callees. A stranger deploys
 of modules holds, and sends calls of 2,000 units that each ask 28 of those contracts for a view.
 Four producers have the fast profile's terms. --control has every call ask the same 28, which the cache holds.
 
-**Cause,** from reading the code. `check_pace` counts a first run's instructions, and not the modules that it may load.
+**Cause.** Nothing bounded the modules that one first run loads.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 a call's callees may have 4 KiB of code for each millisecond of the slot, and at least 1 MiB. A call that needs more fails, and so does its simulation. The case then had 100 blocks in 100 slots.
 
-**Test.** [`engine/callees_outlast_the_slot`](../../known-bugs/cases/engine/callees_outlast_the_slot.py), which is expected to fail.
+**Test.** `calls::one_call_loads_no_more_callees_than_fit_a_slot` in the ledger, and `known-bugs/run F1070`.
+
+**Cost.** In the fast profile a call can use four of the largest modules. At the default genesis its units run out first. The case used to demand that its first call succeeds, and now takes that refusal too.
+
+**Left.** Guaranteed steps load modules as well: see [F1720](guaranteed-steps-load-large-modules.md).

@@ -7,8 +7,8 @@
 A callee is offered all that is left of the first run, whatever its caller's cap.
 --control does the same work in the capped method itself.
 
-**Cause,** from reading the code. `Nest::run` offers a callee the rest of the first run, whatever the cap.
+**Cause.** `Nest::run` offered a callee the rest of the first run, whatever the cap.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 an offer carries the tightest cap among the callers, and running out of it fails with that cap.
 
-**Test.** [`engine/callees_pass_a_methods_cap`](../../known-bugs/cases/engine/callees_pass_a_methods_cap.py), which is expected to fail.
+**Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `known-bugs/run F1071`.

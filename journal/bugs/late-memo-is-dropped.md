@@ -10,8 +10,10 @@ outermost contract's memo from the receipt, which holds only the first 16 KiB, s
 with no reference. The same archive lists the `Memo` among the checkout's events. With --control the callee
 logs less.
 
-**Cause,** from reading the code. The outermost contract's memo comes from the receipt, which holds no more.
+**Cause.** The index read the outermost contract's memo from the receipt, which holds only the first 16 KiB of events.
 
-**Fix.** None has been tried yet.
+**Fix.** The index and the audit also look among the later events. No rule changes.
 
-**Test.** [`indexes/late_memo_is_dropped`](../../known-bugs/cases/indexes/late_memo_is_dropped.py), which is expected to fail.
+**Test.** `known-bugs/run F1637`.
+
+**Cost.** An archive reads a call's later events once more. Blocks that it has already indexed stay as they are.

@@ -7,8 +7,12 @@
 A locked line is in no queue. So if the pool frees up during that lock, a later call gets the memory, and the
 earlier one goes on waiting. --control leaves the contract unlocked.
 
-**Cause,** from reading the code. A line loses its place in the queue for memory while its contract is locked.
+**Cause.** A line left the queue for memory while its contract was locked.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 its claim moves to a second queue, and later calls get only the memory that the four oldest claims there leave.
 
-**Test.** [`engine/later_call_takes_the_memory_first`](../../known-bugs/cases/engine/later_call_takes_the_memory_first.py), which is expected to fail.
+**Test.** `large::a_call_keeps_its_turn_for_memory_while_its_contract_is_locked_but_not_what_others_free` in the ledger, and `known-bugs/run F1075`.
+
+**Wrong guess.** Leaving the claim at the head of the queue looks simpler. But one stranger who locked their own contract would then close the whole pool.
+
+**Cost.** Up to half of the pool can stand idle. A fifth call that is held up at the same time can still be passed.

@@ -10,8 +10,10 @@ never ends. The oldest line has the first turn of each helping, so the orders by
 A tiny call with a tip, to another contract, then waits until the whole flood has run.
 Default genesis. --control floods with calls that use the same units in a loop.
 
-**Cause,** from reading the code. `take_turn` lengthens a turn by its loading, so such a turn never ends.
+**Cause.** `take_turn` lengthened a turn by all its loading, so a turn that was nearly all loading never ended. And each helping began again with the oldest line.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 only the line's own module lengthens a turn, and the state keeps how far each order is ahead. The first alone would not do where one call takes a whole helping.
 
-**Test.** [`engine/loading_line_starves_the_others`](../../known-bugs/cases/engine/loading_line_starves_the_others.py), which is expected to fail.
+**Test.** `fairness::a_line_that_loads_large_callees_does_not_starve_another` in the ledger, and `known-bugs/run F1078`.
+
+**Cost.** One more small row of state while lines are busy.

@@ -8,8 +8,10 @@ A contract sums two branches' registers, and is deployed with one `--reads` by m
 snapshot that it kept of the first. Opened snapshots are numbered straight after the named ones, so `named(1)`
 is that snapshot, and the first branch counts twice. With --control the call opens no snapshot, and fails.
 
-**Cause,** from reading the code. Opened stores are numbered straight after the named ones.
+**Cause.** Opened stores were numbered straight after the named ones.
 
-**Fix.** None has been tried yet.
+**Fix.** For a call that pins rules 5 they are numbered from 257, which is past any that the SDK can name. So deployed modules are mended too.
 
-**Test.** [`authors/missing_read_is_another_snapshot`](../../known-bugs/cases/authors/missing_read_is_another_snapshot.py), which is expected to fail.
+**Test.** The cases of `BadHandle` in the ledger's `tests/ledger/host.rs`, and `known-bugs/run F1212`.
+
+**Cost.** A hand-written module that guesses an opened store's number, instead of using the one returned, now fails.

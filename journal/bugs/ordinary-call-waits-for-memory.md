@@ -9,8 +9,8 @@ ordinary long call to that contract comes while every place is held for a moment
 lane's first call can claim a place, so it then waits for as long as the pool is held. A later call just like
 it runs. The chain has 12 places. --control leaves out the stranger's waiting call.
 
-**Cause,** from reading the code. A line claims a place only for the first call of its long lane.
+**Cause.** A line claimed a place only for the first call of its long lane.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5, calls that need the pool have a lane and a claim of their own. One that was already in the long lane at the move stays there.
 
-**Test.** [`engine/ordinary_call_waits_for_memory`](../../known-bugs/cases/engine/ordinary_call_waits_for_memory.py), which is expected to fail.
+**Test.** `large::a_call_that_waits_for_memory_holds_up_no_long_call_of_its_contract` in the ledger, and `known-bugs/run F1079`.

@@ -8,8 +8,12 @@ Its deadline goes by `held_ms`, so that "waiting for a lock makes nobody late". 
 that is being upgraded, and so waits in the token's line. `settle` comes after the deadline, passes it, and
 finds no bid. The bid then succeeds too. With --control the token is not upgraded.
 
-**Cause,** from reading the code. It moves to the callee's line, and its own contract cannot learn that it waits.
+**Cause.** The bid moved to the callee's line, and its own contract could not learn that it waited.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 the bid keeps its place if its contract named the token at deployment or has the same deployer. Otherwise it is still passed, but then takes the time of the latest call that passed it, so the auction refuses it and its money comes back. See [Waiting for a callee's upgrade](../blocked-calls.md).
 
-**Test.** [`authors/settlement_passes_a_timely_bid`](../../known-bugs/cases/authors/settlement_passes_a_timely_bid.py), which is expected to fail.
+**Test.** `calls::blocked::a_call_keeps_its_place_if_its_contract_chose_the_callee_and_else_takes_the_time_of_those_that_pass` in the ledger, and `known-bugs/run F1217`.
+
+**Cost.** A trusted callee's upgrade now holds up its caller's whole line.
+
+**Left.** A bid that waits for any other token can be late. Keeping its place would let a stranger's token stop the auction for ever.
