@@ -9,8 +9,8 @@ was final when the command began". A follower is paused, a payment becomes final
 follower up. The command takes a silent API for a stopped node, though the home is locked. It adds a remark
 and succeeds, without the payment. With --control the follower is not paused.
 
-**Cause,** from reading the code. Any failure of the API is taken for a stopped node.
+**Cause.** Any failure of the API is taken for a stopped node.
 
-**Fix.** None has been tried yet.
+**Fix.** A node counts as stopped only if its home's lock is free. Otherwise the command fails, and names `--partial`.
 
-**Test.** [`upkeep/backup_of_hung_node_succeeds`](../../known-bugs/cases/upkeep/backup_of_hung_node_succeeds.py), which is expected to fail.
+**Test.** [`upkeep/backup_of_hung_node_succeeds`](../../known-bugs/cases/upkeep/backup_of_hung_node_succeeds.py).

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use marrowgate_client::Client;
 use marrowgate_client::api::{ErrorCode, Holdings, Status};
-use marrowgate_node::{Contents, Full, Home, Manifest, Remote, Seal, Verified, read_genesis};
+use marrowgate_node::{
+    Contents, Full, Home, HomeError, Manifest, Remote, Seal, Verified, read_genesis,
+};
 use marrowgate_types::{Committee, Height, Ranges};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -221,7 +223,20 @@ async fn status_at(url: &str, home: &Home, global: &Global) -> anyhow::Result<St
 /// what is final now, by its own word or by that of the node that the command line names.
 async fn standing(home: &Home, global: &Global) -> anyhow::Result<(Option<Height>, bool)> {
     let own = || async { status_at(&own_url(home)?, home, global).await };
-    let Ok(mut status) = own().await else { return Ok((None, false)) };
+    let mut status = match own().await {
+        Ok(status) => status,
+        // Only a free lock proves that the node is stopped.
+        Err(silence) => match home.lock() {
+            Err(HomeError::InUse(_)) => {
+                return Err(silence.context(
+                    "this home is in use, but its node does not answer, so a backup could lack final \
+                     blocks. Wait until it answers, stop it, or back up another node. With --partial \
+                     it holds only what is on this disk",
+                ));
+            }
+            lock => return Ok(lock.map(|_| (None, false))?),
+        },
+    };
     let named = match global.api_is_typed {
         true => Some(status_at(global.url(), home, global).await?),
         false => None,
