@@ -10,8 +10,8 @@ paused for 13 s while the other producers start. They go on from the backup, and
 
 With --control the follower is paused 2 s after they have started.
 
-**Cause,** from reading the code. `take_offer` drops a certificate until a majority has replied.
+**Cause.** `take_offer` drops a certificate until a majority has replied.
 
-**Fix.** None has been tried yet.
+**Fix.** Every node saves such a certificate as soon as it sees it, and a restored producer waits while it has one. See [offers](../offers.md).
 
-**Test.** [`branches/early_offer_is_forgotten`](../../known-bugs/cases/branches/early_offer_is_forgotten.py), which is expected to fail.
+**Test.** [`branches/early_offer_is_forgotten`](../../known-bugs/cases/branches/early_offer_is_forgotten.py). In the simulator, `an_offer_outlasts_its_holder_and_a_power_cut_of_the_one_node_that_saw_it`.

@@ -10,8 +10,10 @@ rounds are higher than the new ones, so it takes every word for one that it has 
 
 With --control the follower goes down at the start of the stall.
 
-**Cause,** from reading the code. A word of freshness names only rounds, and a restore takes the rounds back.
+**Cause.** A word of freshness names only rounds, and a restore takes the rounds back.
 
-**Fix.** None has been tried yet.
+**Fix.** A follower counts its upstream's word only if that upstream has named or fed a round as late as the follower's last confirmed one.
 
-**Test.** [`peers/follower_calls_a_lost_branch_current`](../../known-bugs/cases/peers/follower_calls_a_lost_branch_current.py), which is expected to fail.
+**Cost.** Such a follower answers 503 until the restored chain has passed its rounds, or its `data` is emptied.
+
+**Test.** [`peers/follower_calls_a_lost_branch_current`](../../known-bugs/cases/peers/follower_calls_a_lost_branch_current.py).

@@ -11,8 +11,8 @@ three go on after their first two turns, and are a final quorum.
 
 With --control every producer is open.
 
-**Cause,** from reading the code. Only that producer's wait begins again with each new node.
+**Cause.** Only that producer's wait begins again with each new node.
 
-**Fix.** None has been tried yet.
+**Fix.** The certificate no longer waits to be asked for. A follower that gets one dials its seeds at once, and producers pass it to each other. See [offers](../offers.md).
 
-**Test.** [`branches/hidden_producers_outrun_the_search`](../../known-bugs/cases/branches/hidden_producers_outrun_the_search.py), which is expected to fail.
+**Test.** [`branches/hidden_producers_outrun_the_search`](../../known-bugs/cases/branches/hidden_producers_outrun_the_search.py). In the simulator, `an_offer_passes_along_a_line_of_followers_that_can_dial_only_their_seeds`.

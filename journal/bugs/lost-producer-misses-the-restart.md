@@ -10,8 +10,8 @@ back. It should stop with status 78, and then follow once it accepts the hash. I
 not ready, and its log says nothing of a restart. With --control the power fails before anyone sees the change
 final.
 
-**Cause,** from reading the code. It checks the restart's certificate against committees that still hold the overruled one.
+**Cause.** It checks the restart's certificate against committees that still hold the overruled one.
 
-**Fix.** None has been tried yet.
+**Fix.** Of such a message, only the restart is checked. That alone would stop the node at every start, since its own blocks bring the overruled change back. So it first saves the restart, which takes the change's place once its hash is accepted.
 
-**Test.** [`upkeep/lost_producer_misses_the_restart`](../../known-bugs/cases/upkeep/lost_producer_misses_the_restart.py), which is expected to fail.
+**Test.** [`upkeep/lost_producer_misses_the_restart`](../../known-bugs/cases/upkeep/lost_producer_misses_the_restart.py).

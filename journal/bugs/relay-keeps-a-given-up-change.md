@@ -12,8 +12,8 @@ the option and wait for blocks that nobody has. No log names that follower, whic
 
 With --control the public follower is emptied too.
 
-**Cause,** from reading the code. A follower in between keeps the handover, and shows it to the producers again.
+**Cause.** A follower in between keeps the handover, and shows it to the producers again.
 
-**Fix.** None has been tried yet.
+**Fix.** A follower takes a handover from a follower that merely dials it only as an offer. With `--ignore-followers`, a producer takes no offer and no follower's handover, and drops a saved handover whose block it lacks. See [offers](../offers.md).
 
-**Test.** [`branches/relay_keeps_a_given_up_change`](../../known-bugs/cases/branches/relay_keeps_a_given_up_change.py), which is expected to fail.
+**Test.** [`branches/relay_keeps_a_given_up_change`](../../known-bugs/cases/branches/relay_keeps_a_given_up_change.py).

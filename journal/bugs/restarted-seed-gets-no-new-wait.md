@@ -11,8 +11,8 @@ after that start, which is within one turn of its dialling.
 
 With --control its first start is left out, so that it starts at the same late moment as a new node.
 
-**Cause,** from reading the code. The others never forget a node that they have met, so their wait does not begin again.
+**Cause.** The others never forget a node that they have met, so their wait does not begin again.
 
-**Fix.** None has been tried yet.
+**Fix.** The wait counts from the youngest link to a producer.
 
-**Test.** [`branches/restarted_seed_gets_no_new_wait`](../../known-bugs/cases/branches/restarted_seed_gets_no_new_wait.py), which is expected to fail.
+**Test.** [`branches/restarted_seed_gets_no_new_wait`](../../known-bugs/cases/branches/restarted_seed_gets_no_new_wait.py).

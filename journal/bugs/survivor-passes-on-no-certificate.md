@@ -12,8 +12,8 @@ a producer that does not seek the chain is shown none.
 
 With --control the public follower is started too, on its empty disk, and passes them on.
 
-**Cause,** from reading the code. Only followers pass certificates on to producers that seek the chain.
+**Cause.** Only followers pass certificates on to producers that seek the chain.
 
-**Fix.** None has been tried yet.
+**Fix.** Every node passes them on, whatever its role. See [offers](../offers.md).
 
-**Test.** [`branches/survivor_passes_on_no_certificate`](../../known-bugs/cases/branches/survivor_passes_on_no_certificate.py), which is expected to fail.
+**Test.** [`branches/survivor_passes_on_no_certificate`](../../known-bugs/cases/branches/survivor_passes_on_no_certificate.py).

@@ -232,11 +232,18 @@ pub enum Hindrance {
     )]
     Unprovable { doubtful: usize },
     #[error(
-        "this producer's disk cannot be told from a copy made before the chain had other producers, \
-         so it does not vote until every node in `peers.seeds` has answered. Start them. If they are \
-         gone for good, {LAST_RESORT}"
+        "no producer has the mark of its votes, so all their disks may be old snapshots. Give each its \
+         earlier folder as --marks. If those are gone, and no disk was rolled back, restart the \
+         producers once with --trust-disk. If one may have been, {LAST_RESORT}"
     )]
-    SilentSeeds,
+    NoMarks,
+    #[error(
+        "another node has proved that block {height} is final, which this disk lacks, so the chain \
+         goes on from no earlier one. Start the node that holds it. If this producer does not catch up, \
+         make a `backup --partial` of that node, and `restore` it here together with your latest full \
+         backup. To give those blocks up, start the producers with --trust-disk --ignore-followers"
+    )]
+    LaterBlock { height: Height },
     #[error(
         "this producer's log has lost block {height}, which it is locked on, and no other producer \
          has given it back. Start the others. If none has it, {LAST_RESORT}"

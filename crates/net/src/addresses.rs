@@ -5,7 +5,8 @@
 //! cannot leave the others dialling an old address.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::path::Path;
+use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
@@ -22,6 +23,10 @@ pub(super) struct Record {
     issued: Timestamp,
     endpoint: String,
     signature: Signature,
+}
+
+pub(super) fn read_records(file: &Path) -> io::Result<Vec<Record>> {
+    Ok(serde_json::from_slice(&fs::read(file)?)?)
 }
 
 /// The records that a node knows.
@@ -46,6 +51,12 @@ impl AddressBook {
         let mut book = Self { key: key.clone(), epochs, own, records, news };
         book.issue(now);
         book
+    }
+
+    /// The addresses that an earlier run has saved in `file`, but for that of the node's `own` key.
+    pub fn saved_endpoints(file: &Path, own: Address) -> Vec<String> {
+        let records = read_records(file).unwrap_or_default();
+        records.into_iter().filter(|it| it.key != own).map(|it| it.endpoint).collect()
     }
 
     fn statement(&self, issued: Timestamp, endpoint: &str) -> Statement {

@@ -13,11 +13,11 @@
 //! do as a producer's seed, also one that has given up its seat.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use std::{fs, io};
 
 use bytes::Bytes;
 use marrowgate_disk::replace_file;
@@ -25,7 +25,7 @@ use marrowgate_types::{Address, encode};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use super::addresses::Record;
+use super::addresses::{Record, read_records};
 use super::handshake::{Caller, DialOutcome};
 use super::link::{Content, Link};
 use super::{LANES, Transport};
@@ -173,7 +173,7 @@ impl Transport {
 
     /// The file only saves asking the seeds, so a missing or damaged one is passed over.
     fn load_addresses(&self, file: &Path) {
-        let records = fs::read(file).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        let records = read_records(file);
         if let Err(error) = records.and_then(|records| self.addresses.lock().learn(records)) {
             tracing::debug!("no saved addresses: {error}");
         }

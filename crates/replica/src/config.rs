@@ -28,6 +28,8 @@ pub struct Config {
     pub entropy: [u8; 32],
     /// Where a follower starts looking for an upstream. A producer's driver keeps up the mesh.
     pub seeds: Vec<Endpoint>,
+    /// Where the producers were when the node last ran. A follower tries them if its seeds give it nothing.
+    pub remembered: Vec<Endpoint>,
     /// Where others can dial this node. A follower without one serves no other follower.
     pub advertise: Option<Endpoint>,
     /// The operator's choices.
@@ -145,6 +147,7 @@ impl Config {
             key,
             entropy,
             seeds: vec![],
+            remembered: vec![],
             advertise: None,
             settings,
             trust_disk: false,

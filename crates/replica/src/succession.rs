@@ -9,15 +9,15 @@
 //!
 //! A handover proves that a change was final, but not that its branch still stands. A producer that has
 //! *gone back* to an old disk on its operator's word may have given that change up. So from then on it leaves
-//! an epoch only by its own blocks, or at the word of one who has a seat on either branch. So does any producer
-//! whose committee is making blocks, since it may have joined after the others went back.
+//! an epoch only by its own blocks, or at the word of one who has a seat on either branch. One whose blocks
+//! are becoming final takes nobody's word, since it may have joined after the others went back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Proposal, READY_MS, State};
-use marrowgate_store::{load_going_back, load_handovers};
+use marrowgate_store::{load_going_back, load_handovers, load_overruling, save_handovers};
 use marrowgate_types::{
     Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committees, Decision, Handover,
     Hash, Height, Nonce, Round, Transaction, encode,
@@ -47,6 +47,8 @@ pub(crate) struct Succession {
     declarations: u64,
     /// The epoch in which this node last went on by its operator's word.
     pub(crate) gone_back_to: Option<u64>,
+    /// A restart that a peer has shown to have taken the place of a change which this disk holds.
+    overruling: Option<Arc<Handover>>,
     /// Where producers were last reached, for the day on which this node changes its role.
     pub(crate) met: BTreeMap<Peer, Endpoint>,
 }
@@ -68,6 +70,7 @@ impl Succession {
             declared: BTreeMap::new(),
             declarations: 0,
             gone_back_to: load_going_back(disk)?,
+            overruling: load_overruling(disk)?,
             met: BTreeMap::new(),
         };
         // These go first, since a restart takes the place of a change that its signers had not seen.
@@ -80,7 +83,20 @@ impl Succession {
         let logged =
             tree.upward().into_iter().filter_map(|it| tree.get(it)?.block.handover.clone());
         this.take(config, logged.map(Arc::from))?;
-        this.take(config, load_handovers(disk)?)?;
+        let mut saved = load_handovers(disk)?;
+        let is_lost = |it: &Arc<Handover>| {
+            it.epoch() > this.committees.latest().epoch()
+                && it.final_decision().is_some_and(|it| {
+                    let decided = it.certificate.block;
+                    decided.round > tree.trunk.finalized().block.round && !tree.knows(decided.hash)
+                })
+        };
+        // Whoever gives later blocks up also gives up the changes that those decided.
+        if let Some(first) = saved.iter().position(is_lost).filter(|_| config.ignore_followers) {
+            saved.truncate(first);
+            save_handovers(disk, &saved)?;
+        }
+        this.take(config, saved)?;
         this.follow(config, tree)?;
         Ok(this)
     }
@@ -117,12 +133,12 @@ impl Succession {
         self.handovers.iter().find(|it| it.decision.run == Some(self.run)).map(|it| it.epoch())
     }
 
-    /// Whether only a follower vouches for these `handovers`, which may be of a branch that was given up.
-    pub(crate) fn may_be_given_up(&self, from: Peer, handovers: &[Arc<Handover>]) -> bool {
-        let Peer::Follower(key) = from else { return false };
-        let epoch = self.committees.latest().epoch();
-        handovers.iter().any(|it| it.epoch() > epoch)
-            && handovers.iter().all(|it| it.decision.change.newcomer() != Some(key))
+    /// The overruling restart, if it begins `epoch`, that is the next, and the operator has accepted it.
+    fn accepted_restart(&self, config: &Config, epoch: u64) -> Option<Arc<Handover>> {
+        self.overruling.clone().filter(|it| {
+            [it.epoch(), self.committees.latest().epoch() + 1] == [epoch; 2]
+                && config.restarts.accepted.contains(&self.committees.after(it).latest().hash())
+        })
     }
 
     /// Takes handovers that have been checked, in order. It stops the node at one whose rules it lacks,
@@ -133,6 +149,7 @@ impl Succession {
         handovers: impl IntoIterator<Item = Arc<Handover>>,
     ) -> Result<(), Halt> {
         for handover in handovers {
+            let handover = self.accepted_restart(config, handover.epoch()).unwrap_or(handover);
             let (epoch, Decision { change, .. }) = (handover.epoch(), &handover.decision);
             if self.committees.is_overruled_by(&handover) {
                 return Err(Halt::Restarted { epoch });

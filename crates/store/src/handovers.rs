@@ -3,13 +3,15 @@
 //! Its vote record may name an epoch that no block has begun yet. Without this file a power cut could
 //! leave every producer with such a record, and none with the handover that explains it.
 //!
-//! A second file names the last epoch in which the producer went on by its operator's word.
+//! A second file names the last epoch in which the producer went on by its operator's word. A third holds
+//! the certificate of a final block that the node has been shown and lacks, and a fourth an emergency
+//! restart that has taken the place of a change on this disk.
 
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use marrowgate_disk::{Disk, Format, load_record, save_record};
-use marrowgate_types::{Handover, encode};
+use marrowgate_types::{Certificate, Handover, encode};
 
 use crate::{LogError, StoreError, intact};
 
@@ -17,6 +19,9 @@ const NAME: &str = "handovers";
 const FORMAT: Format = Format { magic: *b"MGHO", version: 1 };
 const GOING_BACK: &str = "gone-back";
 const GOING_BACK_FORMAT: Format = Format { magic: *b"MGGB", version: 1 };
+const OFFER: &str = "offer";
+const OFFER_FORMAT: Format = Format { magic: *b"MGOF", version: 1 };
+const OVERRULING: &str = "overruling";
 
 /// Makes `handovers` durable, in place of any earlier ones.
 pub fn save_handovers(disk: &dyn Disk, handovers: &[Arc<Handover>]) -> Result<(), StoreError> {
@@ -36,6 +41,26 @@ pub fn save_going_back(disk: &dyn Disk, epoch: u64) -> Result<(), StoreError> {
 /// The last such epoch, unless the file is damaged or cannot be read.
 pub fn load_going_back(disk: &dyn Disk) -> Result<Option<u64>, StoreError> {
     load(disk, GOING_BACK, GOING_BACK_FORMAT)
+}
+
+/// Makes `offer` durable, in place of any earlier one.
+pub fn save_offer(disk: &dyn Disk, offer: Option<&Certificate>) -> Result<(), StoreError> {
+    Ok(save_record(disk, OFFER, OFFER_FORMAT, &encode(&offer))?)
+}
+
+/// The saved offer, unless the file is damaged or cannot be read.
+pub fn load_offer(disk: &dyn Disk) -> Result<Option<Arc<Certificate>>, StoreError> {
+    Ok(load(disk, OFFER, OFFER_FORMAT)?.flatten())
+}
+
+/// Saves a verified `restart` that has taken the place of a change which this disk holds.
+pub fn save_overruling(disk: &dyn Disk, restart: &Handover) -> Result<(), StoreError> {
+    Ok(save_record(disk, OVERRULING, FORMAT, &encode(restart))?)
+}
+
+/// That restart, unless the file is damaged or cannot be read.
+pub fn load_overruling(disk: &dyn Disk) -> Result<Option<Arc<Handover>>, StoreError> {
+    load(disk, OVERRULING, FORMAT)
 }
 
 fn load<T: BorshDeserialize>(

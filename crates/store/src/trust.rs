@@ -113,6 +113,11 @@ pub struct Votes {
 }
 
 impl Votes {
+    /// Whether the data has ever had a mark outside its home.
+    pub fn has_had_mark(&self) -> bool {
+        self.marks.is_kept
+    }
+
     /// Makes `record` durable. The marks follow, so a crash never leaves one ahead of the record.
     pub fn save(&mut self, record: &Record) -> Result<(), StoreError> {
         self.file.save(record)?;

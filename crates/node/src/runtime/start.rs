@@ -3,6 +3,7 @@
 //! The genesis does not say who is a producer today, and an empty or old disk does not either. So a
 //! node that starts as a follower may turn out to have a seat, and is guarded as if it had one.
 
+use marrowgate_net::AddressBook;
 use marrowgate_process::clocks;
 use marrowgate_replica::{Config, Replica};
 use marrowgate_types::Height;
@@ -58,6 +59,7 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
         home.remove_account_index()?;
     }
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
+    config.remembered = AddressBook::saved_endpoints(&home.addresses_file(), key.address());
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
     (config.trust_disk, config.ignore_followers) = (options.trust_disk, options.ignore_followers);
     config.from_genesis = options.from_genesis;

@@ -120,7 +120,12 @@ impl Pulses {
 
     pub(crate) fn hear(&mut self, around: &mut Around<'_>, from: Peer, pulse: Pulse) {
         // A chain that has yet to reach this node's final block may be another, begun from old disks.
-        let is_level = pulse.word.is_some_and(|it| it.reach.confirmed >= around.ours.finalized);
+        // So may that of an upstream which has shown no block as late as this follower's confirmed one.
+        let fed = around.peers.links.get(&from).map_or(Round::ZERO, |link| link.fed_round);
+        let is_level = pulse.word.is_some_and(|Word { reach, .. }| {
+            reach.confirmed >= around.ours.finalized
+                && (around.io.is_producer() || reach.confirmed.max(fed) >= around.ours.confirmed)
+        });
         let (counts, io) = (around.is_witness(from) && is_level, &around.io);
         self.counted = None;
         if self.witnesses.hear(from, pulse, counts, around.now.steady, io.uptime_ms) {

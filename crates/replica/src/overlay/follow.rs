@@ -111,7 +111,7 @@ impl Follower {
     /// Does what is due.
     pub(crate) fn pass(&mut self, around: &mut Around<'_>, feed: &Feed, waiting: Waiting) {
         self.has_unkept = waiting.has_unkept;
-        self.seekers.dial(around);
+        self.seekers.dial(around, &self.leads);
         match self.watch.upstream_to_leave(around, waiting) {
             Some(upstream) if around.position().is_outlet(&around.peers.links[&upstream]) => {
                 Self::keep_as_spare(around, upstream);
@@ -258,7 +258,9 @@ impl Follower {
     fn leave(&mut self, around: &mut Around<'_>, peer: Peer) {
         let Some(link) = around.peers.links.get_mut(&peer) else { return };
         link.gets = Place::None;
-        if link.gives == Place::None && !link.status.seeks_chain {
+        let may_offer = link.status.path.is_empty() && link.status.confirmed > around.known;
+        let carries_offers = link.status.seeks_chain || link.has_been_offered || may_offer;
+        if link.gives == Place::None && !carries_offers {
             around.disconnect(peer, "it has no place to give that this node needs");
         } else {
             around.io.send(vec![peer], &Message::Join(Place::None));

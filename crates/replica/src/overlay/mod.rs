@@ -6,11 +6,13 @@
 //! | `search` | whom it tries next, and how soon |
 //! | `watch`, `choice` | when it leaves its upstream, and for which spare |
 //! | `places`, `feed` | the upper end: giving places, and feeding those who hold one |
+//! | `offer` | the proof of a later final block, which every node keeps and passes on in a halt |
 //! | `seekers` | how followers find the producers that are being restored, with or without a place |
 
 mod choice;
 mod feed;
 mod follow;
+pub(crate) mod offer;
 pub(crate) mod places;
 mod search;
 pub(crate) mod seekers;

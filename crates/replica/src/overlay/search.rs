@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Around;
 use crate::limits::heartbeat_ms;
@@ -104,9 +104,15 @@ impl Leads {
     /// follower's chain, and any one of the seeds may be the only one that asks for it.
     pub(super) fn sweep(&mut self, around: &mut Around<'_>) -> BTreeSet<Endpoint> {
         let next = self.next(around);
-        let seeds = around.config.seeds.iter().chain(&self.more_seeds).cloned();
+        self.unlinked_seeds(around).into_iter().chain(next).collect()
+    }
+
+    /// The seeds that it has no link to. A few remembered producers count too, since all the others may be down.
+    pub(super) fn unlinked_seeds(&self, around: &mut Around<'_>) -> BTreeSet<Endpoint> {
+        let remembered = around.config.remembered.sample(around.random, MORE_SEEDS);
+        let seeds = around.config.seeds.iter().chain(&self.more_seeds).chain(remembered);
         let linked = around.peers.endpoints(|_, _| true);
-        seeds.filter(|seed| !linked.contains(seed)).chain(next).collect()
+        seeds.filter(|seed| !linked.contains(seed)).cloned().collect()
     }
 
     /// Counts a step that found no upstream, and says whether that ends a walk.

@@ -6,15 +6,16 @@
 //! - A follower shows its last certificates to a node that seeks the chain, and keeps its link to such a producer.
 //! - A node whose chain stands still names the seekers that it is linked to, and the follower dials them.
 //!
-//! A follower that is linked to such a producer seeks the chain on its behalf, and passes on what it is
-//! shown. So the producers also wait for the blocks of a follower that cannot dial them.
+//! A follower that is linked to such a producer says so, and is named in its stead to those further away.
+//! All this only lets the producers fetch the blocks. What makes them wait is an [offer](super::offer).
 
 use std::sync::Arc;
 
-use marrowgate_types::{Certificate, Phase};
+use marrowgate_types::Certificate;
 use rand::seq::SliceRandom;
 
 use super::Around;
+use super::search::Leads;
 use crate::limits::{MAX_REFERRALS, heartbeat_ms};
 use crate::peers::{Link, Peers};
 use crate::{Action, Endpoint, Message, Peer, Place, Tending};
@@ -30,31 +31,15 @@ pub(crate) fn has_seeking_producer(peers: &Peers) -> bool {
     peers.links.iter().any(|(&peer, link)| is_seeking_producer(peer, link))
 }
 
-/// The latest final one of `certificates`, and the latest of the others.
-fn latest(certificates: impl Iterator<Item = Arc<Certificate>>) -> Vec<Arc<Certificate>> {
-    let (finals, others): (Vec<_>, _) = certificates.partition(|it| it.phase == Phase::Finalize);
-    let last = |some: Vec<Arc<Certificate>>| some.into_iter().max_by_key(|it| it.block.round);
-    [finals, others].into_iter().filter_map(last).collect()
-}
-
-/// Keeps a certificate that another follower shows. It is only passed on, since it may be of a branch
-/// that the producers have given up.
-pub(crate) fn note_offer(link: &mut Link, certificate: Arc<Certificate>) {
-    link.offers = latest(link.offers.drain(..).chain([certificate]));
-}
-
 /// A follower's answer to the status of `to`, given its `own` last certificates.
 pub(crate) fn offer_chain(around: &mut Around<'_>, to: Peer, own: [Option<Arc<Certificate>>; 2]) {
     let Some(link) = around.peers.links.get_mut(&to) else { return };
-    let (is_producer, seeks_chain) = (to.producer().is_some(), link.status.seeks_chain);
-    if is_producer {
-        link.gives = if seeks_chain { Place::Spare } else { Place::None };
-    }
-    if !seeks_chain {
+    if to.producer().is_none() {
         return;
     }
-    let others = around.peers.links.values().filter(|_| is_producer).flat_map(|it| &it.offers);
-    for certificate in latest(own.into_iter().flatten().chain(others.cloned())) {
+    let seeks_chain = link.status.seeks_chain;
+    link.gives = if seeks_chain { Place::Spare } else { Place::None };
+    for certificate in own.into_iter().flatten().filter(|_| seeks_chain) {
         around.io.send(vec![to], &Message::Certified { certificate, block: None });
     }
 }
@@ -83,6 +68,8 @@ pub(crate) fn name_seekers(around: &mut Around<'_>, to: Peer) {
 pub(crate) struct Named {
     endpoints: Vec<Endpoint>,
     dial_ms: u64,
+    /// Whether it has a new offer, which its seeds should not have to wait a turn for.
+    pub(crate) has_news: bool,
 }
 
 impl Named {
@@ -97,8 +84,11 @@ impl Named {
         }
     }
 
-    pub(super) fn dial(&mut self, around: &mut Around<'_>) {
-        if !self.endpoints.is_empty() && around.io.reached(self.dial_ms) {
+    pub(super) fn dial(&mut self, around: &mut Around<'_>, leads: &Leads) {
+        if (self.has_news || !self.endpoints.is_empty()) && around.io.reached(self.dial_ms) {
+            if std::mem::take(&mut self.has_news) && !around.position().is_rooted() {
+                self.endpoints.extend(leads.unlinked_seeds(around));
+            }
             self.dial_ms = around.io.uptime_ms + DIAL_BEATS * heartbeat_ms(around.io.params);
             self.endpoints.drain(..).for_each(|it| around.io.act(Action::Dial(it)));
         }

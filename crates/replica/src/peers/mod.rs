@@ -3,9 +3,8 @@
 mod heartbeat;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
-use marrowgate_types::{Address, Certificate, Params};
+use marrowgate_types::{Address, Params, Round};
 
 pub(crate) use self::heartbeat::Heartbeat;
 use crate::io::Io;
@@ -63,8 +62,12 @@ pub(crate) struct Link {
     pub(crate) round_trip_ms: Option<u64>,
     /// The recent batches that it says it has, until it is fed.
     pub(crate) holds: Option<Vec<u64>>,
-    /// The last certificates that it has shown to this follower, for producers that seek the chain.
-    pub(crate) offers: Vec<Arc<Certificate>>,
+    /// Whether it has been sent an offer, which closing the link at once could lose.
+    pub(crate) has_been_offered: bool,
+    /// Whether this node has dialled it.
+    pub(crate) is_dialled: bool,
+    /// The latest round of a certificate that it has fed to this follower.
+    pub(crate) fed_round: Round,
     /// What this node gives the peer.
     pub(crate) gives: Place,
     /// Whether that is only a way up for as long as this node gets no blocks, with no right to be fed.

@@ -126,6 +126,9 @@ impl Verifier {
         let is_producer = committees.peer(self.key).producer().is_some();
         let asks_followers = !is_producer || self.asks_followers;
         match message {
+            Message::Consensus(marrowgate_consensus::Message::Anchor(offer)) if !is_producer => {
+                return Self::certificate(committees, offer, None);
+            }
             Message::Consensus(message) => {
                 let allowed = is_producer && from.producer().is_some();
                 require_seats(allowed, "only producers take part in consensus")?;
@@ -157,7 +160,8 @@ impl Verifier {
                 return self.transactions(transactions);
             }
             Message::Certified { certificate, block } => {
-                let is_offer = asks_followers && from.producer().is_none();
+                let is_offer =
+                    block.is_none() && (asks_followers || certificate.phase == Phase::Finalize);
                 require_seats(!is_producer || is_offer, "only followers are fed")?;
                 return Self::certificate(committees, certificate, block.as_deref());
             }
@@ -231,6 +235,10 @@ impl Verifier {
         settled: Option<&Certificate>,
     ) -> Claims {
         require(handovers.len() <= MAX_HANDOVERS, "there are too many handovers")?;
+        // The node stops at such a restart, and has other committees than those that signed the rest.
+        if let Some(restart) = handovers.iter().find(|it| committees.is_overruled_by(it)) {
+            return Ok(handover_claims(committees, [&**restart])?.1);
+        }
         let (later, mut claims) = handover_claims(committees, handovers.iter().map(|it| &**it))?;
         if let Some(settled) = settled {
             require(settled.phase == Phase::Finalize, "an epoch is settled by a final block")?;

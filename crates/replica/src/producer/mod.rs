@@ -17,7 +17,7 @@ use marrowgate_types::{
 use parking_lot::Mutex;
 
 use self::abridge::Abridger;
-use self::restore::Arrivals;
+use self::restore::Wait;
 use crate::chain::Chain;
 use crate::chain::tree::Tree;
 use crate::health::Health;
@@ -55,9 +55,7 @@ pub(crate) struct Producer {
     trust: Trust,
     /// Whether it looks for later blocks among the followers before it goes on from an old disk.
     pub(crate) asks_followers: bool,
-    arrivals: Arrivals,
-    /// Whether it is to go on from what the running nodes hold, and has yet to find any block.
-    lacks_first_block: bool,
+    wait: Wait,
     /// Whether it began on an old disk with its operator's word, until it is known to have gone on.
     is_going_back: bool,
     /// The block that is to be built as soon as its continuations have run.
@@ -142,6 +140,7 @@ impl Producer {
         }
         let is_unproven =
             record.as_ref().is_some_and(Record::is_unproven) && !matches!(trust, Trust::Old(_));
+        let wait = Wait::new(config, is_unproven && votes.has_had_mark());
         let mut consensus = Consensus::new(
             consensus::Config {
                 committees: succession.committees().clone(),
@@ -172,12 +171,7 @@ impl Producer {
             unsaved_handovers: succession.last_two(),
             trust,
             asks_followers: config.trust_disk && !config.ignore_followers || is_unproven,
-            lacks_first_block: config.trust_disk && !config.from_genesis,
-            arrivals: if is_unproven {
-                Arrivals::expecting_seeds(config)
-            } else {
-                Arrivals::default()
-            },
+            wait,
             turn: None,
             hindered: None,
         })
@@ -190,15 +184,9 @@ impl Producer {
 
     /// What doubts about the producers' disks are holding up, if anything.
     pub(crate) fn hindrance(&self) -> Option<Hindrance> {
-        if self.lacks_first_block && self.consensus.is_about_to_trust() {
-            return Some(Hindrance::NoBlocks);
-        }
-        self.consensus.hindrance().or(match self.trust {
+        self.lasting_wait().or(self.consensus.hindrance()).or(match self.trust {
             Trust::LacksBlock(BlockRef { height, .. }) if self.consensus.is_stalled() => {
                 Some(Hindrance::LostBlock { height })
-            }
-            _ if self.consensus.is_awaiting_proof() && self.arrivals.awaited_seeds().is_some() => {
-                Some(Hindrance::SilentSeeds)
             }
             _ => None,
         })
@@ -243,7 +231,6 @@ impl Producer {
                 let sign = if let Trust::Old(sign) = self.trust { Some(sign) } else { None };
                 tracing::error!(
                     waiting_for = awaited.map(tracing::field::debug),
-                    silent_seeds = self.arrivals.awaited_seeds().map(tracing::field::debug),
                     here = sign.map(tracing::field::display),
                     "{hindrance}"
                 );

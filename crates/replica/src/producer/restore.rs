@@ -1,92 +1,74 @@
-//! The guard against going on from old or empty disks while a follower holds later blocks.
+//! The guard against going on from old or empty disks while another node knows of later blocks.
 //!
 //! A producer on `--trust-disk` or on an unproven disk may go on with no witness. So it *seeks* the chain
-//! until it votes, and says so in its status. Followers then find it and show their last certificates
-//! (`overlay/seekers.rs`). If they are of later blocks, consensus gets them, and goes on from nothing earlier.
+//! until it votes, and goes on only if none of these holds:
 //!
-//! The producer then catches up from that follower as from any peer, but never in a way that skips a
-//! block which nobody could fetch later. Otherwise it waits, and the follower keeps its blocks since the
-//! chain stands still, until the operator has brought them over with `backup` and `restore`.
-//!
-//! If it finds no block at all, it has learnt nothing, not even who the producers are. It then waits too.
-//!
-//! Unproven disks may all be from before the chain had its present producers. So unless one producer is
-//! free of that doubt, they also wait until each of their seeds has answered.
+//! - Followers may not yet have had the time to bring it an [offer](crate::overlay::offer).
+//! - It has an offer. It then catches up from a follower that has the block, as from any peer, but never in
+//!   a way that skips a block which nobody could fetch later. Or its operator brings the blocks over.
+//! - It has no block at all, and so does not even know who the producers are.
+//! - Its mark is gone, and no producer is free of doubt. They may then all have been rolled back.
 
 use std::collections::BTreeSet;
 
+use marrowgate_consensus::Hindrance;
 use marrowgate_types::{BlockRef, Height};
 
 use super::{Around, Producer};
+use crate::io::Io;
 use crate::limits::{MAX_DEPTH, heartbeat_ms};
 use crate::overlay::LONGEST_PAUSE_BEATS;
-use crate::{Action, Config, Endpoint, Peer, Place};
+use crate::overlay::offer::is_later;
+use crate::{Config, Peer, Place};
 
-/// The nodes that have turned up while a producer seeks the chain. Each may be the seed of followers
-/// that hear of the search only when they next dial it. Times are uptimes.
+/// In this many heartbeats, a producer that has just linked to the others hears whether they make blocks.
+const HEARING_BEATS: u64 = 4;
+
+/// What a producer that seeks the chain is waiting for. Times are uptimes.
 #[derive(Default)]
-pub(super) struct Arrivals {
-    met: BTreeSet<Peer>,
+pub(super) struct Wait {
+    /// Each may be the seed of others, which show their offers only when they next dial it.
+    met_followers: BTreeSet<Peer>,
+    /// When a node last turned up, and when a producer did.
     last_ms: u64,
     last_producer_ms: u64,
-    /// The seeds that an unproven producer has not reached in this run.
-    silent_seeds: BTreeSet<Endpoint>,
-    dial_due_ms: u64,
+    /// Since when too few producers have been able to make blocks.
+    stalled_ms: Option<u64>,
+    /// The height of the offer.
+    offered: Option<Height>,
+    lacks_first_block: bool,
+    lacks_mark: bool,
     /// Whether a linked producer has blocks, and does not seek the chain itself.
     has_settled_peer: bool,
 }
 
-impl Arrivals {
-    pub(super) fn expecting_seeds(config: &Config) -> Self {
-        let others = config.seeds.iter().filter(|&it| Some(it) != config.advertise.as_ref());
-        Self { silent_seeds: others.cloned().collect(), ..Self::default() }
+impl Wait {
+    pub(super) fn new(config: &Config, lacks_mark: bool) -> Self {
+        let lacks_first_block = config.trust_disk && !config.from_genesis;
+        Self { lacks_first_block, lacks_mark, ..Self::default() }
     }
 
-    pub(super) fn awaited_seeds(&self) -> Option<&BTreeSet<Endpoint>> {
-        Some(&self.silent_seeds).filter(|it| !it.is_empty() && !self.has_settled_peer)
+    fn lacks_voucher(&self) -> bool {
+        self.lacks_mark && !self.has_settled_peer
     }
 
-    /// Dials the awaited seeds once a turn, since the mesh does not say which of them it has reached.
-    fn call_seeds(&mut self, around: &mut Around<'_>, turn_ms: u64) {
-        let links = &around.peers.links;
-        self.silent_seeds
-            .retain(|seed| links.values().all(|it| it.status.endpoint.as_ref() != Some(seed)));
-        self.has_settled_peer = links.iter().any(|(peer, it)| {
-            peer.producer().is_some()
-                && it.status.confirmed > Height::ZERO
-                && !it.status.seeks_chain
-        });
-        if let Some(seeds) = self.awaited_seeds()
-            && around.io.reached(self.dial_due_ms)
-        {
-            seeds.iter().for_each(|seed| around.io.act(Action::Dial(seed.clone())));
-            self.dial_due_ms = around.io.uptime_ms + turn_ms;
-        }
-    }
-
-    /// Whether followers have had two turns to dial since a majority and the seeds were reached, and since the
-    /// last new node turned up.
+    /// Whether followers have had two turns to dial since a majority was linked, and since a node last turned up.
     /// Anyone can make new followers, so those count only for as long as the deepest tree needs.
-    fn have_ended(&mut self, around: &mut Around<'_>) -> bool {
+    fn have_followers_had_time(&mut self, around: &mut Around<'_>) -> bool {
         let turn_ms = u64::from(LONGEST_PAUSE_BEATS) * heartbeat_ms(around.io.params);
         let now_ms = around.io.uptime_ms;
-        for &peer in around.peers.links.keys() {
-            let is_producer = peer.producer().is_some();
-            let counts = is_producer || now_ms < self.last_producer_ms + MAX_DEPTH as u64 * turn_ms;
-            if counts && self.met.insert(peer) {
+        let followers_count = now_ms < self.last_producer_ms + MAX_DEPTH as u64 * turn_ms;
+        for (&peer, link) in &around.peers.links {
+            if peer.producer().is_some() {
+                self.last_producer_ms = self.last_producer_ms.max(link.since_ms);
+            } else if followers_count && self.met_followers.insert(peer) {
                 self.last_ms = now_ms;
-                if is_producer {
-                    self.last_producer_ms = now_ms;
-                }
             }
         }
-        self.call_seeds(around, turn_ms);
-        if around.peers.producers().len() < around.io.producers / 2
-            || self.awaited_seeds().is_some()
-        {
+        if around.peers.producers().len() < around.io.producers / 2 {
             self.last_ms = now_ms;
         }
-        around.io.reached(self.last_ms + 2 * turn_ms)
+        around.io.reached(self.last_ms.max(self.last_producer_ms) + 2 * turn_ms)
     }
 }
 
@@ -95,48 +77,77 @@ impl Producer {
         self.asks_followers && self.has_old_disk()
     }
 
-    pub(crate) fn note_reached(&mut self, endpoint: &Endpoint) {
-        self.arrivals.silent_seeds.remove(endpoint);
-    }
-
     /// Says once that a recovery on the operator's word has ended.
     pub(crate) fn has_just_gone_back(&mut self) -> bool {
         !self.has_old_disk() && std::mem::take(&mut self.is_going_back)
     }
 
-    /// Keeps a producer that seeks the chain from going on until every running follower has had
-    /// the time to find it. One that no longer seeks it lets the followers go.
-    pub(crate) fn await_followers(&mut self, around: &mut Around<'_>) {
-        self.lacks_first_block &= around.chain.confirmed().block.height == Height::ZERO;
-        let may_come = self.seeks_chain() && !self.arrivals.have_ended(around);
-        if self.asks_followers && !self.seeks_chain() {
-            around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
-        }
-        self.consensus.set_awaiting_blocks(may_come || self.lacks_first_block);
+    /// Whether its committee can make no blocks, and that is not just because it has yet to hear them.
+    pub(crate) fn is_surely_stalled(&self, io: &Io<'_>) -> bool {
+        let hearing_ms = HEARING_BEATS * heartbeat_ms(io.params);
+        self.wait.stalled_ms.is_some_and(|since_ms| since_ms + hearing_ms <= io.uptime_ms)
     }
 
-    /// Says whether to go on from a certified block that a follower shows, and if so keeps that follower.
-    pub(crate) fn take_offer(&self, around: &mut Around<'_>, from: Peer, theirs: BlockRef) -> bool {
-        let ours = around.chain.last_final();
-        let is_later = theirs.height > ours.height && theirs.round > ours.round;
-        // Once the others have gone on, a follower's later block may be of a branch that they gave up.
-        let may_go_on = self.consensus.is_about_to_trust() || self.consensus.is_awaiting_proof();
-        if !self.seeks_chain() || !may_go_on || !is_later {
-            return false;
+    fn is_about_to_go_on(&self) -> bool {
+        self.consensus.is_about_to_trust() || self.consensus.is_awaiting_proof()
+    }
+
+    /// Once the others have gone on, a later block may be of a branch that they gave up.
+    pub(crate) fn follows_offers(&self, io: &Io<'_>) -> bool {
+        self.seeks_chain() && self.is_about_to_go_on() && self.is_surely_stalled(io)
+    }
+
+    /// What keeps it from going on, if time alone will not end that.
+    pub(super) fn lasting_wait(&self) -> Option<Hindrance> {
+        match self.wait.offered {
+            _ if self.consensus.is_awaiting_proof() => {
+                let have_all_answered = self.consensus.hindrance().is_none();
+                (have_all_answered && self.wait.lacks_voucher()).then_some(Hindrance::NoMarks)
+            }
+            _ if !self.consensus.is_about_to_trust() => None,
+            Some(height) => Some(Hindrance::LaterBlock { height }),
+            None => self.wait.lacks_first_block.then_some(Hindrance::NoBlocks),
         }
-        if let Some(link) = around.peers.links.get_mut(&from)
-            && std::mem::replace(&mut link.gets, Place::Spare) == Place::None
-        {
-            tracing::warn!(
-                "{from}, or a follower linked to it, holds block {} ({}), which this disk lacks, so \
-                 the chain goes on from no earlier one. \
-                 If this producer does not catch up, make a `backup --partial` of that \
-                 follower and `restore` it here together with your latest full backup. To give those \
-                 blocks up, start the producers with --trust-disk --ignore-followers",
-                theirs.height,
-                theirs.hash,
-            );
+    }
+
+    /// Keeps a producer that seeks the chain from going on too soon, or past the block that is `offered`.
+    /// One that no longer seeks it lets the followers go.
+    pub(crate) fn await_followers(&mut self, around: &mut Around<'_>, offered: Option<Height>) {
+        let (seeks_chain, wait) = (self.seeks_chain(), &mut self.wait);
+        wait.offered = offered;
+        wait.lacks_first_block &= around.chain.confirmed().block.height == Height::ZERO;
+        wait.stalled_ms =
+            self.consensus.is_stalled().then(|| wait.stalled_ms.unwrap_or(around.io.uptime_ms));
+        wait.has_settled_peer = seeks_chain
+            && around.peers.links.iter().any(|(peer, it)| {
+                peer.producer().is_some()
+                    && it.status.confirmed > Height::ZERO
+                    && !it.status.seeks_chain
+            });
+        let must_wait = seeks_chain
+            && (!wait.have_followers_had_time(around) || offered.is_some() || wait.lacks_voucher());
+        if self.asks_followers && !seeks_chain {
+            around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
         }
-        true
+        self.consensus.set_awaiting_blocks(must_wait || wait.lacks_first_block);
+    }
+
+    /// Says whether to go on from a certified block that a follower shows and holds, and if so keeps that
+    /// follower to fetch it from.
+    pub(crate) fn keep_source(
+        &self,
+        around: &mut Around<'_>,
+        from: Peer,
+        theirs: BlockRef,
+    ) -> bool {
+        let Some(link) = around.peers.links.get_mut(&from) else { return false };
+        let is_source = self.follows_offers(&around.io)
+            && from.producer().is_none()
+            && link.status.confirmed >= theirs.height
+            && is_later(theirs, around.chain.last_final());
+        if is_source {
+            link.gets = Place::Spare;
+        }
+        is_source
     }
 }

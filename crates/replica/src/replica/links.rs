@@ -14,7 +14,7 @@ impl Replica {
             }
         }
         if let Some(endpoint) = dialled {
-            self.with_producer(|producer, _| producer.note_reached(&endpoint));
+            self.peers.links.entry(peer).and_modify(|link| link.is_dialled = true);
             self.dial_ended(&endpoint, Some(peer));
         }
     }

@@ -10,6 +10,7 @@ mod chain;
 mod freshness;
 mod links;
 mod mempool;
+mod offers;
 mod overlay;
 mod produce;
 mod report;
@@ -37,6 +38,7 @@ use crate::health::Health;
 use crate::io::Port;
 use crate::limits::heartbeat_ms;
 use crate::overlay::Feed;
+use crate::overlay::offer::Offer;
 use crate::peers::{Heartbeat, Peers};
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
@@ -65,6 +67,7 @@ pub struct Replica {
     mempool: Mempool,
     archive: Archive,
     feed: Feed,
+    offer: Offer,
     syncer: Syncer,
     readiness: Readiness,
     health: Health,
@@ -108,6 +111,7 @@ impl Replica {
             },
             readiness: Readiness::open(&*disk, &config, me, now)?,
             succession,
+            offer: Offer::open(&disk)?,
             conflict: None,
             damage: None,
             syncer: Syncer::open(&*disk)?,
@@ -263,7 +267,7 @@ impl Replica {
         self.check_state()?;
         self.with_mempool(Mempool::pass);
         self.with_mempool(Mempool::use_visit);
-        self.with_producer(Producer::await_followers);
+        self.tend_offer();
         loop {
             if std::mem::take(&mut self.chain.tree.changed) {
                 self.work_on_tree()?;
@@ -296,6 +300,11 @@ impl Replica {
         link.hear(&self.port.epoch.params, self.port.uptime_ms);
         let from_upstream = link.gets == crate::Place::Fed || self.role.awaits_feed_from(from);
         match message {
+            Message::Consensus(marrowgate_consensus::Message::Anchor(offer))
+                if !self.role.is_producer() =>
+            {
+                self.hear_offer(from, &offer);
+            }
             Message::Consensus(message) => {
                 if let Some(from) = from.producer() {
                     self.hear_producer(from, message);
@@ -333,19 +342,17 @@ impl Replica {
                     mempool.take_forwarded(around, from, transactions)
                 });
             }
-            Message::Certified { certificate, .. }
-                if self.role.is_producer() && from.producer().is_none() =>
+            Message::Certified { certificate, block }
+                if self.role.is_producer()
+                    || block.is_none()
+                        && from.producer().is_none()
+                        && link.gets == crate::Place::None
+                        && !self.role.is_asking(from) =>
             {
-                self.take_offer(from, certificate);
-            }
-            Message::Certified { certificate, block: None }
-                if from.producer().is_none()
-                    && link.gets == crate::Place::None
-                    && !self.role.is_asking(from) =>
-            {
-                crate::overlay::seekers::note_offer(link, certificate);
+                self.hear_offer(from, &certificate);
             }
             Message::Certified { certificate, block } => {
+                link.fed_round = link.fed_round.max(certificate.block.round);
                 block.into_iter().for_each(|block| self.chain.tree.add_certified(block));
                 self.certify(&certificate);
             }

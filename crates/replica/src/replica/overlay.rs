@@ -130,6 +130,7 @@ impl Replica {
         let own = [self.chain.finalized(), self.chain.confirmed()].map(|it| it.certificate.clone());
         self.with_follower(|_, _, around| seekers::offer_chain(around, peer, own));
         if self.stands_still() {
+            self.show_offer(peer);
             self.with_overlay(|_, _, _, around| seekers::name_seekers(around, peer));
         }
     }

@@ -1,15 +1,13 @@
 //! Where a producer's part meets the rest of the node.
 
-use std::sync::Arc;
-
 use marrowgate_consensus as consensus;
-use marrowgate_types::{Certificate, ProducerId};
+use marrowgate_types::ProducerId;
 
 use super::Replica;
+use crate::Halt;
 use crate::chain::Naming;
 use crate::overlay::seekers::has_seeking_producer;
 use crate::producer::{Around, Producer};
-use crate::{Halt, Peer};
 
 impl Replica {
     /// Lets the producer work, if this node is one.
@@ -57,15 +55,6 @@ impl Replica {
             }
         }
         self.with_producer(|producer, around| producer.hear(around, from, message));
-    }
-
-    /// Takes a certificate that a follower shows to this producer.
-    pub(super) fn take_offer(&mut self, from: Peer, certificate: Arc<Certificate>) {
-        let block = certificate.block;
-        if self.with_producer(|it, around| it.take_offer(around, from, block)) == Some(true) {
-            self.certify(&certificate);
-            self.with_producer(|it, around| it.consensus.learn(around.io.now, certificate));
-        }
     }
 
     pub(super) fn produce(&mut self) -> Result<(), Halt> {

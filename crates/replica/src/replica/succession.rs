@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use marrowgate_store::save_going_back;
-use marrowgate_types::{Certificate, Committees, Handover};
+use marrowgate_store::{save_going_back, save_overruling};
+use marrowgate_types::{BlockRef, Certificate, Committees, Handover};
 
 use super::{Replica, Role};
 use crate::freshness::Pulses;
+use crate::overlay::offer::is_later;
+use crate::peers::Link;
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::Producer;
 use crate::succession::Condition;
-use crate::{Action, Activity, Halt, JobKind, Peer, Update};
+use crate::{Action, Activity, Halt, JobKind, Peer, Place, Update};
 
 impl Replica {
     pub(super) fn take_handovers(
@@ -20,15 +22,23 @@ impl Replica {
         handovers: Vec<Arc<Handover>>,
         settled: Option<Arc<Certificate>>,
     ) -> Result<(), Halt> {
-        let has_gone_back = self.succession.gone_back_to.is_some();
-        let is_wary = self
-            .role
-            .producer()
-            .is_some_and(|it| !it.has_old_disk() && (has_gone_back || !it.consensus.is_stalled()));
-        if is_wary && self.succession.may_be_given_up(from, &handovers) {
-            return Ok(());
+        if let Some(restart) = handovers.iter().find(|it| self.port.committees.is_overruled_by(it))
+        {
+            // The node stops here, so nothing waits for this write.
+            save_overruling(&*self.disk, restart)?;
+            return Err(Halt::Restarted { epoch: restart.epoch() });
         }
-        self.succession.take(&self.config, handovers)?;
+        let next = handovers.iter().find(|it| it.epoch() > self.port.committees.latest().epoch());
+        if let Some(next) = next {
+            let decided = next.final_decision().map(|it| Arc::new(it.certificate.clone()));
+            if !self.believes(from, &handovers, decided.as_ref().map(|it| it.block)) {
+                decided.iter().for_each(|certificate| self.hear_offer(from, certificate));
+                return Ok(());
+            }
+        }
+        self.succession.take(&self.config, handovers.iter().cloned())?;
+        let settled =
+            settled.filter(|it| next.is_some() || self.believes(from, &[], Some(it.block)));
         if let Some(certificate) = settled {
             // It goes first, so that a change which is long over gives this node no role in passing.
             self.certify(&certificate);
@@ -36,6 +46,37 @@ impl Replica {
             self.with_producer(|it, around| it.consensus.learn(around.io.now, certificate));
         }
         Ok(())
+    }
+
+    /// Whether to follow `handovers` on the word of `from`. They prove that the block which `decided` the first
+    /// was final, but not that its branch still stands. A node that does not believe them still reaches
+    /// every change of its own branch by running the blocks.
+    fn believes(
+        &mut self,
+        from: Peer,
+        handovers: &[Arc<Handover>],
+        decided: Option<BlockRef>,
+    ) -> bool {
+        if decided.is_some_and(|it| self.chain.tree.trunk.find(it.hash).is_some()) {
+            return true;
+        }
+        let is_newcomer =
+            |key| handovers.iter().any(|it| it.decision.change.newcomer() == Some(key));
+        let has_seat = !matches!(from, Peer::Follower(key) if !is_newcomer(key));
+        let Some(producer) = self.role.producer() else {
+            let is_chosen = |link: &Link| link.is_dialled || link.gets != Place::None;
+            return has_seat || self.peers.links.get(&from).is_some_and(is_chosen);
+        };
+        let (ours, confirmed) = (self.chain.finalized().block, self.chain.confirmed().block);
+        let is_finalizing = !self.stands_still() && confirmed.height <= ours.height.next();
+        if is_finalizing || decided.is_some_and(|it| !is_later(it, ours)) {
+            return false;
+        }
+        let has_gone_back = self.succession.gone_back_to.is_some() && !producer.has_old_disk();
+        has_seat
+            || !has_gone_back
+                && !self.config.ignore_followers
+                && producer.is_surely_stalled(&self.port.io())
     }
 
     /// Lends the chain's epoch and the known committees to the other parts and threads, if they have

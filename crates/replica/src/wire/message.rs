@@ -44,7 +44,7 @@ pub struct Packet {
 /// What one node tells another.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// Between producers: proposals, votes and the like.
+    /// Between producers: proposals, votes and the like. To a follower: an offer.
     Consensus(marrowgate_consensus::Message),
     /// The heartbeat.
     Status(Status),
@@ -52,7 +52,7 @@ pub enum Message {
     Batches(Vec<HeldBatch>),
     /// Up the follower tree.
     Transactions(Vec<Transaction>),
-    /// Down the follower tree, or to a node that seeks the chain: a block is confirmed or final.
+    /// Down the follower tree, or as an offer to a producer: a block is confirmed or final.
     Certified {
         /// The proof.
         certificate: Arc<Certificate>,
@@ -228,6 +228,17 @@ impl Message {
             return Err(BadMessage::TooLarge(bytes.len()));
         }
         Ok(borsh::from_slice(bytes)?)
+    }
+
+    /// Shows `to` a final certificate that it is not to follow. Each kind of peer gets the message which it
+    /// has no other use for, and which a node of 0.4.0 therefore passes over.
+    pub(crate) fn offer(to: Peer, certificate: Arc<Certificate>) -> Self {
+        match to {
+            Peer::Producer(_) => Self::Certified { certificate, block: None },
+            Peer::Follower(_) => {
+                Self::Consensus(marrowgate_consensus::Message::Anchor(certificate))
+            }
+        }
     }
 
     /// Encodes it.

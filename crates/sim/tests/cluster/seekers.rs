@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use marrowgate_disk::MemDisk;
+use marrowgate_replica::Hindrance;
 
 use crate::ALICE;
 use crate::net::Net;
@@ -115,5 +116,57 @@ fn producers_wait_for_the_blocks_of_a_follower_that_cannot_dial_them() {
     net.kill(HOLDER);
     net.nodes[HOLDER].config.seeds = vec![0.to_string()];
     net.start(HOLDER);
+    assert_payment_stands(&mut net);
+}
+
+fn assert_they_wait(net: &Net) {
+    for view in (0..3).map(|at| net.view(at)) {
+        assert!(matches!(view.hindrance, Some(Hindrance::LaterBlock { .. })), "{}", net.describe());
+    }
+}
+
+#[test]
+fn an_offer_outlasts_its_holder_and_a_power_cut_of_the_one_node_that_saw_it() {
+    // A restored producer, a surviving one, and an empty follower.
+    for witness in [0, 3, 5] {
+        let mut net = after_the_loss(&[witness, 1]);
+        net.start(witness);
+        start_and_run(&mut net, HOLDER..HOLDER + 1, 10_000);
+        [HOLDER, witness].into_iter().for_each(|at| net.crash(at));
+        net.start(5);
+        start_and_run(&mut net, 0..4, 60_000);
+        assert_they_wait(&net);
+        net.start(HOLDER);
+        assert_payment_stands(&mut net);
+    }
+}
+
+#[test]
+fn an_offer_passes_along_a_line_of_followers_that_can_dial_only_their_seeds() {
+    let seeds: Vec<_> = (HOLDER + 1..).take(12).chain([3]).collect();
+    let mut net = after_the_loss(&seeds);
+    net.nodes.iter_mut().for_each(|it| it.config.advertise = Some("out of reach".into()));
+    start_and_run(&mut net, HOLDER + 1..HOLDER + seeds.len(), 20_000);
+    start_and_run(&mut net, 0..HOLDER + 1, 60_000);
+    assert_they_wait(&net);
+}
+
+#[test]
+fn a_producer_that_is_started_again_gets_its_followers_the_whole_wait() {
+    let mut net = after_the_loss(&[3]);
+    start_and_run(&mut net, 0..4, 1_000);
+    net.kill(3);
+    net.run_ms(2_500);
+    start_and_run(&mut net, 3..4, 3_000);
+    net.start(HOLDER);
+    assert_payment_stands(&mut net);
+}
+
+#[test]
+fn a_follower_whose_seeds_are_down_dials_the_producers_that_it_remembers() {
+    let mut net = after_the_loss(&[3]);
+    net.nodes[HOLDER].config.remembered = (0..4).map(|it| it.to_string()).collect();
+    start_and_run(&mut net, HOLDER..HOLDER + 1, 20_000);
+    start_and_run(&mut net, 0..3, 0);
     assert_payment_stands(&mut net);
 }

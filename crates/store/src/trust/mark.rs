@@ -107,7 +107,7 @@ pub(super) struct Marks {
     files: Vec<MarkFile>,
     data: Arc<dyn Disk>,
     /// Whether the data says that it has a mark outside its home.
-    is_kept: bool,
+    pub(super) is_kept: bool,
     /// Whether it said so at the start, and no such mark could be read.
     pub(super) is_lost: bool,
 }

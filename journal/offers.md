@@ -1,0 +1,26 @@
+# Evidence travels, and not the question
+
+[The first design](finding-followers.md) sent a question out from the restored producers, and waited for answers to come back. Each node on the way had to be running, of the right kind and
+quick enough, all during one short wait. F1630, F1632, F1634 and F1635 were four ways to miss that.
+
+Now a final certificate spreads by itself through a halted network, whether or not anyone is asking, and every node saves it. A restored producer has one rule: it does not go on while it has such an offer.
+The question still goes out, but only so that the blocks can be fetched.
+
+## Choices
+
+| Choice | Because |
+| --- | --- |
+| An offer goes to a producer as `Certified`, and to a follower as `Anchor` | A new message would break a link to 0.4.0, which passes over these two as misplaced. A follower could not tell `Certified` from its feed, and would follow a lost branch. |
+| A handover that is not believed counts as an offer | Its certificate is of an epoch that the receiver knows. So doubting a change no longer means ignoring its blocks, which was the conflict between the two obvious fixes. |
+| Of two offers, that of the earlier epoch is kept | A node in between forgets handovers when it restarts, and nobody could then check a later certificate. |
+| An offer is dropped when the chain moves | One of a given-up branch would otherwise hold up the next restore. |
+| A producer that is not finalizing believes another producer's handover | By reading, doubting it can deadlock a real handover, since the messages that would bring the certificate name the unknown epoch. `--ignore-followers` drops a saved handover whose block is lost, so a wrong belief can be undone. |
+
+## Cost
+
+In a halt, a node checks one certificate in each heartbeat for each peer that is ahead of it. Restored producers now also wait for a follower that showed a block and then died for good, until they are given `--ignore-followers`.
+A producer whose link keeps breaking keeps the restored ones waiting.
+
+## What is left
+
+A node that is switched off or cut off from the loss until the producers go on tells nobody. Nodes of 0.4.0 pass nothing on.
