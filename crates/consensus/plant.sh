@@ -108,7 +108,7 @@ plant doubtful-pledges emergency.rs 's/!it.behind && !it.unproven/!it.unproven/'
     model a_copied_disk_hides 'conflicting'
 plant outdated-pledges emergency.rs 's/\.max(record.reach)//' \
     model wiped_in_a_handover_never 'a pledge to end'
-plant second-pledges emergency.rs 's/open.is_some_and(differs)/& \&\& false/' \
+plant second-pledges emergency.rs 's/iter().any(is_rival)/& \&\& false/' \
     model of_two_rival_restarts 'two chains'
 plant earlier-restarts emergency.rs 's/\.epoch() <= self.epoch/.epoch() == 0/' \
     model of_two_rival_restarts 'two chains'

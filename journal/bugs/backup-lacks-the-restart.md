@@ -6,6 +6,9 @@
 
 **Cause.** The first brings back the earlier producers, of whom too few are left. The second lacks the home's file `restarts`, as every backup does.
 
-**Fix.** None yet.
+**Fix** of the second. `restore` accepts the restarts whose pledges it has checked in the backup, and prints their hashes. Naming the backup is the operator's consent.
 
-**Test.** `known-bugs/run F1528`, which is expected to fail.
+**Why the first stays.** The three restored producers hold just what three of five would hold if the other two were only cut off, and had never left. To make blocks final by themselves, they would have to lower
+the final quorum on no evidence, and a mere majority could then always do so. That step is an emergency restart, which needs the operators' word. `restore` prints that it is needed, and it works on such a chain.
+
+**Test.** `admitted/backup_lacks_the_restart`. `admitted/backup_before_a_change_never_final` is expected to fail.

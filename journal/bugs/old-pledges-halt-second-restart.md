@@ -11,8 +11,8 @@ step 5, `accept ... *.pledge`, then has both. The two restarts have one hash, so
 signed it", and saves locks on a block that is gone. No block is made. `accept` with only the new pledges says
 the same and changes nothing. With --control the old pledges are deleted first.
 
-**Cause,** from reading the code. A restart's hash is only its committee's, and the higher lock of a signer's two pledges wins.
+**Cause.** A restart's hash is only its committee's, and the higher lock of a signer's two pledges wins.
 
-**Fix.** None has been tried yet.
+**Fix.** `accept` refuses two pledges that one producer signed at different blocks, and names both files. Nothing in them says which is the later. Accepting the same restart again now replaces its pledges.
 
-**Test.** [`upkeep/old_pledges_halt_second_restart`](../../known-bugs/cases/upkeep/old_pledges_halt_second_restart.py), which is expected to fail.
+**Test.** [`upkeep/old_pledges_halt_second_restart`](../../known-bugs/cases/upkeep/old_pledges_halt_second_restart.py).

@@ -8,8 +8,13 @@ Three of seven producers are lost. One of the other four mistypes a name after -
 that their own `plan` printed. Neither restart has a majority, no signer may sign the other, and none votes
 any more. With --control all four type the same names.
 
-**Cause,** from reading the code. `chain restart sign` binds the producer before it knows that a majority means the same restart.
+**Cause.** `chain restart sign` binds the producer before it knows that a majority means the same restart.
 
-**Fix.** None has been tried yet.
+**Fix.** A producer may sign a second restart if the two committees cannot each have a majority with nobody in common, and `accept` refuses a rival of the restart that it has taken.
+After one wrong name, that allows either the right restart, or one without only those whom both lists name.
 
-**Test.** [`admitted/rival_pledges_end_the_chain`](../../known-bugs/cases/admitted/rival_pledges_end_the_chain.py), which is expected to fail.
+**Set aside,** by reasoning. Letting a pledge list its signer's earlier ones forks when two operators change their minds in opposite directions. A round of revocable intents would change the released steps for everyone.
+
+**Left.** Several wrong names, or a wrong name together with a missed change, can still leave no restart that a bare majority may sign.
+
+**Test.** [`admitted/rival_pledges_end_the_chain`](../../known-bugs/cases/admitted/rival_pledges_end_the_chain.py). The model check `of_two_rival_restarts_only_one_can_make_a_block` covers the rule.

@@ -4,8 +4,10 @@
 //!    from then on neither votes nor asks until it knows of a restart.
 //! 2. It pledges only from a record that holds all its votes, and only to end the last epoch that it
 //!    has acted in.
-//! 3. It pledges for one set of leavers only. If it then learns of a later epoch, it may pledge to end
-//!    that one with the same leavers, and takes no part in the earlier restart.
+//! 3. It pledges for a second set of leavers only if every majority of the one committee meets every
+//!    majority of the other. A node accepts one restart of an epoch, so only one of them can make a block.
+//!    If it learns of a later epoch, it may pledge to end that one with the same leavers, and takes no
+//!    part in the earlier restart.
 //! 4. A restart needs the pledges of a majority of the committee that it ends, who all stay. They meet
 //!    every quorum of that committee and of its neighbours, so none of those can certify another block.
 //! 5. It shows the highest of their locks, and every member of the next committee adopts those.
@@ -13,6 +15,8 @@
 //!
 //! Different majorities may show different locks. Each covers every confirmed block, and all lead to
 //! the same committee, whose ordinary votes settle the rest.
+
+use std::cmp::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
@@ -29,6 +33,8 @@ pub struct Pledged {
     pub epoch: u64,
     /// Those who lose their seats, in ascending order.
     pub leavers: Vec<ProducerId>,
+    /// The same two for each other restart that it has pledged for since it last voted.
+    pub earlier: Vec<(u64, Vec<ProducerId>)>,
 }
 
 /// Why a producer may not pledge.
@@ -56,7 +62,8 @@ pub enum CannotPledge {
     )]
     LaterEpoch,
     #[error(
-        "this producer has signed a restart without other producers, and can sign no second one"
+        "this producer has signed a restart without other producers, and can sign no second one that \
+         could run beside it. Have everyone sign a restart without only those whom both leave out"
     )]
     AlreadyPledged,
     #[error(
@@ -89,7 +96,23 @@ impl Pledged {
     }
 }
 
+/// Whether a majority of `one` and a majority of `other` always have a producer in common.
+fn majorities_meet(one: &Committee, other: &Committee) -> bool {
+    let in_either = one.size() + other.ids().filter(|&id| !one.has(id)).count();
+    one.majority() + other.majority() > in_either
+}
+
 impl Pledger<'_> {
+    /// The epoch and the leavers of each pledge that still binds it.
+    fn open_pledges(&self) -> Vec<(u64, Vec<ProducerId>)> {
+        let Some(last) = self.pledged.filter(|it| it.is_open(self.committees)) else {
+            return Vec::new();
+        };
+        let first_active = self.committees.active()[0].epoch();
+        let earlier = last.earlier.iter().filter(|(epoch, _)| *epoch >= first_active).cloned();
+        earlier.chain([(last.epoch, last.leavers.clone())]).collect()
+    }
+
     /// The committee without the `leavers`, if this producer may pledge for it.
     pub fn check(&self, leavers: &[ProducerId]) -> Result<Committee, CannotPledge> {
         let old = self.committees.latest();
@@ -107,11 +130,12 @@ impl Pledger<'_> {
         let has_no_block = round_of(&record.soft_lock).epoch() < old.epoch();
         refuse_if(old.is_restart() && has_no_block, CannotPledge::NoBlockYet)?;
         // Rule 3.
-        let open = self.pledged.filter(|it| it.is_open(self.committees));
-        let differs = |it: &Pledged| {
-            it.epoch > old.epoch() || it.leavers.iter().filter(|&&id| old.has(id)).ne(leavers)
+        let is_rival = |(epoch, signed): &(u64, Vec<ProducerId>)| match epoch.cmp(&old.epoch()) {
+            Ordering::Less => signed.iter().filter(|&&id| old.has(id)).ne(leavers),
+            Ordering::Equal => !old.without(signed).is_ok_and(|it| majorities_meet(&it, &next)),
+            Ordering::Greater => true,
         };
-        refuse_if(open.is_some_and(differs), CannotPledge::AlreadyPledged)?;
+        refuse_if(self.open_pledges().iter().any(is_rival), CannotPledge::AlreadyPledged)?;
         Ok(next)
     }
 
@@ -127,6 +151,9 @@ impl Pledger<'_> {
         let locked = locks.rounds();
         let pledge = Pledge { locked, signature: signer.sign(&Pledge::statement(&next, locked)) };
         let (signed, previous) = (vec![(self.me, pledge)], self.previous.cloned());
-        Ok((Pledged { epoch, leavers: leavers.into() }, Pledges { epoch, signed, locks, previous }))
+        let mut earlier = self.open_pledges();
+        earlier.retain(|it| (it.0, &it.1[..]) != (epoch, leavers));
+        let pledged = Pledged { epoch, leavers: leavers.into(), earlier };
+        Ok((pledged, Pledges { epoch, signed, locks, previous }))
     }
 }

@@ -87,6 +87,23 @@ pub struct Restarts {
     pub(crate) handovers: Vec<Arc<Handover>>,
 }
 
+impl Restarts {
+    /// Decodes what 0.4.0 has saved, where a producer had one pledge only.
+    pub fn of_format_1(bytes: &[u8]) -> Option<Self> {
+        let (pledged, accepted, handovers): (Option<_>, _, _) = borsh::from_slice(bytes).ok()?;
+        let pledged =
+            pledged.map(|(epoch, leavers)| Pledged { epoch, leavers, earlier: Vec::new() });
+        Some(Self { pledged, accepted, handovers })
+    }
+
+    /// Lets the node follow the restart with this `hash`, and says whether that is news.
+    pub fn accept(&mut self, hash: Hash) -> bool {
+        let is_new = !self.accepted.contains(&hash);
+        self.accepted.extend(is_new.then_some(hash));
+        is_new
+    }
+}
+
 impl Config {
     /// Whether this node is its chain's only producer.
     pub(crate) fn is_alone(&self) -> bool {

@@ -30,12 +30,29 @@ pub struct SignedPledge {
     pub pledges: Pledges,
 }
 
+impl SignedPledge {
+    /// Whether a signer has put other locks into `other`.
+    fn contradicts(&self, other: &Self) -> bool {
+        self.pledges.signed.iter().any(|(signer, pledge)| {
+            other.pledges.signed.iter().any(|it| it.0 == *signer && it.1.locked != pledge.locked)
+        })
+    }
+}
+
 /// Why some pledges are not accepted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum BadPledges {
     /// It holds the position of the pledge.
     #[error("it was signed for another restart than the one with this hash")]
     OtherRestart(usize),
+    /// It holds the positions of the two.
+    #[error("one producer has signed two of them, at different blocks")]
+    SignedTwice(usize, usize),
+    /// Taking part in both could make two chains.
+    #[error(
+        "this home has accepted another restart of the same producers, and can follow only that"
+    )]
+    RivalAccepted,
     /// They, or the handovers before them, show nothing.
     #[error(transparent)]
     Unsound(#[from] BadHandover),
@@ -61,18 +78,24 @@ impl Config {
             if !next.is_ok_and(|next| next.hash() == hash && epochs == [next.epoch() - 1; 2]) {
                 return Err(BadPledges::OtherRestart(position));
             }
+            // A restart that is repeated after a restore has the same hash, but the first one's blocks are gone.
+            if let Some(other) = signed[..position].iter().position(|other| other.contradicts(it)) {
+                return Err(BadPledges::SignedTwice(other, position));
+            }
         }
         if let Some(pledges) = signed.iter().map(|it| it.pledges.clone()).reduce(Pledges::and) {
             let SignedPledge { mut handovers, leavers, .. } = signed[0].clone();
             handovers.push(Arc::new(pledges.into_handover(leavers)));
             follow(self, &handovers)?;
-            if handovers.len() > self.restarts.handovers.len() {
+            let mut pairs = self.restarts.handovers.iter().zip(&handovers);
+            if pairs.any(|(old, new)| old.pledges().is_some() && old.decision != new.decision) {
+                return Err(BadPledges::RivalAccepted);
+            }
+            if handovers.len() >= self.restarts.handovers.len() {
                 self.restarts.handovers = handovers;
             }
         }
-        if !self.restarts.accepted.contains(&hash) {
-            self.restarts.accepted.push(hash);
-        }
+        self.restarts.accept(hash);
         Ok(())
     }
 }
@@ -111,9 +134,10 @@ impl Stopped {
         config.restarts.pledged.as_ref().is_some_and(|it| it.is_open(self.succession.committees()))
     }
 
-    /// Whether it has pledged to end the last epoch that it knows.
-    pub fn has_current_pledge(&self, config: &Config) -> bool {
-        config.restarts.pledged.as_ref().is_some_and(|it| it.epoch == self.committee().epoch())
+    /// Whether its last pledge is to end the last epoch that it knows, without the `leavers`.
+    pub fn has_current_pledge(&self, config: &Config, leavers: &[ProducerId]) -> bool {
+        let pledged = config.restarts.pledged.as_ref();
+        pledged.is_some_and(|it| it.epoch == self.committee().epoch() && it.leavers == leavers)
     }
 
     fn pledger<'a>(&'a self, config: &'a Config) -> Result<Pledger<'a>, CannotPledge> {

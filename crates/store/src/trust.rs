@@ -110,6 +110,8 @@ pub struct Start<'a> {
 pub struct Votes {
     file: VoteFile,
     marks: Marks,
+    /// Whether a lost mark is the only reason why the record is unproven.
+    lacks_only_mark: bool,
 }
 
 impl Votes {
@@ -120,6 +122,10 @@ impl Votes {
 
     /// Makes `record` durable. The marks follow, so a crash never leaves one ahead of the record.
     pub fn save(&mut self, record: &Record) -> Result<(), StoreError> {
+        // The mark stays lost instead, so that a start with the right folder of marks ends the doubt.
+        if self.lacks_only_mark && record.is_unproven() {
+            return self.file.save(&record.clone().proven());
+        }
         self.file.save(record)?;
         record.progress().map_or(Ok(()), |progress| self.marks.note((self.file.era, progress)))
     }
@@ -150,7 +156,7 @@ pub fn judge_producer(
             remove_copy_mark(&**disk)?;
         }
         file.era = marks.era_after(file.era, start.now);
-        let votes = Votes { file, marks };
+        let votes = Votes { file, marks, lacks_only_mark: false };
         return Ok(ProducerDisk { trust: Trust::Old(Sign::Empty), record: None, votes });
     };
     let is_rolled_back = marks.are_ahead_of(file.era, &saved.record);
@@ -168,9 +174,10 @@ pub fn judge_producer(
     }
     remove_copy_mark(&**disk)?;
 
-    // This doubt need not be saved here, since no mark is written before a record that carries it. So
-    // a command that only looks, and was given the wrong folder of marks, leaves the disk sound.
-    if trust == Trust::Sound && marks.is_lost {
+    // This doubt is never saved, since no mark is written while it lasts. So a start that was given the
+    // wrong folder of marks leaves the disk sound.
+    let lacks_only_mark = trust == Trust::Sound && marks.is_lost;
+    if lacks_only_mark {
         tracing::warn!(
             "the mark of this producer's votes is gone from its folder of marks, so its data cannot \
              be told from a snapshot. Always give --marks the same folder, on a volume that lasts"
@@ -192,7 +199,7 @@ pub fn judge_producer(
         trust =
             if start.trust_disk { Trust::Old(Sign::LostBlock) } else { Trust::LacksBlock(block) };
     }
-    Ok(ProducerDisk { trust, record: Some(record), votes: Votes { file, marks } })
+    Ok(ProducerDisk { trust, record: Some(record), votes: Votes { file, marks, lacks_only_mark } })
 }
 
 fn find_sign(

@@ -43,6 +43,8 @@ pub struct Choices {
 pub struct Restored {
     /// The producers who must carry the restored chain on.
     pub committee: Arc<Committee>,
+    /// The hash of each emergency restart on the way to them.
+    pub restarts: Vec<Hash>,
     /// The node's last final block.
     pub final_height: Height,
     /// Whether its state and log were brought forward. If not, they were as new as every backup.
@@ -321,6 +323,10 @@ impl Restore {
                     && !blocks.segment_store.keeps_wholes()
                     && !self.has_room_for_wholes(),
                 committee: self.setup.archive.committees.latest().clone(),
+                restarts: (self.setup.archive.committees.all().iter())
+                    .filter(|it| it.is_restart())
+                    .map(|it| it.hash())
+                    .collect(),
                 segments: 0,
                 unverified: Ranges::default(),
             },

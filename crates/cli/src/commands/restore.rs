@@ -35,6 +35,7 @@ pub(crate) fn run(
     let choices = Choices { is_partial: partial, replays_all: replay };
     let Restored {
         committee,
+        restarts,
         final_height,
         has_advanced,
         segments,
@@ -74,6 +75,7 @@ pub(crate) fn run(
         "segments": segments,
         "lacking": lacking,
         "unverified": unverified,
+        "restarts": restarts,
         "pieces_only": has_pieces_only,
     });
     lines.push(super::backup::keys_needed(&committee, &mut value));

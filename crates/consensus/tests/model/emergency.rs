@@ -1,5 +1,7 @@
 //! Searches across an emergency restart. Those who are left out go on voting in the old epoch.
 
+use std::collections::BTreeSet;
+
 use marrowgate_consensus::{Pledged, Pledger, Record, Signer};
 use marrowgate_types::{
     Certificate, Committees, FinalDecision, Params, Phase, Pledges, ProducerId, Round, Signature,
@@ -142,11 +144,16 @@ fn both_begin(rivals: [&Rival<'_>; 2], orders: impl Iterator<Item = &'static [us
     let [Some(a), Some(b)] = [0, 1].map(|it| rivals[it].begin(joined[it].take())) else {
         return false;
     };
-    let has_majority = |it: &Committees| {
+    let free = |it: &Committees| -> BTreeSet<_> {
         let is_free = |id: &ProducerId| last[id.index()].as_ref().is_none_or(|p| !p.is_open(it));
-        it.latest().ids().filter(is_free).count() >= it.latest().majority()
+        it.latest().ids().filter(is_free).collect()
     };
-    assert!(!(has_majority(&a) && has_majority(&b)), "counterexample: two chains after {last:?}");
+    let has_majority = |it: &Committees| free(it).len() >= it.latest().majority();
+    // Nobody accepts two restarts of one epoch, so those need two majorities with nobody in common.
+    let have_room = a.latest().epoch() != b.latest().epoch()
+        || free(&a).union(&free(&b)).count() >= a.latest().majority() + b.latest().majority();
+    let is_fork = has_majority(&a) && has_majority(&b) && have_room;
+    assert!(!is_fork, "counterexample: two chains after {last:?}");
     true
 }
 

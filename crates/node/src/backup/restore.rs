@@ -51,6 +51,11 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
     take_addresses(home, &places)?;
+    for hash in home.accept_restored(restored.restarts.clone())? {
+        tracing::warn!(
+            "the restored chain has had the emergency restart {hash}, which this home now accepts"
+        );
+    }
     fs::remove_file(&mark).and_then(|()| sync_name(&mark)).map_err(at(&mark))?;
     Ok(restored)
 }

@@ -15,7 +15,8 @@ use marrowgate_types::{Committee, Hash, ProducerId, encode};
 use super::{Home, HomeError, HomeLock, at, exists, invalid};
 
 const RESTARTS_FILE: &str = "restarts";
-const RESTARTS: &[u8] = b"marrowgate restarts 1\n";
+const RESTARTS: &[u8] = b"marrowgate restarts 2\n";
+const RESTARTS_1: &[u8] = b"marrowgate restarts 1\n";
 const PLEDGE: &[u8] = b"marrowgate pledge 1\n";
 /// Enough for the handovers of 10,000 changes among 60 producers.
 const MAX_FILE_BYTES: u64 = 128 << 20;
@@ -30,6 +31,11 @@ pub enum RestartError {
     Refused(#[from] CannotPledge),
     #[error("{0} was signed for another restart or chain: compare the hash with its signer")]
     OtherRestart(PathBuf),
+    #[error(
+        "one producer has signed both {0} and {1}, at different blocks. Leave out the file that it wrote \
+         first, and every other pledge from before a restore"
+    )]
+    SignedTwice(PathBuf, PathBuf),
     #[error("these files do not make a restart")]
     Unsound(#[source] BadPledges),
     #[error(
@@ -70,14 +76,25 @@ fn bind_and_write(
     replace_file(file, pledge).map_err(|error| RestartError::BoundWithoutFile(file.into(), error))
 }
 
-fn read<T: BorshDeserialize>(path: &Path, kind: &[u8]) -> Result<T, HomeError> {
+/// The encoded value in the contents of a file of that `kind`.
+fn body<'a>(contents: &'a [u8], kind: &[u8]) -> Option<&'a [u8]> {
+    let (hash, value) = contents.strip_prefix(kind)?.split_first_chunk()?;
+    (Hash::of(value).0 == *hash).then_some(value)
+}
+
+fn decode<T: BorshDeserialize>(contents: &[u8], kind: &[u8]) -> Option<T> {
+    borsh::from_slice(body(contents, kind)?).ok()
+}
+
+fn decode_restarts(contents: &[u8]) -> Option<Restarts> {
+    decode(contents, RESTARTS).or_else(|| Restarts::of_format_1(body(contents, RESTARTS_1)?))
+}
+
+fn read<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Option<T>) -> Result<T, HomeError> {
     let mut bytes = Vec::new();
     let read = fs::File::open(path).and_then(|it| it.take(MAX_FILE_BYTES).read_to_end(&mut bytes));
     read.map_err(at(path))?;
-    let body = bytes.strip_prefix(kind).and_then(<[u8]>::split_first_chunk);
-    let whole = body.filter(|(hash, value)| Hash::of(value).0 == **hash);
-    let value = whole.and_then(|(_, value)| borsh::from_slice(value).ok());
-    value
+    decode(&bytes)
         .ok_or("it is damaged, or `marrowgate chain restart` did not write it")
         .map_err(invalid(path))
 }
@@ -102,9 +119,9 @@ impl Signing<'_> {
         self.node.has_pledged(&self.config)
     }
 
-    /// Whether that pledge ends the last epoch that it knows, and so has the hash of today's plan.
-    pub fn has_current_pledge(&self) -> bool {
-        self.node.has_current_pledge(&self.config)
+    /// Whether that pledge has the hash of today's plan without the `leavers`.
+    pub fn has_current_pledge(&self, leavers: &[ProducerId]) -> bool {
+        self.node.has_current_pledge(&self.config, leavers)
     }
 
     /// Ends this producer's voting until a restart, and then writes its pledge to `file`.
@@ -130,7 +147,17 @@ impl Home {
 
     pub(super) fn restarts(&self) -> Result<Restarts, HomeError> {
         let path = self.restarts_file();
-        if exists(&path)? { read(&path, RESTARTS) } else { Ok(Restarts::default()) }
+        if exists(&path)? { read(&path, decode_restarts) } else { Ok(Restarts::default()) }
+    }
+
+    /// Accepts the restarts with these `hashes`, and returns those that are new. The caller holds the lock.
+    pub(crate) fn accept_restored(&self, mut hashes: Vec<Hash>) -> Result<Vec<Hash>, HomeError> {
+        let mut restarts = self.restarts()?;
+        hashes.retain(|&hash| restarts.accept(hash));
+        if !hashes.is_empty() {
+            self.save_restarts(&restarts)?;
+        }
+        Ok(hashes)
     }
 
     /// Takes the home of a stopped producer, and reads its data.
@@ -146,11 +173,14 @@ impl Home {
     /// Lets the node follow the restart with this `hash`, whose pledges may be given in `files`.
     pub fn accept_restart(&self, hash: Hash, files: &[PathBuf]) -> Result<(), RestartError> {
         let (_lock, mut config) = (self.lock()?, self.replica_config(&self.settings()?)?);
-        let signed = files.iter().map(|file| read::<SignedPledge>(file, PLEDGE));
+        let signed = files.iter().map(|file| read(file, |it| decode::<SignedPledge>(it, PLEDGE)));
         config.accept_restart(hash, &signed.collect::<Result<Vec<_>, _>>()?).map_err(|bad| {
             match bad {
                 BadPledges::OtherRestart(at) => RestartError::OtherRestart(files[at].clone()),
-                BadPledges::Unsound(_) => RestartError::Unsound(bad),
+                BadPledges::SignedTwice(one, other) => {
+                    RestartError::SignedTwice(files[one].clone(), files[other].clone())
+                }
+                BadPledges::Unsound(_) | BadPledges::RivalAccepted => RestartError::Unsound(bad),
             }
         })?;
         Ok(self.save_restarts(&config.restarts)?)
@@ -160,6 +190,15 @@ impl Home {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_restarts_of_the_fourth_release_keep_their_pledge_and_their_hashes() {
+        let (pledge, accepted) = ((3_u64, vec![ProducerId(4)]), vec![Hash([7; 32])]);
+        let none = Vec::<u8>::new();
+        let old = contents(RESTARTS_1, &(Some(&pledge), &accepted, &none));
+        let new = contents(RESTARTS, &(Some((&pledge, &none)), &accepted, &none));
+        assert_eq!(contents(RESTARTS, &decode_restarts(&old).unwrap()), new);
+    }
 
     #[test]
     fn a_write_that_fails_after_the_binding_says_so_and_how_to_get_the_pledge() {

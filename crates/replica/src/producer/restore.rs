@@ -12,6 +12,7 @@
 use std::collections::BTreeSet;
 
 use marrowgate_consensus::Hindrance;
+use marrowgate_store::trust::Trust;
 use marrowgate_types::{BlockRef, Height};
 
 use super::{Around, Producer};
@@ -102,7 +103,9 @@ impl Producer {
         match self.wait.offered {
             _ if self.consensus.is_awaiting_proof() => {
                 let have_all_answered = self.consensus.hindrance().is_none();
-                (have_all_answered && self.wait.lacks_voucher()).then_some(Hindrance::NoMarks)
+                let has_blocks = !matches!(self.trust, Trust::LacksBlock(_));
+                (have_all_answered && has_blocks && self.wait.lacks_voucher())
+                    .then_some(Hindrance::NoMarks)
             }
             _ if !self.consensus.is_about_to_trust() => None,
             Some(height) => Some(Hindrance::LaterBlock { height }),

@@ -342,10 +342,9 @@ impl Replica {
                     mempool.take_forwarded(around, from, transactions)
                 });
             }
-            Message::Certified { certificate, block }
+            Message::Certified { certificate, block: None }
                 if self.role.is_producer()
-                    || block.is_none()
-                        && from.producer().is_none()
+                    || from.producer().is_none()
                         && link.gets == crate::Place::None
                         && !self.role.is_asking(from) =>
             {

@@ -192,3 +192,35 @@ fn a_newcomer_gets_its_seat_however_long_blocks_take() {
         net.until("its seat", 8 * block_time_ms, |net| net.final_state().epoch().number == 2);
     }
 }
+
+/// What a node would show whose chain has the same genesis, but has had a change after 40 blocks.
+fn change_of_another_branch() -> Message {
+    let mut net = Net::set_up(4, 1, |setup| (setup.seats_change, setup.seeds) = (true, 4));
+    net.run_slots(40);
+    net.approve(&Change::Steward(Address([7; 32])), 1);
+    net.until("the change", 60_000, |net| net.final_state().epoch().number == 1);
+    let handovers = vec![net.final_state().handover(1).unwrap().unwrap().into()];
+    Message::Handovers { handovers, settled: None }
+}
+
+#[test]
+fn producers_that_make_blocks_final_take_no_change_of_another_branch() {
+    let lost = change_of_another_branch();
+    // From a producer, before and after its height, and from a follower to a producer that has just started.
+    for (from, slots) in [(3, 4), (3, 60), (4, 4)] {
+        let mut net = Net::set_up(4, 1, |setup| (setup.seats_change, setup.seeds) = (true, 4));
+        net.pay(0, crate::ALICE, 1);
+        net.run_slots(slots);
+        if from == 4 {
+            net.replace_disk(0, MemDisk::new());
+            net.start(0);
+            let peer = net.peer(from);
+            net.hand(0, marrowgate_replica::Event::Connected { peer, dialled: None });
+        }
+        net.deliver(from, 0, lost.clone());
+        net.run_slots(20);
+        assert_eq!(net.replica(0).committees().latest().epoch(), 0);
+        net.pay(0, crate::ALICE, 1);
+        net.until_paid(crate::ALICE, 2);
+    }
+}

@@ -1,6 +1,6 @@
 //! What may follow a pledge: a second emergency restart, or an ordinary change that frees it.
 
-use marrowgate_replica::{CannotPledge, SignedPledge};
+use marrowgate_replica::{BadPledges, CannotPledge, SignedPledge};
 use marrowgate_types::{Address, Change, Hash};
 
 use crate::ALICE;
@@ -82,4 +82,36 @@ fn an_ordinary_change_frees_a_pledge_that_led_to_no_restart() {
     agree_on_restart(&mut net, &[3, 4]);
     (0..3).for_each(|at| net.start(at));
     net.until_paid(ALICE, 2);
+}
+
+#[test]
+fn a_pledge_with_one_wrong_name_leaves_a_restart_that_all_can_sign() {
+    for producers in [5, 7, 9] {
+        let (mut net, stayers) = (net(producers, 0), producers / 2 + 1);
+        let gone: Vec<_> = (stayers..producers).collect();
+        lose(&mut net, &gone, 1);
+        pledge(&mut net, 0, &[&[stayers - 1], &gone[1..]].concat()).unwrap();
+        (1..stayers).for_each(|at| _ = pledge(&mut net, at, &gone).unwrap());
+        let is_refused = pledge(&mut net, 0, &gone) == Err(CannotPledge::AlreadyPledged);
+        assert_eq!(is_refused, stayers % 2 == 1);
+        let without = &gone[usize::from(is_refused)..];
+        let (hashes, pledges): (Vec<_>, Vec<_>) =
+            (0..stayers).map(|at| pledge(&mut net, at, without).unwrap()).unzip();
+        for at in 0..stayers {
+            net.accept(at, hashes[0], &pledges);
+            net.start(at);
+        }
+        net.until_paid(ALICE, 1);
+    }
+}
+
+#[test]
+fn a_node_accepts_only_one_of_two_restarts_that_have_their_pledges() {
+    let mut net = net(5, 0);
+    let [first, second] = [&[3, 4][..], &[4]].map(|gone| -> (Vec<_>, Vec<_>) {
+        (0..3).map(|at| pledge(&mut net, at, gone).unwrap()).unzip()
+    });
+    net.accept(0, first.0[0], &first.1);
+    let again = net.nodes[0].config.accept_restart(second.0[0], &second.1);
+    assert_eq!(again, Err(BadPledges::RivalAccepted));
 }

@@ -15,7 +15,7 @@ use crate::show::{Fields, printable};
 pub(super) enum Command {
     /// Show what a restart would do, and its hash. This signs nothing
     Plan(Plan),
-    /// Sign a restart. This producer then votes no more until that begins, and can sign no other
+    /// Sign a restart. This producer then votes no more until a restart begins
     Sign {
         #[command(flatten)]
         plan: Plan,
@@ -105,7 +105,7 @@ impl Plan {
             "final_quorum": next.final_quorum(),
             "height": confirmed,
             "final_height": finalized,
-            "signed": signed.is_some() || signing.has_current_pledge(),
+            "signed": signed.is_some() || signing.has_current_pledge(&leavers),
         });
         let mut text = Fields::default();
         text.add("hash", hash)
@@ -130,7 +130,7 @@ impl Plan {
             ensure!(!out.try_exists()?, "{} exists already: name a new file", out.display());
             signing.sign(&leavers, &out)?;
             text.add("signed", format_args!("send {} to every other operator", out.display()));
-        } else if signing.has_current_pledge() {
+        } else if signing.has_current_pledge(&leavers) {
             text.add(
                 "signed",
                 "this restart, so this producer votes no more until it begins. If the pledge is \
