@@ -126,16 +126,7 @@ impl Verifier {
         let is_producer = committees.peer(self.key).producer().is_some();
         let asks_followers = !is_producer || self.asks_followers;
         match message {
-            Message::Consensus(marrowgate_consensus::Message::Anchor(offer)) if !is_producer => {
-                return Self::certificate(committees, offer, None);
-            }
-            Message::Consensus(message) => {
-                let allowed = is_producer && from.producer().is_some();
-                require_seats(allowed, "only producers take part in consensus")?;
-                let mut claims = message.claims(committees)?;
-                self.verified.sift(&mut claims);
-                return Ok(claims);
-            }
+            Message::Consensus(it) => return self.consensus(committees, from, it, is_producer),
             Message::Status(status) => {
                 require(
                     status.path.len().max(status.outlet.len()) <= MAX_DEPTH,
@@ -227,6 +218,23 @@ impl Verifier {
             }
         }
         Ok(Vec::new())
+    }
+
+    fn consensus(
+        &self,
+        committees: &Committees,
+        from: Peer,
+        message: &marrowgate_consensus::Message,
+        is_producer: bool,
+    ) -> Claims {
+        if !is_producer && let marrowgate_consensus::Message::Anchor(offer) = message {
+            return Self::certificate(committees, offer, None);
+        }
+        let allowed = is_producer && from.producer().is_some();
+        require_seats(allowed, "only producers take part in consensus")?;
+        let mut claims = message.claims(committees)?;
+        self.verified.sift(&mut claims);
+        Ok(claims)
     }
 
     fn handovers(
