@@ -3,6 +3,7 @@
 import json
 from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import partial
 
 from . import api
 from .abi import Json
@@ -21,6 +22,8 @@ class Delayed:
 
 @dataclass
 class Account:
+    has_disputes: bool
+    """It has from rules 5 on."""
     keys: frozenset[str] = frozenset()
     former: frozenset[str] = frozenset()
     waiting: list[Delayed] = field(default_factory=list)
@@ -38,10 +41,12 @@ class Account:
         self.waiting = [it for it in self.waiting if not it.dropped_by or (it.key in keys and len(keys) > 1)]
 
     def is_leaving(self, key: str | None) -> bool:
-        return any(each.dropped_by and each.key == key for each in self.waiting)
+        return self.has_disputes and any(each.dropped_by and each.key == key for each in self.waiting)
 
     def is_defended_by(self, signer: str | None, change: Json) -> bool:
         """Such a change is free, and a frozen account allows no other."""
+        if not self.has_disputes:
+            return change["type"] == "object" and any(not each.dropped_by for each in self.waiting)
         if change["type"] == "object":
             others = any(each.dropped_by != signer for each in self.waiting)
             return signer not in self.parties if self.parties else others
@@ -54,8 +59,8 @@ class Account:
 
 
 class Accounts:
-    def __init__(self) -> None:
-        self.of: dict[str, Account] = defaultdict(Account)
+    def __init__(self, has_disputes: bool = False) -> None:
+        self.of: dict[str, Account] = defaultdict(partial(Account, has_disputes))
         self.sponsor, self.allowance = "", 0
         self.approvals: dict[str, set[str]] = defaultdict(set)
         self.time = 0
@@ -98,10 +103,15 @@ class Accounts:
                 account.keys |= {key}
             case "drop" if key == transaction.key and len(account.keys) > 1:
                 account.keep(account.keys - {key})
-            case "drop" if account.is_defended_by(transaction.key, change):
+            case "drop" if key in account.keys - {transaction.key} and not account.is_leaving(
+                transaction.key
+            ):
                 account.waiting.append(Delayed(key, self.time + account.delay_ms, transaction.key))
             case "object" if account.parties and transaction.key:
                 account.parties.add(transaction.key)
+            case "object" if not account.has_disputes:
+                account.has_objected |= account.is_defended_by(transaction.key, change)
+                account.waiting.clear()
             case "object" if transaction.key:
                 others = [each.dropped_by for each in account.waiting if each.dropped_by != transaction.key]
                 account.has_objected |= None in others

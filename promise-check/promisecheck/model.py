@@ -114,7 +114,7 @@ class Model:
         self.losers: dict[str, Life] = {}
         """The large transactions that have lost their nonce, and paid for their size."""
         self.denied: dict[str, Life] = {}
-        self.accounts = Accounts()
+        self.accounts = Accounts(self.has_fifth_rules())
         self.keys = History(frozenset[str]())
         self.codes: dict[str, str] = {}
         """The present code of each wide probe. The order in their lines is not modelled."""

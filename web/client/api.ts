@@ -301,7 +301,7 @@ export interface AccountEntry {
 export type KeyChange =
   | { type: "claim"; inviter: Address; invitation: Hex; key: Address }
   | { type: "add" | "drop" | "keep"; key: Address }
-  | { type: "object" | "withdraw_objection" };
+  | { type: "object" | "withdraw_objection" | "end_dispute" };
 
 /** It names each account by its number. */
 export type Order =

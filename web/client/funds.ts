@@ -8,7 +8,7 @@ import { Refused, unlessNotFound } from "./errors.ts";
 import { leastBalance, NONCES_PER_WORD, transactionId } from "./transaction.ts";
 import type { Transport } from "./transport.ts";
 
-const DEFENCES = ["drop", "object", "withdraw_objection"];
+const DEFENCES = ["drop", "object", "end_dispute"];
 
 /** A node that cannot tell in this time is sent the transaction, and judges it itself. */
 const CHECK_MS = 5_000;

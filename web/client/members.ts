@@ -99,6 +99,8 @@ export function encodeKeyChange(change: KeyChange): Bytes {
       return variant(4);
     case "keep":
       return variant(5, addressBytes(change.key));
+    case "end_dispute":
+      return variant(6);
   }
 }
 

@@ -111,7 +111,7 @@ test("stopping another device freezes the account until both agree", async (t) =
   await own.see("freezes the account");
   await own.press("Stop it");
   await own.see("Your account is frozen");
-  await send({ type: "withdraw_objection" });
+  await send({ type: "end_dispute" });
   assert.deepEqual((await own.keys()).frozen_by, [key]);
   await own.press("End the dispute");
   await until(async () => (await own.keys()).frozen_by?.length === 0);

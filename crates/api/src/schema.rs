@@ -93,10 +93,12 @@ pub enum KeyChange {
     /// Ends every waiting change but the signer's own. If one was the board's, the board can begin no
     /// other. If one was another key's, the account is frozen until the keys agree or the board decides.
     Object,
-    /// Lets the board replace the keys again or, in a frozen account, gives up this key's side of the dispute.
+    /// Lets the board replace the keys again.
     WithdrawObjection,
     /// Takes back the signer's request to drop a key. It needs rules 5.
     Keep { key: Address },
+    /// Gives up the signer's side of the dispute that has frozen the account. It needs rules 5.
+    EndDispute,
 }
 
 /// What a guardian's board decides about its members' accounts. Each is named by its number.

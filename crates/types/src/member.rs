@@ -88,19 +88,21 @@ pub enum KeyChange {
     /// Ends every waiting change but the signer's own. If one was the board's, the board can begin no
     /// other. If one was another key's, the account is frozen until the keys agree or the board decides.
     Object,
-    /// Lets the board replace the keys again or, in a frozen account, gives up this key's side of the dispute.
+    /// Lets the board replace the keys again.
     WithdrawObjection,
     /// Takes back the signer's request to drop a key. It needs rules 5.
     Keep {
         /// The key.
         key: Address,
     },
+    /// Gives up the signer's side of the dispute that has frozen the account. It needs rules 5.
+    EndDispute,
 }
 
 impl KeyChange {
     /// Whether it is of a kind that can be free, so that a thief cannot stop it by emptying the account.
     pub fn is_defence(&self) -> bool {
-        matches!(self, Self::Drop { .. } | Self::Object | Self::WithdrawObjection)
+        matches!(self, Self::Drop { .. } | Self::Object | Self::EndDispute)
     }
 }
 

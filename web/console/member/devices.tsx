@@ -66,7 +66,7 @@ function Frozen({ member, found }: { member: Membership; found: AccountKeys }) {
         . Let that happen only if you hold them all.
       </p>
       {parties.includes(member.key) ? (
-        <Change member={member} change={{ type: "withdraw_objection" }} occasion="frozen">
+        <Change member={member} change={{ type: "end_dispute" }}>
           End the dispute
         </Change>
       ) : (

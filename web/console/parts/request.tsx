@@ -24,6 +24,7 @@ const KEY_CHANGES = {
   add: "Adds the key",
   drop: "Drops the key",
   keep: "Takes back its request to drop the key",
+  end_dispute: "Gives up its side of the dispute",
   object: "Objects to the changes that others have asked for",
   withdraw_objection: "Withdraws the objection to a change",
 };

@@ -37,10 +37,12 @@ enum Command {
     /// Take back this key's request to drop another
     KeepKey(WithKey),
     /// Stop every waiting change that this key did not ask for. If one is the board's, it can begin no
-    /// other. If one is another key's, the account is frozen until the board replaces the keys or both withdraw
+    /// other. If one is another key's, the account is frozen until the board replaces the keys or both agree
     Object(WaitArgs),
-    /// Let the board replace your keys again or, in a frozen account, give up this key's side of the dispute
+    /// Let the board replace your keys again
     WithdrawObjection(WaitArgs),
+    /// Give up this key's side in a frozen account. Once all sides have, every key can spend again
+    EndDispute(WaitArgs),
 }
 
 #[derive(clap::Args)]
@@ -116,6 +118,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::AddKey(WithKey { other, wait }) => (KeyChange::Add { key: other }, wait),
         Command::DropKey(WithKey { other, wait }) => (KeyChange::Drop { key: other }, wait),
         Command::KeepKey(WithKey { other, wait }) => (KeyChange::Keep { key: other }, wait),
+        Command::EndDispute(wait) => (KeyChange::EndDispute, wait),
         Command::Object(wait) => (KeyChange::Object, wait),
         Command::WithdrawObjection(wait) => (KeyChange::WithdrawObjection, wait),
     };
@@ -167,7 +170,7 @@ pub(super) fn describe(address: Address, account: &AccountKeys, text: &mut show:
     text.add_each("frozen by", &account.frozen_by).add_each(
         "to thaw it",
         (!account.frozen_by.is_empty()).then_some(
-            "the board runs `treasury replace-key`, or each of those keys runs `account withdraw-objection`",
+            "the board runs `treasury replace-key`, or each of those keys runs `account end-dispute`",
         ),
     );
     text.add_each(

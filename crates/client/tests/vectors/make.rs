@@ -258,6 +258,7 @@ fn of_members(chain: ChainId) -> Vec<(&'static str, Transaction, bool)> {
         KeyChange::Drop { key: other },
         KeyChange::Object,
         KeyChange::WithdrawObjection,
+        KeyChange::EndDispute,
         KeyChange::Keep { key: Address([9; 32]) },
     ];
     cases.extend(changes.map(|it| ("a change of keys", sign(None, Action::Keys(it)), true)));

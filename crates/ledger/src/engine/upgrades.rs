@@ -90,7 +90,9 @@ impl Block {
             Ok(board) => board,
             Err(cause) => return Ok(Err(cause)),
         };
-        if self.has_withdrawn(sender, contract, call.held_at)? {
+        let is_in_term =
+            self.world.term(contract)?.is_none_or(|it| it.includes(call.held_at, threshold));
+        if !is_in_term || self.has_withdrawn(sender, contract, call.held_at)? {
             return Ok(Err(Cause::Overtaken));
         }
         let (now, rulebook) = (self.world.time, self.world.rulebook);

@@ -26,8 +26,8 @@ pub(crate) fn change(
             ring.has_objected |= ring.waiting.drain(..).any(|it| it.dropped_by.is_none());
         }
         KeyChange::WithdrawObjection => ring.has_objected = false,
-        // A block of these rules ignores it.
-        KeyChange::Keep { .. } => {}
+        // A block of these rules ignores them.
+        KeyChange::Keep { .. } | KeyChange::EndDispute => {}
     }
     Ok(())
 }

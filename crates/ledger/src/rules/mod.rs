@@ -193,7 +193,7 @@ impl Rulebook {
             | Action::Reserve { .. }
             | Action::Unreserve { .. }
             | Action::SetAuthority { .. } => Rules::SECOND,
-            Action::Keys(KeyChange::Keep { .. }) => Rules::FIFTH,
+            Action::Keys(KeyChange::Keep { .. } | KeyChange::EndDispute) => Rules::FIFTH,
             Action::TransferWithMemo { .. } | Action::Keys(_) | Action::Guard { .. } => {
                 Rules::FOURTH
             }

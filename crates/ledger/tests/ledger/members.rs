@@ -259,7 +259,7 @@ fn dropping_another_key_waits_and_that_key_can_object() {
     coop.pass(2);
     for party in [key(1), key(2)] {
         assert_eq!(denial(&coop.act(1, key(1), pay_bob(0))), Denial::Frozen);
-        succeeded(&coop.act(1, party, Action::Keys(KeyChange::WithdrawObjection)));
+        succeeded(&coop.act(1, party, Action::Keys(KeyChange::EndDispute)));
     }
     succeeded(&coop.act(1, key(2), drop.clone()));
     succeeded(&coop.act(1, key(2), Action::Keys(KeyChange::Keep { key: key(1) })));
@@ -418,9 +418,11 @@ proptest! {
                 _ => Some(pay_bob(300)),
             };
             if let Some(action) = action {
-                let receipt = coop.act(number, signer, action);
-                prop_assert_eq!(receipt.has_used_its_nonce(), before.1.contains(&signer));
-                prop_assert!(before.1.contains(&signer) || look(&coop) == before);
+                let parties = coop.chain.state().member_account(account).unwrap().unwrap().frozen_by;
+                let joins_them = action == Action::Keys(KeyChange::Object) && !parties.contains(&signer);
+                let may_act = before.1.contains(&signer) && (parties.is_empty() || joins_them);
+                prop_assert_eq!(coop.act(number, signer, action).has_used_its_nonce(), may_act);
+                prop_assert!(may_act || look(&coop) == before);
             }
             let keys = coop.keys(number);
             prop_assert!(before.1.is_empty() || !keys.is_empty());

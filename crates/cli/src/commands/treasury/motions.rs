@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{MotionCount, MotionFate, OpenMotion, TransactionInfo};
 use marrowgate_treasury::{Decision, Who, account_number};
-use marrowgate_types::{Action, Address, Amount, Hash, Motion, Order, Timestamp, TxId};
+use marrowgate_types::{Action, Address, Amount, Hash, Motion, Order, Rules, Timestamp, TxId};
 use serde_json::json;
 
 use super::agenda::Agenda;
@@ -265,9 +265,11 @@ pub(super) async fn in_words(books: &Books, order: &Order) -> anyhow::Result<Str
                 false => format!("up to {count} members"),
             };
             let (expires, delay) = (show::time(expires), length(delay_ms));
+            let voids = books.client.chain().await?.rules > Rules::FOURTH;
+            let earlier = if voids { ", and earlier links to them stop working" } else { "" };
             format!(
                 "invite {whom} until {expires}, with {delay} to object to a change of keys. Whoever \
-                 holds the links of batch {inviter} can claim those accounts"
+                 holds the links of batch {inviter} can claim those accounts{earlier}"
             )
         }
         Order::VoidBatch { inviter } => format!("void the invitations of batch {inviter}"),

@@ -88,7 +88,7 @@ impl Keyring {
             (Some(it), KeyChange::Object) => {
                 !it.parties.contains(&signer) && !it.given_up.contains(&signer)
             }
-            (Some(it), KeyChange::WithdrawObjection) => it.parties.contains(&signer),
+            (Some(it), KeyChange::EndDispute) => it.parties.contains(&signer),
             (None, KeyChange::Object) => {
                 self.waiting.iter().any(|it| it.dropped_by != Some(signer))
             }
@@ -124,7 +124,7 @@ impl Keyring {
             }
             KeyChange::Keep { key } => self.keep(signer, key)?,
             KeyChange::Object => self.object(signer),
-            KeyChange::WithdrawObjection if self.is_frozen() => self.give_up(signer, now),
+            KeyChange::EndDispute => self.give_up(signer, now),
             KeyChange::WithdrawObjection => self.has_objected = false,
         }
         Ok(())

@@ -77,7 +77,7 @@ impl Coop {
         let body = self.chain.transaction(Sandbox::user(officer), action).body().clone();
         let expires = Some(self.later(0).after_ms(APPROVAL_MS));
         // Nothing that the officer sends meanwhile takes this nonce.
-        let nonce = Nonce(1_000_000 + self.chain.state().height().0);
+        let nonce = Nonce(marrowgate_types::COUNTED_NONCES + self.chain.state().height().0);
         self.chain.block();
         Transaction::new(Body { expires, nonce, ..body }, Signature::ZERO).unwrap()
     }
@@ -346,6 +346,29 @@ fn an_upgrade_does_not_land_after_its_authority_was_given_up() {
         (chain.wait(id).status, chain.balance(contract).0)
     });
     assert_eq!(ends, [(Status::Succeeded, 0), (undone.clone(), 500), (undone, 500)]);
+}
+
+#[test]
+fn an_upgrade_that_waits_in_line_lapses_with_its_board_or_its_senders_withdrawal() {
+    let landed = [(false, false), (true, false), (false, true)].map(|(reseats, withdraws)| {
+        let mut coop = Coop::under(Rules::CURRENT);
+        let ([approval, upgrade], contract) = (coop.upgrading(script()), coop.fund);
+        let computation = send(&mut coop.chain, bob(), script().forever().on(contract));
+        coop.chain.block();
+        let id = coop.chain.send(Sandbox::user(BEN), upgrade);
+        coop.chain.block();
+        coop.seat(&[ANN, BEN, if reseats { DAN } else { CAT }]);
+        if withdraws {
+            coop.act(BEN, Action::ApproveUpgrade { contract, digest: None }).unwrap();
+        }
+        let approval = coop.dated(ANN, approval);
+        assert!(coop.succeeds(approval));
+        for officer in [ANN, BEN] {
+            coop.act(officer, Action::Stop { contract, computation }).unwrap();
+        }
+        coop.chain.wait(id).status == Status::Succeeded
+    });
+    assert_eq!(landed, [true, false, false]);
 }
 
 #[test]

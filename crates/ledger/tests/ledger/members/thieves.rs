@@ -50,7 +50,8 @@ fn steps() -> Vec<Step> {
     steps.push(Step::Sign(MEMBER, KeyChange::Object));
     for thief in THIEVES {
         steps.push(Step::Sign(MEMBER, KeyChange::Drop { key: key(thief) }));
-        let mut changes = vec![KeyChange::Object, KeyChange::WithdrawObjection];
+        let mut changes =
+            vec![KeyChange::Object, KeyChange::WithdrawObjection, KeyChange::EndDispute];
         for key in [MEMBER, THIEVES[0], THIEVES[1]].map(key) {
             changes.extend([
                 KeyChange::Add { key },

@@ -8,7 +8,7 @@ use marrowgate_types::{Action, Amount, BatchKind, Height, Timestamp, Transaction
 
 use super::journal::Held;
 use super::lobby::has_room_for_unpaid;
-use super::pool::{Contents, Share, Standing, defender};
+use super::pool::{Contents, Share, Standing, defence};
 use super::table::WARMED_KEYS;
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
 use crate::limits::{MAX_RIVALS, relayed_cancel_blocks_left, urgent_pool_weight};
@@ -83,9 +83,10 @@ impl Sitting {
 
 /// A defence races a deadline or a thief, so only its own key's other defences hold it back.
 fn is_early_defence(pool: &Contents, transaction: &Transaction) -> bool {
-    defender(transaction).is_some_and(|key| {
-        let (_, defenders) = pool.defences(transaction.body().sender);
-        defenders.iter().filter(|it| **it == key).count() < MAX_UNBACKED as usize
+    defence(transaction).is_some_and(|new| {
+        let (_, defences) = pool.defences(transaction.body().sender);
+        let of_its_key = defences.iter().filter(|(key, _)| *key == new.0);
+        !defences.contains(&new) && of_its_key.count() < MAX_UNBACKED as usize
     })
 }
 
@@ -285,10 +286,10 @@ impl Inbox {
             return Ok(false);
         }
         let (may_lose_key, pool) = (admission.may_lose_key(transaction)?, self.pool.lock());
-        let (pending, defenders) = pool.defences(transaction.body().sender);
+        let (pending, defences) = pool.defences(transaction.body().sender);
         let is_heavy = transaction.size_bytes() > BULKY_BYTES || pending >= MAX_UNBACKED;
         Ok(is_heavy
-            && (may_lose_key || !defenders.is_empty())
+            && (may_lose_key || !defences.is_empty())
             && !is_early_defence(&pool, transaction))
     }
 

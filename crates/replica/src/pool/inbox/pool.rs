@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use hashbrown::hash_map;
 use marrowgate_store::segments::Location;
 use marrowgate_types::{
-    Action, Address, Amount, BatchKind, COUNTED_NONCES, Nonce, Transaction, TxId, Units,
+    Action, Address, Amount, BatchKind, COUNTED_NONCES, KeyChange, Nonce, Transaction, TxId, Units,
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
@@ -193,8 +193,7 @@ impl Load {
 struct Sender {
     transactions: u32,
     bulky: u32,
-    /// The key of each of their objections, withdrawals of one, and requests to drop a key.
-    defenders: Vec<Address>,
+    defences: Vec<Defence>,
     reserved: Amount,
     /// The part of that which cancels have.
     reserved_by_cancels: Amount,
@@ -268,9 +267,9 @@ impl Contents {
         self.senders.get(&sender.0).map_or(Amount::ZERO, |sender| sender.reserved_by_cancels)
     }
 
-    /// How many of a sender's transactions are pending, and the key of each that is a defence.
-    pub(super) fn defences(&self, sender: Address) -> (u32, &[Address]) {
-        self.senders.get(&sender.0).map_or((0, &[]), |it| (it.transactions, &it.defenders))
+    /// How many of a sender's transactions are pending, and the defences among them.
+    pub(super) fn defences(&self, sender: Address) -> (u32, &[Defence]) {
+        self.senders.get(&sender.0).map_or((0, &[]), |it| (it.transactions, &it.defences))
     }
 
     pub(super) fn claims(&self, sender: Address, nonce: Nonce) -> Claims {
@@ -396,10 +395,10 @@ impl Contents {
         let is_bulky = pending.transaction.size_bytes() > BULKY_BYTES;
         sender.transactions = sender.transactions.strict_add_signed(sign);
         sender.bulky = sender.bulky.strict_add_signed(sign * i32::from(is_bulky));
-        if let Some(key) = defender(&pending.transaction) {
-            match sender.defenders.iter().position(|it| *it == key) {
-                Some(at) if sign < 0 => _ = sender.defenders.swap_remove(at),
-                _ => sender.defenders.push(key),
+        if let Some(defence) = defence(&pending.transaction) {
+            match sender.defences.iter().position(|it| *it == defence) {
+                Some(at) if sign < 0 => _ = sender.defences.swap_remove(at),
+                _ => sender.defences.push(defence),
             }
         }
         let cancelled = if let Action::Cancel { nonce } = body.action { nonce } else { body.nonce };
@@ -479,10 +478,12 @@ impl Contents {
     }
 }
 
-/// The key that has signed, if the transaction defends a member's account.
-pub(super) fn defender(transaction: &Transaction) -> Option<Address> {
-    let body = transaction.body();
-    body.key.filter(|_| matches!(&body.action, Action::Keys(change) if change.is_defence()))
+/// A change that defends a member's account, with the key that has signed it.
+type Defence = (Address, KeyChange);
+
+pub(super) fn defence(transaction: &Transaction) -> Option<Defence> {
+    let Action::Keys(change) = &transaction.body().action else { return None };
+    change.is_defence().then(|| (transaction.body().signer(), change.clone()))
 }
 
 /// Changes a count in a map that keeps none of zero.
