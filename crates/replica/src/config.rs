@@ -28,6 +28,8 @@ pub struct Config {
     pub entropy: [u8; 32],
     /// Where a follower starts looking for an upstream. A producer's driver keeps up the mesh.
     pub seeds: Vec<Endpoint>,
+    /// Where the producers were when the node last ran. A follower tries them if its seeds give it nothing.
+    pub remembered: Vec<Endpoint>,
     /// Where others can dial this node. A follower without one serves no other follower.
     pub advertise: Option<Endpoint>,
     /// The operator's choices.
@@ -83,6 +85,23 @@ pub struct Restarts {
     pub(crate) accepted: Vec<Hash>,
     /// Those from the genesis up to the last restart that was accepted with its pledges.
     pub(crate) handovers: Vec<Arc<Handover>>,
+}
+
+impl Restarts {
+    /// Decodes what 0.4.0 has saved, where a producer had one pledge only.
+    pub fn of_format_1(bytes: &[u8]) -> Option<Self> {
+        let (pledged, accepted, handovers): (Option<_>, _, _) = borsh::from_slice(bytes).ok()?;
+        let pledged =
+            pledged.map(|(epoch, leavers)| Pledged { epoch, leavers, earlier: Vec::new() });
+        Some(Self { pledged, accepted, handovers })
+    }
+
+    /// Lets the node follow the restart with this `hash`, and says whether that is news.
+    pub fn accept(&mut self, hash: Hash) -> bool {
+        let is_new = !self.accepted.contains(&hash);
+        self.accepted.extend(is_new.then_some(hash));
+        is_new
+    }
 }
 
 impl Config {
@@ -145,6 +164,7 @@ impl Config {
             key,
             entropy,
             seeds: vec![],
+            remembered: vec![],
             advertise: None,
             settings,
             trust_disk: false,
