@@ -189,8 +189,11 @@ pub(crate) fn check_returns(hash: &Digest, count: u32, total: Amount) {
 
 /// Frees the coins that these returns still have set aside, so that they can pay for their own credit.
 pub(crate) fn free_returns(hash: &Digest) {
-    for CashOut { number, amount, .. } in returns(hash) {
-        free(run_of(number).expect("each return is in a run").last, Some(amount));
+    let mut rest = &returns(hash)[..];
+    while let Some(BankRun { last, .. }) = rest.first().and_then(|it| run_of(it.number)) {
+        let (of_run, later) = rest.split_at(rest.partition_point(|it| it.number <= last));
+        free(last, Some(Amount(of_run.iter().map(|it| it.amount.0).sum())));
+        rest = later;
     }
 }
 

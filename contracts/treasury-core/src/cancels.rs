@@ -37,8 +37,8 @@ pub(crate) fn end(
 ) -> bool {
     let approves = |call: &Cancelled| {
         let method = &call.method;
-        method.starts_with("approve") && call.input.starts_with(id)
-            || (method.starts_with("propose") || method == "enter_on") && action.is_named_by(call)
+        method.starts_with(b"approve") && call.began_with(id)
+            || (method.starts_with(b"propose") || method == b"enter_on") && action.is_named_by(call)
     };
     let ends =
         |call: Cancelled| approves(&call) && (call.was_running || approval.comes_after(&call));
@@ -52,6 +52,6 @@ impl Approval {
             Self::ThisCall => (context().caller, origin().nonce, origin().held_height),
             Self::Waiting(place) => place,
         };
-        held_height >= other.held_height && !other.ahead.contains(&(sender, nonce))
+        !other.came_after(&sender, nonce, held_height)
     }
 }

@@ -1,9 +1,8 @@
 //! What a contract can ask of the chain, and what it can declare to it.
 
-use alloc::string::String;
 use alloc::vec::Vec;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 
 use crate::entry::with_encoding;
 use crate::{Address, host};
@@ -30,23 +29,30 @@ pub fn origin() -> Origin {
 }
 
 /// A call that its sender cancelled.
-#[derive(Debug, Clone, PartialEq, Eq, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Cancelled {
     /// Whether it had begun, or only waited.
     pub was_running: bool,
-    /// The first block that held it.
-    pub held_height: u64,
-    /// The senders and nonces of up to 8 calls of that block which waited just ahead of it.
-    pub ahead: Vec<(Address, u64)>,
-    /// Its method.
-    pub method: String,
-    /// Its input, up to [`Self::INPUT_BYTES`].
-    pub input: Vec<u8>,
+    held_height: u64,
+    /// Up to 8 calls of that block which waited just ahead of it.
+    ahead: Vec<Place>,
+    /// The name of its method.
+    pub method: Vec<u8>,
+    input: Vec<u8>,
 }
+
+/// A sender and a nonce.
+type Place = [u8; 40];
 
 impl Cancelled {
     /// How much of an input is remembered.
-    pub const INPUT_BYTES: usize = 128;
+    const INPUT_BYTES: usize = 128;
+
+    /// Whether it is known to have waited behind the call with this sender, nonce and first block.
+    pub fn came_after(&self, sender: &Address, nonce: u64, held_height: u64) -> bool {
+        let is_it = |place: &Place| place[..32] == sender.0 && place[32..] == nonce.to_le_bytes();
+        held_height < self.held_height || self.ahead.iter().any(is_it)
+    }
 
     /// Whether its first argument was `value`, as far as the remembered input shows.
     pub fn began_with(&self, value: &impl BorshSerialize) -> bool {
@@ -60,7 +66,24 @@ pub fn cancelled(count: u64) -> Option<Cancelled> {
     let (mut key, mut value) = (*b"\0cancel\0\0\0\0\0\0\0\0", [0; 1024]);
     key[7..].copy_from_slice(&count.to_le_bytes());
     let len = host::storage_get(0, &key, &mut value)?;
-    Cancelled::deserialize(&mut value.get(..len)?).ok()
+    // By hand, since a derived decoder adds kilobytes to a module, which each of its calls pays for.
+    let (&was_running, rest) = value.get(..len)?.split_first()?;
+    let (&held_height, mut rest) = rest.split_first_chunk()?;
+    let ahead = take_list(&mut rest, size_of::<Place>())?.as_chunks().0.into();
+    let (method, input) = (take_list(&mut rest, 1)?.into(), take_list(&mut rest, 1)?.into());
+    Some(Cancelled {
+        was_running: was_running != 0,
+        held_height: u64::from_le_bytes(held_height),
+        ahead,
+        method,
+        input,
+    })
+}
+
+#[inline(never)]
+fn take_list<'a>(bytes: &mut &'a [u8], item_bytes: usize) -> Option<&'a [u8]> {
+    let count = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?) as usize;
+    bytes.split_off(..count.checked_mul(item_bytes)?)
 }
 
 /// Whether a contract was at this address when the call began. A contract can sign nothing.
