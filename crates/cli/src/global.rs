@@ -169,7 +169,7 @@ impl Drop for Global {
     fn drop(&mut self) {
         let notes = self.notes.get_mut().into_iter().flat_map(|it| it.drain(..));
         match self.shown.get() {
-            Some(true) => notes.for_each(Note::remove),
+            Some(true) => notes.for_each(Note::settle),
             Some(false) => notes.for_each(Note::set_aside),
             None => {}
         }

@@ -7,6 +7,7 @@ mod connect;
 mod named;
 mod notes;
 mod payment;
+mod series;
 mod spellings;
 
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub(crate) use self::connect::{connect, connect_to_show, showing_stale};
 pub(crate) use self::named::is_cancel;
 pub(crate) use self::notes::Note;
 pub(crate) use self::payment::{NameArgs, Unnamed, parse_title};
+pub(crate) use self::series::RERUN_TIME;
 use crate::long_json::LongJson;
 use crate::progress::Progress;
 use crate::{Global, show};

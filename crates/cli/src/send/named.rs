@@ -28,6 +28,7 @@ use marrowgate_types::{
 };
 use tokio::time::timeout;
 
+use super::series::is_made_up;
 use super::spellings::spellings;
 use super::{Session, Until};
 use crate::show;
@@ -52,7 +53,16 @@ fn folded(name: &str) -> String {
 fn derive(key: &str, attempt: u32) -> (Nonce, Timestamp) {
     let hash = Hash::of(&encode(&("marrowgate.transfer", key, attempt)));
     let draw = |word: usize| u64::from_le_bytes(hash.0.as_chunks().0[word]);
-    (Nonce(FIRST_NONCE | draw(0) >> 12), Timestamp(1 << 47 | draw(1) >> 18))
+    (Nonce(FIRST_NONCE | draw(0) >> 12), mark_from(draw(1)))
+}
+
+fn mark_from(bits: u64) -> Timestamp {
+    Timestamp(1 << 47 | bits >> 18)
+}
+
+/// The nonce of the first attempt at the payment with this name.
+pub(super) fn nonce_of(name: &str) -> Nonce {
+    derive(&folded(name), 0).0
 }
 
 fn mark_of(name: &str) -> Timestamp {
@@ -74,6 +84,17 @@ pub(crate) async fn is_cancel(client: &Client, user: &TransactionInfo, nonce: No
 pub(super) fn paid_nothing(user: &TransactionInfo, nonce: Nonce) -> bool {
     let is_cancel = user.nonce != nonce;
     user.r#final && (user.status == TxStatus::Failed || is_cancel)
+}
+
+/// Whether a transaction was refused, or failed, because another had used its nonce.
+pub(super) fn has_lost_its_nonce(sent: &anyhow::Result<TransactionInfo>) -> bool {
+    match sent {
+        Ok(info) => info.failure.as_ref().is_some_and(|it| it.winner.is_some()),
+        Err(error) => {
+            error.downcast_ref().and_then(marrowgate_client::Error::code)
+                == Some(ErrorCode::NonceUsed)
+        }
+    }
 }
 
 /// `action` without the units, the tip and the memory, which a rerun may choose anew.
@@ -157,15 +178,8 @@ impl Session<'_> {
         let payment = self.sign_named(name, nonce, complete(terms.clone()).await?).await?;
         let has_stub = payment.body().expires.is_none();
         let sent = self.send_until(payment, self.args.wait).await;
-        let has_lost = match &sent {
-            Ok(info) => info.failure.as_ref().is_some_and(|it| it.winner.is_some()),
-            Err(error) => {
-                error.downcast_ref().and_then(marrowgate_client::Error::code)
-                    == Some(ErrorCode::NonceUsed)
-            }
-        };
         // Another run of this command may have signed it with other units, or another kind of mark.
-        if has_lost && let Some(winner) = self.attempt(name, &likeness(name)).await?.user {
+        if has_lost_its_nonce(&sent) && let Some(winner) = self.attempt(name, &likeness(name)).await?.user {
             return self.follow_earlier(name, terms, &winner).await;
         }
         let sent = sent?;
@@ -179,14 +193,15 @@ impl Session<'_> {
         Ok((sent, false))
     }
 
-    /// Signs a payment whose name has just been made up, and so needs no looking up.
+    /// Signs a payment whose name has just been made up. Another machine may have made up the same,
+    /// so the mark is drawn: each then has its own transaction, and learns whether that was made.
     pub(super) async fn sign_under_new_name(
         &self,
         name: &str,
         action: Action,
     ) -> anyhow::Result<Transaction> {
-        let (nonce, mark) = derive(&folded(name), 0);
-        self.sign_with_mark(nonce, mark, action).await
+        let mark = mark_from(getrandom::u64().map_err(anyhow::Error::msg)?);
+        self.sign_with_mark(nonce_of(name), mark, action).await
     }
 
     /// A transfer leaves its mark to a stub if it can. It is then the very transaction that every
@@ -257,7 +272,7 @@ impl Session<'_> {
             own => own,
         };
         ensure!(
-            has_terms(body.action, terms) && found.is_none_or(|it| it == mark),
+            has_terms(body.action, terms) && found.is_none_or(|it| it == mark || is_made_up(&name.to_ascii_lowercase())),
             anothers(name, user)
         );
         eprintln!("{name:?} was sent before, as {}, and is not paid again", user.id);

@@ -5,6 +5,9 @@
 //!
 //! The note of a payment that was reported before it ended, as with `--wait none`, is *set aside*.
 //! There may be many of those, so their files' names say which intent they have.
+//!
+//! Once its outcome has been shown a note is *settled*. Only the last such note of each intent is kept,
+//! in another folder, to tell this machine's payments from those that were sent elsewhere.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader, Write};
@@ -19,6 +22,7 @@ use crate::Global;
 
 const UNRESOLVED: &str = "json";
 const ASIDE: &str = "aside";
+const SETTLED: &str = "settled";
 /// Whoever holds this file's lock may look for a like note and add their own, as one step.
 const TURN: &str = "turn";
 
@@ -67,10 +71,15 @@ fn folders(global: &Global) -> impl Iterator<Item = PathBuf> {
 }
 
 impl Intent {
-    /// The start of the names of its notes that were set aside.
-    fn stem(&self) -> String {
+    /// The name of its settled note, and the start of those that were set aside.
+    pub(super) fn stem(&self) -> String {
         Hash::of(&encode(&(self.chain, self.sender, &self.words))).to_string()
     }
+}
+
+/// Where the settled note of `intent` lies, if its unresolved ones are in `folder`.
+fn settled_path(folder: &Path, intent: &Intent) -> PathBuf {
+    folder.with_added_extension(SETTLED).join(intent.stem())
 }
 
 fn has_extension(path: &Path, extension: &str) -> bool {
@@ -106,6 +115,13 @@ impl Note {
         })?;
         notes.retain(|note| note.payment.intent == *intent);
         Ok(notes)
+    }
+
+    /// The name of the last payment with `intent` whose outcome this machine has shown. If that
+    /// cannot be read, the payment counts as another machine's, which is the safer mistake.
+    pub(super) fn last_shown(global: &Global, intent: &Intent) -> Option<String> {
+        let text = folders(global).find_map(|it| fs::read(settled_path(&it, intent)).ok())?;
+        serde_json::from_slice::<Payment>(&text).ok()?.name
     }
 
     /// The note of the payment `id`, if there is one.
@@ -154,6 +170,17 @@ impl Note {
     /// Removes the note for good.
     pub(crate) fn remove(self) {
         self.finish(fs::remove_file(&self.path));
+    }
+
+    /// Records that the payment's outcome has been shown.
+    pub(crate) fn settle(self) {
+        let folder = self.path.parent().expect("a note lies in a folder");
+        let path = settled_path(folder, &self.payment.intent);
+        let made = marrowgate_disk::create_folder(path.parent().expect("so does a settled one"));
+        match made.and_then(|()| fs::rename(&self.path, path)) {
+            Ok(()) => self.finish(Ok(())),
+            Err(_) => self.remove(),
+        }
     }
 
     pub(crate) fn set_aside(self) {

@@ -1,9 +1,10 @@
 //! The one rule for every command that moves money.
 //!
 //! Every payment has a name, and the chain lets each [name](super::named) be paid only once. A
-//! command without `--id` makes one up, so its payment is always a new one. It keeps a
-//! [note](super::notes) until it has shown the outcome, and while a like payment has a note it sends
-//! nothing. The user then says which they mean, by giving that payment's name or a new one.
+//! command without `--id` takes the next of a [series](super::series), so its payment is always a new
+//! one. It keeps a [note](super::notes) until it has shown the outcome. It pays nothing while a like
+//! payment has a note, or was lately sent from another machine. The user then says which they mean, by
+//! giving that payment's name or a new one.
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -12,11 +13,12 @@ use anyhow::{Context, anyhow, bail};
 use marrowgate_client::api::TransactionInfo;
 use marrowgate_client::{Error, NonceUse};
 use marrowgate_treasury::{check_label, check_title};
-use marrowgate_types::{Action, Transaction};
+use marrowgate_types::{Action, Nonce, Transaction};
 use serde_json::json;
 
-use super::named::{is_cancel, paid_nothing};
+use super::named::{has_lost_its_nonce, is_cancel, paid_nothing};
 use super::notes::{Intent, Note, Noted, Payment};
+use super::series::sent_elsewhere;
 use super::{Session, Until};
 use crate::show;
 
@@ -72,14 +74,16 @@ impl Session<'_> {
         let may_have_stub = id.is_some() && matches!(terms, Action::Transfer { .. });
         let (name, (info, sent_before)) = match id {
             Some(name) => {
-                self.take_over_note(words, &name).await?;
+                self.take_over_note(words.clone(), &name).await?;
                 let sent = self.send_named(&name, terms, complete).await?;
+                self.take_over_place(self.intent(words).await?, &name, &sent.0);
                 (name, sent)
             }
             None => {
-                let unnamed = self.unnamed("payment", words, title.clone()).await?;
-                let (name, action) = (unnamed.name.clone(), complete(terms).await?);
-                let transaction = self.sign_under_new_name(&name, action).await?;
+                let next = async |intent: &Intent, shown| self.next_name(intent, shown).await;
+                let unnamed = self.unnamed(words, title.clone(), next).await?;
+                let name = unnamed.name.clone();
+                let transaction = self.sign_under_new_name(&name, complete(terms).await?).await?;
                 (name, (self.send_unnamed(unnamed, transaction, self.args.wait).await?, false))
             }
         };
@@ -100,24 +104,23 @@ impl Session<'_> {
         self.report_as(&info, extra, text)
     }
 
-    /// Makes up a name for a new payment of this `kind`. It is an error if a like payment may have
-    /// been made, and its outcome has not been shown.
+    /// Begins a new payment. `name` makes up its name, given that of the last like payment whose
+    /// outcome this machine has shown. It is an error if a like payment has a note, and may have been made.
     pub(crate) async fn unnamed(
         &self,
-        kind: &str,
         words: String,
         title: Option<String>,
+        name: impl AsyncFnOnce(&Intent, Option<String>) -> anyhow::Result<String>,
     ) -> anyhow::Result<Unnamed> {
         let intent = self.intent(words).await?;
         for note in Note::like(self.global, &intent)? {
             let user = self.require_unpaid(&note).await?;
             let (id, standing) = (note.payment.id, show::standing(&user));
             eprintln!("an earlier like payment, {id}, paid nothing ({}: {standing})", user.id);
-            note.remove();
+            note.settle();
         }
-        let mut random = [0; 12];
-        getrandom::fill(&mut random).map_err(anyhow::Error::msg)?;
-        Ok(Unnamed { name: format!("{kind}-{}", hex::encode(random)), title, intent })
+        let name = name(&intent, Note::last_shown(self.global, &intent)).await?;
+        Ok(Unnamed { name, title, intent })
     }
 
     /// Notes `transaction`, sends it, and follows it as far as `until`.
@@ -136,12 +139,44 @@ impl Session<'_> {
         let advice =
             format!("to repeat this from any machine without paying twice, add --id {name}");
         let sent = self.send_with_advice(transaction, until, Some(&advice)).await;
+        if let Some(standing) = self.twin_that_won(&sent, nonce).await {
+            note.remove();
+            bail!(sent_elsewhere(&name, &standing));
+        }
         match sent.as_ref().map_err(anyhow::Error::downcast_ref) {
             Ok(_) => self.global.clear_once_shown(note),
             Err(Some(Error::OutcomeUnknown { .. })) => {}
             Err(_) => note.remove(),
         }
         sent
+    }
+
+    /// What took the nonce of a payment, if that was no cancel, and so was a like payment.
+    async fn twin_that_won(
+        &self,
+        sent: &anyhow::Result<TransactionInfo>,
+        nonce: Nonce,
+    ) -> Option<String> {
+        if !has_lost_its_nonce(sent) {
+            return None;
+        }
+        match self.client.nonce_use(self.signer.address(), nonce).await {
+            Ok(NonceUse::By(user)) if is_cancel(&self.client, &user, nonce).await => None,
+            Ok(NonceUse::By(user)) => Some(format!("{}: {}", user.id, show::standing(&user))),
+            _ => Some("it has taken this one's nonce".into()),
+        }
+    }
+
+    /// If another machine made `name` up, this one goes on from its place once it has shown the outcome.
+    fn take_over_place(&self, intent: Intent, name: &str, sent: &TransactionInfo) {
+        let first_unshown = intent.place_after(Note::last_shown(self.global, &intent));
+        if intent.place_of(name).is_some_and(|place| place >= first_unshown) {
+            let (id, nonce, name) = (sent.id, sent.nonce, Some(name.into()));
+            let noted = Note::keep(self.global, Payment { id, nonce, intent, name, title: None });
+            if let Ok(Noted::New(note)) = noted {
+                self.global.clear_once_shown(note);
+            }
+        }
     }
 
     /// If an earlier command made `name` up, its note goes once this one has shown the outcome.

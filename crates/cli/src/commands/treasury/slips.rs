@@ -1,15 +1,16 @@
 //! Payments that the fund allows, and that are more likely a slip than meant.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::bail;
 use marrowgate_treasury::{Ahead, List, Order, PaymentKind, check_new_name, may_respell};
 use marrowgate_types::{Address, Amount, Hash, encode};
 
 use super::books::Books;
+use crate::send::RERUN_TIME;
 
-/// For so long after a withdrawal, another officer who runs its command may only mean to approve it.
-const LATE_APPROVAL: Duration = Duration::from_hours(7 * 24);
+/// What the name of a withdrawal without `--id` begins with.
+const MADE_UP: &str = "withdrawal-";
 
 /// What whoever proposes or approves `order` should know first.
 pub(super) async fn warning(
@@ -62,8 +63,8 @@ pub(super) async fn refuse_respelt(
 pub(super) async fn name_withdrawal(
     Books { reader, .. }: &Books,
     sender: Address,
-    to: Address,
-    amount: Amount,
+    (to, amount): (Address, Amount),
+    last_shown: Option<String>,
 ) -> anyhow::Result<String> {
     let is_alike = |it: &Order| (it.kind, it.amount) == (PaymentKind::Withdrawal { to }, amount);
     // Read first, so that a withdrawal which is paid meanwhile is not missed.
@@ -71,16 +72,18 @@ pub(super) async fn name_withdrawal(
     let mut paid = reader.payments().await?;
     paid.retain(|it| is_alike(&it.payment.order));
     let is_officer = reader.officers().await?.addresses.contains(&sender);
-    let recent = paid.iter().filter(|it| {
+    let recent = paid.iter().max_by_key(|it| it.payment.time_ms).filter(|it| {
         let time = UNIX_EPOCH + Duration::from_millis(it.payment.time_ms);
+        let id = &it.payment.order.id;
         let has_approved = it.particulars.as_ref().is_some_and(|it| it.approvers.contains(&sender));
-        is_officer && !has_approved && time + LATE_APPROVAL > SystemTime::now()
+        let may_be_meant = is_officer && !has_approved || id.starts_with(MADE_UP) && last_shown.as_ref() != Some(id);
+        may_be_meant && time + RERUN_TIME > SystemTime::now()
     });
     let open = ahead.pending().chain(ahead.payments.iter().map(|(order, _)| order));
     let open = open.filter(|it| is_alike(it)).map(|it| (it, "has been proposed"));
     if let Some((Order { id, .. }, state)) = open
         .chain(
-            recent.map(|it| (&it.payment.order, "was paid by other officers in the last 7 days")),
+            recent.map(|it| (&it.payment.order, "was paid by other officers, or from another machine, in the last 7 days")),
         )
         .next()
     {
@@ -90,7 +93,7 @@ pub(super) async fn name_withdrawal(
         );
     }
     let terms = Hash::of(&encode(&(to, amount, paid.len() as u64)));
-    Ok(format!("withdrawal-{:.24}", terms.to_string()))
+    Ok(format!("{MADE_UP}{:.24}", terms.to_string()))
 }
 
 /// Whether `order` is a dividend whose rounding or minimum leaves nothing for anyone.

@@ -1,0 +1,141 @@
+//! The made-up names of like payments, by which a rerun on another machine finds the first run.
+//!
+//! Payments with one intent and no name take the *places* of a series in turn. A place gives a name,
+//! and so a nonce, which are the same on every machine. A machine knows only the last place whose
+//! outcome it has shown. A recent payment in any later place may be the one that its user means.
+
+use std::time::Duration;
+
+use anyhow::{anyhow, bail};
+use marrowgate_client::{Client, NonceUse};
+use marrowgate_types::Height;
+
+use super::Session;
+use super::named::{is_cancel, nonce_of, paid_nothing};
+use super::notes::Intent;
+use crate::show;
+
+/// For so long after a payment, whoever runs its command again may mean that same payment.
+pub(crate) const RERUN_TIME: Duration = Duration::from_hours(7 * 24);
+const START: &str = "payment-";
+const INTENT_DIGITS: usize = 16;
+const PLACE_DIGITS: usize = 8;
+
+/// Whether `name` has the form of those that commands make up.
+pub(super) fn is_made_up(name: &str) -> bool {
+    name.strip_prefix(START).is_some_and(|digits| {
+        digits.len() == INTENT_DIGITS + PLACE_DIGITS && hex::decode(digits).is_ok()
+    })
+}
+
+impl Intent {
+    fn start_of_names(&self) -> String {
+        format!("{START}{:.INTENT_DIGITS$}", self.stem())
+    }
+
+    fn name_at(&self, place: u32) -> String {
+        format!("{}{place:0PLACE_DIGITS$x}", self.start_of_names())
+    }
+
+    /// The place of `name`, if it is one of this series.
+    pub(super) fn place_of(&self, name: &str) -> Option<u32> {
+        let digits = name.strip_prefix(&self.start_of_names()).filter(|_| is_made_up(name))?;
+        u32::from_str_radix(digits, 16).ok()
+    }
+
+    /// The place after that of `name`, or else the first.
+    pub(super) fn place_after(&self, name: Option<String>) -> u32 {
+        name.and_then(|it| self.place_of(&it)).map_or(0, |place| place.saturating_add(1))
+    }
+}
+
+/// The refusal of a payment whose like, `name`, this machine has not shown.
+pub(super) fn sent_elsewhere(name: &str, standing: &str) -> anyhow::Error {
+    anyhow!(
+        "nothing was paid by this command, because the same payment has been sent as {name} \
+         ({standing}), and this machine has not shown its outcome.\n\
+         - If you mean that payment, run this command with --id {name} to see its outcome.\n\
+         - If you mean another payment, give --id and a new name."
+    )
+}
+
+impl Session<'_> {
+    /// The name of the next payment with `intent`. It is an error if another may be meant.
+    ///
+    /// A node that is not current may miss a payment. The new one then has its nonce, and so only
+    /// one of the two is made.
+    pub(super) async fn next_name(&self, intent: &Intent, last_shown: Option<String>) -> anyhow::Result<String> {
+        let client = self.client.allow_stale();
+        let use_of = async |place| {
+            client.nonce_use(self.signer.address(), nonce_of(&intent.name_at(place))).await
+        };
+        let first = intent.place_after(last_shown);
+        let is_used = async |place| Ok(!matches!(use_of(place).await?, NonceUse::Unused));
+        let free = first_free(first, is_used).await?;
+        for place in (first..free).rev() {
+            let name = intent.name_at(place);
+            let nonce = nonce_of(&name);
+            let (ended, standing) = match use_of(place).await? {
+                NonceUse::Unused => continue,
+                NonceUse::By(user) if paid_nothing(&user, nonce) => continue,
+                NonceUse::By(user) if user.r#final && is_cancel(&client, &user, nonce).await => {
+                    continue;
+                }
+                NonceUse::By(user) => {
+                    (user.ended_height, format!("{}: {}", user.id, show::standing(&user)))
+                }
+                NonceUse::Forgotten => (
+                    Some(client.status().await?.first_height),
+                    "before this node's history begins".into(),
+                ),
+            };
+            match ended {
+                Some(height) if self.age(&client, height).await? > RERUN_TIME => break,
+                _ => bail!(sent_elsewhere(&name, &standing)),
+            }
+        }
+        Ok(intent.name_at(free))
+    }
+
+    /// How long ago the chain passed `height`, at the least.
+    async fn age(&self, client: &Client, height: Height) -> anyhow::Result<Duration> {
+        let blocks = client.status().await?.confirmed_height.0.saturating_sub(height.0);
+        Ok(Duration::from_millis(blocks.saturating_mul(self.params.block_time_ms)))
+    }
+}
+
+/// The first place from `from` on that is not used. Places are used in order, and may be many.
+async fn first_free(
+    from: u32,
+    is_used: impl AsyncFn(u32) -> Result<bool, marrowgate_client::Error>,
+) -> Result<u32, marrowgate_client::Error> {
+    let (mut free, mut stride) = (from, 0_u32);
+    loop {
+        let place = free.saturating_add(stride);
+        match (place < u32::MAX && is_used(place).await?, stride) {
+            (true, _) => (free, stride) = (place + 1, stride.saturating_mul(2) | 1),
+            (false, 0) => return Ok(free),
+            (false, _) => stride /= 2,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_first_free_place_is_found_in_few_reads() {
+        for (from, used, most_reads) in [(0, 0, 1), (7, 7, 1), (7, 3, 1), (0, 1, 3), (2, 100_000, 70)] {
+            let reads = Cell::new(0);
+            let is_used = async |place| {
+                reads.update(|it| it + 1);
+                Ok(place < used)
+            };
+            assert_eq!(first_free(from, is_used).await.unwrap(), used.max(from));
+            assert!(reads.get() <= most_reads, "{} reads for {used} places", reads.get());
+        }
+    }
+}
