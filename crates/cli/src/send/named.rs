@@ -179,7 +179,9 @@ impl Session<'_> {
         let has_stub = payment.body().expires.is_none();
         let sent = self.send_until(payment, self.args.wait).await;
         // Another run of this command may have signed it with other units, or another kind of mark.
-        if has_lost_its_nonce(&sent) && let Some(winner) = self.attempt(name, &likeness(name)).await?.user {
+        if has_lost_its_nonce(&sent)
+            && let Some(winner) = self.attempt(name, &likeness(name)).await?.user
+        {
             return self.follow_earlier(name, terms, &winner).await;
         }
         let sent = sent?;
@@ -272,7 +274,8 @@ impl Session<'_> {
             own => own,
         };
         ensure!(
-            has_terms(body.action, terms) && found.is_none_or(|it| it == mark || is_made_up(&name.to_ascii_lowercase())),
+            has_terms(body.action, terms)
+                && found.is_none_or(|it| it == mark || is_made_up(&name.to_ascii_lowercase())),
             anothers(name, user)
         );
         eprintln!("{name:?} was sent before, as {}, and is not paid again", user.id);

@@ -64,7 +64,11 @@ impl Session<'_> {
     ///
     /// A node that is not current may miss a payment. The new one then has its nonce, and so only
     /// one of the two is made.
-    pub(super) async fn next_name(&self, intent: &Intent, last_shown: Option<String>) -> anyhow::Result<String> {
+    pub(super) async fn next_name(
+        &self,
+        intent: &Intent,
+        last_shown: Option<String>,
+    ) -> anyhow::Result<String> {
         let client = self.client.allow_stale();
         let use_of = async |place| {
             client.nonce_use(self.signer.address(), nonce_of(&intent.name_at(place))).await
@@ -128,7 +132,9 @@ mod tests {
 
     #[tokio::test]
     async fn the_first_free_place_is_found_in_few_reads() {
-        for (from, used, most_reads) in [(0, 0, 1), (7, 7, 1), (7, 3, 1), (0, 1, 3), (2, 100_000, 70)] {
+        for (from, used, most_reads) in
+            [(0, 0, 1), (7, 7, 1), (7, 3, 1), (0, 1, 3), (2, 100_000, 70)]
+        {
             let reads = Cell::new(0);
             let is_used = async |place| {
                 reads.update(|it| it + 1);

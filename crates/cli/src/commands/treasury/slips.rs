@@ -76,15 +76,19 @@ pub(super) async fn name_withdrawal(
         let time = UNIX_EPOCH + Duration::from_millis(it.payment.time_ms);
         let id = &it.payment.order.id;
         let has_approved = it.particulars.as_ref().is_some_and(|it| it.approvers.contains(&sender));
-        let may_be_meant = is_officer && !has_approved || id.starts_with(MADE_UP) && last_shown.as_ref() != Some(id);
+        let may_be_meant = is_officer && !has_approved
+            || id.starts_with(MADE_UP) && last_shown.as_ref() != Some(id);
         may_be_meant && time + RERUN_TIME > SystemTime::now()
     });
     let open = ahead.pending().chain(ahead.payments.iter().map(|(order, _)| order));
     let open = open.filter(|it| is_alike(it)).map(|it| (it, "has been proposed"));
     if let Some((Order { id, .. }, state)) = open
-        .chain(
-            recent.map(|it| (&it.payment.order, "was paid by other officers, or from another machine, in the last 7 days")),
-        )
+        .chain(recent.map(|it| {
+            (
+                &it.payment.order,
+                "was paid by other officers, or from another machine, in the last 7 days",
+            )
+        }))
         .next()
     {
         bail!(
