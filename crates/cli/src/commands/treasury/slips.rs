@@ -1,6 +1,6 @@
 //! Payments that the fund allows, and that are more likely a slip than meant.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::bail;
 use marrowgate_treasury::{Ahead, List, Order, PaymentKind, check_new_name, may_respell};
