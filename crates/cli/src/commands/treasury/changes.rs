@@ -82,6 +82,9 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
     let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
     args.consent.ask(&plan, replaced)?;
+    if !args.sheet.states_total_shares() && plan.review().large().is_none() {
+        args.consent.confirm_falls(plan.review())?;
+    }
     send_batch(&desk, &plan, &batch).await?;
     old_keys.check_again(&books).await
 }

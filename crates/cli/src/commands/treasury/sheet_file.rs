@@ -105,6 +105,10 @@ impl Sheet {
         self.named(changes::read(&self.bytes()?, &self.options()))
     }
 
+    pub(super) fn states_total_shares(&self) -> bool {
+        self.total_shares.is_some()
+    }
+
     /// Fails unless the register would have the totals that were stated, once the changes are made.
     pub(super) fn check_totals(&self, after: Totals) -> anyhow::Result<()> {
         let Totals { members, shares } = after;
