@@ -21,3 +21,4 @@ pub use collections::{BadStorage, check_storage};
 pub use marrowgate_ledger::{Cause, Failure, Limit};
 pub use marrowgate_types::{Action, Address, Amount, Call, Fuel, Params, Units};
 pub use serde_json::{Value, json};
+pub use tidy::hidden_method;

@@ -14,6 +14,20 @@ use crate::collections::{ANCHOR, SECTION as RECORDS};
 /// The interface, and what a module declares to the ledger.
 const OUR_SECTIONS: &str = "marrowgate.";
 
+/// What `#[contract]` puts before the name of a method that the linker must not take for its own.
+const HIDDEN: &str = "marrowgate.method ";
+
+/// A method of a module from plain `cargo build` that cannot be called, since only [`build`](crate::build)
+/// gives it its name.
+pub fn hidden_method(wasm: &[u8]) -> Option<&str> {
+    Parser::new(0).parse_all(wasm).map_while(Result::ok).find_map(|payload| match payload {
+        Payload::ExportSection(exports) => {
+            exports.into_iter().map_while(Result::ok).find_map(|it| it.name.strip_prefix(HIDDEN))
+        }
+        _ => None,
+    })
+}
+
 pub(crate) fn tidy(wasm: &[u8]) -> Result<Vec<u8>> {
     let mut module = Module::new();
     for payload in Parser::new(0).parse_all(wasm) {
@@ -48,7 +62,7 @@ fn without_anchors(exports: ExportSectionReader<'_>) -> Result<ExportSection> {
             ExternalKind::Global => ExportKind::Global,
             ExternalKind::Tag => ExportKind::Tag,
         };
-        kept.export(export.name, kind, export.index);
+        kept.export(export.name.strip_prefix(HIDDEN).unwrap_or(export.name), kind, export.index);
     }
     Ok(kept)
 }

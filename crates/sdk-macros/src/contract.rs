@@ -10,7 +10,7 @@ use syn::{
     Result, ReturnType, Type, parse_quote,
 };
 
-use crate::{collection, data};
+use crate::{collection, data, symbol};
 
 /// The cap that stands for a first run, however many units the chain gives one.
 const FIRST_RUN: u64 = 0;
@@ -190,7 +190,7 @@ impl Method {
 
     fn export(&self) -> TokenStream {
         let Self { name, checks, max_input, .. } = self;
-        let text = name.unraw().to_string();
+        let text = symbol::of_method(&name.unraw().to_string());
         // Nested pairs encode as their parts in order, however many there are.
         let mut pattern = quote!(());
         let mut arguments = Vec::new();

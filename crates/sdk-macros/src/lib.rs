@@ -3,6 +3,7 @@
 mod collection;
 mod contract;
 mod data;
+mod symbol;
 
 use proc_macro::TokenStream;
 use syn::parse::Nothing;

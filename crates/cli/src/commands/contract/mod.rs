@@ -164,6 +164,12 @@ fn read_module(file: &Path) -> anyhow::Result<Vec<u8>> {
         bail!("nothing was sent, because {} is not a WebAssembly module", file.display());
     }
     marrowgate_devkit::check_storage(&code).context("nothing was sent")?;
+    if let Some(method) = marrowgate_devkit::hidden_method(&code) {
+        bail!(
+            "nothing was sent, because the method {method:?} could not be called. It has the name of \
+             one of the compiler's own functions, so build the module with `marrowgate contract build`"
+        );
+    }
     Ok(code)
 }
 
