@@ -13,5 +13,5 @@ mod unique;
 pub use decode::MAX_JSON_BYTES;
 pub use error::{BadInterface, BadValue, UnknownMethod};
 pub use interface::{Field, Interface, Kind, Method, SECTION, Type, declares_board, lists_types};
-pub use migration::{UnclearMigration, migration};
+pub use migration::{PastMigrations, UnclearMigration, migration};
 pub use unique::check_unique_keys;

@@ -1,6 +1,8 @@
-//! Chooses the migration of an upgrade, where the two modules leave no doubt.
+//! Chooses the migration of an upgrade, where the contract's modules leave no doubt.
 //!
 //! Running a migration twice can spoil the storage as surely as leaving it out, so neither is guessed.
+
+use std::collections::BTreeSet;
 
 use wasmparser::{Parser, Payload};
 
@@ -14,7 +16,7 @@ const PLAIN_NAME: &str = "migrate";
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum UnclearMigration {
-    #[error("the present code has the migration {0:?} too, so it may have run already")]
+    #[error("the contract has had the migration {0:?} before, so it may have run already")]
     Repeated(String),
     #[error("the module has several new migrations, {0:?}, and an upgrade runs one")]
     Several(Vec<String>),
@@ -40,9 +42,21 @@ fn migrations(wasm: &[u8]) -> Result<Vec<String>, BadInterface> {
     Ok(Vec::from_iter(has_one.then(|| PLAIN_NAME.to_owned())))
 }
 
-/// The migration that the `new` module has and the `old` one lacks, if the new one has any.
-pub fn migration(old: &[u8], new: &[u8]) -> Result<Option<String>, UnclearMigration> {
-    let (had, mut has) = (migrations(old).unwrap_or_default(), migrations(new)?);
+/// The migrations of the modules that a contract's upgrades have replaced.
+#[derive(Debug, Default)]
+pub struct PastMigrations(BTreeSet<String>);
+
+impl PastMigrations {
+    /// Adds those of one more module.
+    pub fn add(&mut self, wasm: &[u8]) {
+        self.0.extend(migrations(wasm).unwrap_or_default());
+    }
+}
+
+/// The migration of the `new` module that neither the `old` one has nor any before it, if it has any.
+pub fn migration(mut past: PastMigrations, old: &[u8], new: &[u8]) -> Result<Option<String>, UnclearMigration> {
+    past.add(old);
+    let (had, mut has) = (past.0, migrations(new)?);
     let repeated = Vec::from_iter(has.extract_if(.., |name| had.contains(name)));
     match (&has[..], repeated.first()) {
         ([name], _) => Ok(Some(name.clone())),
@@ -70,13 +84,21 @@ mod tests {
     #[test]
     fn only_the_one_new_migration_is_chosen_unasked() {
         let old = module("AAAAAAAA", &["first"]);
-        let chosen = |types, names| migration(&old, &module(types, names));
+        let chosen = |types, names| migration(PastMigrations::default(), &old, &module(types, names));
         assert_eq!(chosen("BBBBBBBBAAAAAAAA", &[]).unwrap(), None);
         assert_eq!(chosen("BBBBBBBB", &["first", "second"]).unwrap().unwrap(), "second");
         assert!(matches!(chosen("AAAAAAAA", &["first"]), Err(UnclearMigration::Repeated(_))));
         assert!(matches!(chosen("AAAAAAAA", &["a", "b"]), Err(UnclearMigration::Several(_))));
         assert!(matches!(chosen("BBBBBBBB", &[]), Err(UnclearMigration::Missing)));
         let plain = wat::parse_str(r#"(module (func (export "migrate")))"#).unwrap();
-        assert_eq!(migration(&old, &plain).unwrap().unwrap(), "migrate");
+        assert_eq!(migration(PastMigrations::default(), &old, &plain).unwrap().unwrap(), "migrate");
+    }
+
+    #[test]
+    fn a_migration_of_replaced_code_is_not_chosen_again() {
+        let (with, without) = (module("AAAAAAAA", &["to_cents"]), module("AAAAAAAA", &[]));
+        let mut past = PastMigrations::default();
+        past.add(&with);
+        assert!(matches!(migration(past, &without, &with), Err(UnclearMigration::Repeated(_))));
     }
 }

@@ -134,6 +134,17 @@ pub struct Code {
     pub code: Bytes,
 }
 
+/// A module that a contract once had.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplacedCode {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The WebAssembly module, or null if the contract has not had so many upgrades.
+    #[schema(value_type = Option<schema::Hex>)]
+    pub code: Option<Bytes>,
+}
+
 /// Something that a contract announced.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ContractEvent {

@@ -351,6 +351,12 @@ impl Client {
         Ok(self.get::<Code>(&format!("/v1/contracts/{contract}/code")).await?.code.0)
     }
 
+    /// The module that a contract's upgrade of this number replaced, counting from 0, if it has had so many.
+    pub async fn replaced_code(&self, contract: Address, upgrade: u16) -> Result<Option<Vec<u8>>> {
+        let path = format!("/v1/contracts/{contract}/replaced/{upgrade}");
+        Ok(self.get::<marrowgate_api::ReplacedCode>(&path).await?.code.map(|it| it.0))
+    }
+
     /// Runs a method with no fee and no effect. One that fails is refused as `CallFailed`.
     pub async fn view(&self, contract: Address, call: &CallRequest) -> Result<View> {
         self.post(&format!("/v1/contracts/{contract}/view"), call, RUN_TIMEOUT).await

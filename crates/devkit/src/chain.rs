@@ -135,7 +135,10 @@ impl Chain {
         arguments: Value,
     ) -> Ended {
         let old = sure(self.sandbox.state().code(contract)).expect("there is no such contract");
-        let method = sure(migration(&old, code)).unwrap_or_default();
+        let mut past = marrowgate_abi::PastMigrations::default();
+        let replaced = |upgrade| sure(self.sandbox.state().replaced_code(contract, upgrade));
+        (0..).map_while(replaced).for_each(|it| past.add(&it));
+        let method = sure(migration(past, &old, code)).unwrap_or_default();
         let input = match &*method {
             "" => Vec::new(),
             name => sure(sure(interface_of(code).method(name)).encode_input(&arguments)),

@@ -2,7 +2,7 @@
 
 use marrowgate_api::limits::PAGE_ENTRIES;
 use marrowgate_api::{
-    Bytes, Code, Computations, ContractInfo, Contracts, ErrorCode, LineSummary, Lines, StoragePage,
+    Bytes, Code, Computations, ContractInfo, ReplacedCode, Contracts, ErrorCode, LineSummary, Lines, StoragePage,
     schema,
 };
 use marrowgate_ledger::{Contract, State};
@@ -131,6 +131,24 @@ pub(super) async fn code(
         let state = &snapshot.tip(at).state;
         let code = state.code(address)?.ok_or_else(|| no_contract(state, address))?;
         Ok(json(&Code { height: state.height(), code: Bytes(code) }))
+    })
+    .await
+}
+
+/// The module that one of a contract's upgrades replaced. Its first upgrade has the number 0.
+#[utoipa::path(get, path = "/v1/contracts/{address}/replaced/{upgrade}",
+    params(("address" = schema::Address, Path), ("upgrade" = u16, Path), At),
+    responses((status = OK, body = ReplacedCode)))]
+pub(super) async fn replaced_code(
+    api: App,
+    Path((address, upgrade)): Path<(Address, u16)>,
+    Query(At { at }): Query<At>,
+) -> Reply {
+    api.read(move |_, snapshot| {
+        let state = &snapshot.tip(at).state;
+        existing(state, address)?;
+        let code = state.replaced_code(address, upgrade.into())?.map(Bytes);
+        Ok(json(&ReplacedCode { height: state.height(), code }))
     })
     .await
 }

@@ -268,6 +268,14 @@ impl State {
         Ok(Some(row.code.blob.read()?.to_vec()))
     }
 
+    /// The module that a contract's upgrade of this number replaced, counting from 0.
+    pub fn replaced_code(&self, contract: Address, upgrade: usize) -> Result<Option<Vec<u8>>> {
+        let mut contracts = self.current_world()?.contracts;
+        let Some(row) = contracts.get(contract.0)? else { return Ok(None) };
+        let Some(entry) = row.past.0.range(&[], &[]).nth(upgrade) else { return Ok(None) };
+        Ok(Some(entry?.1.blob(0)?.read()?.to_vec()))
+    }
+
     /// Hands over what has landed in a contract's storage under `prefix`, in the order of the keys and
     /// beginning at `from`, for as long as `visit` returns true.
     pub fn visit_storage(

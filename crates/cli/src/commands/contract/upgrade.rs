@@ -4,12 +4,15 @@
 //! itself once the others have approved, so running it again never upgrades twice.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_abi::{Interface, declares_board, migration};
-use marrowgate_client::api::{Bytes, ContractInfo, Level, Upgraders};
+use marrowgate_abi::{Interface, PastMigrations, declares_board, migration};
+use marrowgate_client::Client;
+use marrowgate_client::api::{Bytes, ContractInfo, ErrorCode, Level, Upgraders};
 use marrowgate_types::{Action, Address, Amount, Call, Hash, MAX_MEMORY_MIB, Rules, Units};
 use serde_json::{Value, json};
+use tokio::sync::Notify;
 
 use super::authority::send_approval;
 use super::{parse_arguments, read_module};
@@ -68,6 +71,7 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
             true => "The contract has this code already, and its board now holds the authority.",
             false => "The contract has this code already, so nothing was sent.",
         };
+        await_code(&session, contract, code_hash).await?;
         let json = json!({ "address": contract, "code_hash": code_hash, "upgraded": true });
         return global.print(&json, text);
     }
@@ -75,7 +79,10 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
     if owes_authority && latest.chain().await?.rules <= Rules::FOURTH {
         check_board_can_take_over(&info, me, declares_board(&old)?)?;
     }
-    let call = args.migration(&old, &code)?;
+    let call = args.migration(&latest, &old, &code).await?;
+    if !call.method.is_empty() {
+        eprintln!("the upgrade runs the migration {:?}", call.method);
+    }
     let digest = call.upgrade_digest(replaces, code_hash);
     let approvals = |board: &Upgraders| {
         1 + board.approvals.iter().filter(|it| it.digest == digest && it.member != me).count()
@@ -109,6 +116,52 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
     let upgraded = sent.status.has_ended() && sent.failure.is_none();
     text.add_each("code", upgraded.then_some(code_hash));
     session.report_as(&sent, json!({ "upgraded": upgraded, "code_hash": code_hash }), text)
+}
+
+/// Waits until an earlier command's upgrade has come as far as `--wait` says.
+async fn await_code(session: &Session<'_>, contract: Address, code: Hash) -> anyhow::Result<()> {
+    let client = &session.client;
+    let waiting = async {
+        // The final state may have had this code before, if the upgrade goes back to it.
+        let seen = client.at(Level::Confirmed).contract(contract).await?.height;
+        loop {
+            let info = client.at(session.wait().level).contract(contract).await;
+            match info {
+                Ok(info) if info.height >= seen => return anyhow::Ok(info.code_hash),
+                Err(error) if error.code() != Some(ErrorCode::NotFound) => bail!(error),
+                _ => tokio::time::sleep(Duration::from_millis(session.params.block_time_ms / 2)).await,
+            }
+        }
+    };
+    let found = session.unless_stalled(&Notify::new(), waiting).await;
+    let found = found.context("the outcome is unknown: a block has this upgrade, but it is not final")?;
+    ensure!(found == code, "nothing was sent, and the contract's code has changed meanwhile");
+    Ok(())
+}
+
+/// The migration that has never been in the contract's code, if the `new` module has one.
+async fn choose_migration(
+    client: &Client,
+    contract: Address,
+    (old, new): (&[u8], &[u8]),
+) -> anyhow::Result<Option<String>> {
+    let unclear = |why: &dyn std::fmt::Display| {
+        anyhow::anyhow!("nothing was sent, because {why}: give --migration METHOD or --no-migration")
+    };
+    let choose = |past| migration(past, old, new).map_err(|why| unclear(&why));
+    let mut past = PastMigrations::default();
+    if choose(PastMigrations::default()).is_ok_and(|it| it.is_none()) {
+        return Ok(None);
+    }
+    for upgrade in 0..=u16::MAX {
+        match client.replaced_code(contract, upgrade).await {
+            Ok(Some(code)) => past.add(&code),
+            Ok(None) => return choose(past),
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => break,
+            Err(error) => return Err(error).context("nothing was sent"),
+        }
+    }
+    Err(unclear(&"this node cannot say which migrations have run, as none of 0.4.0 can"))
 }
 
 /// Rules 4 leave the authority where it is when an upgrade adds a board, and only an account can hand it on.
@@ -161,14 +214,10 @@ fn upgraders(info: &ContractInfo, me: Address) -> anyhow::Result<&Upgraders> {
 
 impl Upgrade {
     /// The migration's call, without its units and tip.
-    fn migration(&self, old: &[u8], new: &[u8]) -> anyhow::Result<Call> {
+    async fn migration(&self, client: &Client, old: &[u8], new: &[u8]) -> anyhow::Result<Call> {
         let method = match &self.migration {
             None if self.no_migration => None,
-            None => migration(old, new).map_err(|unclear| {
-                anyhow::anyhow!(
-                    "nothing was sent, because {unclear}: give --migration METHOD or --no-migration"
-                )
-            })?,
+            None => choose_migration(client, self.address, (old, new)).await?,
             named => named.clone(),
         };
         let input = match (&method, &self.input, &self.arguments, Interface::of_module(new)?) {
