@@ -54,7 +54,11 @@ impl PastMigrations {
 }
 
 /// The migration of the `new` module that neither the `old` one has nor any before it, if it has any.
-pub fn migration(mut past: PastMigrations, old: &[u8], new: &[u8]) -> Result<Option<String>, UnclearMigration> {
+pub fn migration(
+    mut past: PastMigrations,
+    old: &[u8],
+    new: &[u8],
+) -> Result<Option<String>, UnclearMigration> {
     past.add(old);
     let (had, mut has) = (past.0, migrations(new)?);
     let repeated = Vec::from_iter(has.extract_if(.., |name| had.contains(name)));
@@ -84,7 +88,8 @@ mod tests {
     #[test]
     fn only_the_one_new_migration_is_chosen_unasked() {
         let old = module("AAAAAAAA", &["first"]);
-        let chosen = |types, names| migration(PastMigrations::default(), &old, &module(types, names));
+        let chosen =
+            |types, names| migration(PastMigrations::default(), &old, &module(types, names));
         assert_eq!(chosen("BBBBBBBBAAAAAAAA", &[]).unwrap(), None);
         assert_eq!(chosen("BBBBBBBB", &["first", "second"]).unwrap().unwrap(), "second");
         assert!(matches!(chosen("AAAAAAAA", &["first"]), Err(UnclearMigration::Repeated(_))));

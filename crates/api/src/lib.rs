@@ -32,8 +32,8 @@ pub use chain::{
 pub use changes::{ChainInfo, DecidedChange, HandoverProof, ProposalInfo, Seat};
 pub use contract::{
     Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractEvents,
-    ContractInfo, Contracts, FunctionCost, LandedEvent, LineSummary, Lines, Simulation,
-    UpgradeApproval, Upgraders, View,
+    ContractInfo, Contracts, FunctionCost, LandedEvent, LineSummary, Lines, ReplacedCode,
+    Simulation, UpgradeApproval, Upgraders, View,
 };
 pub use freshness::{Beat, Demand, Health, header};
 pub use members::{

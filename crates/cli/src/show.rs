@@ -103,7 +103,13 @@ pub(crate) fn printable(text: &str) -> String {
 
 /// A contract's value as JSON if its interface describes it, or else in hexadecimal.
 pub(crate) fn value(json: Option<&Value>, bytes: &[u8]) -> Option<String> {
-    (!bytes.is_empty()).then(|| json.map_or_else(|| hex::encode(bytes), Value::to_string))
+    match (json, bytes) {
+        (_, []) => None,
+        (Some(json), _) => Some(json.to_string()),
+        // A node says `null` both of an empty option and of what it has not decoded.
+        (None, [0]) => Some("null (the byte 00)".into()),
+        (None, _) => Some(hex::encode(bytes)),
+    }
 }
 
 /// `word` as a shell takes it whole.

@@ -7,11 +7,11 @@ use std::{env, io};
 
 use marrowgate_abi::{BadInterface, Interface};
 use marrowgate_ledger::BadModule;
+use marrowgate_ledger::collections::{BadStorage, check_storage};
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_types::MAX_CODE_BYTES;
 use serde_json::Value;
 
-use crate::collections::{BadStorage, check_storage};
 use crate::tidy::tidy;
 
 const TARGET: &str = "wasm32-unknown-unknown";

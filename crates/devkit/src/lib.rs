@@ -12,12 +12,11 @@
 
 mod build;
 mod chain;
-mod collections;
 mod tidy;
 
 pub use build::{BuildError, Built, build, this_module};
 pub use chain::{Chain, Ended};
-pub use collections::{BadStorage, check_storage};
+pub use marrowgate_ledger::collections::{BadStorage, check_storage};
 pub use marrowgate_ledger::{Cause, Failure, Limit};
 pub use marrowgate_types::{Action, Address, Amount, Call, Fuel, Params, Units};
 pub use serde_json::{Value, json};

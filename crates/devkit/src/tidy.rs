@@ -3,13 +3,12 @@
 //!
 //! Every call pays for the module's size, and a failure's stack shows the names as they are here.
 
+use marrowgate_ledger::collections::{ANCHOR, SECTION as RECORDS};
 use wasm_encoder::{ExportKind, ExportSection, Module, NameMap, NameSection, RawSection};
 use wasmparser::{
     ExportSectionReader, ExternalKind, KnownCustom, Name, NameSectionReader, Parser, Payload,
     Result,
 };
-
-use crate::collections::{ANCHOR, SECTION as RECORDS};
 
 /// The interface, and what a module declares to the ledger.
 const OUR_SECTIONS: &str = "marrowgate.";

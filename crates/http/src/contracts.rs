@@ -2,8 +2,8 @@
 
 use marrowgate_api::limits::PAGE_ENTRIES;
 use marrowgate_api::{
-    Bytes, Code, Computations, ContractInfo, ReplacedCode, Contracts, ErrorCode, LineSummary, Lines, StoragePage,
-    schema,
+    Bytes, Code, Computations, ContractInfo, Contracts, ErrorCode, LineSummary, Lines,
+    ReplacedCode, StoragePage, schema,
 };
 use marrowgate_ledger::{Contract, State};
 use marrowgate_types::{Address, Units};

@@ -48,6 +48,7 @@ pub use marrowgate_proof::{
 pub use marrowgate_state::from_memory;
 pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use query::admission::{Admission, Refusal, check_chain};
+pub use query::collections;
 pub use query::members::{Claimed, MemberAccount};
 pub use query::motions::{Fate, Guardian, OpenMotion};
 pub use query::progress::{Computation, Line, OpenCall};

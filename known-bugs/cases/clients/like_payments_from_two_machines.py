@@ -18,7 +18,9 @@ payee = net.payee("payee")
 
 def begin(machine: str, coins: int, *more: str) -> subprocess.Popen[str]:
     named = ("--id", os.urandom(8).hex()) if CONTROL and not more else more
-    words = [str(it) for it in (BINARY, "--api", net.api(0), "--key", net.key, "transfer", payee, coins, *named)]
+    words = [
+        str(it) for it in (BINARY, "--api", net.api(0), "--key", net.key, "transfer", payee, coins, *named)
+    ]
     environment = os.environ | {"XDG_STATE_HOME": str(WORK / machine)}
     return subprocess.Popen(words, env=environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 

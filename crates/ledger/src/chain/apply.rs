@@ -146,8 +146,9 @@ impl State {
 }
 
 impl Ledger {
-    /// Says why a deployment of this module would fail.
+    /// Says why a node refuses to deploy this module.
     pub fn check_module(&self, code: &[u8]) -> std::result::Result<(), BadModule> {
+        crate::collections::check_storage(code)?;
         let accept = procedures(Rules::CURRENT).expect("the current rules are known").accept;
         let accepted =
             accept(self.modules(), rules::CURRENT, code, Address([0; 32]), Address([0; 32]));

@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 mod changes;
+pub mod collections;
 mod forecast;
 mod hindsight;
 pub(crate) mod members;

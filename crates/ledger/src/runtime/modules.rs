@@ -38,6 +38,9 @@ pub enum BadModule {
     /// What it declares to the ledger cannot be read.
     #[error("its custom section `{0}` is malformed, or is declared twice")]
     Section(&'static str),
+    /// Its collections would overwrite each other, or that cannot be ruled out.
+    #[error(transparent)]
+    Storage(#[from] crate::collections::BadStorage),
 }
 
 /// The hash of some code, and the version of the rules that it was loaded for.

@@ -280,7 +280,8 @@ async fn view(args: View, global: &Global) -> anyhow::Result<()> {
     let Target { address, method, .. } = &args.target;
     let interface = interface_of(&client, *address).await?;
     // A node runs any method as a view, and the result would look as if the call had been made.
-    if interface.is_some_and(|it| it.method(method).is_ok_and(|it| it.kind == Kind::Call)) {
+    let described = interface.as_ref().and_then(|it| it.method(method).ok());
+    if described.is_some_and(|it| it.kind == Kind::Call) {
         bail!(
             "{method:?} is a call, and a view would drop its effects: send it with `contract call`, \
              or try it with `contract simulate`"
@@ -288,7 +289,11 @@ async fn view(args: View, global: &Global) -> anyhow::Result<()> {
     }
     let viewed = client.view(*address, &args.request(global)?).await;
     let view = viewed.map_err(|error| anyhow::anyhow!(show::printable(&error.to_string())))?;
-    let text = show::value(view.result.as_ref(), &view.output).unwrap_or_default();
+    let text = match (&view.result, &view.output[..]) {
+        (None, [0]) if described.is_some() && args.target.input.is_none() => "null".into(),
+        (None, bytes) => hex::encode(bytes),
+        (Some(json), bytes) => show::value(Some(json), bytes).unwrap_or_default(),
+    };
     global.print(&view, show::printable(&text))
 }
 

@@ -34,7 +34,7 @@ pub(super) struct Upgrade {
     #[arg(long, value_name = "HEX", conflicts_with = "arguments")]
     #[arg(value_parser = |text: &str| hex::decode(text).map(Bytes))]
     input: Option<Bytes>,
-    /// The migration to run [default: the one that the present code lacks, if there is any]
+    /// The migration to run [default: the one that the contract has never had, if there is any]
     #[arg(long, value_name = "METHOD")]
     migration: Option<String>,
     /// Run no migration, whatever the module has
@@ -129,12 +129,16 @@ async fn await_code(session: &Session<'_>, contract: Address, code: Hash) -> any
             match info {
                 Ok(info) if info.height >= seen => return anyhow::Ok(info.code_hash),
                 Err(error) if error.code() != Some(ErrorCode::NotFound) => bail!(error),
-                _ => tokio::time::sleep(Duration::from_millis(session.params.block_time_ms / 2)).await,
+                _ => {
+                    tokio::time::sleep(Duration::from_millis(session.params.block_time_ms / 2))
+                        .await
+                }
             }
         }
     };
     let found = session.unless_stalled(&Notify::new(), waiting).await;
-    let found = found.context("the outcome is unknown: a block has this upgrade, but it is not final")?;
+    let found =
+        found.context("the outcome is unknown: a block has this upgrade, but it is not final")?;
     ensure!(found == code, "nothing was sent, and the contract's code has changed meanwhile");
     Ok(())
 }
@@ -146,7 +150,9 @@ async fn choose_migration(
     (old, new): (&[u8], &[u8]),
 ) -> anyhow::Result<Option<String>> {
     let unclear = |why: &dyn std::fmt::Display| {
-        anyhow::anyhow!("nothing was sent, because {why}: give --migration METHOD or --no-migration")
+        anyhow::anyhow!(
+            "nothing was sent, because {why}: give --migration METHOD or --no-migration"
+        )
     };
     let choose = |past| migration(past, old, new).map_err(|why| unclear(&why));
     let mut past = PastMigrations::default();

@@ -2,20 +2,23 @@
 //!
 //! It reads the records and tags that the SDK's `storage/record.rs` describes. The compiler has
 //! worked out each prefix and expanded each declaration, so it does not matter how one is written.
+//!
+//! A node checks this before it accepts a module. It is no rule of blocks, since it guards only the author.
 
 use std::collections::BTreeSet;
 
 use wasmparser::{BinaryReaderError, Operator, Parser, Payload};
 
-pub(crate) const SECTION: &str = "marrowgate.collections";
+/// The custom section that holds the records.
+pub const SECTION: &str = "marrowgate.collections";
 /// What the name of each function begins with that is exported only to keep a record.
-pub(crate) const ANCHOR: &str = "marrowgate.collection ";
+pub const ANCHOR: &str = "marrowgate.collection ";
 const TAG_MARK: [u8; 4] = [0x9d, 0xf6, 0xc1, 0x6b];
 
 type Tag = [u8; 8];
 
 /// Why a contract's collections cannot be kept apart.
-#[derive(Debug, Clone, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BadStorage {
     #[error(
@@ -40,7 +43,7 @@ pub enum BadStorage {
     #[error("the module's section {SECTION} is malformed")]
     BadSection,
     #[error("the module is malformed: {0}")]
-    Malformed(#[from] BinaryReaderError),
+    Malformed(String),
 }
 
 struct Record<'a> {
@@ -50,7 +53,7 @@ struct Record<'a> {
 }
 
 /// Checks that no two collections of a module have one prefix, and tells whether it has the records
-/// for that. One that [`build`](crate::build) has checked has none, and nor has one without the SDK.
+/// for that. One that `contract build` has checked has none, and nor has one without the SDK.
 pub fn check_storage(module: &[u8]) -> Result<bool, BadStorage> {
     // What is malformed in another kind of module is for the chain to say.
     let section = Parser::new(0).parse_all(module).map_while(Result::ok).find_map(|it| match it {
@@ -65,7 +68,7 @@ pub fn check_storage(module: &[u8]) -> Result<bool, BadStorage> {
         let (prefix, collections) = (shared[0].prefix, collections.collect());
         return Err(BadStorage::SharedPrefix { prefix, collections });
     }
-    let tags = tags(module)?.into_iter();
+    let tags = tags(module).map_err(|it| BadStorage::Malformed(it.to_string()))?.into_iter();
     let unrecorded = tags.filter(|tag| !records.iter().any(|record| record.tag == *tag));
     match unrecorded.map(|[_, _, _, prefix, ..]| prefix).min() {
         None => Ok(true),
