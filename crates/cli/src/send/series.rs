@@ -62,20 +62,20 @@ pub(super) fn sent_elsewhere(name: &str, standing: &str) -> anyhow::Error {
 impl Session<'_> {
     /// The name of the next payment with `intent`. It is an error if another may be meant.
     ///
-    /// A node that is not current may miss a payment. The new one then has its nonce, and so only
-    /// one of the two is made.
+    /// A node that is not current may miss a payment, or not answer. The new payment then has that
+    /// one's nonce, and so only one of the two is made.
     pub(super) async fn next_name(
         &self,
         intent: &Intent,
         last_shown: Option<String>,
     ) -> anyhow::Result<String> {
-        let client = self.client.allow_stale();
+        let client = self.client.allow_stale().with_patience(Duration::ZERO);
         let use_of = async |place| {
             client.nonce_use(self.signer.address(), nonce_of(&intent.name_at(place))).await
         };
         let first = intent.place_after(last_shown);
         let is_used = async |place| Ok(!matches!(use_of(place).await?, NonceUse::Unused));
-        let free = first_free(first, is_used).await?;
+        let free = first_free(first, is_used).await.unwrap_or(first);
         for place in (first..free).rev() {
             let name = intent.name_at(place);
             let nonce = nonce_of(&name);
