@@ -206,6 +206,11 @@ impl Effort {
         }
     }
 
+    /// Counts the credits of unfinished payouts that lay in the way to contracts' balances.
+    pub(crate) fn spend_on_staged_credits(&mut self, count: u64) {
+        self.spend(if self.counts_whole_sizes { self.rates.row * count } else { 0 });
+    }
+
     /// A frozen call holds on to the storage that it reads.
     pub(crate) fn spend_on_freezing(&mut self, pages: u64) {
         self.footprint.iter_mut().for_each(Footprint::hold_versions);

@@ -67,6 +67,8 @@ pub(crate) struct Layers {
     taken: BTreeSet<Address>,
     /// The keys that the next commit removes.
     spent: Vec<[u8; 40]>,
+    /// How many staged credits [`Self::take`] has read past. Only its growth means anything.
+    pub(crate) passed: u64,
     /// Only a block whose landings are watched has them.
     pub(crate) payees: Option<Payees>,
 }
@@ -85,6 +87,7 @@ impl Layers {
             credits,
             taken: BTreeSet::new(),
             spent: Vec::new(),
+            passed: 0,
             payees: None,
         }
     }
@@ -152,8 +155,9 @@ impl Layers {
             for entry in self.credits.range(&address.0, &[]) {
                 let (key, value) = entry?;
                 let stage = self.settle(&key)?;
-                if stage != Stage::Staged {
-                    self.spent.push(decode(&key)?);
+                match stage {
+                    Stage::Staged => self.passed += 1,
+                    _ => self.spent.push(decode(&key)?),
                 }
                 if stage == Stage::Published {
                     sum += decode(&value.bytes)?;

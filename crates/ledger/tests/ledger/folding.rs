@@ -82,3 +82,20 @@ fn payments_in_no_order_count_the_chunks_that_staging_them_takes() {
     let (staged, paid) = (before, paid(&chain) - before);
     assert!(staged > 200_000 && (5_000..120_000 / 4).contains(&paid), "{paid} after {staged}");
 }
+
+#[test]
+fn reading_a_contracts_balance_counts_the_unfinished_payouts_that_name_it() {
+    let effort = |rules, is_named| {
+        let mut chain = funded_under(rules, Params::default());
+        let contracts = puppets(&mut chain, 21, 1_000);
+        let payout = script().pay(if is_named { contracts[0] } else { bob() }, 1).pay_many(260, 1);
+        for &payer in &contracts[1..] {
+            send(&mut chain, alice(), payout.clone().forever().on(payer));
+        }
+        send(&mut chain, alice(), script().pay_many(260, 1).idle(2_000).on(contracts[0]));
+        chain.call(alice(), script().on(contracts[0]));
+        chain.effort_ahead()
+    };
+    let added = [Rules::CURRENT, Rules::FOURTH].map(|it| effort(it, true) - effort(it, false));
+    assert_eq!(added, [20 * 300, 0]);
+}

@@ -43,7 +43,10 @@ enum Tried {
 
 fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<Tried> {
     block.effort.spend(estimates::of_call(input));
-    let execution = match block.first_run(call, input)? {
+    let passed = block.world.accounts.layers.passed;
+    let first_run = block.first_run(call, input)?;
+    block.effort.spend_on_staged_credits(block.world.accounts.layers.passed - passed);
+    let execution = match first_run {
         FirstRun::Ended => return Ok(Tried::Began),
         FirstRun::Blocked(blocker) => return Ok(Tried::Blocked(blocker)),
         FirstRun::Long(execution) => *execution,
