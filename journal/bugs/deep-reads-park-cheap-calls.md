@@ -16,3 +16,6 @@ Sixteen times, as for the estimate, was tried first, and parked the cheap calls 
 **What is open.** Another independent test parked the cheap calls with 400 calls of 6 units, each of which walks 512 branches to learn that it cannot pay for them.
 They look cheaper than the honest ones, so no judgement by units can keep them out. There was no time for another design. `engine/unpaid_reads_park_cheap_calls` shows it.
 Under [the truer count of effort](../truer-effort.md) 400 such calls park none, and the case passed. That was no fix: 3,000 park all 100, so the case now sends that many.
+
+**Weighed again for rules 5, and not built.** A lookup could stop at the depth that it can pay for, or each contract could have a share of the new calls' effort. Either would pass the case.
+But by the rates, 5,300 plain calls of 40 units, each to a contract of its own, use that effort up for about 0.5 coins, and nothing tells them from honest ones. So either would only triple the price of one block's delay.
