@@ -126,13 +126,7 @@ impl Verifier {
         let is_producer = committees.peer(self.key).producer().is_some();
         let asks_followers = !is_producer || self.asks_followers;
         match message {
-            Message::Consensus(message) => {
-                let allowed = is_producer && from.producer().is_some();
-                require_seats(allowed, "only producers take part in consensus")?;
-                let mut claims = message.claims(committees)?;
-                self.verified.sift(&mut claims);
-                return Ok(claims);
-            }
+            Message::Consensus(it) => return self.consensus(committees, from, it, is_producer),
             Message::Status(status) => {
                 require(
                     status.path.len().max(status.outlet.len()) <= MAX_DEPTH,
@@ -157,7 +151,8 @@ impl Verifier {
                 return self.transactions(transactions);
             }
             Message::Certified { certificate, block } => {
-                let is_offer = asks_followers && from.producer().is_none();
+                let is_offer =
+                    block.is_none() && (asks_followers || certificate.phase == Phase::Finalize);
                 require_seats(!is_producer || is_offer, "only followers are fed")?;
                 return Self::certificate(committees, certificate, block.as_deref());
             }
@@ -225,12 +220,33 @@ impl Verifier {
         Ok(Vec::new())
     }
 
+    fn consensus(
+        &self,
+        committees: &Committees,
+        from: Peer,
+        message: &marrowgate_consensus::Message,
+        is_producer: bool,
+    ) -> Claims {
+        if !is_producer && let marrowgate_consensus::Message::Anchor(offer) = message {
+            return Self::certificate(committees, offer, None);
+        }
+        let allowed = is_producer && from.producer().is_some();
+        require_seats(allowed, "only producers take part in consensus")?;
+        let mut claims = message.claims(committees)?;
+        self.verified.sift(&mut claims);
+        Ok(claims)
+    }
+
     fn handovers(
         committees: &Committees,
         handovers: &[Arc<Handover>],
         settled: Option<&Certificate>,
     ) -> Claims {
         require(handovers.len() <= MAX_HANDOVERS, "there are too many handovers")?;
+        // The node stops at such a restart, and has other committees than those that signed the rest.
+        if let Some(restart) = handovers.iter().find(|it| committees.is_overruled_by(it)) {
+            return Ok(handover_claims(committees, [&**restart])?.1);
+        }
         let (later, mut claims) = handover_claims(committees, handovers.iter().map(|it| &**it))?;
         if let Some(settled) = settled {
             require(settled.phase == Phase::Finalize, "an epoch is settled by a final block")?;
