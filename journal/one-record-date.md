@@ -24,6 +24,9 @@ contract reads them by a reserved key. Under rules 4 it finds none, and lapses e
 
 A stop has no record on purpose. A board that stops a payout because a key is lost does not want the next one in line to begin.
 
+A derived decoder and a second encoder for this first added 11 KB to the register. That is three units a call, and 0.1.0's chunks
+then ran out of the 400 that they prepay. With the SDK's own encoder and a decoder by hand, the register has grown by 4 KB.
+
 ## The model
 
 After each step it compares the fates of proposals, and a simulated approval, with its own. With the modules of 0.4.0 under rules 4,
