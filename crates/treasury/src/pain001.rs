@@ -125,6 +125,8 @@ pub struct BankFile<'a> {
     pub run: &'a BankRun,
     /// What tells the run from the treasury's others in the file's message id, in up to 20 characters.
     pub key: String,
+    /// Whether SEPA's payments and any others share a batch, as they did in the files of 0.4.0.
+    pub is_one_batch: bool,
     /// The day on which the bank should pay, as YYYY-MM-DD, if not that of the run.
     pub day: Option<&'a str>,
     /// The cooperative's own account.
@@ -206,7 +208,8 @@ impl BankFile<'_> {
             text(xml, "CtrlSum", &total)?;
             text(xml, "InitgPty/Nm", &self.payer.name)
         })?;
-        let (sepa, others): (Vec<_>, _) = self.payments.iter().partition(|it| self.is_sepa(it));
+        let (sepa, others): (Vec<_>, _) =
+            self.payments.iter().partition(|it| self.is_one_batch || self.is_sepa(it));
         let batches = [sepa, others].into_iter().filter(|it| !it.is_empty());
         for (payments, id) in batches.zip([id.clone(), format!("{id}-2")]) {
             self.batch(xml, &id, self.day.unwrap_or(&closed[..10]), &payments)?;

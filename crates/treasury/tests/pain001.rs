@@ -64,6 +64,7 @@ fn each_version_is_valid_by_its_schema() {
             let payments = &Vec::from_iter(cash_outs.zip(accounts.iter().cloned().cycle()));
             let mut xml = Vec::new();
             let file = BankFile {
+                is_one_batch: false,
                 version,
                 treasury,
                 run: &run,
@@ -106,6 +107,7 @@ fn checked(
     let payments =
         (1..).zip(payees).map(|(number, &to)| (cash_out(number, euros, "EUR"), account(to)));
     let file = BankFile {
+        is_one_batch: false,
         version: Version::Ninth,
         treasury: Treasury { fund: NOBODY, register: NOBODY, ballots: NOBODY },
         run: &BankRun { id: "r".into(), first: 1, last: 9, seal: [0; 32], time_ms: 0 },

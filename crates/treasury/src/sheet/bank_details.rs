@@ -7,8 +7,15 @@ use super::{BadRows, COLUMNS, Mistake, SheetErrors, id};
 use crate::pain001::BankAccount;
 use crate::table::{Column, number};
 
-const DETAIL_COLUMNS: [(&str, &[&str]); 4] =
-    [COLUMNS[0], ("name", &["accountholder", "holder"]), ("iban", &[]), ("bic", &["swift"])];
+const DETAIL_COLUMNS: [(&str, &[&str]); 4] = [
+    COLUMNS[0],
+    ("name", &["accountholder", "holder"]),
+    ("iban", &[]),
+    (
+        "bic",
+        &["swift", "bicswift", "swiftbic", "biccode", "swiftcode", "bicswiftcode", "swiftbiccode"],
+    ),
+];
 
 fn columns(headings: [Option<&str>; 4]) -> [Column<'_>; 4] {
     std::array::from_fn(|at| {
@@ -40,6 +47,27 @@ pub fn each_id(
     )
 }
 
+/// Fails if a row has an account but no id that can be read, since it may be anyone's.
+pub fn require_legible_ids(
+    source: Source<'_>,
+    headings: [Option<&str>; 4],
+) -> Result<(), SheetErrors> {
+    let check = |record: Record<'_>| match (record.cell(0), record.cell(2)) {
+        (Ok(""), _) | (_, Ok("")) => Ok(()),
+        (cell, _) => cell.and_then(id::read).map(drop),
+    };
+    records::read(source, &columns(headings), |_| false, check)
+}
+
+/// Whether `id` has the form of a cash-out's reference, in which case does not matter.
+fn is_reference(id: &str) -> bool {
+    id.split_once('-').is_some_and(|(start, rest)| {
+        start.len() == 8
+            && start.bytes().all(|it| it.is_ascii_hexdigit())
+            && rest.parse::<u64>().is_ok()
+    })
+}
+
 /// The accounts of the `wanted` members who have a row. Nobody else's details are checked or kept.
 /// The `headings` are those of the member, the name, the IBAN and the BIC, if not the usual.
 pub fn read(
@@ -49,7 +77,9 @@ pub fn read(
 ) -> Result<HashMap<String, BankAccount>, SheetErrors> {
     let (mut accounts, mut lines, mut rewritten) = (HashMap::new(), HashMap::new(), Vec::new());
     let wanted_id = |record: &Record<'_>| {
-        record.cell(0).and_then(id::read).ok().filter(|id| wanted.contains(&**id))
+        let id = record.cell(0).and_then(id::read).ok()?;
+        let as_reference = is_reference(&id).then(|| id.to_ascii_uppercase());
+        [Some(id), as_reference].into_iter().flatten().find(|id| wanted.contains(&**id))
     };
     let is_wanted = |record: &Record<'_>| wanted_id(record).is_some();
     records::read(source, &columns(headings), is_wanted, |record| {

@@ -254,6 +254,11 @@ impl Export {
                 None => matched.missing.push((cash_out, id)),
             }
         }
+        if !matched.missing.is_empty() {
+            table_file::read(&self.details, self.worksheet.as_deref(), |source| {
+                bank_details::require_legible_ids(source, self.headings())
+            })?;
+        }
         Ok(matched)
     }
 
@@ -292,6 +297,7 @@ impl Export {
             treasury,
             run,
             key,
+            is_one_batch: false,
             day: self.date.as_deref(),
             payer,
             address: self.address(),
@@ -460,8 +466,9 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let written = async {
         let (run, payments) = read_final(&args, &desk).await?;
         Record::keep(&args.details, &run, &payments)?;
-        let key = Record::load(&args.details, &run)?.key(&run);
-        let file = args.file(&desk, (&run, key, &payer), &payments);
+        let record = Record::load(&args.details, &run)?;
+        let mut file = args.file(&desk, (&run, record.key(&run), &payer), &payments);
+        file.is_one_batch = record.treasury().is_none();
         save(&file, path).with_context(cannot_write)?;
         add_sums(&file, &mut notes).add("file", path.to_string_lossy());
         anyhow::Ok(show::time(Timestamp(run.time_ms)))
