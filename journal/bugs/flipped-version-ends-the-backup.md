@@ -9,6 +9,6 @@ in the middle of the manifest.
 
 **Cause,** from reading the code. The manifest passes for a later release's, and not for damaged.
 
-**Fix.** None has been tried yet.
+**Fix.** The checksum of every version after the first covers the version too. A manifest whose checksum is that of another known version than it names is damaged, and is passed over.
 
-**Test.** [`mends/flipped_version_ends_the_backup`](../../known-bugs/cases/mends/flipped_version_ends_the_backup.py), which is expected to fail.
+**Test.** [`mends/flipped_version_ends_the_backup`](../../known-bugs/cases/mends/flipped_version_ends_the_backup.py), and `a_later_version_is_told_from_a_damaged_digit`.

@@ -26,6 +26,7 @@ use crate::memory::{file_cache_bytes, most_cache_bytes, most_checkpoint_bytes};
 use crate::{DEVNET_NAME, Settings};
 
 /// The version of everything under `data`. A release that changes any layout there raises it.
+/// Later rules do not: the log says which it needs, in its [`Version`](marrowgate_store::Version).
 pub const DISK_FORMAT: u32 = 4;
 /// How deep the folders in `data` go.
 const DATA_DEPTH: u32 = 2;

@@ -7,11 +7,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{BlockHash, Certificate, Hash, Height, Ranges, encode};
 use serde::{Deserialize, Serialize};
 
-const VERSION: u32 = 1;
+use crate::Version;
 
 /// What a backup says of itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
 pub struct Manifest {
+    /// What a release must know to read the backup.
+    #[serde(skip)]
+    #[borsh(skip)]
+    pub version: Version,
     /// The hash of its chain's genesis.
     pub genesis: BlockHash,
     /// The blocks and the state that it holds. A partial backup promises none.
@@ -75,7 +79,7 @@ pub enum BadManifest {
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {
     version: u32,
-    /// The hash of `backup` in borsh, which no change of spacing alters.
+    /// The hash of `backup` in borsh, which no change of spacing alters, and of any version but the first.
     checksum: Hash,
     backup: T,
 }
@@ -84,26 +88,44 @@ impl Manifest {
     /// The name of the file that holds it.
     pub const NAME: &str = "manifest.json";
 
-    /// The contents of that file.
+    /// A list of `files` for another manifest to name.
+    pub fn list(genesis: BlockHash, files: Vec<FileHash>) -> Self {
+        Self { version: Version::FIRST, genesis, contents: None, files }
+    }
+
+    /// The contents of its file.
     pub fn to_json(&self) -> Vec<u8> {
-        let envelope =
-            Envelope { version: VERSION, checksum: Hash::of(&encode(self)), backup: self };
+        let envelope = Envelope {
+            version: self.version.0,
+            checksum: self.checksum(self.version),
+            backup: self,
+        };
         serde_json::to_vec_pretty(&envelope).expect("a manifest is JSON")
+    }
+
+    fn checksum(&self, version: Version) -> Hash {
+        match version {
+            Version::FIRST => Hash::of(&encode(self)),
+            Version(later) => Hash::of(&encode(&(self, later))),
+        }
     }
 
     /// Reads that file.
     pub fn from_json(bytes: &[u8]) -> Result<Self, BadManifest> {
         let version = serde_json::from_slice::<Envelope<serde::de::IgnoredAny>>(bytes);
-        match version.map_err(|_| BadManifest::Damaged)?.version {
-            VERSION => {}
-            other => return Err(BadManifest::Version(other)),
-        }
-        let Envelope::<Self> { checksum, backup, .. } =
-            serde_json::from_slice(bytes).map_err(|_| BadManifest::Damaged)?;
+        let named = Version(version.map_err(|_| BadManifest::Damaged)?.version);
+        // The checksum tells a later release's version from a damaged digit.
+        let checked = serde_json::from_slice::<Envelope<Self>>(bytes).ok().and_then(|read| {
+            let version = Version::known().find(|&it| read.backup.checksum(it) == read.checksum)?;
+            Some(Self { version, ..read.backup })
+        });
+        let backup = checked.ok_or(match named > Version::latest() {
+            true => BadManifest::Version(named.0),
+            false => BadManifest::Damaged,
+        })?;
         let stays_inside =
             |file: &FileHash| file.name.split('/').all(|it| !matches!(it, "" | ".."));
-        let is_sound =
-            checksum == Hash::of(&encode(&backup)) && backup.files.iter().all(stays_inside);
+        let is_sound = backup.version == named && backup.files.iter().all(stays_inside);
         is_sound.then_some(backup).ok_or(BadManifest::Damaged)
     }
 }
@@ -146,7 +168,12 @@ mod tests {
             segments: vec![SegmentHash { first_height: Height(65), hash: Hash([4; 32]) }],
         };
         let files = vec![FileHash { name: name.into(), bytes: 9, hash: Hash([5; 32]) }];
-        Manifest { genesis: BlockHash([1; 32]), contents: Some(contents), files }
+        Manifest {
+            version: Version::FIRST,
+            genesis: BlockHash([1; 32]),
+            contents: Some(contents),
+            files,
+        }
     }
 
     #[test]
@@ -159,6 +186,21 @@ mod tests {
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert!(Manifest::from_json(&damaged).ok().is_none_or(|read| read == manifest));
         }
+    }
+
+    #[test]
+    fn a_later_version_is_told_from_a_damaged_digit() {
+        let of = |version| Manifest { version, ..sample("chain/checkpoints") };
+        for version in Version::known() {
+            let json = String::from_utf8(of(version).to_json()).unwrap();
+            assert_eq!(Manifest::from_json(json.as_bytes()).unwrap(), of(version));
+            for digit in (0..10).filter(|&digit| digit != version.0) {
+                let json = json.replacen(&version.0.to_string(), &digit.to_string(), 1);
+                assert!(matches!(Manifest::from_json(json.as_bytes()), Err(BadManifest::Damaged)));
+            }
+        }
+        let later = of(Version(Version::latest().0 + 1)).to_json();
+        assert!(matches!(Manifest::from_json(&later), Err(BadManifest::Version(_))));
     }
 
     #[test]

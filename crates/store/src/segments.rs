@@ -84,7 +84,9 @@ impl Numbered {
 pub struct Segments {
     /// Their files.
     pub files: Numbered,
+    /// Its version is the first that can be read, and `latest_version` the last.
     format: Format,
+    latest_version: u32,
     /// The stretches that were written last, the oldest first, each with its segment.
     cached: Arc<Mutex<VecDeque<Stretch>>>,
 }
@@ -96,6 +98,8 @@ type Stretch = (u64, Range<u64>);
 pub struct Segment {
     name: String,
     reader: RecordReader,
+    /// As its header says, or the first if that is damaged.
+    pub(crate) version: u32,
 }
 
 impl Segment {
@@ -141,7 +145,12 @@ impl Segment {
 impl Segments {
     /// The log that `files` make up.
     pub fn new(files: Numbered, format: Format) -> Self {
-        Self { files, format, cached: Arc::default() }
+        Self { files, format, latest_version: format.version, cached: Arc::default() }
+    }
+
+    /// The same log, whose files may be of any version up to `latest_version`.
+    pub(crate) fn up_to(self, latest_version: u32) -> Self {
+        Self { latest_version, ..self }
     }
 
     /// Notes a stretch that has been written, and frees the memory that caches the oldest, for the
@@ -159,10 +168,20 @@ impl Segments {
 
     /// Opens a segment. One that is gone counts as damaged.
     pub fn open(&self, segment: u64) -> Result<Segment, LogError> {
-        let name = self.files.name(segment);
-        match RecordReader::find(&*self.files.disk, &name, self.format)? {
-            Some(reader) => Ok(Segment { reader, name }),
-            None => Err(self.damaged(segment, 0)),
+        self.find(segment)?.ok_or_else(|| self.damaged(segment, 0))
+    }
+
+    fn find(&self, segment: u64) -> Result<Option<Segment>, DiskError> {
+        let find = |version| {
+            let (name, format) = (self.files.name(segment), Format { version, ..self.format });
+            let reader = RecordReader::find(&*self.files.disk, &name, format)?;
+            Ok(reader.map(|reader| Segment { name, reader, version }))
+        };
+        match find(self.format.version) {
+            Err(DiskError::Version { found, .. }) if found > self.format.version => {
+                find(found.min(self.latest_version))
+            }
+            other => other,
         }
     }
 
@@ -178,8 +197,7 @@ impl Segments {
         from: Location,
         mut visit: impl FnMut(Scanned, bool),
     ) -> Result<(), LogError> {
-        let name = self.files.name(from.segment);
-        if let Some(reader) = RecordReader::find(&*self.files.disk, &name, self.format)? {
+        if let Some(Segment { reader, .. }) = self.find(from.segment)? {
             reader.scan_from(from.position.offset, |it| visit(it, reader.has_corrected()))?;
         }
         Ok(())
@@ -207,14 +225,19 @@ impl Segments {
         let last = self.files.list()?.last().copied();
         last.into_iter().try_for_each(|last| self.sync(last))?;
         let segment = last.map_or(0, |last| last + 1).max(at_least);
-        Ok(Appender { segments: self.clone(), segment, writer: None })
+        Ok(Appender { segments: self.clone(), segment, format: self.format, writer: None })
     }
 
     /// Creates a segment now, so that its first record need not wait for that.
-    pub fn begin(&self, segment: u64) -> Result<Appender, LogError> {
-        let name = self.files.name(segment);
-        let writer = Some(RecordWriter::open(&*self.files.disk, &name, self.format, |_| {})?);
-        Ok(Appender { segments: self.clone(), segment, writer })
+    pub(crate) fn begin(&self, segment: u64, version: u32) -> Result<Appender, LogError> {
+        let (name, format) = (self.files.name(segment), Format { version, ..self.format });
+        let writer = Some(RecordWriter::open(&*self.files.disk, &name, format, |_| {})?);
+        let mut appender = Appender { segments: self.clone(), segment, format, writer };
+        if format != self.format {
+            // The header alone keeps earlier releases away.
+            appender.sync()?;
+        }
+        Ok(appender)
     }
 
     /// Makes durable what has been written to a segment, by whichever process.
@@ -229,11 +252,21 @@ impl Segments {
 pub struct Appender {
     segments: Segments,
     segment: u64,
+    format: Format,
     /// Made at the first record, so that a start that writes nothing leaves no file.
     writer: Option<RecordWriter>,
 }
 
 impl Appender {
+    /// Has the files that are yet to be made say this `version`.
+    pub(crate) fn of_version(self, version: u32) -> Self {
+        Self { format: Format { version, ..self.format }, ..self }
+    }
+
+    pub(crate) fn version(&self) -> u32 {
+        self.format.version
+    }
+
     /// A location after every record so far, and before every later one.
     pub fn end(&self) -> Location {
         let offset = self.writer.as_ref().map_or(0, RecordWriter::size);
@@ -247,12 +280,12 @@ impl Appender {
 
     /// Adds the record that `write` puts at the end of a buffer.
     pub fn append_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<Location, LogError> {
-        let Segments { files, format, .. } = &self.segments;
+        let (files, format) = (&self.segments.files, self.format);
         let writer = match &mut self.writer {
             Some(writer) => writer,
             vacant => {
                 let name = files.name(self.segment);
-                vacant.insert(RecordWriter::open(&*files.disk, &name, *format, |_| {})?)
+                vacant.insert(RecordWriter::open(&*files.disk, &name, format, |_| {})?)
             }
         };
         if writer.buffered_bytes() >= BUFFER_BYTES {

@@ -133,6 +133,12 @@ impl Block {
         BlockHash(digest(b"blck", self))
     }
 
+    /// The rules that an encoded block names, even if this program lacks them and cannot decode it.
+    pub fn rules_named_in(mut encoding: &[u8]) -> Option<Rules> {
+        let (start, rules) = <(u64, Rules)>::deserialize_reader(&mut encoding).ok()?;
+        (start == NAMES_RULES).then_some(rules)
+    }
+
     /// What a producer votes on once executing the block has given `state_root`.
     pub fn reference(&self, state_root: Hash) -> BlockRef {
         BlockRef { round: self.round, height: self.height, hash: self.hash(), state_root }

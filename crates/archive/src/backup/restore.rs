@@ -372,6 +372,8 @@ impl Writer<'_> {
         let Restore { disk, merged, base, forgotten, .. } = self.plan;
         if base.is_some() {
             self.mark()?;
+            let versions = merged.sources.iter().map(|source| source.blocks.log().version());
+            self.blocks.log().require(versions.max().unwrap_or_default())?;
             self.blocks.doubt_above(merged.sources[0].last())?;
         }
         forget::add(&**disk, forgotten)?;

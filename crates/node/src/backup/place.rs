@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use marrowgate_archive::backup::{Flaw, Setup, Source};
 use marrowgate_disk::{FsDisk, if_found, is_folder, replace_file};
-use marrowgate_store::{BadManifest, Contents, FileHash, Manifest, StoreError};
+use marrowgate_store::{BadManifest, BlockLog, Contents, FileHash, Manifest, StoreError};
 use marrowgate_types::{Genesis, Hash};
 use tempfile::TempDir;
 
@@ -94,8 +94,11 @@ pub(super) fn describe(
         }
     }
     files.sort_by(|one, other| one.name.cmp(&other.name));
-    let (manifest, path) =
-        (Manifest { genesis: genesis.hash(), contents, files }, folder.join(Manifest::NAME));
+    let version = BlockLog::version_on(&(Arc::new(FsDisk::read_only(folder.join("chain"))) as _))?;
+    let (manifest, path) = (
+        Manifest { version, genesis: genesis.hash(), contents, files },
+        folder.join(Manifest::NAME),
+    );
     replace_file(&path, &manifest.to_json()).map_err(at(&path))?;
     Ok(manifest)
 }

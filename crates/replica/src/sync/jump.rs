@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use marrowgate_store::{Checkpoint, CheckpointList};
+use marrowgate_store::{Checkpoint, CheckpointList, Version};
 use marrowgate_types::{BlockRef, Height};
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -305,12 +305,13 @@ impl Syncer {
         let work = move || {
             let (block, certificate) = (certificate.block, Some(certificate));
             state.finish()?;
+            let tip = Tip { block, state: ledger.open_state(block.state_root)?, certificate };
+            log.require(Version::of(tip.state.epoch().rules))?;
             if let Some(shared) = unproven {
                 branch = Branch::begin(&*disk, block.hash)?;
                 log.set_aside()?;
                 blocks.doubt_above(shared)?;
             }
-            let tip = Tip { block, state: ledger.open_state(block.state_root)?, certificate };
             log.skip(log_final, block.height)?;
             let (certificate, segment) = (tip.certificate.clone(), log.last_segment());
             (manifest.finals, manifest.confirmed) =

@@ -3,17 +3,21 @@
 //! `index-N` lists the marks of `blocks-N`. It is saved once that file is complete and durable. One
 //! that is missing, damaged or of another length of the file is made again from the file. None is
 //! saved of a file that could not all be read, so every start reads that again.
+//!
+//! Releases up to 0.4.0 left out the bodies that they could not decode, so their listings are made again too.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{DiskError, Format, Scanned, load_record, save_record};
-use marrowgate_types::{BlockRef, Certificate, Round, encode};
+use marrowgate_types::{Block, BlockRef, Certificate, Round, encode};
 
 use super::{Body, Confirmation, Entry, LogError, intact, tag};
+use crate::Version;
 use crate::segments::{Location, Numbered, Segments};
 
-const FORMAT: Format = Format { magic: *b"MGBI", version: 2 };
+const FORMAT: Format = Format { magic: *b"MGBI", version: 3 };
+const EARLIER_FORMAT: Format = Format { version: 2, ..FORMAT };
 
 /// A record that says something about the chain.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -28,6 +32,9 @@ pub(super) struct Listing {
     /// The length of the file that it describes.
     pub(super) bytes: u64,
     pub(super) marks: Vec<Mark>,
+    /// The version of that file.
+    #[borsh(skip)]
+    pub(super) version: Version,
     /// A read failed while it was made.
     #[borsh(skip)]
     pub(super) is_partial: bool,
@@ -40,22 +47,28 @@ impl Listing {
         listings: &Numbered,
         segment: u64,
     ) -> Result<Self, LogError> {
-        // This refuses a file of another version.
-        intact(segments.open(segment))?;
+        // This refuses a file of a later release.
+        let version =
+            intact(segments.open(segment))?.map_or(Version::FIRST, |it| Version(it.version));
         let (bytes, disk) = (segments.files.size(segment)?, &segments.files.disk);
-        let saved = match load_record(&*listings.disk, &listings.name(segment), FORMAT) {
-            Err(error @ DiskError::Io { .. }) => return Err(error.into()),
-            Err(_) => None,
-            Ok(record) => record.and_then(|record| borsh::from_slice::<Self>(&record).ok()),
+        let load = |format| match load_record(&*listings.disk, &listings.name(segment), format) {
+            Err(error @ DiskError::Io { .. }) => Err(error),
+            read => Ok((read.ok().flatten())
+                .and_then(|record| borsh::from_slice::<Self>(&record).ok())
+                .filter(|listing| listing.bytes == bytes)),
         };
-        if let Some(listing) = saved.filter(|listing| listing.bytes == bytes) {
-            return Ok(listing);
+        if let Some(listing) = load(FORMAT)? {
+            return Ok(Self { version, ..listing });
         }
         segments.sync(segment)?;
         tracing::debug!(file = segments.files.name(segment), "indexing");
         let (failed_reads, mut marks) = (disk.failed_reads(), Vec::new());
         intact(scan(segments, segment, &mut marks))?;
-        let listing = Self { bytes, marks, is_partial: disk.failed_reads() > failed_reads };
+        let is_partial = disk.failed_reads() > failed_reads;
+        // The file may have been damaged since an earlier release listed it.
+        let earlier = load(EARLIER_FORMAT)?.filter(|earlier| earlier.marks.len() > marks.len());
+        let marks = earlier.map_or(marks, |earlier| earlier.marks);
+        let listing = Self { bytes, marks, version, is_partial };
         // A full disk must not keep a node from starting, since starting is what frees room.
         if !listing.is_partial
             && let Err(error) = listing.save(listings, segment)
@@ -77,6 +90,12 @@ fn scan(segments: &Segments, segment: u64, marks: &mut Vec<Mark>) -> Result<(), 
         let Scanned::Record(position, [tag, content @ ..]) = scanned else { return };
         let at = Location { segment, position };
         let mark = match *tag {
+            // The file's header has said so too, unless it is damaged.
+            tag::BODY if let Some(found) = later_version(content) => {
+                let (name, supported) = (segments.files.name(segment), Version::latest().0);
+                failure = Err(DiskError::Version { name, found: found.0, supported }.into());
+                None
+            }
             tag::BODY => borsh::from_slice::<Body>(content)
                 .ok()
                 .filter(|body| body.batches.iter().all(|batch| whole.contains(batch)))
@@ -104,6 +123,11 @@ fn scan(segments: &Segments, segment: u64, marks: &mut Vec<Mark>) -> Result<(), 
         marks.extend(mark);
     });
     failure.and(scanned)
+}
+
+/// The version that a `body` calls for, if only a later release knows it.
+fn later_version(body: &[u8]) -> Option<Version> {
+    Block::rules_named_in(body).map(Version::of).filter(|&version| version > Version::latest())
 }
 
 fn confirmed(

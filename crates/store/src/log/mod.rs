@@ -7,12 +7,17 @@
 //! A block's body comes after its parent's, so the segments from a block's body onward hold all
 //! that descends from it.
 //!
+//! A file of the next [`Version`] is durable before the first block or state that needs it, and all
+//! later files keep that version. So a release that lacks their rules does not open the log.
+//!
 //! The log is a window of recent blocks. What is older is kept behind it, by the archive.
 
 mod hashes;
 mod index;
 mod listing;
 mod read;
+#[cfg(test)]
+mod tests;
 mod window;
 mod write;
 
@@ -37,9 +42,9 @@ use self::window::Extent;
 pub use self::window::Window;
 use self::write::Writer;
 use crate::segments::{Location, Numbered, Segments};
-use crate::{HeldBatch, LogError, intact};
+use crate::{HeldBatch, LogError, Version, intact};
 
-const FORMAT: Format = Format { magic: *b"MGBL", version: 1 };
+const FORMAT: Format = Format { magic: *b"MGBL", version: Version::FIRST.0 };
 
 /// A block without its batches.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -142,7 +147,20 @@ struct Shared {
     newest: Mutex<Option<(Location, Arc<Outcome>)>>,
 }
 
+fn segments_on(disk: &Arc<dyn Disk>) -> Segments {
+    let files = Numbered { disk: disk.clone(), prefix: "blocks-" };
+    Segments::new(files, FORMAT).up_to(Version::latest().0)
+}
+
 impl BlockLog {
+    /// The version of the log on `disk`. It changes nothing, and refuses a later release's.
+    pub fn version_on(disk: &Arc<dyn Disk>) -> Result<Version, LogError> {
+        let segments = segments_on(disk);
+        segments.files.list()?.into_iter().try_fold(Version::FIRST, |latest, segment| {
+            Ok(intact(segments.open(segment))?.map_or(latest, |it| latest.max(Version(it.version))))
+        })
+    }
+
     /// Opens the log, and lists the bodies that are later than its last final block, or lie in
     /// segment `needed` or a later one. New records go to segment `at_least` or a later one.
     pub fn open(
@@ -152,13 +170,15 @@ impl BlockLog {
         at_least: u64,
     ) -> Result<(Self, Vec<(Location, Round)>), LogError> {
         let named = |prefix| Numbered { disk: disk.clone(), prefix };
-        let (segments, listings) = (Segments::new(named("blocks-"), FORMAT), named("index-"));
+        let (segments, listings) = (segments_on(disk), named("index-"));
+        let mut version = Version::FIRST;
         let (mut index, mut files, mut bodies) = (Index::default(), BTreeMap::new(), Vec::new());
         // These are kept apart, so that no final mark has to pass over all of them.
         let mut needed_bodies = Vec::new();
         for segment in segments.files.list()? {
             let listing = Listing::of(&segments, &listings, segment)?;
             Extent::note(&mut files, segment, &listing);
+            version = version.max(listing.version);
             for mark in listing.marks {
                 match mark {
                     Mark::Body(at, round) if segment >= needed => needed_bodies.push((at, round)),
@@ -178,12 +198,11 @@ impl BlockLog {
         let mut orphans = listings.list()?.into_iter().filter(|it| !files.contains_key(it));
         orphans.try_for_each(|orphan| listings.remove(orphan))?;
         let hashes = Hashes::new(named("hashes-"));
-        let writer = Mutex::new(Writer::new(segments.resume(at_least)?));
+        let writer = Mutex::new(Writer::new(segments.resume(at_least)?.of_version(version.0)));
         let (index, files, newest) = (RwLock::new(index), Mutex::new(files), Mutex::default());
         Ok((
             Self(Arc::new(Shared {
                 chain,
-
                 segments,
                 listings,
                 hashes,

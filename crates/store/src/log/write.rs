@@ -3,15 +3,16 @@
 //! A file ends at each checkpoint. Creating the next and listing the last both
 //! happen outside the writer's lock, so a block never waits for them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_types::{Block, BlockRef, Certificate, Height};
 
 use super::listing::{Listing, Mark};
 use super::{BlockLog, Body, Confirmation, Entry, Extent, LogError, LoggedBlock, tag};
-use crate::HeldBatch;
 use crate::packing::PackedOutcome;
 use crate::segments::{Appender, Location};
+use crate::{HeldBatch, Version};
 
 /// An outcome has no small bound, so it is written in pieces.
 const OUTCOME_PIECE_BYTES: usize = 16 << 20;
@@ -40,6 +41,9 @@ impl BlockLog {
         batches: &[HeldBatch],
         sync: bool,
     ) -> Result<Location, LogError> {
+        if Version::of(block.rules) > self.version() {
+            self.require(Version::of(block.rules))?;
+        }
         let Writer { appender, marks } = &mut *self.0.writer.lock();
         let batches = batches.iter().map(|batch| {
             let write = |record: &mut Vec<u8>| {
@@ -97,22 +101,44 @@ impl BlockLog {
     /// Makes the log durable, as a checkpoint needs, and begins its next file.
     pub fn roll(&self) -> Result<(), LogError> {
         let mut files = self.0.files.lock();
-        let (end, is_empty) = {
-            let writer = self.0.writer.lock();
-            (writer.appender.end(), writer.marks.is_empty())
-        };
-        if is_empty {
+        let is_empty = self.0.writer.lock().marks.is_empty();
+        if is_empty { Ok(()) } else { self.begin_file(&mut files, self.version()) }
+    }
+
+    /// Closes the log, durably and for good, to the releases that do not know `version`.
+    pub fn require(&self, version: Version) -> Result<(), LogError> {
+        if version == Version::FIRST {
             return Ok(());
         }
-        let next = self.0.segments.begin(end.segment + 1)?;
+        let mut files = self.0.files.lock();
+        let version = version.max(self.version());
+        let mut writer = self.0.writer.lock();
+        let end = writer.appender.end();
+        // A start makes no file until it has a record.
+        if end.position.offset == 0 {
+            writer.appender = self.0.segments.begin(end.segment, version.0)?;
+            return Ok(());
+        }
+        drop(writer);
+        self.begin_file(&mut files, version)
+    }
+
+    /// The version that a reader of this log must know.
+    pub fn version(&self) -> Version {
+        Version(self.0.writer.lock().appender.version())
+    }
+
+    fn begin_file(&self, files: &mut BTreeMap<u64, Extent>, next: Version) -> Result<(), LogError> {
+        let (segment, version) = (self.last_segment(), self.version());
+        let next = self.0.segments.begin(segment + 1, next.0)?;
         let listing = {
             let mut writer = self.0.writer.lock();
             writer.appender.sync()?;
             let Writer { appender, marks } = std::mem::replace(&mut *writer, Writer::new(next));
-            Listing { bytes: appender.end().position.offset, marks, is_partial: false }
+            Listing { bytes: appender.end().position.offset, marks, version, is_partial: false }
         };
-        Extent::note(&mut files, end.segment, &listing);
-        listing.save(&self.0.listings, end.segment)
+        Extent::note(files, segment, &listing);
+        listing.save(&self.0.listings, segment)
     }
 
     /// Expects the child of `head` next. `finalized` is the last final block below it.

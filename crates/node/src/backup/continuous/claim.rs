@@ -97,7 +97,12 @@ fn begin(origin: &Origin, objects: &Objects, names: &Names) -> Result<(String, M
         segments: Vec::new(),
     };
     let files = vec![objects.put(GENESIS, &json)?];
-    let manifest = Manifest { genesis, contents: Some(contents), files };
+    let manifest = Manifest {
+        version: origin.blocks.log().version(),
+        genesis,
+        contents: Some(contents),
+        files,
+    };
     let name = names.manifest(0);
     objects.put(&name, &manifest.to_json()).map(|_| (name, manifest))
 }

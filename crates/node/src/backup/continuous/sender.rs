@@ -264,7 +264,7 @@ impl Sender<'_> {
     fn list_parcels(&mut self) -> Result<()> {
         let moves = |it: &mut FileHash| heights(&it.name).is_some() || stem(&it.name) == BLOCK_LIST;
         let files = self.files.extract_if(.., moves).collect();
-        let list = Manifest { genesis: self.committed.genesis, contents: None, files };
+        let list = Manifest::list(self.committed.genesis, files);
         self.files.push(self.put(BLOCK_LIST, &list.to_json())?);
         Ok(())
     }
@@ -308,7 +308,8 @@ impl Sender<'_> {
     /// Puts the next manifest, unless another sender has put one.
     fn commit(&mut self) -> Result<Commit> {
         let (contents, files) = (Some(self.contents.clone()), self.files.clone());
-        let manifest = Manifest { genesis: self.committed.genesis, contents, files };
+        let version = self.committed.version.max(self.origin.blocks.log().version());
+        let manifest = Manifest { version, genesis: self.committed.genesis, contents, files };
         let place = self.objects.place.clone();
         let own = &self.committed_name;
         let listed = self.insist(|| self.objects.first_after(MANIFESTS, stem(own)))?;

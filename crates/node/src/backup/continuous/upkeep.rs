@@ -224,7 +224,7 @@ impl<'a> Upkeep<'a> {
             self.refused = block.height;
             return Err(BackupError::OwnState(block.height));
         }
-        let list = Manifest { genesis: self.origin.genesis.hash(), contents: None, files: parts };
+        let list = Manifest::list(self.origin.genesis.hash(), parts);
         let file = self.objects.put(&self.names.tagged(STATE_LIST), &list.to_json())?;
         let listed: BTreeSet<_> = list.files.iter().map(|it| &it.name).collect();
         let unused = std::mem::take(&mut self.unlisted).into_values().map(|it| it.name);

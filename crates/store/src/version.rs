@@ -1,0 +1,34 @@
+//! The version of what holds blocks: a file of the log, or a backup.
+//!
+//! A release cannot decode a block of later rules, and would take it for damage. But every release
+//! refuses a file or a manifest whose version it does not know. So that version follows the rules.
+
+use marrowgate_types::Rules;
+
+/// It is 1 up to rules 4, and from then on the number of the rules that a reader needs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Version(pub(crate) u32);
+
+impl Version {
+    pub(crate) const FIRST: Self = Self(1);
+
+    /// The version that a block or a state of these `rules` calls for.
+    pub fn of(rules: Rules) -> Self {
+        if rules <= Rules::FOURTH { Self::FIRST } else { Self(rules.number().into()) }
+    }
+
+    /// Those that this release reads, in order and with repeats.
+    pub(crate) fn known() -> impl Iterator<Item = Self> {
+        Rules::ALL.iter().copied().map(Self::of)
+    }
+
+    pub(crate) fn latest() -> Self {
+        Self::known().fold(Self::FIRST, Self::max)
+    }
+}
+
+impl Default for Version {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
