@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use marrowgate_ledger::{Board, Entry, Receipt, State, Status, Wait};
 use marrowgate_replica::LoggedBlock;
-use marrowgate_types::{Address, Height, TxId};
+use marrowgate_types::{Address, Height, Rules, TxId};
 
 use super::{Checked, demand};
 
@@ -24,15 +24,17 @@ struct Contract {
     plain: VecDeque<(u64, TxId)>,
     /// Those that wait for a place.
     long: VecDeque<(u64, TxId)>,
+    /// Those that also wait for memory from the pool, from rules 5 on.
+    large: VecDeque<(u64, TxId)>,
 }
 
 impl Contract {
-    fn lanes(&mut self) -> [&mut VecDeque<(u64, TxId)>; 3] {
-        [&mut self.board, &mut self.plain, &mut self.long]
+    fn lanes(&mut self) -> [&mut VecDeque<(u64, TxId)>; 4] {
+        [&mut self.board, &mut self.plain, &mut self.long, &mut self.large]
     }
 
     fn waiting(&self) -> usize {
-        self.board.len() + self.plain.len() + self.long.len()
+        self.board.len() + self.plain.len() + self.long.len() + self.large.len()
     }
 
     /// The number of the call that runs next, if it needs nothing but its turn.
@@ -45,6 +47,7 @@ impl Contract {
     fn try_call(&mut self, id: TxId) -> Option<TxId> {
         let lane = match () {
             () if self.long.iter().any(|&(_, long)| long == id) => &mut self.long,
+            () if self.large.iter().any(|&(_, large)| large == id) => &mut self.large,
             () if self.board.is_empty() => &mut self.plain,
             () => &mut self.board,
         };
@@ -60,6 +63,8 @@ fn board(state: &State, contract: Address) -> Option<Board> {
 pub(super) struct Lines {
     contracts: BTreeMap<Address, Contract>,
     parked: u64,
+    /// The calls that have asked for more than ordinary memory.
+    large: BTreeSet<TxId>,
     /// The one reservation that a run makes, from the block after it was made.
     reserved: Vec<Address>,
 }
@@ -68,6 +73,11 @@ impl Lines {
     pub(super) fn apply(&mut self, block: &LoggedBlock, state: &State) -> Checked {
         let height = block.block.height;
         self.check_spare_units(block, state)?;
+        let is_large = |mib| u64::from(mib) << 20 > state.params().max_memory_bytes;
+        let large = block
+            .transactions()
+            .filter(|it| it.body().action.max_memory_mib().is_some_and(is_large));
+        self.large.extend(large.map(|it| it.id()));
         let ready = self.contracts.iter().filter_map(|(&at, it)| Some((it.next_ready()?, at)));
         let reserved = ready.clone().filter(|(_, at)| self.reserved.contains(at));
         let mut owed: BTreeSet<_> = reserved.chain(ready.min()).map(|(_, at)| at).collect();
@@ -138,7 +148,9 @@ impl Lines {
         demand!(passed.is_none(), WaitingCalls, "block {height} runs {id} ahead of {passed:?}");
         contract.locked_by =
             (receipt.status == Status::Running).then_some(Holder { id: *id, sender: *sender });
-        contract.long.extend(is_long.then_some((self.parked, *id)));
+        let is_large = state.rules() >= Rules::FIFTH && self.large.contains(id);
+        let lane = if is_large { &mut contract.large } else { &mut contract.long };
+        lane.extend(is_long.then_some((self.parked, *id)));
         Ok(())
     }
 
