@@ -392,3 +392,19 @@ fn a_line_that_loads_large_callees_does_not_starve_another() {
         }
     }
 }
+
+#[test]
+fn the_oldest_line_moves_in_every_block_though_its_last_turn_took_a_whole_one() {
+    let mut chain =
+        funded_under(Rules::CURRENT, Params { block_time_ms: 100, ..Params::default() });
+    let [oldest, tipping] = [(); 2].map(|()| chain.deploy(alice(), &LATER_CODE, &[]));
+    let callees = [0, 1, 2, 3].map(|it| chain.deploy(alice(), &padded(it), &[]));
+    let asking = callees.into_iter().fold(script(), |all, it| all.invoke(it, &script(), None));
+    let dear = Vec::from_iter((0..1_000).map(|_| send(&mut chain, alice(), asking.on(oldest))));
+    for _ in 0..1_000 {
+        send(&mut chain, bob(), tipped(capped(script().idle(200).on(tipping), 250), 1));
+    }
+    for _ in 0..5 {
+        assert!(chain.block().included().any(|id| dear.contains(&id)));
+    }
+}

@@ -210,6 +210,8 @@ pub(crate) fn release(block: &mut Block, mut most: u64) -> Result<()> {
     const ORDERS: [Queue; 3] = [Queue::ByAge, Queue::ByShare, Queue::ByTip];
     // Each order with the effort that it has had. No line joins one meanwhile.
     let mut orders = Vec::from_iter(block.world.facts.leads()?.into_iter().zip(ORDERS));
+    // The oldest line has a turn in every block, however far its order is ahead.
+    let mut owed = block.world.lines.first(Queue::ByAge, &[])?.filter(|_| block.lines_had == 0);
     while most > 0
         && block.effort.is_on_offer()
         && let Some(&mut (ref mut had, order)) = orders.iter_mut().min_by_key(|(had, _)| *had)
@@ -230,10 +232,15 @@ pub(crate) fn release(block: &mut Block, mut most: u64) -> Result<()> {
         block.effort.spend(TURN_CHANGE);
         let spent = block.effort.spent() - before;
         *had += spent;
+        owed = owed.filter(|&it| it != contract);
         refile(&mut block.world, contract, if by_share { spent } else { 0 })?;
     }
     if !block.world.rulebook.calls.evens_turns {
         return Ok(());
+    }
+    if let Some(oldest) = owed.filter(|_| most > 0) {
+        take_turn(block, oldest, Queue::ByAge, TURN, &mut most)?;
+        refile(&mut block.world, oldest, 0)?;
     }
     // One turn can take a whole helping, so the orders that had none go first in the next.
     let least = orders.iter().map(|&(had, _)| had).min().unwrap_or(0);
