@@ -7,8 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_ledger::{BadUpgrade, Cause, Entry, Kind, Outcome, Receipt, Result, State, Status};
-use marrowgate_types::{Action, Address, Body, Transaction, TxId};
+use marrowgate_ledger::{
+    BadCall, BadUpgrade, Cause, Entry, Failure, Kind, Outcome, Receipt, Result, State, Status,
+};
+use marrowgate_types::{Action, Address, Body, Transaction, TxId, Units};
 
 use super::Check;
 use super::report::Findings;
@@ -92,12 +94,22 @@ impl Reruns {
             return Ok(());
         };
         self.compared += 1;
-        let result = receipt.failure().map_or(Ok(&cut.output), Err);
-        let same =
-            (whole.result.as_ref(), &whole.events, whole.units) == (result, &cut.events, cut.used);
+        let result = receipt.failure().map_or(Ok(&cut.output), Err).map_err(without_advice);
+        let same = (whole.result.as_ref().map_err(without_advice), &whole.events, whole.units)
+            == (result, &cut.events, cut.used);
         found.require(same, Check::P6, format_args!("{} ends otherwise in one piece", receipt.id));
         Ok(())
     }
+}
+
+/// A call that asks another too late is told the size of a first run as it ends. The producers may have
+/// changed that since it began.
+fn without_advice(failure: &Failure) -> Failure {
+    let mut failure = failure.clone();
+    if let Cause::CannotCall(BadCall::TooLong { first_run }) = &mut failure.cause {
+        *first_run = Units::ZERO;
+    }
+    failure
 }
 
 /// Whether a later transaction caused the failure, which a call in one piece would never meet.
