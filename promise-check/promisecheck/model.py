@@ -116,6 +116,8 @@ class Model:
         self.denied: dict[str, Life] = {}
         self.accounts = Accounts(self.has_fifth_rules())
         self.keys = History(frozenset[str]())
+        self.signers = History(frozenset[str]())
+        """The same, except that a frozen account has none."""
         self.codes: dict[str, str] = {}
         """The present code of each wide probe. The order in their lines is not modelled."""
         self.events: dict[str, list[api.LandedEvent]] = defaultdict(list)
@@ -227,6 +229,9 @@ class Model:
         for address, account in self.accounts.of.items():
             if account.keys != self.keys.at(address, self.height):
                 self.keys.set(address, self.height, account.keys)
+            signers = frozenset() if account.parties else account.keys
+            if signers != self.signers.at(address, self.height):
+                self.signers.set(address, self.height, signers)
         if asked := self.asked_while_waiting.get(self.height):
             for contract in (it for address, it in self.contracts.items() if address not in self.codes):
                 for place, id in enumerate(contract.in_order(), 1):

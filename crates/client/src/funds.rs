@@ -64,10 +64,7 @@ impl Client {
             let found: AccountKeys =
                 self.get(&format!("/v1/accounts/{sender}/keys{demand}")).await?;
             let is_claim = matches!(body.action, Action::Keys(KeyChange::Claim { .. }));
-            Ok((
-                found.sponsorship,
-                !is_claim && (!found.keys.contains(&key) || !found.frozen_by.is_empty()),
-            ))
+            Ok((found.sponsorship, !is_claim && !found.keys.contains(&key)))
         };
         let cost = |unit_price, nonce_units, sponsorship| {
             cost(transaction, unit_price, nonce_units, sponsorship).unwrap_or(Amount(u128::MAX))

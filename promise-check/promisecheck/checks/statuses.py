@@ -51,7 +51,7 @@ def could_be_denied(model: Model, transaction: api.Transaction, first: int, last
     """A claim's one-time key is never the account's, so its refusal is not judged."""
     heights = range(first, last + UNFINAL_BLOCKS)
     return bool(transaction.key) and any(
-        transaction.key not in model.keys.at(transaction.sender, it) for it in heights
+        transaction.key not in model.signers.at(transaction.sender, it) for it in heights
     )
 
 
