@@ -1,7 +1,7 @@
 """A dispute from end to end, on a chain that has moved from rules 4, for a member with no coins or sponsor.
 
-The thief bars the board, and objects to their own removal. The board must still be able to give the account to
-the member's present key. With --control the thief does nothing.
+The thief bars the board, and objects to their own removal. The board must still be able to give the
+account to the member's present key. With --control the thief does nothing.
 """
 
 from harness.case import CONTROL, fourth_release, until, verdict

@@ -86,7 +86,7 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
         let agenda = Agenda::read(&board.books).await?;
         check_no_void_waits(&agenda, |number| unclaimed().any(|it| it.0 == number))?;
         notes.text.add(
-            "earlier links",
+            "old links",
             match agenda.is_under_rules_4() {
                 true => {
                     "still work under this chain's rules, unless `treasury void` has ended them"
