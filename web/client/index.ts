@@ -22,7 +22,7 @@ export { chainId, genesisHash } from "./genesis.ts";
 export { Key, type SigningKey } from "./key.ts";
 export { Invitation, MAX_MEMO_BYTES, memberAddress, memberNumber } from "./members.ts";
 export { provenBalance, type VerifiedBalance, verifyBalance } from "./proof.ts";
-export { type SealedKey, sealKey, unsealKey } from "./sealed.ts";
+export { type SealedKey, sealedKeyIn, sealKey, unsealKey } from "./sealed.ts";
 export {
   encodeBody,
   FIRST_SALT,

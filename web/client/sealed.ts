@@ -12,6 +12,8 @@ import { Key } from "./key.ts";
 const MIN_PASSPHRASE_LENGTH = 10;
 /** 64 MiB, which a phone's browser can spare. */
 const COST = { log_n: 16, r: 8, p: 2 };
+/** A file that asks for more work than 16 times the usual is not one of ours. */
+const MAX_WORK = 2 ** 24;
 const [SALT_BYTES, NONCE_BYTES, SEALED_BYTES] = [16, 12, 48];
 
 export interface SealedKey {
@@ -19,6 +21,19 @@ export interface SealedKey {
   scrypt: { log_n: number; r: number; p: number; salt: Hex };
   nonce: Hex;
   sealed_seed: Hex;
+}
+
+/** Reads the text of a key file that has a passphrase. It gives null for any other text. */
+export function sealedKeyIn(text: string): SealedKey | null {
+  try {
+    const sealed: SealedKey = JSON.parse(text);
+    const { log_n, r, p } = sealed.scrypt;
+    addressBytes(sealed.address);
+    fromHex(sealed.sealed_seed, SEALED_BYTES);
+    return 2 ** log_n * r * p <= MAX_WORK ? sealed : null;
+  } catch {
+    return null;
+  }
 }
 
 async function cipher(sealed: Omit<SealedKey, "sealed_seed">, passphrase: string) {

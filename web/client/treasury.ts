@@ -16,6 +16,23 @@ export interface Member {
   shares: string;
 }
 
+/** Who someone is, whatever their id and address have been. */
+export interface Identity {
+  /** The id that they had when they last answered to what was asked for. */
+  id: string;
+  /** Their row, unless they have left or that is unknown. */
+  member: Member | null;
+  /** Set if they were asked for by an address that they have left. */
+  left: "Removed" | "Replaced" | "Moved" | "Left" | null;
+}
+
+/** What the fund records beside a payment. Releases before 0.4.0 recorded none of it. */
+export interface Particulars {
+  record_ms: string;
+  withheld: Amount;
+  retained: Amount;
+}
+
 export interface RegisterSummary {
   members: string;
   total_shares: string;
@@ -242,6 +259,25 @@ export class Treasury {
     return this.register.view("member", { who });
   }
 
+  /** Whoever has this id or address, or else last had it. */
+  identity(who: Who): Promise<Identity | null> {
+    return this.register.view("identity", { who });
+  }
+
+  particulars(id: string): Promise<Particulars | null> {
+    return this.fund.view("particulars", { id });
+  }
+
+  /** What its proposer says that a payment is for. */
+  title(order: PaymentOrder, level?: Level): Promise<string | null> {
+    return this.fund.view("title", { order }, level);
+  }
+
+  /** The money that is kept for cash-outs, which no payment may spend. */
+  setAside(level?: Level): Promise<Amount> {
+    return this.fund.view("set_aside", {}, level);
+  }
+
   /** The dividend, grant or withdrawal with this id, if it has been paid. */
   payment(id: string): Promise<Payment | null> {
     return this.fund.view("payment", { id });
@@ -265,8 +301,7 @@ export class Treasury {
 
   /** Whether a member has given this address up for another. */
   async isRetired(address: Address): Promise<boolean> {
-    const who = { Address: address };
-    const last = await this.register.view<{ left: string | null } | null>("identity", { who });
+    const last = await this.identity({ Address: address });
     return last?.left === "Moved" || last?.left === "Replaced";
   }
 

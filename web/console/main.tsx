@@ -68,7 +68,7 @@ function Page({ hash, home }: { hash: string; home: Balance | null }) {
         This page cannot be shown: <Text>{messageOf(error)}</Text>
       </Notice>
     );
-  const [page, ...parts] = parseRoute(hash) ?? [];
+  const [page, ...parts] = parseRoute(hash);
   const [subject = "", id = ""] = parts;
   const forMembers = home ? (
     <ForMember>{(it) => <HomePage key={it.account} member={it} found={home} />}</ForMember>
@@ -130,7 +130,7 @@ function Console() {
   const [hash, key, member] = [useHash(), useKey(), useMembership()];
   const health = useHealth();
   const { chain } = health;
-  const [page] = parseRoute(hash) ?? [];
+  const [page] = parseRoute(hash);
   const isHome = page === "member" || (page === "" && !!member);
   const balance = useBalance(isHome ? member : null);
   return (

@@ -25,12 +25,18 @@ export const routes = {
   ballot: (fund: string, id: string) => to("ballot", fund, id),
 };
 
-export function parseRoute(hash: string): string[] | null {
+/** A `%` that begins no escape stands for itself, as in a reference that someone has typed. */
+function decode(escapes: string): string {
   try {
-    return hash.replace(/^#\/?/, "").split("/").map(decodeURIComponent);
+    return decodeURIComponent(escapes);
   } catch {
-    return null;
+    return escapes;
   }
+}
+
+export function parseRoute(hash: string): string[] {
+  const parts = hash.replace(/^#\/?/, "").split("/");
+  return parts.map((part) => part.replace(/(%[\da-f]{2})+/gi, decode));
 }
 
 export function useHash(): string {

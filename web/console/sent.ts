@@ -20,8 +20,7 @@ import {
   type TransactionInfo,
   transactionId,
 } from "../client/index.ts";
-import { keyOf } from "./device.ts";
-import { keyFor } from "./member/membership.ts";
+import { signingKeyOf } from "./actors.ts";
 import { LIVE, node, sender, unlessForgotten, useChain, useLoad } from "./node.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
@@ -116,7 +115,7 @@ export async function signAndSend(
   given: { key?: SigningKey; nonce?: number } = {},
 ): Promise<void> {
   const chain = chainId(await node.genesis());
-  const key = given.key ?? keyOf(from) ?? (await keyFor(from));
+  const key = given.key ?? (await signingKeyOf(from));
   if (!key) throw new Error("the key is no longer open");
   const transaction = await new Signer(chain, key, given.nonce).forAccount(from).signAsync(action);
   const id = transactionId(transaction);

@@ -218,6 +218,7 @@ fn open(api: &Api, snapshot: &Snapshot, receipt: &Receipt) -> Reply<TransactionI
     let call = receipt.call().expect("only a call can be open");
     let mut info = bare(snapshot, describe::outcome(receipt, false), receipt.sender, receipt.nonce);
     (info.contract, info.started_height) = (Some(call.contract), call.started);
+    info.payer = Some(receipt.payer()).filter(|it| *it != receipt.sender);
     if let Status::Waiting(wait) = &receipt.status {
         let open = state.open_call(receipt.sender, receipt.nonce)?;
         let OpenCall { ahead, max_units, tip, blocks_left, .. } =

@@ -5,7 +5,6 @@
 // forgotten, since the board may approve any key that it has been given.
 
 import { type Address, addressBytes, type SigningKey } from "../../client/index.ts";
-import { useKey } from "../device.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "../storage.ts";
 import { enrol, type Membership, unlock } from "./passkey.ts";
 
@@ -28,12 +27,6 @@ onStorageChange(() => {
 });
 
 export const useMembership = (): Membership | null => useWatched(current);
-
-/** Whoever acts in this tab: the key that was opened from a file, or else the member. */
-export function useActor(): { address: Address } | null {
-  const [key, member] = [useKey(), useMembership()];
-  return key ?? (member && { address: member.account });
-}
 
 export function signIn(membership: Membership): void {
   // Someone else's stays pending, since a key that is in this browser alone has no other record.

@@ -1,6 +1,5 @@
 // Paying, and asking for a payment.
 
-import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { useState } from "preact/hooks";
 import {
   type Address,
@@ -16,7 +15,7 @@ import { parseRoute, routes } from "../routes.ts";
 import { SharedLink, sentence } from "./parts.tsx";
 import type { Membership } from "./passkey.ts";
 import { Payment } from "./payment.tsx";
-import { newOccasion, referenceIn } from "./payments.ts";
+import { fits, newOccasion, referenceIn } from "./payments.ts";
 import { Scanner } from "./scanner.tsx";
 
 /** As they stand in a link. The `parts` are its reference, and perhaps an occasion. */
@@ -28,8 +27,10 @@ export const withPoint = (typed: string) => typed.replace(/,(?=\d\d?$)/, ".");
 /** The amount in base units. It throws if any of the terms is wrong. */
 function check([to = "", coins = "", ...parts]: Terms, decimals: number): string {
   addressBytes(to);
-  if (utf8ToBytes(referenceIn(parts)).length > MAX_MEMO_BYTES) {
-    throw new BadValue(`the reference is too long: it may have about ${MAX_MEMO_BYTES} letters`);
+  if (!fits(referenceIn(parts))) {
+    throw new BadValue(
+      `the reference is too long: it may have ${MAX_MEMO_BYTES} plain letters or digits, and fewer of other kinds`,
+    );
   }
   const amount = parseCoins(coins, decimals);
   if (amount === "0") throw new BadValue("the amount must be more than nothing");
@@ -37,7 +38,7 @@ function check([to = "", coins = "", ...parts]: Terms, decimals: number): string
 }
 
 function linkedTerms(link: string): Terms | null {
-  const [page, ...terms] = parseRoute(link.slice(link.indexOf("#"))) ?? [];
+  const [page, ...terms] = parseRoute(link.slice(link.indexOf("#")));
   return page === "pay" ? (terms as Terms) : null;
 }
 

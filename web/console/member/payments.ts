@@ -3,11 +3,12 @@
 // A *twin* is a payment to the same address, of the same amount and with the same reference, that was
 // made by another link. It may be the same debt: typed anew, or tried again under release 0.4.0.
 
-import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
   type AccountEntry,
   type Address,
   type Amount,
+  MAX_MEMO_BYTES,
   Refused,
   type TransactionInfo,
 } from "../../client/index.ts";
@@ -17,13 +18,21 @@ import { doneBy, type Series, seriesOf } from "./once.tsx";
 /** For how long a payment counts as a twin. */
 export const TWIN_MS = 7 * 86_400_000;
 
-/** An *occasion* ends the links that the console makes, and tells apart those with the same terms. */
-export const newOccasion = () => bytesToHex(randomBytes(8));
+/**
+ * An *occasion* ends the links that the console makes, and tells apart those with the same terms. It is
+ * longer than any reference can be, so that no part of one is taken for it.
+ */
+export const newOccasion = () => `once-${bytesToHex(randomBytes(14))}`;
+
+export const fits = (reference: string) => utf8ToBytes(reference).length <= MAX_MEMO_BYTES;
 
 /** The reference in the parts of a link that follow its amount. It may have slashes. */
 export function referenceIn(parts: string[]): string {
   const [first = "", ...rest] = parts.slice(0, parts.findLastIndex(Boolean) + 1);
-  return /^[\da-f]{16}$/.test(rest.join("/")) ? first : [first, ...rest].join("/");
+  const [whole, end] = [[first, ...rest].join("/"), rest.join("/")];
+  // An occasion of release 0.4.0 looks like an invoice's number, which must never be dropped.
+  const isOldOccasion = first === "" && /^[\da-f]{16}$/.test(end);
+  return isOldOccasion || /^once-[\da-f]{28}$/.test(end) ? first : whole;
 }
 
 export interface Bill {

@@ -2,10 +2,10 @@
 
 import type { DetailedBallot, Treasury } from "../../client/index.ts";
 import { counted, moment } from "../format.ts";
-import { useActor } from "../member/membership.ts";
 import { SLOW, useLoad } from "../node.ts";
-import { BlockLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
+import { Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
+import { useActor } from "../parts/member.tsx";
 import { Result } from "../parts/result.tsx";
 import { quorum, weights } from "../parts/rules.ts";
 import { asShown, Stage, useTiming } from "../parts/stage.tsx";
@@ -14,7 +14,8 @@ import { Vote } from "../parts/vote.tsx";
 import { TreasuryLink } from "./treasury.tsx";
 
 function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBallot }) {
-  const [key, timing] = [useActor(), useTiming(treasury, ballot)];
+  const voter = useActor((who) => treasury.standing(ballot.id, who, "confirmed"));
+  const timing = useTiming(treasury, ballot);
   const open = timing?.open === true;
   const { text, choices, closes_ms } = ballot.question;
   return (
@@ -33,17 +34,11 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBall
       )}
       <div class="pair">
         <Card title="Your vote">
-          {key ? (
-            <Vote
-              key={key.address}
-              treasury={treasury}
-              ballot={ballot}
-              voter={key.address}
-              open={open}
-            />
-          ) : (
-            <KeyForm />
-          )}
+          <Loaded from={voter}>
+            {(voter) =>
+              voter ? <Vote key={voter} {...{ treasury, ballot, voter, open }} /> : <KeyForm />
+            }
+          </Loaded>
         </Card>
         <Card title="Details">
           <dl>
@@ -70,9 +65,9 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBall
               {counted(ballot.members, "member")}, with {counted(ballot.total_shares, "share")}
             </Fact>
             <Fact name="Weights">
-              {ballot.rules.by_shares ? "Shares" : `${weights(ballot.rules)},`} as of block{" "}
-              <BlockLink height={ballot.height} />
+              {weights(ballot.rules)}, by the register as it was when the ballot was proposed
             </Fact>
+            {ballot.rules.seats > 1 && <Fact name="Seats">{ballot.rules.seats}</Fact>}
             <Fact name="Quorum">{quorum(ballot.rules)}</Fact>
             <Fact name="Votes">Public. A later vote replaces an earlier one.</Fact>
           </dl>

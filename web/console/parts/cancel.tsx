@@ -2,7 +2,8 @@
 
 import { useState } from "preact/hooks";
 import { type Contract, type Hex, messageOf, type TransactionInfo } from "../../client/index.ts";
-import { useActor } from "../member/membership.ts";
+import { adopt, useActors } from "../actors.ts";
+import { useKey } from "../device.ts";
 import { confirmed, node, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, signAndSend, useAttempts } from "../sent.ts";
 import { Card, Notice, Text, TransactionLink } from "./basics.tsx";
@@ -160,18 +161,21 @@ function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo
 
 /** A cancel names a nonce of its own sender, so no other key may be offered the button. */
 export function Cancel(props: Cancelling & { info: TransactionInfo | null }) {
-  const [key, { info }] = [useActor(), props];
+  const [key, actors, { info }] = [useKey(), useActors(), props];
+  const check = async () => !!key && !!info && adopt(key, info.sender);
+  const isSenders = useLoad(check, [key?.address, info?.sender], SETTLED).value;
   const open = info && !props.cancelled && isOpen(info);
   if (!open && props.attempts.length === 0) return null;
   return (
     <Card title="Cancel">
       {open &&
-        (key?.address === info.sender ? (
+        (actors.includes(info.sender) ? (
           <Offer {...props} info={info} />
         ) : (
           <>
             <p>
-              Only its sender can cancel it{key && ", and the open key is another"}.
+              Only its sender can cancel it
+              {key && isSenders === false && ", and the open key is another"}.
               {info.status === "running" &&
                 " The contract's authority, such as a treasury's board, can also stop it."}
             </p>

@@ -1,7 +1,7 @@
 // Taking in a member's key. It is read in the page and never sent.
 
 import { useState } from "preact/hooks";
-import { Key, messageOf } from "../../client/index.ts";
+import { Key, messageOf, type SealedKey, sealedKeyIn, unsealKey } from "../../client/index.ts";
 import { openKey, type Remembered, unlock, useKeys } from "../device.ts";
 import { routes } from "../routes.ts";
 import { AccountLink, Notice } from "./basics.tsx";
@@ -41,11 +41,21 @@ export function KeyForm() {
 
 export function KeyFileForm() {
   const [error, setError] = useState<string | null>(null);
+  const [sealed, setSealed] = useState<SealedKey | null>(null);
+  const unseal = async (file: SealedKey, passphrase: string) => {
+    openKey(await unsealKey(file, passphrase));
+    setSealed(null);
+  };
   const open = async (event: Event) => {
     const field = event.currentTarget as HTMLInputElement;
     const file = field.files?.[0];
+    if (!file) return;
     try {
-      if (file) openKey(Key.fromFile(await file.slice(0, MAX_FILE_BYTES).text()));
+      const text = await file.slice(0, MAX_FILE_BYTES).text();
+      const found = sealedKeyIn(text);
+      setSealed(found);
+      setError(null);
+      if (!found) openKey(Key.fromFile(text));
     } catch (error) {
       setError(messageOf(error));
     }
@@ -58,6 +68,18 @@ export function KeyFileForm() {
         Open key file
         <input class="unseen" type="file" onChange={open} />
       </label>
+      {sealed && (
+        <>
+          <p>
+            The file of <AccountLink address={sealed.address} /> has a passphrase.
+          </p>
+          <PassphraseForm
+            key={sealed.nonce}
+            button="Open it"
+            take={(passphrase) => unseal(sealed, passphrase)}
+          />
+        </>
+      )}
       {error && <Notice tone="bad">{error}</Notice>}
       {!isSecureContext && (
         <p class="soft">

@@ -1,37 +1,83 @@
 // Looking a member up, and what to say when nobody matches.
 
-import type { Member, StatementLine, Treasury, Who } from "../../client/index.ts";
+import { useState } from "preact/hooks";
+import type { Key, Member, StatementLine, Treasury, Who } from "../../client/index.ts";
+import { adopt, useActors } from "../actors.ts";
 import { count } from "../format.ts";
-import { useActor } from "../member/membership.ts";
 import { type Loading, SLOW, useLoad } from "../node.ts";
 import { useWatched, Watched } from "../storage.ts";
-import { AccountLink, Notice, Text } from "./basics.tsx";
+import { AccountLink, Loaded, Notice, Text } from "./basics.tsx";
+import { MemberSearch } from "./search.tsx";
 
 const ADDRESS_LENGTH = 61;
 
 /** It outlives the page, so that it goes along to the member's dividends. */
 const lookedUp = new Watched<{ fund: string; who: Who } | null>(null);
 
-/** The member who was last looked up in this treasury, or else the owner of the key. */
-export function useMember({ address: fund }: Treasury): [Who | null, (who: Who) => void] {
-  const [key, last] = [useActor(), useWatched(lookedUp)];
+/** The first of this tab's actors for whom `find` finds something, or else the first of all. */
+export function useActor(find: (who: Who) => Promise<unknown>): Loading<Address | null> {
+  const actors = useActors();
+  const load = async () => {
+    if (actors.length < 2) return null;
+    const found = await Promise.all(actors.map((Address) => find({ Address })));
+    return actors[Math.max(0, found.findIndex(Boolean))] ?? null;
+  };
+  const chosen = useLoad(load, actors, SLOW);
+  return actors.length < 2 ? { value: actors[0] ?? null } : chosen;
+}
+
+/** Asks whose account a key file opens. */
+export function WhoseKey({ treasury, held }: { treasury: Treasury; held: Key }) {
+  const [who, choose] = useState<Who | null>(null);
+  const check = async () => {
+    if (!who) return null;
+    const account =
+      "Address" in who ? who.Address : (await treasury.identity(who))?.member?.address;
+    return account !== undefined && adopt(held, account);
+  };
+  const isOwn = useLoad(check, [JSON.stringify(who), held.address], SLOW);
+  return (
+    <>
+      <p>
+        If you claimed your account with this key file, give your member id or your account's
+        address.
+      </p>
+      <MemberSearch found={choose} />
+      {who && (
+        <Loaded from={isOwn}>
+          {(it) => !it && <Notice tone="warn">This key opens no such account.</Notice>}
+        </Loaded>
+      )}
+    </>
+  );
+}
+
+/** The member who was last looked up in this treasury, or else whoever acts in this tab. */
+export function useMember(treasury: Treasury): [Who | null, (who: Who) => void] {
+  const [fund, last] = [treasury.address, useWatched(lookedUp)];
+  const own = useActor((who) => treasury.identity(who)).value;
   const choose = (who: Who) => {
     lookedUp.value = { fund, who };
   };
-  return [last?.fund === fund ? last.who : key && { Address: key.address }, choose];
+  return [last?.fund === fund ? last.who : own ? { Address: own } : null, choose];
 }
 
 export interface Statement {
   /** Null if they have left. */
   member: Member | null;
+  /** The id that they had when they last answered to what was asked for. */
+  id?: string;
   lines: StatementLine[];
 }
 
 /** Null if neither the register nor any dividend knows `who`. */
 export function useStatement(treasury: Treasury, who: Who): Loading<Statement | null> {
   const load = async () => {
-    const [member, lines] = await Promise.all([treasury.member(who), treasury.statement(who)]);
-    return member || lines.some((line) => line.row || line.is_unknown) ? { member, lines } : null;
+    const [identity, lines] = await Promise.all([treasury.identity(who), treasury.statement(who)]);
+    const { member = null, id } = identity ?? {};
+    return member || lines.some((line) => line.row || line.is_unknown)
+      ? { member, id, lines }
+      : null;
   };
   return useLoad(load, [JSON.stringify(who)], SLOW);
 }

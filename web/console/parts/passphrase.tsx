@@ -1,4 +1,4 @@
-// Asking for the passphrase of the key that the device remembers.
+// Asking for the passphrase of a key file, or of the key that the device remembers.
 
 import { useState } from "preact/hooks";
 import { messageOf } from "../../client/index.ts";

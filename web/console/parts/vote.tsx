@@ -15,12 +15,14 @@ import {
   type Standing,
   type Treasury,
 } from "../../client/index.ts";
+import { useKey } from "../device.ts";
 import { count, share } from "../format.ts";
 import { confirmed, node, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, isOver, signAndSend, useAttempts } from "../sent.ts";
 import { AccountLink, Coins, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
 import { Choice, Choices, isSame } from "./choices.tsx";
 import { Deliberate } from "./deliberate.tsx";
+import { WhoseKey } from "./member.tsx";
 import { Place } from "./progress.tsx";
 
 const UNKNOWN =
@@ -292,8 +294,17 @@ export function Vote(props: Props) {
       )}
     </>
   );
+  const held = useKey();
   const stranger = loaded.value?.isUnknown ? (
     <Notice tone="warn">{UNKNOWN}</Notice>
+  ) : held?.address === voter && !loaded.value?.isRetired ? (
+    <>
+      <Notice tone="warn">
+        No voter has the address <AccountLink address={voter} />. Only those who were members when
+        the ballot was proposed vote.
+      </Notice>
+      <WhoseKey treasury={treasury} held={held} />
+    </>
   ) : (
     <Notice tone="warn">
       The key <AccountLink address={voter} /> has no vote here. Only those who were members when the

@@ -1,0 +1,38 @@
+// For whom this tab can sign: the open key file, the member's account that has that key, and the member
+// who has signed in with a passkey.
+//
+// The chain leads from an account to its keys, and not back. So the browser notes a key's account once a
+// page has come upon it.
+
+import { type Address, type Key, memberNumber, type SigningKey } from "../client/index.ts";
+import { keyOf, useKey } from "./device.ts";
+import { keyFor, useMembership } from "./member/membership.ts";
+import { confirmed } from "./node.ts";
+import { keep, recall, useWatched, Watched } from "./storage.ts";
+
+const ACCOUNTS = "marrowgate.accounts";
+
+/** Each account's key file. */
+const keyFiles = new Watched<Record<Address, Address>>(recall(ACCOUNTS, JSON.parse) ?? {});
+
+/** Whether `account` is a member's that has `key`. If so, the key acts for it from now on. */
+export async function adopt(key: Key, account: Address): Promise<boolean> {
+  if (memberNumber(account) === null) return false;
+  if (!(await confirmed.accountKeys(account)).keys.includes(key.address)) return false;
+  keyFiles.value = { ...keyFiles.value, [account]: key.address };
+  keep(ACCOUNTS, JSON.stringify(keyFiles.value));
+  return true;
+}
+
+export function useActors(): Address[] {
+  const [key, member, known] = [useKey(), useMembership(), useWatched(keyFiles)];
+  const accounts = Object.keys(known).filter((account) => known[account] === key?.address);
+  return [...new Set([...accounts, key?.address, member?.account])].filter(
+    (it) => it !== undefined,
+  );
+}
+
+/** What signs for one of those at this very moment. */
+export async function signingKeyOf(actor: Address): Promise<SigningKey | null> {
+  return keyOf(keyFiles.value[actor] ?? actor) ?? keyFor(actor);
+}
