@@ -20,6 +20,7 @@ use crate::runtime::footprint::Footprint;
 use crate::runtime::lookups::{Lookups, Mark};
 use crate::runtime::nest::{Exchange, Invocation, Staged};
 use crate::runtime::stores::{OWN_STORE, Stores};
+use crate::world::cancels;
 use crate::world::facts::Facts;
 use crate::world::layers::Credits;
 use crate::world::storage::Space;
@@ -229,6 +230,7 @@ impl Host {
 
     pub(crate) fn is_winded(&self) -> bool {
         self.stores.far_loads > self.most_far_loads
+            || self.footprint.as_ref().is_some_and(Footprint::is_full)
     }
 
     pub(crate) fn prices(&self) -> &'static Prices {
@@ -381,7 +383,15 @@ impl Host {
         }
         let depth = self.stores.excess_depth(store, Space::Data, &key)?;
         guest.charge(self.prices().read_per_branch.times(depth))?;
-        let Some(value) = self.stores.get(store, &key)? else { return Ok(ABSENT) };
+        let cancel = match (cancels::count_in(&key), &self.outlook) {
+            (Some(count), Some(outlook)) if store == OWN_STORE => {
+                outlook.facts.cancel(self.context.contract, count)?
+            }
+            _ => None,
+        };
+        let Some(value) = cancel.as_deref().or(self.stores.get(store, &key)?) else {
+            return Ok(ABSENT);
+        };
         guest.charge(self.rulebook.prices.read.of_bytes(value.len()))?;
         if value.len() <= cap as usize {
             guest.write(out, value)?;
@@ -453,7 +463,7 @@ impl Host {
         let key = self.take_key(guest, key, len, self.prices().keep)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
         guest.charge(self.prices().write_per_branch.times(depth))?;
-        self.stores.keep_snapshot(store, &key)?;
+        self.stores.keep_snapshot(store, &key, self.rulebook.calls.flattens_snapshots)?;
         self.footprint.iter_mut().for_each(Footprint::hold_versions);
         self.count_write(Space::Snapshots, &key, 0)?;
         Ok(0)

@@ -7,7 +7,7 @@ use marrowgate_types::{Address, Params, Timestamp, encode};
 
 const CONTRACT: u8 = 0;
 const HALT: u8 = 1;
-// Prefix 2 is that of `debts`.
+// Prefix 2 is that of `debts`, 8 that of `cancels`, and 9 and 10 those of `lines`.
 // Prefixes 16 to 19 are those of `changes`.
 
 /// A shorter gap between two blocks is a leader that missed its turn, and no halt.
@@ -86,6 +86,14 @@ impl Facts {
     ) -> impl Iterator<Item = Result<Halt>> + use<> {
         let from = encode(&(HALT, time.0.to_be_bytes(), [u8::MAX; 8]));
         self.0.range(&[HALT], &from).map(|entry| Ok(Halt::of_key(&entry?.0)))
+    }
+
+    /// A deadline, moved by the length of each halt in which it falls, as a ballot's is.
+    pub(crate) fn moved_deadline(&self, mut deadline: Timestamp) -> Result<Timestamp> {
+        while let Some(Halt { from, until }) = self.halt_at(deadline)? {
+            deadline = deadline.after_ms(until.ms_since(from));
+        }
+        Ok(deadline)
     }
 
     /// The halt that began no later than `time`, and ended after it.

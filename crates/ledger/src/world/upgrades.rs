@@ -8,9 +8,6 @@ use crate::Result;
 use crate::world::contracts::Code;
 use crate::world::table::decode;
 
-/// An approval that nobody has acted on is forgotten, and must not come back to life much later.
-pub(crate) const APPROVAL_MS: u64 = 30 * 24 * 3_600_000;
-
 /// A board member's approval of one upgrade. Each member has at most one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Approval {
@@ -22,7 +19,7 @@ pub struct Approval {
     pub until: Timestamp,
 }
 
-/// The code that each upgrade replaced, by the upgrade's height and its position in that block. Old
+/// The code that each upgrade replaced, by the upgrade's height and its order in that block. Old
 /// receipts are read by the interface of the code that made them.
 #[derive(Clone)]
 pub(crate) struct Past(pub(crate) Tree);
