@@ -17,6 +17,7 @@ import {
   type BallotRules,
   type CashOut,
   type CashOutTerms,
+  costOf,
   listOf,
   type Member,
   type PaymentOrder,
@@ -143,7 +144,11 @@ export class Board {
         ? [{ part: "accounts", id, action: motion, approvers, revocations }]
         : [];
     });
-    return [...others.flat(), ...ofAccounts];
+    const isDead = async (it: Proposal) =>
+      it.part === "fund" && view(this.treasury.fund, "payment", { id: it.action.order.id });
+    // A payment whose id has been paid on other terms can never be made.
+    const dead = await Promise.all(others.flat().map(isDead));
+    return [...others.flat().filter((_, index) => !dead[index]), ...ofAccounts];
   }
 
   /** What its proposer says that a payment is for. */
@@ -285,6 +290,8 @@ export class Board {
 
   /** Why `officer` should not approve this now: it would fail, or could lose money. */
   async obstacle(proposal: Proposal, officer: Address): Promise<string | null> {
+    const failure = await this.#failure(proposal, officer);
+    if (failure) return failure;
     if (proposal.part === "fund") {
       const { kind } = proposal.action.order;
       const isWithdrawal = typeof kind === "object" && "Withdrawal" in kind;
@@ -314,6 +321,28 @@ export class Board {
       return "a payout is running, and would still pay the old addresses. Wait for it to end, or stop it if a key is lost";
     }
     return this.#strands(arriving.flatMap(({ after }) => after?.address ?? []));
+  }
+
+  /** What the approval of a payment or a ballot would fail with. */
+  async #failure(proposal: Proposal, officer: Address): Promise<string | null> {
+    if (proposal.part !== "fund" && proposal.part !== "ballots") return null;
+    const isLast = proposal.approvers.length + 1 >= (await this.officers()).threshold;
+    const record = isLast && proposal.part === "fund" && (await this.recordDate(proposal));
+    if (!record) {
+      const contract = this.#contract(proposal.part);
+      const args = { proposal: proposal.id, basis: await view(contract, "basis") };
+      return (await contract.simulate(officer, "approve_on", args)).failure?.message ?? null;
+    }
+    // A simulation would run the whole payout, so this makes the checks with which that begins.
+    if (await this.unfinishedImport())
+      return "the register is half loaded: finish the import first";
+    const [{ balance }, kept] = await Promise.all([
+      this.#client.account(this.treasury.address),
+      this.treasury.setAside("confirmed"),
+    ]);
+    return costOf(proposal.action.order, record.members) + BigInt(kept) > BigInt(balance)
+      ? "the treasury holds too little beside what is set aside for cash-outs: transfer more to it first"
+      : null;
   }
 
   /** What `officer` signs to approve. It lapses if what it depends on changes from now on. */

@@ -78,6 +78,13 @@ export function listOf({ kind }: PaymentOrder): List | null {
   return typeof kind === "object" && "List" in kind ? kind.List : null;
 }
 
+/** What the fund must hold for a payment to begin, if its record date has that many `members`. */
+export function costOf(order: PaymentOrder, members: string): bigint {
+  const [amount, list] = [BigInt(order.amount), listOf(order)];
+  if (list) return amount - BigInt(list.withheld) - BigInt(list.retained);
+  return order.kind === "Grant" ? amount * BigInt(members) : amount;
+}
+
 /** What a dividend pays and withholds for an exact share. */
 export function portion(terms: Terms, share: bigint): { paid: bigint; withheld: bigint } {
   const step = BigInt(terms.round_to);
@@ -247,8 +254,8 @@ export class Treasury {
     return this.fund.info.address;
   }
 
-  summary(): Promise<RegisterSummary> {
-    return this.register.view("summary");
+  summary(level?: Level): Promise<RegisterSummary> {
+    return this.register.view("summary", {}, level);
   }
 
   officers(): Promise<{ addresses: Address[]; threshold: number }> {

@@ -48,6 +48,18 @@ export function duration(milliseconds: number | string): string {
     : `${count(Math.round(seconds / 86_400))} days`;
 }
 
+/** A length of time that someone approves, and that is therefore exact. */
+export function period(milliseconds: number | string): string {
+  const ms = Number(milliseconds);
+  const units = [
+    [86_400_000, "day"],
+    [3_600_000, "hour"],
+    [60_000, "minute"],
+  ] as const;
+  const [size, noun] = units.find(([size]) => ms % size === 0) ?? [1000, "second"];
+  return counted(ms / size, noun);
+}
+
 export function moment(ms: number | string): string {
   const date = new Date(Number(ms));
   if (Number.isNaN(date.getTime())) return "the far future";

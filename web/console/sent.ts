@@ -38,7 +38,7 @@ interface Note {
   link?: string;
   /** The chain's time when it was signed. */
   time?: number;
-  /** What a cash-out hands in. */
+  /** What a cash-out or a payment moves. */
   amount?: Amount;
   /** The indexes of a vote's choices. Earlier releases stored a single one. */
   choice?: number | number[];
@@ -157,10 +157,12 @@ async function follow(id: Hex): Promise<[Hex, TransactionInfo | null]> {
   return [id, info];
 }
 
-/** All that was signed here about `subject`, oldest first. */
-export function useAttempts(subject: string): Attempt[] {
+/** All that was signed here about `subject`, or all that begin with it, oldest first. */
+export function useAttempts(subject: string, isPrefix = false): Attempt[] {
   const [own, busy] = [
-    useWatched(notes).filter((it) => it.subject === subject),
+    useWatched(notes).filter((it) =>
+      isPrefix ? it.subject.startsWith(subject) : it.subject === subject,
+    ),
     useWatched(sending),
   ];
   const { first_height } = useChain().status;

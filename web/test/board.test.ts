@@ -112,7 +112,7 @@ test("an officer revokes an approval of a dividend, and rejects what nobody appr
   await tab.open("proposal", fund, await propose("withdraw", clerk.address, "5", "--id", "tip"));
   await tab.see(`Pay 5.00 coins to ${clerk.address}`);
   await tab.press("Sign and reject");
-  await tab.see("Your revocation is final");
+  await tab.see("Your rejection is final");
   assert.deepEqual((await as(ann, "treasury", "proposals", fund)).proposals, []);
 });
 

@@ -134,7 +134,7 @@ test("a new key has no vote, and is remembered only on request", async (t) => {
   await page.reload();
   await open("ballot", fund, ODD_ID);
   await unlock();
-  await see("has no vote here. Only those who were members when the ballot was proposed");
+  await see(/No voter has the address .* Only those who were members when the ballot was proposed/);
   await open("key");
   await page.getByText("Forget this key").click();
   await page.reload();

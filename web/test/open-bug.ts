@@ -2,10 +2,9 @@
 //
 // Node's `todo` accepts any outcome, so it would hide both a broken set-up and a fix.
 
-import assert, { AssertionError } from "node:assert/strict";
+import { AssertionError } from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import type { Visit } from "./browser.ts";
 
 /** Asserts the right behaviour. */
 export type Check = () => Promise<void>;
@@ -41,26 +40,4 @@ export function openBug(
     await setTimeout(SETTLE_MS);
     t.diagnostic((await failureOf(check)).message);
   });
-}
-
-/** The words of a part of the page, once all of it has loaded. */
-async function words({ page }: Visit, part: string): Promise<string> {
-  const text = await page.locator(part, { hasNotText: "Loading…" }).innerText();
-  return text.replace(/\s+/g, " ");
-}
-
-export const card = (title: string): string => `section[aria-label="${title}"]`;
-
-export function says(tab: Visit, right: RegExp, part = "main"): Check {
-  return async () => {
-    const text = await words(tab, part);
-    assert.match(text, right, `${right} is missing from: ${text}`);
-  };
-}
-
-export function omits(tab: Visit, wrong: RegExp, part = "main"): Check {
-  return async () => {
-    const text = await words(tab, part);
-    assert.doesNotMatch(text, wrong, `${wrong} is in: ${text}`);
-  };
 }

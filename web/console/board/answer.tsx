@@ -10,13 +10,19 @@ import { Place, Progress } from "../parts/progress.tsx";
 import { type Attempt, signAndSend } from "../sent.ts";
 
 /** What an attempt's `choice` stands for. */
-const [REVOCATION, APPROVAL] = [0, 1];
+const [REVOCATION, APPROVAL, REJECTION] = [0, 1, 2];
+const ANSWERS = ["revocation", "approval", "rejection"];
+
+/** Whether an answer was to an earlier proposal with the same id, or has been reversed elsewhere. */
+export function isOutdated({ info, choice }: Attempt, { approvers }: Proposal): boolean {
+  if (!info?.final || info.failure) return false;
+  const stands = approvers.includes(info.sender);
+  if (choice === APPROVAL) return !stands;
+  return stands || approvers.length === 0 || (choice === REJECTION && info.result === true);
+}
 
 export function Outcome({ attempt: { id, info, refusal, choice, sending } }: { attempt: Attempt }) {
-  const [yours, link] = [
-    choice === APPROVAL ? "Your approval" : "Your revocation",
-    <TransactionLink key={id} id={id} />,
-  ];
+  const [yours, link] = [`Your ${ANSWERS[Number(choice)]}`, <TransactionLink key={id} id={id} />];
   const trouble = refusal ?? info?.failure?.message;
   if (trouble !== undefined) {
     return (
@@ -36,7 +42,11 @@ export function Outcome({ attempt: { id, info, refusal, choice, sending } }: { a
   if (info?.final && info.result === false) {
     return (
       <Notice tone="warn">
-        {yours} found nothing to take back. The proposal may have been carried out first. {link}
+        {yours} found nothing to take back.{" "}
+        {choice === REJECTION
+          ? "Another officer answered first."
+          : "Your approval had been used, or had ended."}{" "}
+        {link}
       </Notice>
     );
   }
@@ -107,7 +117,10 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
   };
   const isIdle = moving && !busy && !signing;
   const revoke = (
-    <Deliberate press={() => send(board.revocation(proposal), REVOCATION)} disabled={!isIdle}>
+    <Deliberate
+      press={() => send(board.revocation(proposal), hasApproved ? REVOCATION : REJECTION)}
+      disabled={!isIdle}
+    >
       {hasApproved ? "Sign and revoke" : "Sign and reject"}
     </Deliberate>
   );
@@ -165,7 +178,10 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
     <div class="stack">
       {hasApproved ? (
         <>
-          <p>You have approved this.</p>
+          <p>
+            You have approved this.
+            {proposal.approvers.length === 1 && " Revoking the only approval removes the proposal."}
+          </p>
           <div class="actions">{revoke}</div>
         </>
       ) : (

@@ -2,6 +2,7 @@
 
 import { useEffect, useMemo } from "preact/hooks";
 import type { Proposal } from "../../client/board.ts";
+import { type Fate, fateOf, runningProposals } from "../../client/fates.ts";
 import { Board, listOf, type Treasury } from "../../client/index.ts";
 import { useKey } from "../device.ts";
 import { count, moment } from "../format.ts";
@@ -9,10 +10,12 @@ import { node, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { TreasuryLink } from "../pages/treasury.tsx";
 import { AccountLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
+import { Progress } from "../parts/progress.tsx";
 import { PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
 import { isMoving, isOver, useAttempts } from "../sent.ts";
-import { Answer, Outcome } from "./answer.tsx";
+import { Answer, isOutdated, Outcome } from "./answer.tsx";
+import { Effects } from "./effects.tsx";
 import { RestOfImport } from "./loading.tsx";
 import { RestOfRecovery } from "./recovery.tsx";
 import { AccountRows, CandidateRows, ChangedRows, PaymentRows, ReturnedRows } from "./rows.tsx";
@@ -21,7 +24,7 @@ import { inWords } from "./words.ts";
 function useBoard(treasury: Treasury) {
   const board = useMemo(() => new Board(node, treasury), [treasury.address]);
   const pending = useLoad(
-    () => Promise.all([board.proposals(), board.officers()]),
+    () => Promise.all([board.proposals(), board.officers(), runningProposals(node, board)]),
     [treasury.address],
     SLOW,
   );
@@ -40,7 +43,7 @@ export function BoardPage({ treasury }: { treasury: Treasury }) {
       <RestOfImport board={board} />
       <RestOfRecovery board={board} />
       <Loaded from={pending}>
-        {([proposals, { threshold }]) => (
+        {([proposals, { threshold }, running]) => (
           <Card title="Waiting for approval">
             <PagedTable
               items={proposals}
@@ -57,8 +60,10 @@ export function BoardPage({ treasury }: { treasury: Treasury }) {
                 {
                   name: "Approvals",
                   kind: "number",
-                  cell: ({ approvers }) =>
-                    `${approvers.length} of ${threshold}${key && approvers.includes(key.address) ? ", with yours" : ""}`,
+                  cell: ({ id, approvers }) =>
+                    running.has(id)
+                      ? "approved, and running"
+                      : `${approvers.length} of ${threshold}${key && approvers.includes(key.address) ? ", with yours" : ""}`,
                 },
               ]}
             />
@@ -108,6 +113,7 @@ function Details({
             <span class="mono">{list.root}</span>
           </Fact>
         )}
+        <Effects board={board} proposal={proposal} />
         <Fact name="Approvals">
           {proposal.approvers.length} of {threshold}
           {proposal.approvers.map((approver) => (
@@ -136,43 +142,27 @@ function Rows({ board, proposal }: { board: Board; proposal: Proposal }) {
   return hasRows ? <ChangedRows board={board} action={proposal.action} /> : null;
 }
 
-/** What became of a proposal that is not pending, as far as the chain records that. */
+const FATES: Record<Fate, string> = {
+  done: "This has been carried out",
+  unfinished: "The board has approved this. An officer has yet to finish it",
+  revoked: "No such proposal is pending. It was revoked, and was not carried out",
+  lapsed: "No such proposal is pending. It has lapsed, and was not carried out",
+  pending: "This has just been proposed",
+  unknown: "No such proposal is pending, and the chain has no record of what became of it",
+};
+
+/** What became of a proposal that is not pending. */
 function Gone({ board, id }: { board: Board; id: string }) {
-  const { fund, register } = board.treasury;
-  const load = async () => {
-    const stateAt = async (level: "final" | "confirmed") => {
-      if (await fund.view("payment_of", { proposal: id }, level)) return "done";
-      if (!(await register.view("was_taken", { proposal: id }, level)))
-        return node.at(level).motionFate(register.info.address, id);
-      // The register counts an import as taken before its first chunk is loaded.
-      return (await board.unfinishedImport(level)) ? "approved" : "done";
-    };
-    const [final, state] = [await stateAt("final"), await stateAt("confirmed")];
-    return { isFinal: final === state, state };
-  };
+  const load = async () =>
+    [await fateOf(node, board, id, "final"), await fateOf(node, board, id, "confirmed")] as const;
   return (
     <Loaded from={useLoad(load, [id], SLOW)}>
-      {({ isFinal, state }) =>
-        state === "approved" ? (
-          <Notice tone="plain">The board has approved this.</Notice>
-        ) : state === "done" ? (
-          <Notice tone="good">
-            This has been carried out{isFinal ? "." : ", which is not final yet."}
-          </Notice>
-        ) : state === "revoked" || state === "lapsed" ? (
-          <Notice tone="plain">
-            No such proposal is pending. It {state === "revoked" ? "was revoked" : "has lapsed"}
-            {isFinal ? ", and was not carried out." : ", which is not final yet."}
-          </Notice>
-        ) : state === "pending" ? (
-          <p class="soft">Loading…</p>
-        ) : (
-          <Notice tone="plain">
-            No such proposal is pending. It was revoked or has lapsed, or it concerned a ballot
-            {state === null && " or members' accounts"} and has been carried out.
-          </Notice>
-        )
-      }
+      {([final, fate]) => (
+        <Notice tone={fate === "done" ? "good" : "plain"}>
+          {FATES[fate]}
+          {final === fate ? "." : ", which is not final yet."}
+        </Notice>
+      )}
     </Loaded>
   );
 }
@@ -197,7 +187,19 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
       <RestOfImport board={board} approval={last?.info} />
       <RestOfRecovery board={board} />
       <Loaded from={pending}>
-        {([proposals, { addresses, threshold }]) => {
+        {([proposals, { addresses, threshold }, running]) => {
+          const live = running.get(id);
+          if (live)
+            return (
+              <Card title="Approved, and being carried out">
+                <Progress live={live} />
+                <p>
+                  It is too late to revoke an approval. Enough officers can still stop it, with{" "}
+                  <span class="mono">marrowgate treasury stop</span>.
+                </p>
+                {last?.id !== live.id && outcome}
+              </Card>
+            );
           const proposal = proposals.find((it) => it.id === id);
           if (!proposal) {
             return (
@@ -228,7 +230,7 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
                       <KeyForm />
                     </>
                   )}
-                  {outcome}
+                  {last && !isOutdated(last, proposal) && outcome}
                 </Card>
               </div>
               <Rows board={board} proposal={proposal} />

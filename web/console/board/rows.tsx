@@ -1,7 +1,7 @@
 // The rows of a proposal: what a payment would pay each member, and what an import would make of each.
 
 import { useState } from "preact/hooks";
-import { memberOf, type RegisterAction, type RowChange } from "../../client/board.ts";
+import { type Change, memberOf, type RegisterAction, type RowChange } from "../../client/board.ts";
 import {
   type Address,
   type Board,
@@ -15,6 +15,7 @@ import {
 import { count } from "../format.ts";
 import { SETTLED, useLoad } from "../node.ts";
 import { AccountLink, Badge, Card, Coins, Loaded, Notice, Text } from "../parts/basics.tsx";
+import { moneyColumns } from "../parts/statement.tsx";
 import { type Column, PagedTable, Pager, Table } from "../parts/table.tsx";
 import { change } from "./words.ts";
 
@@ -36,19 +37,12 @@ export function PaymentRows({
   const turn = (page: number) =>
     setStarts([...starts, rows.value?.next ?? null].slice(0, page + 1));
   const list = listOf(order);
-  const money = (name: string, part: "withheld" | "retained" | "amount"): Column<Row> => ({
-    name,
-    kind: part === "amount" ? "number" : "number extra",
-    cell: (row) => <Coins amount={row[part]} bare />,
-  });
   const columns: Column<Row>[] = [
     { name: "Member", cell: ({ member }) => <Text>{member.id}</Text> },
     list
       ? { name: "Note", cell: ({ note }) => <Text>{note}</Text> }
       : { name: "Shares", kind: "number", cell: ({ member }) => count(member.shares) },
-    money("Withheld", "withheld"),
-    ...(list ? [money("Retained", "retained")] : []),
-    money("Paid", "amount"),
+    ...moneyColumns(order),
   ];
   return (
     <Card title="Rows" aside="in the order of addresses">
@@ -168,17 +162,40 @@ function weight(row: RowChange): number {
 const total = (rows: RowChange[], when: "before" | "after") =>
   `${rows.reduce((sum, row) => sum + BigInt(row[when]?.shares ?? 0), 0n)}`;
 
+/** Joins the two rows of an address that passes from one id to another: it is the same member's. */
+function withRenames(rows: RowChange[], changes: Change[]): RowChange[] {
+  const left = new Set(changes.flatMap((it) => ("Leave" in it ? it.Leave.id : [])));
+  const freed = new Map(
+    rows.flatMap(({ before }) =>
+      before && left.has(before.id) ? [[before.address, before] as const] : [],
+    ),
+  );
+  const taken = new Set(rows.map(({ after }) => after?.address));
+  return rows.flatMap(({ id, before, after }) => {
+    const stayer = left.has(id) ? null : before;
+    const isGone = before && (left.has(id) ? !taken.has(before.address) : !after);
+    return [
+      ...(isGone ? [{ id, before, after: null }] : []),
+      ...(after ? [{ id, before: stayer ?? freed.get(after.address) ?? null, after }] : []),
+    ];
+  });
+}
+
+const isRenamed = ({ before, after }: RowChange) => !!before && !!after && before.id !== after.id;
+
 const KINDS = [
   { name: "new address", tone: "warn" },
   { name: "leaves", tone: "bad" },
   { name: "other shares", tone: "plain" },
   { name: "joins", tone: "good" },
+  { name: "new id", tone: "plain" },
 ] as const;
 
 type Kind = (typeof KINDS)[number];
 
 function kindOf(row: RowChange): Kind {
-  const [moves, leaves, stays, joins] = KINDS;
+  const [moves, leaves, stays, joins, renamed] = KINDS;
+  if (isRenamed(row)) return renamed;
   if (isMoved(row)) return moves;
   if (!row.after) return leaves;
   return row.before ? stays : joins;
@@ -212,7 +229,19 @@ function ChangeTable({ rows }: { rows: RowChange[] }) {
         size={ROWS_PER_PAGE}
         empty="It changes no member's row."
         columns={[
-          { name: "Member", cell: ({ id }) => <Text>{id}</Text> },
+          {
+            name: "Member",
+            cell: (row) => (
+              <>
+                {isRenamed(row) && (
+                  <>
+                    <Text>{row.before?.id ?? ""}</Text> →{" "}
+                  </>
+                )}
+                <Text>{row.id}</Text>
+              </>
+            ),
+          },
           {
             name: "Change",
             cell: (row) => <Badge tone={kindOf(row).tone}>{kindOf(row).name}</Badge>,
@@ -234,7 +263,7 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
   const load = async () => {
     const review = await board.review(action);
     if (!review) return null;
-    const { changes, rows } = review;
+    const [{ changes }, rows] = [review, withRenames(review.rows, review.changes)];
     // New addresses come first, since they send a member's money elsewhere.
     rows.sort(
       (one, other) => Number(isMoved(other)) - Number(isMoved(one)) || weight(other) - weight(one),
@@ -260,7 +289,8 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
               <p>
                 Joining: {count(rows.filter((row) => !row.before).length)}. Leaving:{" "}
                 {count(rows.filter((row) => !row.after).length)}. New addresses:{" "}
-                {count(rows.filter(isMoved).length)}. The shares of these members go from{" "}
+                {count(rows.filter(isMoved).length)}. New ids:{" "}
+                {count(rows.filter(isRenamed).length)}. The shares of these members go from{" "}
                 {count(total(rows, "before"))} to {count(total(rows, "after"))}.
               </p>
               <ChangeTable rows={rows} />

@@ -15,7 +15,7 @@ import {
   type PaymentOrder,
   type Terms,
 } from "../../client/index.ts";
-import { CURRENCY, coins, count, counted, duration, moment } from "../format.ts";
+import { CURRENCY, coins, count, counted, moment, period } from "../format.ts";
 import { quorum, weights } from "../parts/rules.ts";
 
 type Money = (amount: Amount) => string;
@@ -48,7 +48,7 @@ function ballotAction(action: BallotAction): string {
     ? counted(rules.slate.candidates, "candidate")
     : question.choices.map(quoted).join(", ");
   const opening = `Open the ballot ${quoted(id)} until ${end}: ${quoted(question.text)} The choices are ${choices}.`;
-  if (!rules) return opening;
+  if (!rules) return `${opening} Votes are weighted by shares, with no quorum.`;
   return `${opening} ${rules.seats} of them can win. ${weights(rules)}. The quorum is ${quorum(rules)}.`;
 }
 
@@ -67,7 +67,7 @@ function payment({ id, kind, amount }: PaymentOrder, money: Money): string {
   return `Pay the list ${name}: ${sum} in ${counted(rows, "row")}, of which ${money(withheld)} are withheld and ${money(retained)} retained.`;
 }
 
-function terms({ round_to, minimum, withheld_ppm }: Terms, money: Money): string[] {
+export function terms({ round_to, minimum, withheld_ppm }: Terms, money: Money): string[] {
   return [
     BigInt(round_to) > 1n && `Round each part down to ${money(round_to)}.`,
     BigInt(minimum) > 0n && `Pay no part under ${money(minimum)}.`,
@@ -136,7 +136,7 @@ function motion({ guardian, order }: Motion, money: Money): string {
   switch (order.type) {
     case "invite": {
       const members = order.members.reduce((sum, [first, last]) => sum + last - first + 1, 0);
-      return `Invite up to ${counted(members, "member")} until ${moment(order.expires)}, with ${duration(order.delay_ms)} to object to a change of keys. Whoever holds the links of batch ${order.inviter} can claim those accounts.`;
+      return `Invite up to ${counted(members, "member")} until ${moment(order.expires)}, with ${period(order.delay_ms)} to object to a change of keys. Whoever holds the links of batch ${order.inviter} can claim those accounts.`;
     }
     case "void_batch":
       return `Void the invitations of batch ${order.inviter}.`;
@@ -147,7 +147,7 @@ function motion({ guardian, order }: Motion, money: Money): string {
     case "take_back":
       return `Move the unclaimed money of ${accounts(order.members)} to ${order.to}.`;
     case "set_allowance":
-      return `Sponsor up to ${money(order.amount)} of each member's fees in ${duration(order.period_ms)}.`;
+      return `Sponsor up to ${money(order.amount)} of each member's fees in ${period(order.period_ms)}.`;
     case "empty_sponsor":
       return `Move all of the sponsor's money to ${order.to}.`;
   }

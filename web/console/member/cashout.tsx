@@ -110,6 +110,26 @@ function callSeries({ member: { account }, treasury }: Props, name: string[]) {
   return seriesOf({ account, name, isMeant });
 }
 
+/** Where a request that the fund accepted stands now. */
+function Accepted({ member, treasury, number }: Props & { number: string }) {
+  const load = async () =>
+    (await treasury.cashOutsOf({ Address: member.account })).find((it) => it.number === number)
+      ?.stage;
+  return (
+    <Loaded from={useLoad(load, [number], LIVE)}>
+      {(stage) =>
+        stage === "Cancelled" || stage === "Returned" ? (
+          <Notice tone="plain">
+            This request was {stage.toLowerCase()}, so the bank will not pay it.
+          </Notice>
+        ) : (
+          <Notice tone="good">You have asked for this.</Notice>
+        )
+      }
+    </Loaded>
+  );
+}
+
 function Request({ member, treasury, coins, occasion }: LinkProps) {
   const { genesis, status } = useChain();
   const amount = parseCoins(coins, genesis.params.decimals);
@@ -159,7 +179,7 @@ function Request({ member, treasury, coins, occasion }: LinkProps) {
       >
         {(series) =>
           doneBy(series) ? (
-            <Notice tone="good">You have asked for this.</Notice>
+            <Accepted {...{ member, treasury }} number={`${doneBy(series)?.result}`} />
           ) : (
             <Notice tone="plain">You asked for this long ago.</Notice>
           )

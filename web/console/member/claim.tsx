@@ -11,7 +11,7 @@ import {
 import { duration, moment } from "../format.ts";
 import { confirmed, LIVE, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
-import { MemberSearch } from "../parts/search.tsx";
+import { looksLikeAddress, MemberSearch } from "../parts/search.tsx";
 import { routes } from "../routes.ts";
 import { isMoving, signAndSend, useAttempts } from "../sent.ts";
 import { madeFor, makeKey, signIn, useMembership } from "./membership.ts";
@@ -58,7 +58,7 @@ function Invited({ invitation }: { invitation: Invitation }) {
             {denial.code === "invitation_used" && (
               <>
                 <ForMember>{() => <a href={routes.member}>Go to your account</a>}</ForMember>
-                <a href={routes.join(treasury, id ?? "")}>
+                <a href={routes.join(treasury, id ?? account)}>
                   This is a new device, or I have lost my passkey
                 </a>
               </>
@@ -178,10 +178,15 @@ function NewDevice({ treasury, account, id }: { treasury: Address; account: Addr
 }
 
 export function JoinPage({ treasury, id }: { treasury: Treasury; id: string }) {
-  const member = useLoad(async () => (id ? treasury.member({ Id: id }) : null), [id], SETTLED);
-  const look = async (who: Parameters<Treasury["member"]>[0]) => {
-    const found = "Id" in who ? who.Id : (await treasury.member(who))?.id;
-    location.hash = routes.join(treasury.address, found ?? "?");
+  const load = async () => {
+    if (!looksLikeAddress(id)) return id ? treasury.member({ Id: id }) : null;
+    // Whoever has left or been moved keeps their account, which only its address still names.
+    const found = await treasury.identity({ Address: id });
+    return found && { id: found.id, address: id };
+  };
+  const member = useLoad(load, [id], SETTLED);
+  const look = (who: Parameters<Treasury["member"]>[0]) => {
+    location.hash = routes.join(treasury.address, "Id" in who ? who.Id : who.Address);
   };
   return (
     <>
@@ -197,6 +202,7 @@ export function JoinPage({ treasury, id }: { treasury: Treasury; id: string }) {
                 <Notice tone="warn">
                   {found ? "That member signs with a key file" : "There is no member"}:{" "}
                   <Text>{id}</Text>
+                  {!found && ". If you have left, give your account's address."}
                 </Notice>
               )}
             </Card>

@@ -1,4 +1,4 @@
-// Cash-outs that a member has asked for, and that the treasury's final record lacks.
+// Payments and cash-outs that a member has sent, and that the final record lacks.
 //
 // One that waits behind a payout has already left the balance. A member who saw it nowhere would ask again.
 // One that is then refused leaves no record there, and the member would go on waiting for the bank.
@@ -7,7 +7,7 @@ import type { Address, Amount } from "../../client/index.ts";
 import { day } from "../format.ts";
 import { useChain } from "../node.ts";
 import { Coins, Reason } from "../parts/basics.tsx";
-import { type Attempt, isInDoubt, useAttempts } from "../sent.ts";
+import { type Attempt, isInDoubt, isOver, useAttempts } from "../sent.ts";
 
 /** What this browser notes a member's cash-outs under. */
 export const cashOutSubject = (chain: string, account: Address) => `${chain} cash-out ${account}`;
@@ -63,6 +63,32 @@ export function ComingCashOuts({ amounts }: { amounts: (Amount | null)[] }) {
           )}
         </div>
       ))}
+    </>
+  );
+}
+
+/** The payments from this browser that are not final, or may be lost. */
+export function ComingPayments({ account }: { account: Address }) {
+  const open = useAttempts(`${useChain().status.chain} pay ${account} `, true).filter(
+    (it) => !isOver(it),
+  );
+  return (
+    <>
+      {open
+        .filter((it) => it === open.findLast(({ link }) => link === it.link))
+        .map(({ id, link, info, amount }) => (
+          <a key={id} class="entry" href={link}>
+            <span>
+              {info ? "Payment that is not final yet" : "Payment that may have been sent"}
+              <small class="soft">Open it before you pay again.</small>
+            </span>
+            {amount && (
+              <strong>
+                −<Coins bare amount={amount} />
+              </strong>
+            )}
+          </a>
+        ))}
     </>
   );
 }

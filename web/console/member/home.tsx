@@ -3,11 +3,11 @@
 import { useState } from "preact/hooks";
 import { type Account, type AccountEntry, type Ballot, Treasury } from "../../client/index.ts";
 import { day, shorten } from "../format.ts";
-import { confirmed, type Loading, node, SETTLED, SLOW, useLoad } from "../node.ts";
-import { Card, Coins, Heading, Loaded, Text } from "../parts/basics.tsx";
+import { confirmed, type Loading, node, SETTLED, SLOW, useLoad, useOnChange } from "../node.ts";
+import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { useTiming } from "../parts/stage.tsx";
 import { routes } from "../routes.ts";
-import { ComingCashOuts, StrayCashOuts } from "./coming.tsx";
+import { ComingCashOuts, ComingPayments, StrayCashOuts } from "./coming.tsx";
 import type { Membership } from "./passkey.ts";
 
 const PAGE_TRANSACTIONS = 20;
@@ -21,18 +21,26 @@ function what({ reason, amount, counterparty }: AccountEntry, treasury: string):
   return counterparty ? `${amount.startsWith("-") ? "To" : "From"} ${other}` : "Other";
 }
 
-function Entries({ member, before }: { member: Membership; before: string }) {
-  const [more, setMore] = useState(false);
-  const load = () => node.history(member.account, { before, limit: PAGE_TRANSACTIONS });
-  // Once earlier pages hang from this one, a newer one would leave a gap above them.
-  const page = useLoad(load, [member.account, before], before === "now" ? SLOW : SETTLED);
-  const [kept, keep] = useState<typeof page>();
-  const showMore = () => {
-    keep(page);
-    setMore(true);
+function Entries({ member }: { member: Membership }) {
+  const [pages, setPages] = useState(1);
+  // Each page hangs from the one before, so a new entry moves them all.
+  const load = async () => {
+    const entries: AccountEntry[] = [];
+    let earlier: string | undefined = "now";
+    for (let page = 0; page < pages && earlier; page++) {
+      const found = await node.history(member.account, {
+        before: earlier,
+        limit: PAGE_TRANSACTIONS,
+      });
+      entries.unshift(...found.entries);
+      earlier = found.earlier;
+    }
+    return { entries, earlier };
   };
+  const { reload, ...list } = useLoad(load, [member.account], SLOW);
+  useOnChange(pages, reload);
   return (
-    <Loaded from={kept ?? page}>
+    <Loaded from={list}>
       {({ entries, earlier }) => (
         <>
           {entries.length === 0 && !earlier && <p class="empty">Nothing yet.</p>}
@@ -52,9 +60,9 @@ function Entries({ member, before }: { member: Membership; before: string }) {
               </strong>
             </a>
           ))}
-          {earlier && more && <Entries member={member} before={earlier} />}
-          {earlier && !more && (
-            <button type="button" onClick={showMore}>
+
+          {earlier && (
+            <button type="button" onClick={() => setPages(pages + 1)}>
               Show earlier
             </button>
           )}
@@ -100,7 +108,12 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
     SETTLED,
   ).value;
   const ballots = useLoad(async () => (await treasury?.ballots()) ?? [], [treasury?.address], SLOW);
-  const bank = useLoad(async () => treasury?.cashOutTerms(), [treasury?.address], SETTLED);
+  const who = { Address: account };
+  const hasBank = async () =>
+    !!treasury &&
+    (!!(await treasury.cashOutTerms()) || (await treasury.cashOutsOf(who)).length > 0);
+  const bank = useLoad(hasBank, [treasury?.address], (has) => (has ? null : SLOW()));
+  const identity = useLoad(async () => treasury?.identity(who), [treasury?.address], SLOW).value;
   const waiting = useLoad(
     async () => treasury?.waitingCashOuts(account),
     [treasury?.address, account],
@@ -108,7 +121,20 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
   );
   return (
     <>
-      <Heading title="Your money" />
+      <Heading title="Your money">
+        {identity && (
+          <span class="soft">
+            {identity.member ? "Member" : "Former member"}{" "}
+            <Text>{identity.member?.id ?? identity.id}</Text>
+          </span>
+        )}
+      </Heading>
+      {identity?.member && identity.member.address !== account && (
+        <Notice tone="warn">
+          The cooperative has moved you to a new account, which now gets your dividends and has your
+          vote. If you cannot use that one, ask the cooperative.
+        </Notice>
+      )}
       <Card title="Balance">
         <Loaded from={found}>
           {({ balance }) => (
@@ -136,9 +162,10 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
           ?.filter((it) => !it.closed)
           .map((it) => <OpenBallot key={it.id} treasury={treasury} ballot={it} member={member} />)}
       <Card title="In and out">
+        <ComingPayments account={account} />
         <ComingCashOuts amounts={waiting.value ?? []} />
         <StrayCashOuts account={account} withinMs={STRAY_MS} />
-        <Entries member={member} before="now" />
+        <Entries member={member} />
       </Card>
       <nav class="actions">
         <a class="button" href={routes.devices}>

@@ -83,7 +83,7 @@ export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
     [...likePayments(once, time)].find(({ id }) => !shown.includes(id));
   const action = { type: "transfer", to, amount, ...(memo && { memo }) } as const;
   const sign = (nonce: number) =>
-    signAndSend(account, action, { subject, name, link, time }, { nonce });
+    signAndSend(account, action, { subject, name, link, time, amount }, { nonce });
   const payAgain = (record: BillRecord) => {
     const link = routes.pay(to, coins, memo, newOccasion());
     meantAgain.value = { link, shown: [doneBy(record)?.id ?? ""] };

@@ -4,7 +4,6 @@ import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
 import {
   type Address,
-  formatCoins,
   listOf,
   type Payment,
   type Row,
@@ -12,7 +11,8 @@ import {
   termsOf,
   type Who,
 } from "../../client/index.ts";
-import { count, moment } from "../format.ts";
+import { terms as inWords } from "../board/words.ts";
+import { CURRENCY, coins, count, moment } from "../format.ts";
 import { SETTLED, useChain, useLoad } from "../node.ts";
 import {
   AccountLink,
@@ -28,7 +28,7 @@ import {
 } from "../parts/basics.tsx";
 import { NoMatch, type Statement, useMember, useStatement } from "../parts/member.tsx";
 import { MemberSearch } from "../parts/search.tsx";
-import { Arithmetic } from "../parts/statement.tsx";
+import { Arithmetic, moneyColumns } from "../parts/statement.tsx";
 import { Pager, Table } from "../parts/table.tsx";
 import { TreasuryLink } from "./treasury.tsx";
 
@@ -134,13 +134,23 @@ function Part({ who, ...props }: Props & { who: Who }) {
     if ("Address" in who && row?.member.address !== who.Address) {
       return <AtAddress {...props} address={who.Address} present={row} none={none} />;
     }
-    return none ?? <Paying dividend={dividend} row={row} />;
+    return (
+      none ?? (
+        <>
+          <Paying dividend={dividend} row={row} />
+          {"Id" in who && listOf(dividend.order) && (
+            <p class="soft">
+              If another member had this id before, look their row up by their address.
+            </p>
+          )}
+        </>
+      )
+    );
   };
   return <Loaded from={useStatement(treasury, who)}>{show}</Loaded>;
 }
 
 function Rows({ treasury, dividend }: Props) {
-  const { decimals } = useChain().genesis.params;
   // Where each page so far begins.
   const [starts, setStarts] = useState<(Address | null)[]>([null]);
   const from = starts.at(-1) ?? null;
@@ -171,11 +181,7 @@ function Rows({ treasury, dividend }: Props) {
                 cell: ({ member }) => <AccountLink address={member.address} />,
               },
               { name: "Shares", kind: "number", cell: ({ member }) => count(member.shares) },
-              {
-                name: "Coins",
-                kind: "number",
-                cell: ({ amount }) => formatCoins(amount, decimals),
-              },
+              ...moneyColumns(dividend.order),
             ]}
           />
         )}
@@ -188,26 +194,42 @@ function Paid(props: Props) {
   const { order, paid, members, total_shares, height, time_ms } = props.dividend;
   const [who, choose] = useMember(props.treasury);
   const list = listOf(order);
-  const kept = list || termsOf(order)?.withheld_ppm ? "Held back" : "Remainder";
+  const [terms, { decimals }] = [termsOf(order), useChain().genesis.params];
+  const load = () =>
+    Promise.all([props.treasury.title(order), props.treasury.particulars(order.id)]);
+  const about = useLoad(load, [order.id], SETTLED);
+  if (!about.value) return <Loaded from={about}>{() => null}</Loaded>;
+  const [title, particulars] = about.value;
+  const { withheld = "0", retained = "0" } = particulars ?? {};
+  const rest = BigInt(order.amount) - BigInt(paid) - BigInt(withheld) - BigInt(retained);
   return (
     <>
+      {title && (
+        <p class="question">
+          <Text>{title}</Text>
+        </p>
+      )}
+      <p>
+        {list
+          ? `The list has ${count(list.rows)} rows.`
+          : `It went to ${count(members)} members, with ${count(total_shares)} shares.`}{" "}
+        {terms && inWords(terms, (it) => `${coins(it, decimals)} ${CURRENCY}`).join(" ")}
+      </p>
       <p class="soft">
         It began in block <BlockLink height={height} /> on {moment(time_ms)}, and paid by the
         register as it was when it was proposed.
       </p>
       <div class="figures">
-        <Figure label="Amount" note={`coins: paid + ${kept.toLowerCase()}`}>
-          <Coins amount={order.amount} bare />
-        </Figure>
-        <Figure label="Paid" note="coins">
-          <Coins amount={paid} bare />
-        </Figure>
-        <Figure label={kept} note="coins, left in the treasury">
-          <Coins amount={BigInt(order.amount) - BigInt(paid)} bare />
-        </Figure>
-        <Figure label="Members" note={list ? "in the list" : `with ${count(total_shares)} shares`}>
-          {count(list?.rows ?? members)}
-        </Figure>
+        {Object.entries({
+          Amount: order.amount,
+          Paid: paid,
+          Withheld: withheld,
+          ...(list ? { Retained: retained } : { Remainder: rest }),
+        }).map(([label, amount]) => (
+          <Figure key={label} label={label} note={CURRENCY}>
+            <Coins amount={amount} bare />
+          </Figure>
+        ))}
       </div>
       <div class="pair">
         <Card title="A member's part">

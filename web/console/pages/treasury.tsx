@@ -54,9 +54,9 @@ export function TreasuryLink({ treasury: { address } }: { treasury: Treasury }) 
 }
 
 export function MemberStatement({ treasury, who }: { treasury: Treasury; who: Who }) {
-  const show = ({ member, lines }: Statement) => (
+  const show = ({ member, id, lines }: Statement) => (
     <>
-      {member ? (
+      {member && (
         <p>
           Member{" "}
           <strong>
@@ -65,10 +65,17 @@ export function MemberStatement({ treasury, who }: { treasury: Treasury; who: Wh
           at <AccountLink address={member.address} /> holds <strong>{count(member.shares)}</strong>{" "}
           shares, which is also their weight in a new ballot.
         </p>
-      ) : (
+      )}
+      {("Id" in who ? who.Id !== member?.id : who.Address !== member?.address) && (
         <p>
-          The register no longer has this {"Id" in who ? "id" : "address"}. Its member has left, or
-          now has another.
+          The register no longer has this {"Id" in who ? "id" : "address"}.{" "}
+          {member
+            ? "It was theirs before."
+            : id && (
+                <>
+                  It was that of member <Text>{id}</Text>.
+                </>
+              )}
         </p>
       )}
       <Paged
@@ -210,9 +217,9 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
                         cell: ({ order, members }) => count(listOf(order)?.rows ?? members),
                       },
                       {
-                        name: "Coins",
+                        name: "Paid",
                         kind: "number",
-                        cell: ({ order }) => <Coins amount={order.amount} bare />,
+                        cell: ({ paid }) => <Coins amount={paid} bare />,
                       },
                     ]}
                   />

@@ -29,8 +29,27 @@ export function Choice({ ballot, marks }: Props) {
   );
 }
 
-/** Without case or accents, which a member may not know or be able to type. */
-const searchable = (text: string) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+/** The letters that Unicode does not take apart, as a plain keyboard has them. */
+const PLAIN: Record<string, string> = {
+  ø: "o",
+  ł: "l",
+  ß: "ss",
+  ı: "i",
+  æ: "ae",
+  œ: "oe",
+  đ: "d",
+  ð: "d",
+  þ: "th",
+  ħ: "h",
+};
+
+/** Without case, accents or punctuation, which a member may not know or be able to type. */
+const searchable = (text: string) =>
+  text
+    .normalize("NFKD")
+    .replace(/[\p{M}\p{P}\sʼ]/gu, "")
+    .toLowerCase()
+    .replace(/./gu, (it) => PLAIN[it] ?? it);
 
 export function Choices(props: Props & { mark: (marks: Marks | null) => void; disabled: boolean }) {
   const { ballot, marks, mark } = props;

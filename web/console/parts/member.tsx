@@ -1,7 +1,7 @@
 // Looking a member up, and what to say when nobody matches.
 
 import { useState } from "preact/hooks";
-import type { Key, Member, StatementLine, Treasury, Who } from "../../client/index.ts";
+import type { Address, Key, Member, StatementLine, Treasury, Who } from "../../client/index.ts";
 import { adopt, useActors } from "../actors.ts";
 import { count } from "../format.ts";
 import { type Loading, SLOW, useLoad } from "../node.ts";

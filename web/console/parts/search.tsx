@@ -3,7 +3,7 @@
 import { addressBytes, messageOf, type Who } from "../../client/index.ts";
 import { routes } from "../routes.ts";
 
-const looksLikeAddress = (text: string) => /^mg1\w{58}$/i.test(text);
+export const looksLikeAddress = (text: string) => /^mg1\w{58}$/i.test(text);
 
 function checked(address: string): string {
   addressBytes(address);

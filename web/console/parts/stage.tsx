@@ -1,7 +1,7 @@
 // Whether a ballot takes votes. Its deadline goes by the chain's time, not this device's.
 
 import type { Ballot, Treasury } from "../../client/index.ts";
-import { LIVE, node, SLOW, useLoad } from "../node.ts";
+import { LIVE, node, SETTLED, SLOW, useLoad } from "../node.ts";
 import { Badge } from "./basics.tsx";
 
 export interface Timing {
@@ -54,9 +54,26 @@ export function useTiming(treasury: Treasury, ballot: Ballot): Timing | undefine
 
 export function Stage({ treasury, ballot }: { treasury: Treasury; ballot: ShownBallot }) {
   const timing = useTiming(treasury, ballot);
+  const ask = async () =>
+    ballot.closed &&
+    !ballot.tally &&
+    (
+      await treasury.ballotBox.view<{ withdrawn: boolean }>(
+        "details",
+        { id: ballot.id },
+        "confirmed",
+      )
+    ).withdrawn;
+  const isWithdrawn = useLoad(
+    ask,
+    [ballot.id, `${ballot.closed} ${ballot.isClosingFinal}`],
+    SETTLED,
+  ).value;
   if (ballot.tally) return <Badge tone="plain">tallied</Badge>;
-  if (!timing) return null;
+  if (!timing || isWithdrawn === undefined) return null;
   const doubt = ballot.isOpeningFinal && ballot.isClosingFinal ? "" : ", not final";
-  const [tone, word] = timing.open ? (["good", "open"] as const) : (["plain", "closed"] as const);
+  const [tone, word] = timing.open
+    ? (["good", "open"] as const)
+    : (["plain", isWithdrawn ? "withdrawn" : "closed"] as const);
   return <Badge tone={tone}>{word + doubt}</Badge>;
 }

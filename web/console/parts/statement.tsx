@@ -1,8 +1,35 @@
 // A member's part of a dividend, with its arithmetic worked again in this browser.
 
-import { portion, type Row, type StatementLine, termsOf } from "../../client/index.ts";
+import {
+  listOf,
+  type PaymentOrder,
+  portion,
+  type Row,
+  type StatementLine,
+  termsOf,
+} from "../../client/index.ts";
 import { count } from "../format.ts";
 import { Badge, Coins, Text } from "./basics.tsx";
+import type { Column } from "./table.tsx";
+
+const grossOf = (row: Row) => BigInt(row.amount) + BigInt(row.withheld) + BigInt(row.retained);
+
+/** A payment's columns of money, as `treasury export` has them. */
+export function moneyColumns(order: PaymentOrder): Column<Row>[] {
+  const column = (name: string, of: (row: Row) => string | bigint): Column<Row> => ({
+    name,
+    kind: "number",
+    cell: (row) => <Coins amount={of(row)} bare />,
+  });
+  const [amount, list] = [column("Amount", grossOf), listOf(order)];
+  if (!list && !termsOf(order)?.withheld_ppm) return [amount];
+  return [
+    amount,
+    column("Withheld", (row) => row.withheld),
+    ...(list ? [column("Retained", (row) => row.retained)] : []),
+    column("Paid", (row) => row.amount),
+  ];
+}
 
 /** What is held back of a row, and what that leaves. */
 function Deductions({ row }: { row: Row }) {
@@ -41,7 +68,7 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
       <p class="soft">{terms ? "Not a member when this dividend began." : "Not in this list."}</p>
     );
   }
-  const gross = BigInt(row.amount) + BigInt(row.withheld) + BigInt(row.retained);
+  const gross = grossOf(row);
   if (!terms) {
     return (
       <div class="sum">

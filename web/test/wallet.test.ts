@@ -1,12 +1,12 @@
-// The open bugs of a member's pages, in Chromium with a virtual authenticator.
+// What a member's pages say, in Chromium with a virtual authenticator.
 
 import assert from "node:assert/strict";
-import { after, type TestContext } from "node:test";
+import { after, type TestContext, test } from "node:test";
 import { launch } from "./browser.ts";
 import { Devnet } from "./devnet.ts";
-import { card, omits, openBug, says } from "./open-bug.ts";
 import { claim, phone, site } from "./phone.ts";
 import { file, SmallCoop } from "./small-coop.ts";
+import { card, omits, says } from "./words.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
@@ -35,7 +35,7 @@ async function cashingOut(t: TestContext) {
   return own;
 }
 
-openBug("F1405", "a member who has left can set up a new phone", async (t) => {
+test("a member who has left can set up a new phone", async (t) => {
   const id = unused.pop() ?? assert.fail();
   const [{ account }, device] = await Promise.all([coop.claimWithKey(id), newPhone(t)]);
   await coop.run(
@@ -48,34 +48,35 @@ openBug("F1405", "a member who has left can set up a new phone", async (t) => {
   await device.page.getByLabel("Id or address").fill(account);
   await device.press("Look up");
   await device.see(/There is no member|Make a passkey/);
-  return says(device, /Make a passkey/);
+  await says(device, /Make a passkey/);
 });
 
-openBug("F1408", "a waiting cash-out can be found after the offer has ended", async (t) => {
+test("a waiting cash-out can be found after the offer has ended", async (t) => {
   const own = await cashingOut(t);
   await coop.run("bank stop");
   await own.open("member");
   await own.page.reload();
   await own.see("To the cooperative");
   const links = own.page.locator('a[href^="#/cash-out"]');
-  return async () => assert.ok(await links.count(), "nothing links to the cash-outs");
+  await links.click();
+  await own.see("Waits for the next bank run");
 });
 
-openBug("F1412", "a device says that its member was moved to a new account", async (t) => {
+test("a device says that its member was moved to a new account", async (t) => {
   const own = await member(t);
   await coop.run("move", own.id, "new");
   await own.page.reload();
   await own.see("100.00");
-  return says(own, /moved|(new|another|earlier|old) account|no longer/i);
+  await says(own, /moved|(new|another|earlier|old) account|no longer/i);
 });
 
-openBug("F1413", "a member's first page says whose account it is", async (t) => {
+test("a member's first page says whose account it is", async (t) => {
   const own = await member(t);
   await own.see("In and out");
-  return says(own, new RegExp(own.id));
+  await says(own, new RegExp(own.id));
 });
 
-openBug("F1414", "new money is listed after “Show earlier”", async (t) => {
+test("new money is listed after “Show earlier”", async (t) => {
   const own = await member(t);
   const give = () => net.send({ type: "transfer", to: own.account, amount: "1000000" });
   await Promise.all(Array.from({ length: 25 }, give));
@@ -86,19 +87,20 @@ openBug("F1414", "new money is listed after “Show earlier”", async (t) => {
   // The list and the balance refresh apart, so wait for one more turn of both.
   await give();
   await own.see("131.00");
-  return says(own, /latest/, card("In and out"));
+  await says(own, /latest/, card("In and out"));
 });
 
-openBug("F1415", "a cancelled cash-out is no longer called asked for", async (t) => {
+test("a cancelled cash-out is no longer called asked for", async (t) => {
   const own = await cashingOut(t);
   await own.press("Cancel it");
   await own.see("Cancelled, and back in your balance");
-  return omits(own, /You have asked for this/);
+  await omits(own, /You have asked for this/);
 });
 
-openBug("F1417", "a link whose reference has a % is taken for a payment's", async (t) => {
+test("a link whose reference has a % is taken for a payment's", async (t) => {
   const own = await member(t);
   await own.page.goto(new URL(`#/pay/${net.signer.address}/5/10%off`, own.page.url()).href);
   await own.page.getByRole("heading", { name: "Your money" }).waitFor({ state: "detached" });
-  return omits(own, /There is no such page/);
+  await omits(own, /There is no such page/);
+  await own.see("10%off");
 });

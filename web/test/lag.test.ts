@@ -1,14 +1,14 @@
-// The console's open bugs that need several producers, in Chromium on real nodes.
+// The console while finality lags, and on changes of the chain, in Chromium on real nodes.
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { after, type TestContext } from "node:test";
+import { after, type TestContext, test } from "node:test";
 import { Key } from "../client/index.ts";
 import { launch, visit } from "./browser.ts";
 import { Devnet, until } from "./devnet.ts";
-import { card, openBug, says } from "./open-bug.ts";
 import { claim, phone, site } from "./phone.ts";
 import { SmallCoop } from "./small-coop.ts";
+import { card, says } from "./words.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(5), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
@@ -26,21 +26,21 @@ function stallFinality(t: TestContext): void {
   }
 }
 
-openBug("F1452", "the command that approves a change names a producer's key", async (t) => {
+test("the command that approves a change names a producer's key", async (t) => {
   const tab = await visit(t, browser, net.api);
   await tab.open("producers");
   await tab.see("marrowgate chain approve");
-  return says(tab, /--key/);
+  await says(tab, /--key/);
 });
 
-openBug("F1449", "the transaction of a change says what it asks for", async (t) => {
+test("the transaction of a change says what it asks for", async (t) => {
   const tab = await visit(t, browser, net.api);
   await tab.open("transaction", id);
   await tab.see("Nonce");
-  return says(tab, /remov/i, card("Request"));
+  await says(tab, /remov/i, card("Request"));
 });
 
-openBug("F1416", "a member's first page lists a payment that is not final yet", async (t) => {
+test("a member's first page lists a payment that is not final yet", async (t) => {
   const [coop, shop] = [await SmallCoop.create(net, ["ada"]), Key.generate().address];
   const device = await phone(t, browser, await site(t, net), true);
   await claim(device, (await coop.invite("ada")).link);
@@ -50,11 +50,11 @@ openBug("F1416", "a member's first page lists a payment that is not final yet", 
   await until(async () => (await confirmed.account(shop)).balance === "12500000");
   await device.open("member");
   await device.see("In and out");
-  return says(device, /12\.50/);
+  await says(device, /12\.50/);
 });
 
 // This one comes last, because it removes a producer.
-openBug("F1441", "a change that is decided is shown until it takes effect", async (t) => {
+test("a change that is decided is shown until it takes effect", async (t) => {
   for (const index of [1, 3]) await asProducer(index, "approve", proposal);
   stallFinality(t);
   await asProducer(2, "approve", proposal, "--wait", "none");
@@ -63,5 +63,5 @@ openBug("F1441", "a change that is decided is shown until it takes effect", asyn
   const tab = await visit(t, browser, net.api);
   await tab.open("producers");
   await tab.see("node4");
-  return says(tab, /Remove the producer node4/);
+  await says(tab, /Remove the producer node4/);
 });

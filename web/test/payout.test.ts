@@ -1,11 +1,11 @@
-// The console's open bugs that show while a payout runs, in Chromium on a real node.
+// The console while a payout runs, in Chromium on a real node.
 
 import assert from "node:assert/strict";
-import { after } from "node:test";
+import { after, test } from "node:test";
 import { launch, visit } from "./browser.ts";
 import { Devnet, until } from "./devnet.ts";
-import { omits, openBug, says } from "./open-bug.ts";
 import { SmallCoop, signedBy } from "./small-coop.ts";
+import { omits, says } from "./words.ts";
 
 // In blocks this small, a payout to these members takes two minutes on any machine.
 const SMALL_BLOCKS = ["--set", "block_units=250", "--set", "max_live=10"];
@@ -28,26 +28,27 @@ const payout = await callOf(bob.address, "running");
 await coop.run("cash-out", "10", "--id", "mine", "--wait", "none", ...member.signing);
 const cashOut = await callOf(member.account, "waiting");
 
-openBug("F1422", "a payout that runs is not shown as lacking an approval", async (t) => {
+test("a payout that runs is not shown as lacking an approval", async (t) => {
   const tab = await visit(t, browser, net.api);
   await tab.open("proposal", coop.fund, proposal);
   await tab.see("Proposals");
   assert.equal((await net.client.transaction(payout.id))?.status, "running");
-  return omits(tab, /\b1 of 2\b/);
+  await tab.see("Approved, and being carried out");
+  await omits(tab, /\b1 of 2\b/);
 });
 
-openBug("F1443", "a member with a key file can cancel their waiting call", async (t) => {
+test("a member with a key file can cancel their waiting call", async (t) => {
   const tab = await visit(t, browser, net.api);
   await tab.open("transaction", cashOut.id);
   await tab.useKey(member.key);
   await tab.see(/Only its sender can cancel it|Cancel this transaction/);
-  return says(tab, /Cancel this transaction/);
+  await says(tab, /Cancel this transaction/);
 });
 
-openBug("F1447", "the sponsor's fee is not shown as a member's reserved money", async (t) => {
+test("the sponsor's fee is not shown as a member's reserved money", async (t) => {
   assert.equal((await net.client.account(member.account)).balance, "90000000");
   const tab = await visit(t, browser, net.api);
   await tab.open("account", member.account);
   await tab.see("Reserved");
-  return omits(tab, /\b10\.00\d*[1-9]/);
+  await omits(tab, /\b10\.00\d*[1-9]/);
 });

@@ -1,14 +1,14 @@
-// The open bugs of the pages on keys, treasuries, dividends and ballots, in Chromium on a real node.
+// The pages on keys, treasuries, dividends and ballots, in Chromium on a real node.
 
 import { execFile } from "node:child_process";
 import { join } from "node:path";
-import { after, type TestContext } from "node:test";
+import { after, type TestContext, test } from "node:test";
 import { promisify } from "node:util";
 import { Key } from "../client/index.ts";
 import { launch, PASSPHRASE, type Visit, visit } from "./browser.ts";
 import { Devnet, PROGRAM } from "./devnet.ts";
-import { card, omits, openBug, says } from "./open-bug.ts";
 import { file, SmallCoop } from "./small-coop.ts";
+import { card, omits, says } from "./words.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
@@ -39,70 +39,78 @@ async function lookUp({ page, press }: Visit, id: string): Promise<void> {
 const load = async (rows: string[], ...options: string[]) =>
   coop.run("import", await file(net, ["member,address,shares", ...rows]), "--yes", ...options);
 
-openBug("F1428 and F1442", "a key file with a passphrase is known for a key file", async (t) => {
+test("a key file with a passphrase is known for a key file", async (t) => {
   const path = join(net.dir, "locked.json");
   const env = { ...process.env, MARROWGATE_PASSPHRASE: PASSPHRASE };
   await promisify(execFile)(PROGRAM, ["key", "new", path, "--passphrase"], { env });
   const tab = await opened(t, "key");
   await tab.page.getByLabel("Open key file").setInputFiles(path);
-  return omits(tab, /not a key file/);
+  await omits(tab, /not a key file/);
+  await tab.page.getByLabel("Passphrase").fill(PASSPHRASE);
+  await tab.press("Open it");
+  await tab.see("The key in this browser");
 });
 
-openBug("F1429", "a member who claimed with a key file is not denied a vote", async (t) => {
+test("a member who claimed with a key file is not denied a vote", async (t) => {
   const own = await SmallCoop.create(net, ["ada"]);
   const { key, signing } = await own.claimWithKey("ada");
   await own.run("ballot open", "--id", "agm", "Buy it?");
   await own.run("ballot vote", "--id", "agm", "yes", ...signing);
   const tab = await opened(t, "ballot", own.fund, "agm");
   await tab.useKey(key);
-  return omits(tab, /has no vote here\. Only those who were members/);
+  await omits(tab, /has no vote here\. Only those who were members/);
+  await lookUp(tab, "ada");
+  await tab.see("You voted yes");
+  await tab.page.getByRole("radio", { name: "no", exact: true }).check();
+  await tab.press("Sign and change vote");
+  await tab.see("You voted no");
 });
 
-openBug("F1434", "a candidate is found by the letters of a plain keyboard", async (t) => {
+test("a candidate is found by the letters of a plain keyboard", async (t) => {
   const others = Array.from({ length: 20 }, (_, index) => `Candidate ${index}`);
   const candidates = await file(net, ["candidate", ...others, "Søren"]);
   await coop.run("ballot open", "--id", "chair", "Who?", "--candidates", candidates);
   const tab = await opened(t, "ballot", fund, "chair");
   await tab.useKey(voter);
   await tab.page.getByLabel("Find a candidate").fill("soren");
-  return says(tab, /Søren/);
+  await says(tab, /Søren/);
 });
 
-openBug("F1435", "a withdrawn ballot is not listed as closed", async (t) => {
+test("a withdrawn ballot is not listed as closed", async (t) => {
   await coop.run("ballot open", "--id", "slip", "Sell it?");
   await coop.run("ballot withdraw", "--id", "slip");
   const [tab, badge] = [await opened(t, "treasury", fund), 'tr:has-text("Sell it?") .badge'];
   await tab.page.locator(badge).waitFor();
-  return says(tab, /withdrawn/, badge);
+  await says(tab, /withdrawn/, badge);
 });
 
-openBug("F1444", "a dividend shows what was withheld apart from its remainder", async (t) => {
+test("a dividend shows what was withheld apart from its remainder", async (t) => {
   const tab = await opened(t, "dividend", fund, "spring");
   await tab.see("297.00");
-  return says(tab, /\b99\.00/);
+  await says(tab, /\b99\.00/);
 });
 
-openBug("F1446", "a dividend shows its terms", async (t) => {
+test("a dividend shows its terms", async (t) => {
   const tab = await opened(t, "dividend", fund, "spring");
   await tab.see("297.00");
-  return says(tab, /25 ?%/);
+  await says(tab, /25 ?%/);
 });
 
-openBug("F1451", "a dividend shows its title", async (t) => {
+test("a dividend shows its title", async (t) => {
   const tab = await opened(t, "dividend", fund, "spring");
   await tab.see("297.00");
-  return says(tab, /A good harvest/);
+  await says(tab, /A good harvest/);
 });
 
-openBug("F1450", "a statement by an earlier id says whose it is", async (t) => {
+test("a statement by an earlier id says whose it is", async (t) => {
   await load([`1001,${voter.address},60`, `ben-2002,${renamed},39`, `1003,${leaver},1`]);
   const tab = await opened(t, "treasury", fund);
   await lookUp(tab, "1002");
   await tab.see("coins in the dividend");
-  return says(tab, /ben-2002/, card("A member's statement"));
+  await says(tab, /ben-2002/, card("A member's statement"));
 });
 
-openBug("F1445", "a list shows both rows of an id that two members have had", async (t) => {
+test("a list shows both rows of an id that two members have had", async (t) => {
   const newcomer = address();
   await load(["1003,,remove"], "--changes");
   await load([`1003,${newcomer},1`], "--changes");
@@ -111,5 +119,5 @@ openBug("F1445", "a list shows both rows of an id that two members have had", as
   const tab = await opened(t, "dividend", fund, "both");
   await lookUp(tab, "1003");
   await tab.see("was paid at");
-  return says(tab, /77\.00|another member/i, card("A member's part"));
+  await says(tab, /77\.00|another member/i, card("A member's part"));
 });

@@ -1,12 +1,13 @@
-// The open bugs of the board's pages, in Chromium on a real node.
+// What the board's pages say of a proposal, in Chromium on a real node.
 
 import assert from "node:assert/strict";
-import { after, type TestContext } from "node:test";
+import { after, type TestContext, test } from "node:test";
 import { Board, Key, Treasury } from "../client/index.ts";
 import { launch, PHONE, visit } from "./browser.ts";
 import { crowd, Devnet, until } from "./devnet.ts";
-import { card, omits, openBug, says } from "./open-bug.ts";
+import { openBug } from "./open-bug.ts";
 import { file, SmallCoop, signedBy } from "./small-coop.ts";
+import { card, omits, says } from "./words.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
@@ -41,7 +42,7 @@ async function annsOwn(members: [string, string, number][]): Promise<SmallCoop> 
 const sheetOf = (members: unknown[][]) =>
   file(net, ["member,address,shares", ...members.map(String)]);
 
-openBug("F1423", "an approval that has lapsed is not called final", async (t) => {
+test("an approval that has lapsed is not called final", async (t) => {
   const move = () => propose(coop, "move-shares", "ada", "ben", "1", "--id", "gift");
   const tab = await asAnn(t, await move());
   await tab.press("Sign and approve");
@@ -53,10 +54,10 @@ openBug("F1423", "an approval that has lapsed is not called final", async (t) =>
   await tab.useKey(ann);
   await tab.see("0 of 2");
   await tab.see("Sign and approve");
-  return omits(tab, /Your approval is final/);
+  await omits(tab, /Your approval is final/);
 });
 
-openBug("F1424", "a dividend that the treasury cannot pay is not promised", async (t) => {
+test("a dividend that the treasury cannot pay is not promised", async (t) => {
   const route = await propose(coop, "dividend", "900", "--id", "large");
   await coop.run("approve", ...route.slice(-1));
   for (const officer of [[], asBob])
@@ -65,16 +66,17 @@ openBug("F1424", "a dividend that the treasury cannot pay is not promised", asyn
   await tab.open(...route);
   await tab.useKey(bob);
   await tab.see("Sign and approve");
-  return omits(tab, /would carry this out/);
+  await tab.see("the treasury holds too little");
+  await omits(tab, /would carry this out/);
 });
 
-openBug("F1425", "a ballot's proposal says that it was carried out", async (t) => {
+test("a ballot's proposal says that it was carried out", async (t) => {
   const { proposal = "" } = await coop.run("ballot open", "--id", "barn", "Build it?", ...asBob);
   const tab = await asAnn(t, ["proposal", coop.fund, proposal]);
   await tab.press("Sign and approve");
   await until(async () => (await treasury.ballots()).some((it) => it.id === "barn"));
   await tab.see(/carried out/);
-  return says(tab, /This has been carried out/);
+  await says(tab, /This has been carried out/);
 });
 
 openBug("F1426", "an abandoned import is not called carried out", async (t) => {
@@ -92,10 +94,10 @@ openBug("F1426", "an abandoned import is not called carried out", async (t) => {
   const tab = await visit(t, browser, net.api);
   await tab.open(...route);
   await tab.see("Proposals");
-  return omits(tab, /This has been carried out/);
+  return () => omits(tab, /This has been carried out/);
 });
 
-openBug("F1427", "a recovery that is half done is not called carried out", async (t) => {
+test("a recovery that is half done is not called carried out", async (t) => {
   const ballots = treasury.ballotBox.info.address;
   // The client refuses to make this mistake.
   for (const to of [treasury.register.info.address, ballots]) {
@@ -110,10 +112,11 @@ openBug("F1427", "a recovery that is half done is not called carried out", async
   await tab.page.reload();
   await tab.see("Proposals");
   assert.equal((await net.client.account(ballots)).balance, "9000000");
-  return omits(tab, /This has been carried out/);
+  await tab.see("has yet to finish it");
+  await omits(tab, /This has been carried out/);
 });
 
-openBug("F1430", "members whose ids change are not shown as leaving", async (t) => {
+test("members whose ids change are not shown as leaving", async (t) => {
   const addresses = Array.from({ length: 3 }, () => Key.generate().address);
   const from = (first: number) =>
     addresses.map((it, index): [string, string, number] => [`${first + index}`, it, 1 + index]);
@@ -121,37 +124,50 @@ openBug("F1430", "members whose ids change are not shown as leaving", async (t) 
   const sheet = await sheetOf(from(1002));
   const tab = await asAnn(t, await propose(own, "import", sheet, "--yes"));
   await tab.see("1004");
-  return omits(tab, /(Joining|Leaving|New addresses): [1-9]/);
+  await tab.see("New ids: 3");
+  await tab.see("has 3 members with 6 shares");
+  await omits(tab, /(Joining|Leaving|New addresses): [1-9]/);
 });
 
-openBug("F1431", "a phone shows what is withheld of a list's row", async (t) => {
+test("a phone shows what is withheld of a list's row", async (t) => {
   const list = await file(net, ["member,amount,withheld", "ada,20.00,3.17", "ben,10.00,1.00"]);
   const totals = ["--rows", "2", "--total", "30", "--total-withheld", "4.17"];
   const tab = await asAnn(t, await propose(coop, "pay", list, "--id", "fuel", ...totals), PHONE);
   await tab.see("16.83");
-  return says(tab, /3\.17/);
+  await says(tab, /3\.17/);
 });
 
-openBug("F1432", "a proposed ballot says that votes go by shares", async (t) => {
+test("a proposed ballot says that votes go by shares", async (t) => {
   const { proposal = "" } = await coop.run("ballot open", "--id", "agm", "Buy it?", ...asBob);
   const tab = await asAnn(t, ["proposal", coop.fund, proposal]);
   await tab.see("Buy it?");
-  return says(tab, /shares?\b/, `${card("What is proposed")} > p:first-of-type`);
+  await says(tab, /shares?\b/, `${card("What is proposed")} > p:first-of-type`);
 });
 
-openBug("F1433", "a rejection is not called a revocation", async (t) => {
+test("a rejection is not called a revocation", async (t) => {
   const tab = await asAnn(t, await propose(coop, "withdraw", clerk.address, "5", "--id", "tip"));
   await tab.press("Sign and reject");
   await tab.see(/Your \w+ is final/);
-  return omits(tab, /Your revocation/);
+  await omits(tab, /Your revocation/);
 });
 
-openBug("F1453", "the refusal of a file goes once a key is opened", async (t) => {
+test("the refusal of a file goes once a key is opened", async (t) => {
   const tab = await visit(t, browser, net.api);
   await tab.open(...(await propose(coop, "withdraw", clerk.address, "6", "--id", "stamps")));
   await tab.page.getByLabel("Open key file").setInputFiles(await file(net, ["member,shares"]));
   await tab.see("not a key file");
   await tab.useKey(clerk);
   await tab.see("This key is no officer's");
-  return omits(tab, /not a key file/);
+  await omits(tab, /not a key file/);
+});
+
+test("a grant shows its total, and a new key when it takes effect", async (t) => {
+  const tab = await asAnn(t, await propose(coop, "grant", "1.25", "--id", "fees"));
+  await tab.see("5.00 coins");
+  await coop.run("replace-key", "di", Key.generate().address, ...asBob);
+  const motion = (await new Board(net.client, treasury).proposals()).find(
+    (it) => it.part === "accounts",
+  );
+  await tab.open("proposal", coop.fund, motion?.id ?? "");
+  await tab.see("at once, since the account has no key");
 });
