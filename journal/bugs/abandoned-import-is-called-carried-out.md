@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** F1426 in `web/test/open-board.test.ts`, which is expected to fail.
+**Test.** F1426 in `web/test/proposals.test.ts`, which is expected to fail.

@@ -10,6 +10,6 @@ weighs 1, by the record date. With --control her shares rise before the ballot i
 
 **Cause,** from reading the code. It shows the last approval's block, and not the record date.
 
-**Fix.** None has been tried yet.
+**Fix.** The page says that the register of the ballot's proposal counts, and names no block.
 
-**Test.** [`authors/ballot_page_names_the_wrong_block`](../../known-bugs/cases/authors/ballot_page_names_the_wrong_block.py), which is expected to fail.
+**Test.** [`authors/ballot_page_names_the_wrong_block`](../../known-bugs/cases/authors/ballot_page_names_the_wrong_block.py).

@@ -6,6 +6,6 @@
 
 **Cause.** The notice follows the request's transaction, and not the cash-out.
 
-**Fix.** None yet.
+**Fix.** The request's page follows its stage in the fund.
 
-**Test.** F1415 in `web/test/open-wallet.test.ts`, which is expected to fail. It shows only the first of these.
+**Test.** `web/test/wallet.test.ts`.

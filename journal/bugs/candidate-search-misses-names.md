@@ -6,6 +6,6 @@
 
 **Cause.** The search only strips the accents that Unicode decomposes.
 
-**Fix.** None yet.
+**Fix.** The search also folds the letters that Unicode does not take apart, and drops punctuation.
 
-**Test.** F1434 in `web/test/open-explorer.test.ts`, which is expected to fail.
+**Test.** `web/test/explorer.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The card does not say that a producer's key must sign.
 
-**Fix.** None yet.
+**Fix.** The command names a key. The card counts ready nodes only once the approvals are in, and warns below four producers.
 
-**Test.** F1452 in `web/test/open-finality.test.ts`, which is expected to fail. It shows only the first of these.
+**Test.** `web/test/lag.test.ts`.

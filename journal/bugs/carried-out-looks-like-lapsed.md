@@ -6,6 +6,6 @@
 
 **Cause.** The page does not look up the fate of a ballot's proposal.
 
-**Fix.** None yet.
+**Fix.** The page asks each contract's view `fate`. The ballots of 0.4.0 have none, and the page then says that nothing is recorded.
 
-**Test.** F1425 in `web/test/open-board.test.ts`, which is expected to fail.
+**Test.** `web/test/proposals.test.ts`.

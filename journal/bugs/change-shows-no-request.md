@@ -6,6 +6,6 @@
 
 **Cause.** The page has no case for the action `change`.
 
-**Fix.** None yet.
+**Fix.** The page describes each step of a change.
 
-**Test.** F1449 in `web/test/open-finality.test.ts`, which is expected to fail.
+**Test.** `web/test/lag.test.ts`.

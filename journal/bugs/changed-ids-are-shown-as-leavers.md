@@ -6,6 +6,6 @@
 
 **Cause.** The page matches an import's rows by id.
 
-**Fix.** None yet.
+**Fix.** A leaver and a joiner at one address are one row, with a new id.
 
-**Test.** F1430 in `web/test/open-board.test.ts`, which is expected to fail.
+**Test.** `web/test/proposals.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Key.fromFile` reads only plain keys.
 
-**Fix.** None yet.
+**Fix.** The form asks for the passphrase.
 
-**Test.** F1428 in `web/test/open-explorer.test.ts`, which is expected to fail.
+**Test.** `web/test/explorer.test.ts`.

@@ -10,6 +10,6 @@ about 1,000. With --control the genesis has the price of 10.
 
 **Cause,** from reading the code. `OpenCalls` multiplies by the genesis's price.
 
-**Fix.** None has been tried yet.
+**Fix.** A call keeps the price of the block that first held it, so today's price would be wrong too. The page works the price out from the call's fee so far.
 
-**Test.** [`changes/console_reserves_at_first_price`](../../known-bugs/cases/changes/console_reserves_at_first_price.py), which is expected to fail.
+**Test.** [`changes/console_reserves_at_first_price`](../../known-bugs/cases/changes/console_reserves_at_first_price.py).

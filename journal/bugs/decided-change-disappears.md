@@ -6,6 +6,6 @@
 
 **Cause.** The page reads `proposals`, and a decided change is in `changes`.
 
-**Fix.** None yet.
+**Fix.** A decided change has a card until it takes effect.
 
-**Test.** F1441 in `web/test/open-finality.test.ts`, which is expected to fail.
+**Test.** `web/test/lag.test.ts`.

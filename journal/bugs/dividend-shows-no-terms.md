@@ -6,6 +6,6 @@
 
 **Cause.** The pages use the terms only to check the arithmetic.
 
-**Fix.** None yet.
+**Fix.** The page gives the terms, in the words that the board approved.
 
-**Test.** F1446 in `web/test/open-explorer.test.ts`, which is expected to fail.
+**Test.** `web/test/explorer.test.ts`.

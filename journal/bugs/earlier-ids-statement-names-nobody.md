@@ -6,6 +6,6 @@
 
 **Cause.** The page asks the register only for the present holder of the id.
 
-**Fix.** None yet.
+**Fix.** The statement asks the register who last had the id.
 
-**Test.** F1450 in `web/test/open-explorer.test.ts`, which is expected to fail.
+**Test.** `web/test/explorer.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The only link is the button "Cash out", which is drawn only while there is an offer.
 
-**Fix.** None yet.
+**Fix.** The link shows while the member has any cash-out.
 
-**Test.** F1408 in `web/test/open-wallet.test.ts`, which is expected to fail.
+**Test.** `web/test/wallet.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Board.obstacle` rehearses only actions of the register.
 
-**Fix.** None yet.
+**Fix.** The page simulates the approval of a payment or a ballot. For a payout's last approval it makes the checks with which that begins. A payment whose id is used up is not listed.
 
-**Test.** F1424 in `web/test/open-board.test.ts`, which is expected to fail. It shows only the first of these.
+**Test.** `web/test/proposals.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The second call is looked for only with an officer's key.
 
-**Fix.** None yet.
+**Fix.** The latest recovery is unfinished while its second call would succeed.
 
-**Test.** F1427 in `web/test/open-board.test.ts`, which is expected to fail.
+**Test.** `web/test/proposals.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** It shows the amount less what was paid.
 
-**Fix.** None yet.
+**Fix.** The page shows what was withheld, retained and left over apart, and rows have the columns of `treasury export`.
 
-**Test.** F1444 in `web/test/open-explorer.test.ts`, which is expected to fail.
+**Test.** `web/test/explorer.test.ts`.

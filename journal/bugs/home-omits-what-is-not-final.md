@@ -6,6 +6,6 @@
 
 **Cause.** It lists only final history.
 
-**Fix.** None yet.
+**Fix.** The first page lists this browser's payments that are not final. Another device's show once they are.
 
-**Test.** F1416 in `web/test/open-finality.test.ts`, which is expected to fail.
+**Test.** `web/test/lag.test.ts`.

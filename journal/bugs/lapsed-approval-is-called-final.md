@@ -6,6 +6,6 @@
 
 **Cause.** The browser remembers its answer by the proposal's id, which the renewed proposal shares.
 
-**Fix.** None yet.
+**Fix.** A final answer is shown only while the proposal's approvers agree with it.
 
-**Test.** F1423 in `web/test/open-board.test.ts`, which is expected to fail.
+**Test.** `web/test/proposals.test.ts`.

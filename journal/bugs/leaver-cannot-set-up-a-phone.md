@@ -6,6 +6,6 @@
 
 **Cause.** It finds an account only through the present register.
 
-**Fix.** None yet.
+**Fix.** The page finds an account by its address, whether or not its member has left.
 
-**Test.** F1405 in `web/test/open-wallet.test.ts`, which is expected to fail.
+**Test.** `web/test/wallet.test.ts`.

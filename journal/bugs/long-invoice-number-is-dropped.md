@@ -10,6 +10,6 @@ next invoice it says that the same reference was paid already. With --control th
 
 **Cause,** from reading the code. The console takes such a part for the random ending of its own links.
 
-**Fix.** None has been tried yet.
+**Fix.** The console's own ending is now longer than any reference can be. A link that 0.4.0 made, with a reference, is still paid once, but its 16 digits now count as part of the reference.
 
-**Test.** [`pages/long_invoice_number_is_dropped`](../../known-bugs/cases/pages/long_invoice_number_is_dropped.py), which is expected to fail.
+**Test.** [`pages/long_invoice_number_is_dropped`](../../known-bugs/cases/pages/long_invoice_number_is_dropped.py).

@@ -6,6 +6,6 @@
 
 **Cause.** The page searches further only if the present holder has no row under that id.
 
-**Fix.** None yet.
+**Fix.** The page says that an earlier holder's row is found by their address.
 
-**Test.** F1445 in `web/test/open-explorer.test.ts`, which is expected to fail.
+**Test.** `web/test/explorer.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The console takes a key file for its own address, as in F1429.
 
-**Fix.** None yet.
+**Fix.** The page asks whether the sender's account has the open key.
 
-**Test.** F1443 in `web/test/open-payout.test.ts`, which is expected to fail.
+**Test.** `web/test/payout.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The console takes a key file for its own address, and never for a member's account.
 
-**Fix.** None yet.
+**Fix.** The chain does not lead from a key to its account. So the page asks for the member's id once, checks that their account has the key, and signs for it.
 
-**Test.** F1429 in `web/test/open-explorer.test.ts`, which is expected to fail.
+**Test.** `web/test/explorer.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The page never asks whether its account is still the member's.
 
-**Fix.** None yet.
+**Fix.** The first page asks the register whose account it is, and says if they have another.
 
-**Test.** F1412 in `web/test/open-wallet.test.ts`, which is expected to fail.
+**Test.** `web/test/wallet.test.ts`.

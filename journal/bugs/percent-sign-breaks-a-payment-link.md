@@ -6,6 +6,6 @@
 
 **Cause.** A route that cannot be decoded is taken for an unknown page.
 
-**Fix.** None yet.
+**Fix.** A `%` that begins no escape stands for itself. The refusal of a long reference says that fewer of other letters fit.
 
-**Test.** F1417 in `web/test/open-wallet.test.ts`, which is expected to fail. It shows only the first of these.
+**Test.** `web/test/wallet.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** Those columns are dropped on narrow screens.
 
-**Fix.** None yet.
+**Fix.** Every screen has the columns of `treasury export`.
 
-**Test.** F1431 in `web/test/open-board.test.ts`, which is expected to fail.
+**Test.** `web/test/proposals.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The sentence has only the action's own fields, and a plain ballot has no rules among them.
 
-**Fix.** None yet.
+**Fix.** The page gives a ballot's weights, the totals of a grant and a take-back, a new key's exact delay, and the register's totals after a change.
 
-**Test.** F1432 in `web/test/open-board.test.ts`, which is expected to fail. It shows only the first of these.
+**Test.** `web/test/proposals.test.ts`.

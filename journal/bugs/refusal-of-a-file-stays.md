@@ -6,6 +6,6 @@
 
 **Cause.** The form never clears its error.
 
-**Fix.** None yet.
+**Fix.** Each file clears the last one's error.
 
-**Test.** F1453 in `web/test/open-board.test.ts`, which is expected to fail.
+**Test.** `web/test/proposals.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** Both send the same call, and the page records them alike.
 
-**Fix.** None yet.
+**Fix.** A rejection is noted as one.
 
-**Test.** F1433 in `web/test/open-board.test.ts`, which is expected to fail. It shows only the first of these.
+**Test.** `web/test/proposals.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The page reads the fund's storage, where a running call has written nothing yet.
 
-**Fix.** None yet.
+**Fix.** The board's pages match the running calls to their proposals.
 
-**Test.** F1422 in `web/test/open-payout.test.ts`, which is expected to fail.
+**Test.** `web/test/payout.test.ts`.

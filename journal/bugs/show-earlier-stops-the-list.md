@@ -6,6 +6,6 @@
 
 **Cause.** The first page is frozen so that no gap opens above the earlier ones.
 
-**Fix.** None yet.
+**Fix.** The list loads all its shown pages at each refresh.
 
-**Test.** F1414 in `web/test/open-wallet.test.ts`, which is expected to fail.
+**Test.** `web/test/wallet.test.ts`.

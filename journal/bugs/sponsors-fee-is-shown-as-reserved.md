@@ -6,6 +6,6 @@
 
 **Cause.** The page adds the prepaid fee whoever paid it.
 
-**Fix.** None yet.
+**Fix.** The API names the payer of an open call too, and the page leaves a sponsor's part out.
 
-**Test.** F1447 in `web/test/open-payout.test.ts`, which is expected to fail. It shows only the first of these.
+**Test.** `web/test/payout.test.ts`.

@@ -9,6 +9,6 @@ dividend twice. With --control the page is not translated.
 
 **Cause,** from reading the code. The page updates text nodes that the translator has replaced.
 
-**Fix.** None has been tried yet.
+**Fix.** The page tells browsers not to translate it. The cost is that a member cannot have it translated.
 
-**Test.** [`outside/translated_page_shows_old_money`](../../known-bugs/cases/outside/translated_page_shows_old_money.py), which is expected to fail.
+**Test.** [`outside/translated_page_shows_old_money`](../../known-bugs/cases/outside/translated_page_shows_old_money.py).

@@ -6,6 +6,6 @@
 
 **Cause.** Only the board's page asks for a title.
 
-**Fix.** None yet.
+**Fix.** A dividend's page has its title, and the table shows what was paid. Returns and the money set aside are still on no page.
 
-**Test.** F1451 in `web/test/open-explorer.test.ts`, which is expected to fail. It shows only the first of these.
+**Test.** `web/test/explorer.test.ts`.

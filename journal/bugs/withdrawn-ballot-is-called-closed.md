@@ -6,6 +6,6 @@
 
 **Cause.** The badge knows only open, closed and tallied.
 
-**Fix.** None yet.
+**Fix.** The badge says so, and an election's page gives its seats. A pending upgrade is still not listed.
 
-**Test.** F1435 in `web/test/open-explorer.test.ts`, which is expected to fail. It shows only the first of these.
+**Test.** `web/test/explorer.test.ts`.

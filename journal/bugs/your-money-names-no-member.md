@@ -6,6 +6,6 @@
 
 **Cause.** The page shows neither an id nor an address.
 
-**Fix.** None yet.
+**Fix.** The first page names the member.
 
-**Test.** F1413 in `web/test/open-wallet.test.ts`, which is expected to fail.
+**Test.** `web/test/wallet.test.ts`.

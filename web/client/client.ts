@@ -123,7 +123,15 @@ export class Client {
 
   /** A contract's sponsor and allowance, and the motions before its board. */
   async guardian(address: api.Address): Promise<api.Guardian> {
-    return this.#read(`/v1/guardians/${segment(address)}`);
+    type Page = api.Guardian & { next?: api.Hex | null };
+    const path = `/v1/guardians/${segment(address)}`;
+    let { next, ...guardian } = await this.#read<Page>(path);
+    while (next) {
+      const page: Page = await this.#read<Page>(path, { from: next });
+      guardian.motions.push(...page.motions);
+      next = page.next;
+    }
+    return guardian;
   }
 
   /** What has become of one of a guardian's motions. It is null at a node of 0.4.0, which cannot tell. */

@@ -5,7 +5,7 @@
 // they count only if they give that root.
 
 import { blake3 } from "@noble/hashes/blake3.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { addressOf } from "./address.ts";
 import type { Amount, Call, Hex } from "./api.ts";
 import type { Change } from "./board.ts";
@@ -122,6 +122,22 @@ function unitsOf(changes: Change[]): number {
   return changes.reduce((sum, change) => sum + units(change), UNITS.chunk);
 }
 
+const MAX_ID_BYTES = 64;
+const CONTROL = /[\p{Cc}\u2028-\u202E\u2066-\u2069]/u;
+const BLANK =
+  /(?![\uFE00-\uFE0F\u{E0000}-\u{E0FFF}])[\s\p{Default_Ignorable_Code_Point}\u2800\uFFF0-\uFFFB]/u;
+
+/** The register's rule for a new id, which is `check_name` in the treasury's types. */
+function isSoundId(id: string): boolean {
+  const [bytes, letters] = [utf8ToBytes(id).length, [...id]];
+  return (
+    bytes > 0 &&
+    bytes <= MAX_ID_BYTES &&
+    !CONTROL.test(id) &&
+    !BLANK.test(`${letters[0]}${letters.at(-1)}`)
+  );
+}
+
 /**
  * Why these chunks do not fit the register, of which `excerpt` has all that they name. Chunks run in any
  * order, so rows are true only if no two changes of a stage concern the same member or address.
@@ -131,6 +147,7 @@ export function misfit(chunks: Change[][], { members, former }: Excerpt): string
     return "it mixes removals with other changes";
   }
   const present = new Map(members.map(({ id, address }) => [id, address]));
+  const known = new Set(chunks.flat().flatMap((it) => ("Remove" in it ? it.Remove.id : [])));
   type Use = Excerpt["former"][number]["cause"] | "Held";
   const uses = new Map<string, Use>(former.map(({ address, cause }) => [address, cause]));
   for (const { address } of members) uses.set(address, "Held");
@@ -148,6 +165,8 @@ export function misfit(chunks: Change[][], { members, former }: Excerpt): string
   for (const change of changes.filter((it) => !freesSomething(it))) {
     const { id, address } = Object.values(change)[0];
     if (id !== undefined) {
+      if ("Add" in change && !known.has(id) && !isSoundId(id))
+        return `no member may have the id ${JSON.stringify(id)}`;
       if (written.has(id)) return `it changes member ${id} twice`;
       if (present.has(id) === "Add" in change) {
         return `member ${id} is ${present.has(id) ? "already" : "not"} in the register`;
