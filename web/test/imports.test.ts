@@ -106,6 +106,7 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
 
   await first.press("Finish the import");
   await first.see("This has been carried out.");
+  await second.see("The register is whole again.");
   const found: Member[] = [];
   let from: string | null = null;
   do {
@@ -135,6 +136,10 @@ test("chunks are refused if their rows could mislead, or would stop the loading"
   const refused: [Change[][], RegExp][] = [
     [[[set("a", "900")], [set("a", "2")]], /twice/],
     [[[remove, add("a", free)]], /mixes/],
+    ...["", " b", "b\u200b", "b\nc", "é".repeat(33)].map((id): [Change[][], RegExp] => [
+      [[add(id, free)]],
+      /no member may have the id/,
+    ]),
     [[[remove], [remove]], /not there/],
     [[[add("a", free)], [remove]], /removals come late/],
     [[[add("a", free)]], /already/],

@@ -102,6 +102,7 @@ async function lapsesApprovals({ contract, sender, status }: TransactionInfo): P
 }
 
 function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo }) {
+  const { rules } = useChain().terms;
   const [asked, setAsked] = useState(false);
   const [trouble, setTrouble] = useState<string | null>(null);
   // A cancel must not wait for this, so the warning stands until it is known not to apply.
@@ -134,9 +135,9 @@ function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo
       </p>
       {info.contract && lapses !== false && (
         <Notice tone="warn">
-          In a treasury, cancelling an officer's call, or one that is running, also lapses the
-          approvals that are pending or waiting in the same contract. Any other dividend, grant or
-          withdrawal that is in line is then not paid, and must be approved again.
+          {rules < 5
+            ? "In a treasury, cancelling an officer's call, or one that is running, also lapses the approvals that are pending or waiting in the same contract. Any other dividend, grant or withdrawal that is in line is then not paid, and must be approved again."
+            : "In a treasury, cancelling an approval also lapses the approvals of the same proposal that wait behind it, or all of them if it is running."}
         </Notice>
       )}
       {asked && (
