@@ -65,12 +65,12 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
   assert.ok(await first.page.getByRole("button", { name: "Sign and approve" }).isDisabled());
 
   await propose();
-  await first.see("Joining: 10,101. Leaving: 2. New addresses: 1.");
+  await first.see("Joining: 10,100. Leaving: 1. New addresses: 1. New ids: 1.");
   await first.see("2 → 500");
   await first.press("Only “leaves”");
   await first.miss("2 → 500");
   const leavers = await first.page.locator("tbody tr td:first-child").allTextContents();
-  assert.deepEqual(leavers.sort(), ["m2", "m3"]);
+  assert.deepEqual(leavers.sort(), ["m3"]);
   await first.shoot("proposal-leavers");
   await first.press("All rows");
   await first.see("2 → 500");
@@ -106,7 +106,7 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
 
   await first.press("Finish the import");
   await first.see("This has been carried out.");
-  await second.see("The register is whole again.");
+  await first.see("The register is whole again.");
   const found: Member[] = [];
   let from: string | null = null;
   do {

@@ -248,7 +248,7 @@ export function DevicesPage({ member }: { member: Membership }) {
       <Card title="Add a device">
         <p>Scan this with the new one.</p>
         <SharedLink
-          route={routes.join(member.treasury, id ?? "")}
+          route={routes.join(member.treasury, id ?? member.account)}
           label="The code for a new device"
         />
       </Card>

@@ -211,7 +211,7 @@ function Paid(props: Props) {
       )}
       <p>
         {list
-          ? `The list has ${count(list.rows)} rows.`
+          ? `There are ${count(list.rows)} rows in the list.`
           : `It went to ${count(members)} members, with ${count(total_shares)} shares.`}{" "}
         {terms && inWords(terms, (it) => `${coins(it, decimals)} ${CURRENCY}`).join(" ")}
       </p>

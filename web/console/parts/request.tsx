@@ -4,6 +4,7 @@ import type { ComponentChild } from "preact";
 import {
   type Action,
   type Amount,
+  type ChainChange,
   FIRST_SALT,
   type Json,
   type Method,
@@ -11,7 +12,9 @@ import {
   type Whole,
 } from "../../client/index.ts";
 import { count, moment } from "../format.ts";
+import { useChain } from "../node.ts";
 import { AccountLink, Coins, Fact, Text, TransactionLink } from "./basics.tsx";
+import { inWords } from "./changes.tsx";
 import { Value } from "./value.tsx";
 
 interface Prepaid {
@@ -60,13 +63,41 @@ function Party({ name, address }: { name: string; address: string }) {
   );
 }
 
+/** Only producers' commands and nodes sign these, so the client has no such `Action`. */
+interface ChangeStep {
+  type: "change";
+  step: { type: "propose"; change: ChainChange } | { type: "approve" | "ready"; proposal: string };
+}
+
+function Step({ step }: ChangeStep) {
+  const { terms } = useChain();
+  if (step.type !== "propose")
+    return (
+      <Fact name={step.type === "approve" ? "Approves the change" : "Is ready for the change"}>
+        <span class="mono">{step.proposal}</span>
+      </Fact>
+    );
+  // Today's parameters may not be those that it changed.
+  return (
+    <Fact name="Proposes">
+      <Text>
+        {"params" in step.change
+          ? `The parameters ${JSON.stringify(step.change.params)}`
+          : inWords(step.change, terms)}
+      </Text>
+    </Fact>
+  );
+}
+
 function describe(
-  action: Action,
+  action: Action | ChangeStep,
   args: Json,
   method?: Method,
   now?: Prepaid | null,
 ): ComponentChild {
   switch (action.type) {
+    case "change":
+      return <Step {...action} />;
     case "transfer":
       return (
         <>

@@ -1,0 +1,133 @@
+// The network is cut at each request of an action, behind a TLS proxy, and the page is then reloaded.
+//
+// By default only the request that carries the transaction is cut. `EVERY_CUT=1` takes each in turn.
+
+import assert from "node:assert/strict";
+import { after, type TestContext, test } from "node:test";
+import { Key, Treasury } from "../client/index.ts";
+import { launch } from "./browser.ts";
+import { Devnet, until } from "./devnet.ts";
+import { claim, phone, site } from "./phone.ts";
+import { SmallCoop } from "./small-coop.ts";
+import { omits } from "./words.ts";
+
+const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
+after(() => Promise.all([net.stop(), browser.close()]));
+
+const coop = await SmallCoop.create(net, ["payer", "saver", "voter"]);
+const treasury = (await Treasury.open(net.client, coop.fund)) ?? assert.fail();
+const clerk = await net.clerkOf(coop.fund);
+await coop.run("bank offer", "--currency", "EUR", "--minimum", "1");
+
+const DENIAL = /It was not|does not count|refused/;
+/** The number of the request after the press, or null for the one with the transaction. */
+const CUTS = [null, ...Array(process.env.EVERY_CUT ? 8 : 0).keys()];
+
+interface Deed {
+  /** Makes the page ready for the press, as after each reload. */
+  prepare?: () => Promise<unknown>;
+  button: RegExp;
+  success: RegExp;
+  /** How often the chain has done it. */
+  times: () => Promise<number>;
+}
+
+async function device(t: TestContext, id?: string) {
+  const own = await phone(t, browser, await site(t, net), true);
+  if (id) await claim(own, (await coop.invite(id)).link);
+  return own;
+}
+
+async function cutEverywhere(
+  own: Awaited<ReturnType<typeof device>>,
+  begin: (name: string) => Promise<Deed>,
+) {
+  const { page } = own;
+  for (const cut of CUTS)
+    for (const isDelivered of [false, true]) {
+      const { prepare, button, success, times } = await begin(`cut-${cut}-${isDelivered}`);
+      const claimsSuccess = async () => {
+        const claims = (await page.locator("main").getByText(success).count()) > 0;
+        if (claims) assert.equal(await times(), 1);
+        return claims;
+      };
+      await prepare?.();
+      const control = page.getByRole("button", { name: button });
+      await control.click({ trial: true });
+      let [seen, isCut] = [0, false];
+      await page.route(/\/v1\//, async (route) => {
+        if (isCut) return route.abort();
+        const request = route.request();
+        isCut = cut === null ? request.url().includes("/v1/transactions?") : seen++ === cut;
+        if (!isCut) return route.continue();
+        const { pathname, search } = new URL(request.url());
+        if (isDelivered)
+          await fetch(net.api + pathname + search, {
+            method: request.method(),
+            body: request.postData(),
+          });
+        return route.abort();
+      });
+      await control.click();
+      await until(async () => isCut);
+      await omits(own, DENIAL);
+      await claimsSuccess();
+      await page.unrouteAll({ behavior: "wait" });
+      await page.reload();
+      await prepare?.();
+      await omits(own, DENIAL);
+      // Its user presses whatever the page still offers.
+      await until(
+        async () => (await claimsSuccess()) || control.click({ timeout: 1_000 }).catch(() => {}),
+      );
+    }
+}
+
+test("a payment is made once, wherever the network is cut", async (t) => {
+  const own = await device(t, "payer");
+  await cutEverywhere(own, async (name) => {
+    const shop = Key.generate().address;
+    await own.open("pay", shop, "1", name);
+    const times = async () => Number((await net.client.account(shop)).balance) / 1e6;
+    return { button: /^(Pay|Send it again)$/, success: /You have paid this/, times };
+  });
+});
+
+test("a cash-out is asked for once, wherever the network is cut", async (t) => {
+  const own = await device(t, "saver");
+  let asked = 0;
+  await cutEverywhere(own, async (name) => {
+    const earlier = asked++;
+    await own.open("cash-out", "1", name);
+    const times = async () => (await treasury.cashOutsOf({ Id: "saver" })).length - earlier;
+    return { button: /^(Cash out|Send it again)$/, success: /You have asked for this/, times };
+  });
+});
+
+test("a vote is called counted only if it is, wherever the network is cut", async (t) => {
+  const own = await device(t, "voter");
+  await cutEverywhere(own, async (name) => {
+    await coop.run("ballot open", "--id", name, `${name}?`);
+    await own.open("ballot", coop.fund, name);
+    await own.see(`${name}?`);
+    const prepare = () => own.page.getByRole("radio", { name: "yes" }).check();
+    const times = async () => (await treasury.marks(name, { Id: "voter" }))?.length ?? 0;
+    return { prepare, button: /^Sign and vote$/, success: /You voted yes/, times };
+  });
+});
+
+test("an approval is called carried out only if it is, wherever the network is cut", async (t) => {
+  const [own, key] = [await device(t), await net.key()];
+  await cutEverywhere(own, async (name) => {
+    const payee = Key.generate().address;
+    const { proposal = "" } = await coop.run("withdraw", payee, "1", "--id", name, "--key", clerk);
+    await own.open("proposal", coop.fund, proposal);
+    await own.page.reload();
+    const prepare = async () => {
+      await own.see(/Open key file|carried out/);
+      if (await own.page.getByLabel("Open key file").count()) await own.useKey(key);
+    };
+    const times = async () => Number((await net.client.account(payee)).balance) / 1e6;
+    return { prepare, button: /^Sign and approve$/, success: /This has been carried out\./, times };
+  });
+});
