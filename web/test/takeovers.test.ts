@@ -1,6 +1,7 @@
 // The console loses no member's key, and hides no change of one.
 
 import assert from "node:assert/strict";
+import { generateKeyPairSync } from "node:crypto";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -143,4 +144,19 @@ test("an officer is told whether their revocation of a new key came in time", as
   await ann.press("Sign and revoke");
   await ann.see("Your revocation is final");
   await ann.see("It was revoked, and was not carried out.");
+});
+
+test("the user handle of a passkey without PRF does not give its member's key", async (t) => {
+  const [own, other] = [await coop.member(t, false), await coop.phone(t, false)];
+  const { credentials } = await own.tools.send("WebAuthn.getCredentials", own.authenticator);
+  const { privateKey } = generateKeyPairSync("ec", { namedCurve: "P-256" });
+  const credential = {
+    ...(credentials[0] ?? assert.fail()),
+    privateKey: privateKey.export({ type: "pkcs8", format: "der" }).toString("base64"),
+  };
+  await other.tools.send("WebAuthn.addCredential", { ...other.authenticator, credential });
+  await other.open("member");
+  await other.press("Sign in with your passkey");
+  await other.see(/does not open your account|In and out/);
+  await other.miss("In and out");
 });

@@ -2,11 +2,13 @@
 //
 // The key follows from the passkey, so the browser stores nothing secret, loses nothing with its data,
 // and the key follows the passkey to the member's other devices. Where the passkey has WebAuthn's PRF
-// extension, that yields the key's seed. Otherwise the seed is the hash of its *user handle*, which holds
-// 28 random bytes and never leaves the page. journal/keys-from-passkeys.md compares the two.
+// extension, that yields the key's seed. Otherwise the seed is the hash of its user handle and its own
+// *public* key, which no server is ever given, and which each of its signatures gives back to the page.
+// journal/keys-from-passkeys.md compares the two.
 //
 // Release 0.4.0 kept a *local* key in the browser instead. Those still sign, and no more are made.
 
+import { p256 } from "@noble/curves/nist.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
@@ -21,8 +23,8 @@ import {
 /** Every key that a passkey has yielded depends on this text, so it never changes. */
 const PRF = { eval: { first: copy(utf8ToBytes("marrowgate member key 1")) } };
 /** The same holds for this one. */
-const HANDLE_DOMAIN = utf8ToBytes("marrowgate member key from handle 1");
-/** The handles of release 0.4.0 are shorter, and yield no key. */
+const HANDLE_DOMAIN = utf8ToBytes("marrowgate member key from handle and point 1");
+/** The handles of release 0.4.0 are shorter. */
 const HANDLE_BYTES = { present: 64, earlier: 52 };
 const [ED25519, ES256, RS256] = [-8, -7, -257];
 
@@ -49,19 +51,34 @@ function derivedKey(credential: PublicKeyCredential): Key | null {
   return seed ? new Key(new Uint8Array(seed as ArrayBuffer)) : null;
 }
 
-const handleKey = (handle: Uint8Array) => new Key(sha256(concatBytes(HANDLE_DOMAIN, handle)));
+const POINT_BYTES = 65;
+
+const pointKey = (handle: Uint8Array, point: Uint8Array) =>
+  new Key(sha256(concatBytes(HANDLE_DOMAIN, handle, point)));
+
+/** The two public keys that can have made a signature on P-256. A signature of another kind gives none. */
+function pointsOf({ response }: PublicKeyCredential): Uint8Array[] {
+  const { authenticatorData, clientDataJSON, signature } =
+    response as AuthenticatorAssertionResponse;
+  const signed = sha256(
+    concatBytes(new Uint8Array(authenticatorData), sha256(new Uint8Array(clientDataJSON))),
+  );
+  try {
+    const parsed = p256.Signature.fromBytes(new Uint8Array(signature), "der");
+    return [0, 1].map((bit) => parsed.addRecoveryBit(bit).recoverPublicKey(signed).toBytes(false));
+  } catch {
+    return [];
+  }
+}
 
 function handleOf({ response }: PublicKeyCredential): Uint8Array {
   return new Uint8Array((response as AuthenticatorAssertionResponse).userHandle ?? []);
 }
 
-/** Both, since a passkey may have PRF on one device and lack it on the one that made it. */
+/** Of both kinds, since a passkey may have PRF on one device and lack it on the one that made it. */
 function keysOf(used: PublicKeyCredential): Key[] {
   const handle = handleOf(used);
-  const keys = [
-    derivedKey(used),
-    handle.length === HANDLE_BYTES.present ? handleKey(handle) : null,
-  ];
+  const keys = [derivedKey(used), ...pointsOf(used).map((point) => pointKey(handle, point))];
   return keys.filter((key) => key !== null);
 }
 
@@ -131,7 +148,7 @@ export async function enrol(
     rp: { name: location.hostname },
     user: { id: copy(id), name, displayName: name },
     challenge: challenge(),
-    pubKeyCredParams: [ED25519, ES256, RS256].map((alg) => ({ type: "public-key", alg })),
+    pubKeyCredParams: [ES256, ED25519, RS256].map((alg) => ({ type: "public-key", alg })),
     authenticatorSelection: { residentKey: "required", userVerification: "required" },
     // The policy keeps a security key from showing the handle to someone who lacks its PIN.
     extensions: { prf: PRF, credentialProtectionPolicy: "userVerificationRequired" },
@@ -141,7 +158,23 @@ export async function enrol(
   // Some authenticators give the seed only when the passkey is used.
   const mayDerive = made.getClientExtensionResults().prf?.enabled;
   const key = derivedKey(made) ?? (mayDerive ? derivedKey(await confirm(passkey)) : null);
-  return { account, treasury, key: (key ?? handleKey(id)).address, passkey, isLocal: false };
+  return {
+    account,
+    treasury,
+    key: (key ?? pointKey(id, pointOf(made))).address,
+    passkey,
+    isLocal: false,
+  };
+}
+
+function pointOf(made: PublicKeyCredential): Uint8Array {
+  const response = made.response as AuthenticatorAttestationResponse;
+  const encoded = response.getPublicKeyAlgorithm() === ES256 && response.getPublicKey();
+  if (!encoded)
+    throw new Error(
+      "this device's passkeys cannot keep a key safely, so nothing was done. Use another device, such as your phone",
+    );
+  return p256.Point.fromBytes(new Uint8Array(encoded).slice(-POINT_BYTES)).toBytes(false);
 }
 
 /** Asks for any passkey of this site's. `keys` are those that follow from it. */
