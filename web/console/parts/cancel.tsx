@@ -2,7 +2,8 @@
 
 import { useState } from "preact/hooks";
 import { type Contract, type Hex, messageOf, type TransactionInfo } from "../../client/index.ts";
-import { useActor } from "../member/membership.ts";
+import { adopt, useActors } from "../actors.ts";
+import { useKey } from "../device.ts";
 import { confirmed, node, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, signAndSend, useAttempts } from "../sent.ts";
 import { Card, Notice, Text, TransactionLink } from "./basics.tsx";
@@ -101,6 +102,7 @@ async function lapsesApprovals({ contract, sender, status }: TransactionInfo): P
 }
 
 function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo }) {
+  const { rules } = useChain().terms;
   const [asked, setAsked] = useState(false);
   const [trouble, setTrouble] = useState<string | null>(null);
   // A cancel must not wait for this, so the warning stands until it is known not to apply.
@@ -133,9 +135,9 @@ function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo
       </p>
       {info.contract && lapses !== false && (
         <Notice tone="warn">
-          In a treasury, cancelling an officer's call, or one that is running, also lapses the
-          approvals that are pending or waiting in the same contract. Any other dividend, grant or
-          withdrawal that is in line is then not paid, and must be approved again.
+          {rules < 5
+            ? "In a treasury, cancelling an officer's call, or one that is running, also lapses the approvals that are pending or waiting in the same contract. Any other dividend, grant or withdrawal that is in line is then not paid, and must be approved again."
+            : "In a treasury, cancelling an approval also lapses the approvals of the same proposal that wait behind it, or all of them if it is running."}
         </Notice>
       )}
       {asked && (
@@ -160,18 +162,21 @@ function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo
 
 /** A cancel names a nonce of its own sender, so no other key may be offered the button. */
 export function Cancel(props: Cancelling & { info: TransactionInfo | null }) {
-  const [key, { info }] = [useActor(), props];
+  const [key, actors, { info }] = [useKey(), useActors(), props];
+  const check = async () => !!key && !!info && adopt(key, info.sender);
+  const isSenders = useLoad(check, [key?.address, info?.sender], SETTLED).value;
   const open = info && !props.cancelled && isOpen(info);
   if (!open && props.attempts.length === 0) return null;
   return (
     <Card title="Cancel">
       {open &&
-        (key?.address === info.sender ? (
+        (actors.includes(info.sender) ? (
           <Offer {...props} info={info} />
         ) : (
           <>
             <p>
-              Only its sender can cancel it{key && ", and the open key is another"}.
+              Only its sender can cancel it
+              {key && isSenders === false && ", and the open key is another"}.
               {info.status === "running" &&
                 " The contract's authority, such as a treasury's board, can also stop it."}
             </p>
