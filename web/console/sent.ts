@@ -20,8 +20,7 @@ import {
   type TransactionInfo,
   transactionId,
 } from "../client/index.ts";
-import { keyOf } from "./device.ts";
-import { keyFor } from "./member/membership.ts";
+import { signingKeyOf } from "./actors.ts";
 import { LIVE, node, sender, unlessForgotten, useChain, useLoad } from "./node.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
@@ -39,7 +38,7 @@ interface Note {
   link?: string;
   /** The chain's time when it was signed. */
   time?: number;
-  /** What a cash-out hands in. */
+  /** What a cash-out or a payment moves. */
   amount?: Amount;
   /** The indexes of a vote's choices. Earlier releases stored a single one. */
   choice?: number | number[];
@@ -116,7 +115,7 @@ export async function signAndSend(
   given: { key?: SigningKey; nonce?: number } = {},
 ): Promise<void> {
   const chain = chainId(await node.genesis());
-  const key = given.key ?? keyOf(from) ?? (await keyFor(from));
+  const key = given.key ?? (await signingKeyOf(from));
   if (!key) throw new Error("the key is no longer open");
   const transaction = await new Signer(chain, key, given.nonce).forAccount(from).signAsync(action);
   const id = transactionId(transaction);
@@ -158,10 +157,12 @@ async function follow(id: Hex): Promise<[Hex, TransactionInfo | null]> {
   return [id, info];
 }
 
-/** All that was signed here about `subject`, oldest first. */
-export function useAttempts(subject: string): Attempt[] {
+/** All that was signed here about `subject`, or all that begin with it, oldest first. */
+export function useAttempts(subject: string, isPrefix = false): Attempt[] {
   const [own, busy] = [
-    useWatched(notes).filter((it) => it.subject === subject),
+    useWatched(notes).filter((it) =>
+      isPrefix ? it.subject.startsWith(subject) : it.subject === subject,
+    ),
     useWatched(sending),
   ];
   const { first_height } = useChain().status;
