@@ -465,7 +465,6 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     }
     let written = async {
         let (run, payments) = read_final(&args, &desk).await?;
-        Record::keep(&args.details, &run, &payments)?;
         let record = Record::load(&args.details, &run)?;
         let mut file = args.file(&desk, (&run, record.key(&run), &payer), &payments);
         file.is_one_batch = record.treasury().is_none();
@@ -580,6 +579,7 @@ async fn close(
     Ok(())
 }
 
+/// The final run and its payments. Its record then has its lasting name.
 async fn read_final(
     args: &Export,
     desk: &Desk<'_>,
@@ -594,5 +594,6 @@ async fn read_final(
         let reference = desk.treasury.bank_reference(it.number);
         bail!("{reference} has been credited again, so this run must not go to the bank any more");
     }
+    Record::keep(&args.details, &run, &matched.payments)?;
     Ok((run, matched.payments))
 }
