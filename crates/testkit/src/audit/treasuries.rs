@@ -28,7 +28,7 @@ fn is_module_of(part: Part, code: Hash) -> bool {
 pub(super) struct Treasuries {
     /// The contracts that have run a fund's or a register's module, and also other code.
     altered: BTreeSet<Address>,
-    /// The funds that have announced a payment which could not be checked.
+    /// The funds that have run other code, or announced a payment which could not be checked.
     pub(super) unchecked: BTreeSet<Address>,
 }
 
@@ -47,6 +47,9 @@ impl Treasuries {
                 .any(|it| is_module_of(it, old) != is_module_of(it, new))
             {
                 self.altered.insert(contract);
+            }
+            if is_module_of(Part::Fund, old) && !is_module_of(Part::Fund, new) {
+                self.unchecked.insert(contract);
             }
         }
         let mut payments = Vec::new();
