@@ -42,7 +42,7 @@ fn machines_that_share_a_key_each_make_their_payment() {
     let (net, to) = (Network::start(&plan(1, 0)), user(1).address());
     std::thread::scope(|scope| {
         for machine in 0..8 {
-            let mut pay = net.command(&format!("transfer {to} 1"));
+            let mut pay = net.command(&format!("transfer {to} 1 --memo {machine}"));
             pay.env("XDG_STATE_HOME", net.dir.path().join(format!("machine{machine}")));
             scope.spawn(move || Ran::success(&mut pay));
         }

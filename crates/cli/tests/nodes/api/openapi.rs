@@ -74,6 +74,7 @@ async fn every_documented_route_answers_as_documented() {
                 .replace("{address}", &address.to_string())
                 .replace("{height}", &height.to_string())
                 .replace("{id}", &info.id.to_string())
+                .replace("{upgrade}", "0")
                 .replace("{nonce}", &info.nonce.to_string());
             let content = &operation["responses"]["200"]["content"];
             if content[JSON].is_object() {

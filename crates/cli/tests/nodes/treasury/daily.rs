@@ -55,7 +55,7 @@ fn a_registrar_makes_the_days_changes_and_the_board_approves_the_rest() {
         (&json!(2_000), &json!("registrar"))
     );
     office.both_run(&format!("treasury dismiss {treasury} {}", office.address("member")));
-    office.write("day.csv", "member,shares\nm00005,1\n");
+    office.write("day.csv", "member,shares\nm00005,7\n");
     office.refuses("member", &import, "only an officer");
 }
 
