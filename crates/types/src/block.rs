@@ -47,6 +47,10 @@ impl Rules {
     /// Those of the fourth release. A chain of that release or an earlier one keeps them until its
     /// producers approve later ones.
     pub const FOURTH: Self = Self(4);
+    /// What an operator is told while their chain has those.
+    pub const FAULTS_OF_FOURTH: &str = "this chain has rules 4, under which a revoked approval can \
+        count, a stolen key can stop its own removal, and strangers can hold calls up: see \"What \
+        rules 4 leave open\" in docs/upgrading.md";
     /// Those of the fifth release, and the first that a genesis can name.
     pub const FIFTH: Self = Self(5);
     /// A further version that only tests contain, with which they try an upgrade by approval.

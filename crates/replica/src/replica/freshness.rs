@@ -2,7 +2,7 @@
 
 use marrowgate_consensus::Standing;
 use marrowgate_store::trust::note_caught_up;
-use marrowgate_types::Round;
+use marrowgate_types::{Round, Rules};
 
 use super::{Replica, Role};
 use crate::freshness::readiness::{self, Change};
@@ -86,6 +86,9 @@ impl Replica {
             self.publish(Update::Ready(readiness.is_ready()));
         }
         if let Change::Ready { is_first } = change {
+            if self.around_readiness().chain.confirmed().state.rules() == Rules::FOURTH {
+                tracing::warn!("{}", Rules::FAULTS_OF_FOURTH);
+            }
             self.with_mempool(Mempool::sift_outbox);
             if is_first {
                 let disk = self.disk.clone();

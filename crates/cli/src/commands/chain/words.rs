@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 
 use marrowgate_client::api::{ChainInfo, DecidedChange, ProposalInfo};
-use marrowgate_types::{Address, Change, Hash, Params, ProducerId};
+use marrowgate_types::{Address, Change, Hash, Params, ProducerId, Rules};
 use serde_json::{Map, Value};
 
 use crate::show::printable;
@@ -158,6 +158,9 @@ impl Display for Report<'_> {
         let chain = self.0;
         let ChainInfo { height, epoch, rules, steward, final_quorum, .. } = chain;
         writeln!(f, "block        {height}\nepoch        {epoch}\nrules        {rules}")?;
+        if *rules == Rules::FOURTH {
+            writeln!(f, "warning      {}", Rules::FAULTS_OF_FOURTH)?;
+        }
         writeln!(f, "steward      {steward}\ncommittee    {}", chain.committee)?;
         for it in chain.changes.iter().filter(|it| matches!(it.change, Change::Restart(_))) {
             writeln!(f, "restart      {}, which began epoch {}", it.proposal, it.epoch)?;
