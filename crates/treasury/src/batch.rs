@@ -1,13 +1,17 @@
 //! Plans changes to some members from their rows alone, and sends a plan as one batch.
 //!
-//! The whole register is read only to find the [twins](crate::twins) of ids that have very many spellings.
+//! The whole register is read only to check [`joiners`], and to find the [twins](crate::twins) of ids that
+//! have very many spellings.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+mod joiners;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use futures_util::future::try_join_all;
 use marrowgate_treasury_types::MAX_PIECE_BYTES;
 use marrowgate_types::{Address, Call, Hash, encode};
 
+use self::joiners::Joiners;
 use crate::accounts::lacks_address;
 use crate::people::{People, Person, Removal, Written};
 use crate::reader::ATTEMPTS;
@@ -16,8 +20,8 @@ use crate::sheet::{BadRows, Mistake};
 use crate::twins::is_number;
 use crate::{
     BadMembers, Batch, Cause, Change, Difference, Digest, Error, Former, ImportPlan,
-    MAX_BATCH_CHANGES, Member, NewAccounts, Piece, Reader, Register, Replaced, Sender, Totals,
-    Treasury, UNSTATED, Vouched, check_payable,
+    MAX_BATCH_CHANGES, Member, NewAccounts, Payee, Piece, Reader, Register, Replaced, Sender,
+    Totals, Treasury, UNSTATED, Vouched, check_payable,
 };
 
 /// How many ids, or addresses, one view looks up.
@@ -91,11 +95,20 @@ pub async fn plan_changes(
     replaced: Replaced,
     vouched: Vouched,
 ) -> Result<Option<ImportPlan>, Error> {
-    let spellings = other_spellings(reader, wished).await?;
+    let payees = reader.each_payee(&Vec::from_iter(wished.iter().map(|row| &*row.id))).await?;
+    let unknown = wished.iter().zip(&payees).filter(|it| *it.1 == Payee::Unknown).map(|it| it.0);
+    let joining = HashSet::from_iter(
+        unknown.filter(|row| row.is_bare() && !row.removes()).map(|row| &*row.id),
+    );
+    let Joiners { respelt, totals: total_lines } = Joiners::read(reader, wished, &joining).await?;
+    let spellings = other_spellings(reader, wished, respelt).await?;
+    let removed = removed_addresses(wished, &payees);
     let ids = wished.iter().map(|row| &row.id).chain(spellings.values().flatten());
     let ids = Vec::from_iter(ids.map(String::as_str));
-    let addresses = Vec::from_iter(wished.iter().filter_map(Wished::address));
+    let addresses = wished.iter().filter_map(Wished::address);
+    let addresses = Vec::from_iter(addresses.chain(removed.iter().map(|it| it.1)));
     let (register, totals) = read_excerpt(reader, &ids, &addresses).await?;
+    check_removals(&register, wished, &removed)?;
     let sheet = apply(&register, wished)?;
     let fund = reader.treasury().fund;
     let sheet = match sheet.iter().any(lacks_address) {
@@ -108,7 +121,7 @@ pub async fn plan_changes(
     }
     match ImportPlan::between(&register, &sheet, replaced) {
         Ok(plan) => {
-            check_people(&plan, &register, wished, &spellings, vouched)?;
+            check_people(&plan, &register, wished, &spellings, &total_lines, vouched)?;
             Ok(Some(plan.within(totals)).filter(|it| it.difference() != Difference::default()))
         }
         Err(BadMembers::Retired(retired)) => {
@@ -126,12 +139,50 @@ pub async fn plan_changes(
     }
 }
 
+/// The addresses that each row which removes someone points to: the one that it states, and the one at
+/// which the last member with its id is paid.
+fn removed_addresses<'a>(wished: &'a [Wished], payees: &[Payee]) -> Vec<(&'a Wished, Address)> {
+    let mut all = Vec::new();
+    for (row, &payee) in wished.iter().zip(payees) {
+        let RowWish::Remove { address: stated } = row.wish else { continue };
+        let by_id = if let Payee::At(address) = payee { Some(address) } else { None };
+        all.extend(stated.into_iter().chain(by_id.filter(|_| by_id != stated)).map(|it| (row, it)));
+    }
+    all
+}
+
+/// Refuses each removal that may mean someone other than the member who has its id now, if any has.
+fn check_removals(
+    register: &Register,
+    wished: &[Wished],
+    removed: &[(&Wished, Address)],
+) -> Result<(), Error> {
+    let (addresses, holders): (HashMap<_, _>, HashMap<_, _>) =
+        register.members.iter().map(|it| ((&it.id, it.address), (it.address, &it.id))).unzip();
+    let (listed, mut bad_rows) =
+        (BTreeSet::from_iter(wished.iter().map(|it| &it.id)), BadRows::default());
+    for &(Wished { line, id, .. }, meant) in removed {
+        match (addresses.get(id), holders.get(&meant)) {
+            (Some(&address), _) if address != meant => {
+                bad_rows.add(*line, Mistake::OtherAddress { id: id.clone(), address });
+            }
+            // The sheet that corrected the id has both rows, and may be run again.
+            (None, Some(&now)) if !listed.contains(now) => {
+                bad_rows.add(*line, Mistake::StillMember { id: id.clone(), now: now.clone() });
+            }
+            _ => {}
+        }
+    }
+    Ok(bad_rows.check()?)
+}
+
 /// By the id of each row without an address, the other ids that a program may have turned into it.
 type Spellings<'a> = HashMap<&'a str, Vec<String>>;
 
 async fn other_spellings<'a>(
     reader: &Reader,
     wished: &'a [Wished],
+    of_joiners: BTreeSet<(&'a str, String)>,
 ) -> Result<Spellings<'a>, Error> {
     let rows = Vec::from_iter(wished.iter().filter(|row| row.is_bare()));
     let mut pairs =
@@ -142,18 +193,19 @@ async fn other_spellings<'a>(
         pairs.extend(row.same_numbers().into_iter().chain([spaced]).map(|other| (&*row.id, other)));
     }
     let mut spellings = Spellings::new();
-    for (id, other) in pairs.into_iter().filter(|(id, other)| id != other) {
+    for (id, other) in pairs.into_iter().chain(of_joiners).filter(|(id, other)| id != other) {
         spellings.entry(id).or_default().push(other);
     }
     Ok(spellings)
 }
 
-/// Refuses each row that may be someone else. The excerpt of the `register` has all the `spellings`.
+/// Refuses each row that may be someone else, or nobody. The excerpt of the `register` has all the `spellings`.
 fn check_people(
     plan: &ImportPlan,
     register: &Register,
     wished: &[Wished],
     spellings: &Spellings<'_>,
+    total_lines: &[usize],
     vouched: Vouched,
 ) -> Result<(), Error> {
     let (rows, mut bad_rows) = (&plan.review().rows, BadRows::default());
@@ -164,7 +216,7 @@ fn check_people(
     let listed = BTreeSet::from_iter(wished.iter().map(|it| &*it.id));
     for row in wished {
         let id = &*row.id;
-        let joins = row.wish != RowWish::Remove && !present.contains(id);
+        let joins = !row.removes() && !present.contains(id);
         // Two members who each have a row are told apart by that.
         let may_be_meant =
             |other: &&str| present.contains(other) && (joins || !listed.contains(other));
@@ -172,6 +224,8 @@ fn check_people(
         let written = Written { id, is_bare: row.is_bare(), pair: pairs.get(id).copied(), twin };
         if let Person::Doubtful(why) = people.who(&written) {
             bad_rows.add(row.line, Mistake::Unsure(why));
+        } else if total_lines.binary_search(&row.line).is_ok() {
+            bad_rows.add(row.line, Mistake::MayBeTotal);
         }
     }
     Ok(bad_rows.check()?)

@@ -2,6 +2,8 @@
 //!
 //! It can be interrupted anywhere. Importing the same sheet again sends only what is missing.
 
+mod leavers;
+
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
@@ -11,9 +13,9 @@ use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units};
 
+use self::leavers::Leavers;
 use crate::narrowing::Narrowing;
 use crate::packing::FirstRuns;
-use crate::people::{People, Removal};
 use crate::plan::check_one;
 use crate::published::{Edits, Replanning};
 use crate::reader::ATTEMPTS;
@@ -21,7 +23,7 @@ use crate::stranding::check_each_payable;
 use crate::{
     BadMembers, Basis, Decision, Difference, Digest, Error, FirstImport, Import, ImportPlan,
     LoadedChunk, MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction,
-    Replaced, Roster, Summary, Totals, Treasury, UNSTATED, Vouched, approval_nonce, on,
+    Replaced, Roster, Summary, Totals, Treasury, Vouched, approval_nonce, on,
 };
 
 /// How many chunks are signed and sent together. The largest fill two blocks, and 40 MB.
@@ -277,10 +279,10 @@ pub async fn plan_import(
     check_each_payable(client, sheet.iter()).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
     let (mut plan, mut unfinished) = compare(&reader, sheet, replaced, &mut progress).await?;
-    if replaced == Replaced::Restore
-        && let Some(sheet) = with_leavers_back(&plan)?
-    {
-        (plan, unfinished) = compare(&reader, &sheet.into(), replaced, progress).await?;
+    let leavers = (replaced == Replaced::Restore).then(|| Leavers::of(&plan)).flatten();
+    if let Some(leavers) = &leavers {
+        (plan, unfinished) =
+            compare(&reader, &leavers.fill(sheet)?.into(), replaced, progress).await?;
     }
     if let Some((old, new)) = plan.review().rewritten_id().filter(|_| unfinished.is_none()) {
         return Err(BadMembers::Rewritten { old: old.into(), new: new.into() }.into());
@@ -303,6 +305,11 @@ pub async fn plan_import(
     // An import that is being resumed was approved as a whole.
     if !plan.is_resumed() {
         plan.check_people(vouched)?;
+        if let Some(leavers) = leavers {
+            // A word that the importer had to give for members who move says nothing of leavers.
+            let moves_nobody = plan.check_people(Vouched { same_people: false, ..vouched }).is_ok();
+            leavers.check(&reader, sheet, vouched.same_people && moves_nobody).await?;
+        }
     }
     Ok(Some(plan))
 }
@@ -342,24 +349,6 @@ async fn compare(
     let begin = |register| Narrowing::new(reader.treasury().register, register, sheet.clone());
     let (narrowing, _, unfinished) = read_register(reader, begin, Narrowing::add, progress).await?;
     Ok((narrowing.plan(replaced)?, unfinished))
-}
-
-/// The sheet of `plan` with a leaver's address in each row that has just their id, if any has.
-fn with_leavers_back(plan: &ImportPlan) -> Result<Option<Roster>, BadMembers> {
-    let (rows, sides) = (&plan.review().rows, plan.review().rows.sides());
-    let (people, sheet) = (People::of(rows, Removal::Implied, Vouched::default()), sides.sheet());
-    let left_from = |row| {
-        let is_bare_joiner = sides.is_joiner(row) && sheet.address(row) == UNSTATED;
-        people.sole_leaver(sheet.id(row)).filter(|_| is_bare_joiner)
-    };
-    if (0..sheet.len()).all(|row| left_from(row).is_none()) {
-        return Ok(None);
-    }
-    let mut filled = Roster::default();
-    for (row, member) in (0..).zip(sheet.iter()) {
-        filled.try_push(&Member { address: left_from(row).unwrap_or(member.address), ..member })?;
-    }
-    Ok(Some(filled))
 }
 
 /// The import that a pending proposal is for, if its proposer has published it.

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_treasury_types::{ListRows, MAX_LIST_CHUNK_BYTES};
 use marrowgate_types::{Address, Amount, Call, Hash, Units};
 
@@ -18,7 +18,7 @@ use crate::merkle::Tree;
 use crate::sheet::{BadRows, Mistake, SheetErrors};
 use crate::{
     Cause, Error, Fate, List, ListChunk, ListRow, NOBODY, Order, Part, Payee, PaymentKind, Reader,
-    Sender, Treasury, units,
+    Sender, Treasury, Who, units,
 };
 
 /// How many ids one view looks up. The longest still fit its input.
@@ -28,6 +28,8 @@ pub(crate) const VIEWS_AT_ONCE: usize = 8;
 const ROWS_PER_PATIENCE: u64 = 500_000;
 /// How often the ids are looked up again, if the register changes meanwhile.
 const ATTEMPTS: usize = 5;
+/// Each row with another's address takes two views to find, so the search ends at this many.
+const MOST_OTHERS_ADDRESSES: usize = 100;
 /// Stands for a row's address until that is known, and takes two bytes.
 const UNKNOWN: Address = {
     let mut bytes = [0; 32];
@@ -43,6 +45,8 @@ pub struct Listed {
     starts: Vec<usize>,
     /// The sums of the amounts, of what is withheld and of what is retained.
     sums: [Amount; 3],
+    /// The addresses that rows have beside their ids.
+    stated: Addressed,
 }
 
 impl Listed {
@@ -56,6 +60,11 @@ impl Listed {
         for (sum, part) in self.sums.iter_mut().zip([row.amount, row.withheld, row.retained]) {
             *sum += part;
         }
+    }
+
+    /// Notes that the last row has this address beside its id.
+    pub fn state(&mut self, address: Address) {
+        self.stated.push(address, self.starts.len() - 1);
     }
 
     /// How many rows it has.
@@ -174,6 +183,7 @@ impl<'a> ListPlan<'a> {
             return Err(Error::PaidOtherwise(id.into()));
         }
         refuse_doubtful_ids(reader, listed, shared, &mut progress).await?;
+        refuse_others_addresses(reader, listed).await?;
         for _ in 1..ATTEMPTS {
             match Self::look_up(reader, id, listed, shared, None, &mut progress).await {
                 Err(Error::KeepsChanging) => {}
@@ -314,6 +324,40 @@ async fn refuse_doubtful_ids(
     Ok(bad_rows.check()?)
 }
 
+/// Refuses each row with an address that is not its member's, nor one that they were the last to have.
+async fn refuse_others_addresses(reader: &Reader, listed: &Listed) -> Result<(), Error> {
+    let (stated, mut bad_rows) = (&listed.stated, BadRows::default());
+    let differing = |first: usize| async move {
+        let rows = (first..stated.len().min(first + IDS_PER_VIEW)).map(|at| stated.get(at));
+        let rows = Vec::from_iter(rows.map(|(address, row)| (listed.starts[row], address)));
+        let ids = Vec::from_iter(rows.iter().map(|it| listed.id(it.0)));
+        let (_, payees) = payees(reader, None, &ids, SharedIds::PayLatest).await?;
+        let rows =
+            rows.into_iter().zip(payees).filter_map(|((start, written), payee)| match payee {
+                Payee::At(paid) if paid != written => Some((start, written, paid)),
+                _ => None,
+            });
+        Ok::<_, Error>(Vec::from_iter(rows))
+    };
+    let number_at = |address| async move {
+        Ok::<_, Error>(reader.identity(&Who::Address(address)).await?.map(|it| it.number))
+    };
+    let firsts = stream::iter((0..stated.len()).step_by(IDS_PER_VIEW));
+    let mut pages = firsts.map(differing).buffered(VIEWS_AT_ONCE);
+    while let Some(page) = pages.try_next().await? {
+        for (start, written, address) in page {
+            if number_at(written).await? != number_at(address).await? {
+                let id = listed.id(start).into();
+                bad_rows.add(listed.line(start), Mistake::OtherAddress { id, address });
+            }
+            if bad_rows.len() == MOST_OTHERS_ADDRESSES {
+                return Ok(bad_rows.check()?);
+            }
+        }
+    }
+    Ok(bad_rows.check()?)
+}
+
 /// Where a list pays each of these names, which are ids or else addresses, and the revision that this is of.
 async fn payees(
     reader: &Reader,
@@ -344,7 +388,7 @@ async fn payees(
 }
 
 /// Rows with their addresses. Members' accounts differ only in their last four bytes, and share the rest.
-#[derive(Default)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 struct Addressed {
     /// Which head a row's address has, its other bytes, and the row's position in the file.
     rows: Vec<(u32, [u8; 4], u32)>,

@@ -19,7 +19,7 @@ pub struct NewAccounts {
     guardian: Address,
     /// Those that pending proposals give, by the member's id.
     proposed: HashMap<String, Address>,
-    /// From this number on, none is used or proposed.
+    /// From this number on, none is used, proposed or invited.
     lowest_free: u32,
 }
 
@@ -51,7 +51,12 @@ impl NewAccounts {
         for used in members.map(|it| it.address).chain(former.map(|it| it.address)) {
             holders.remove(&used);
         }
-        let highest = holders.keys().filter_map(|&it| account_number(guardian, it)).max();
+        // Whoever holds a link to an account can claim it, though the register has never had it.
+        let batches = reader.client().invitations(guardian).await?;
+        let invited = batches.iter().flat_map(|it| &it.members).map(|&(_, last)| last);
+        let numbers = holders.keys().filter_map(|&it| account_number(guardian, it));
+        // A range with no end leaves no number above it.
+        let highest = numbers.chain(invited.filter(|&last| last < u32::MAX)).max();
         let lowest_free =
             reader.next_account().await?.max(highest.map_or(0, |it| it.saturating_add(1)));
         let proposed = holders.into_iter().map(|(address, id)| (id, address)).collect();

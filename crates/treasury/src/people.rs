@@ -50,6 +50,12 @@ pub enum Unsure {
     )]
     Returning { id: String, earlier: String, address: Address },
     #[error(
+        "member {0:?} left before the register's latest change, so the id may be a joiner's now. In the \
+         row, write the last address that `treasury statement` shows, or `new` for someone else. If the \
+         mistaken import removed each such member, and this one moves nobody, add --same-people instead"
+    )]
+    LeftEarlier(String),
+    #[error(
         "member {id:?} is not in the register, but {twin:?} is: write the id as it is there. For a new \
          member with this id, give an address, or write `new` as their address"
     )]
@@ -206,9 +212,20 @@ fn gone_as(sides: &Sides, gone: u32) -> (&str, Address) {
     }
 }
 
-/// What ids share if a program may have made one of the other, as with `00417` and `417.0`.
-fn spelling(id: &str) -> String {
-    number::parse(id, None).map_or_else(|_| loosely(id), |it| it.value.to_string())
+/// What ids share if a program may have made one of the other, as with `00417`, `'417` and `417.0`, or
+/// `M-17` and `m 017`. That is their words and numbers, with a space between each two.
+pub(crate) fn spelling(id: &str) -> String {
+    if let Ok(number) = number::parse(id.trim_matches(|c: char| !c.is_alphanumeric()), None) {
+        return number.value.to_string();
+    }
+    let letters = Vec::from_iter(loosely(id).chars());
+    let kind = |c: &char| (c.is_numeric(), c.is_alphanumeric());
+    let runs = letters.chunk_by(|one, next| kind(one) == kind(next));
+    let parts = runs.filter(|run| run[0].is_alphanumeric()).map(|run| {
+        let zeros = run[..run.len() - 1].iter().take_while(|&&c| c == '0').count();
+        String::from_iter(&run[zeros..])
+    });
+    Vec::from_iter(parts).join(" ")
 }
 
 #[cfg(test)]

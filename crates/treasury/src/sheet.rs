@@ -15,6 +15,7 @@ mod error;
 mod id;
 pub mod list;
 mod members;
+mod own_totals;
 mod records;
 
 use std::fmt;
@@ -127,14 +128,14 @@ fn read_table(
     let mut table = source.open(&columns(true))?;
     let lacks_addresses = table.header.positions[1] == ABSENT;
     let mut read = |reading| members::read(&mut table, reading, options, retired);
-    let Outcome { members, doubts } = read(Reading::FIRST)?;
+    let Outcome { members, doubts, own_totals } = read(Reading::FIRST)?;
     let may_have_them = match &members {
         Err(SheetErrors::BadRows(rows)) => {
             rows.iter().any(|it| it.mistake == Mistake::AddressElsewhere)
         }
-        other => *other == Err(SheetErrors::NoMembers),
+        _ => false,
     };
-    if lacks_addresses && may_have_them {
+    if lacks_addresses && may_have_them && options.columns[1].is_none() {
         // This fails with the headings, and with the option that names one.
         source.open(&columns(false))?;
     }
@@ -146,19 +147,20 @@ fn read_table(
     let found = members.as_ref().map(Roster::totals).map_err(Clone::clone);
     // Each other reading has a greater or a smaller sum than this one.
     if let Some(members) = members.ok().filter(has_totals) {
-        return Ok(members);
+        return own_totals.map(|()| members);
     }
     let mut chosen = None;
     for reading in Reading::others_for(&doubts) {
-        if let Some(other) = read(reading)?.members.ok().filter(has_totals) {
-            if chosen.as_ref().is_some_and(|chosen| *chosen != other) {
+        let Outcome { members, own_totals, .. } = read(reading)?;
+        if let Some(other) = members.ok().filter(has_totals) {
+            if chosen.as_ref().is_some_and(|(chosen, _)| *chosen != other) {
                 return Err(SheetErrors::Undecided(doubts));
             }
-            chosen = Some(other);
+            chosen = Some((other, own_totals));
         }
     }
     match chosen {
-        Some(members) => Ok(members),
+        Some((members, own_totals)) => own_totals.map(|()| members),
         None => Err(SheetErrors::WrongTotals { stated, found: found?, doubts }),
     }
 }

@@ -40,3 +40,15 @@ fn a_file_that_is_read_in_parts_gives_the_same_names() {
         Source::with_file(file.path(), None, |source| candidates::read(source, None, |_| ()));
     assert_eq!(read.unwrap().unwrap(), names);
 }
+
+#[test]
+fn a_note_or_a_count_below_the_names_never_stands() {
+    let read = |text: &str| candidates::read(Source::of(text.as_bytes(), None), None, |_| ());
+    for below in [",\nAs of 1 March,", "2,", "0,0", "* sitting member,", "Printed:,today"] {
+        let refusal = read(&format!("candidate,town\nAda,Leeds\nBen,York\n{below}\n")).unwrap_err();
+        assert!(refusal.to_string().contains("may be a note or a count"), "{below}");
+    }
+    for text in ["candidate\n\nAda\n\nBen\n", "candidate,town\nAda,Leeds\n,\nBen,York\n"] {
+        assert_eq!(read(text).unwrap(), ["Ada", "Ben"]);
+    }
+}

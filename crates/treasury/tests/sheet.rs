@@ -472,8 +472,37 @@ fn a_total_below_the_members_is_never_passed_over_wherever_its_row_states_it() {
             format!("member,name,address,shares,paid\na,Al,@1,1200,9\nb,Bo,@2,40,8\n\n{total}\n");
         assert_eq!(shares_of(&text), Err(vec![5]), "{total}");
         assert_eq!(shares_stating(&text, 3, 1_245), None, "{total}");
+        assert_eq!(shares_stating(&text, 2, 1_240), None, "{total}");
+        let right = total.replace("40", "1240").replace("1245", "1240").replace('3', "2");
+        let text = text.replace(total, &right);
         assert_eq!(shares_stating(&text, 2, 1_240), Some(vec![1_200, 40]), "{total}");
     }
+}
+
+#[test]
+fn subtotals_and_other_figures_beside_a_right_total_stop_no_sheet() {
+    let text = "member;shares\n1;5\n2;7\nSubtotal;12\n3;1\n4;8\nSubtotal;9\nTotal;21\n;2027\n";
+    assert_eq!(shares_stating(text, 4, 21), Some(vec![5, 7, 1, 8]));
+    assert_eq!(shares_stating(&text.replace(";12", ";13"), 4, 21), None);
+}
+
+#[test]
+fn what_stands_for_a_missing_value_is_no_id() {
+    for row in ["NaN,,1", "nan,,1", "n/a,,1", "NaN,@1,1", "N/A,@1,1"] {
+        assert_eq!(shares_stating(&format!("member,address,shares\n{row}\n"), 1, 1), None, "{row}");
+    }
+    assert_eq!(shares_stating("member,address,shares\nNan,new,1\n", 1, 1), Some(vec![1]));
+}
+
+#[test]
+fn a_sheet_needs_no_column_of_addresses() {
+    assert_eq!(read(b"member,shares\n"), Err(SheetErrors::NoMembers));
+    let postal = b"member;shares;Address\n1001;10;1 High St\n";
+    assert!(read(postal).unwrap_err().to_string().ends_with("--address-column="));
+    let stated = Stated { members: Some(1), total_shares: Some(10) };
+    let options =
+        Options { columns: [None, Some(String::new()), None], stated, ..Options::default() };
+    assert_eq!(read_with(postal, &options, &[]).unwrap()[0].address, UNSTATED);
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub fn read(
 ) -> Result<Vec<String>, SheetErrors> {
     let also = &["candidates", "candidatename", "name"];
     let column = Column { name: "candidate", also, chosen: heading, is_optional: false };
-    let (mut names, mut lines) = (Vec::new(), HashMap::new());
+    let (mut names, mut lines) = (Vec::<String>::new(), HashMap::new());
     let may_be_name = |record: &Record<'_>| match record.cell(0) {
         Ok("") => false,
         Ok(title) if record.looks_like_title => {
@@ -35,6 +35,10 @@ pub fn read(
             return Err(Mistake::NoName(name));
         } else if id::only_labels_total(&name) {
             return Err(Mistake::TotalAsName(name));
+        } else if record.looks_like_note
+            || names.first().is_some_and(|first| is_remark(&name) && !is_remark(first))
+        {
+            return Err(Mistake::NoteAsName(name));
         }
         let first_line = *lines.entry(skeleton(&name)).or_insert(record.line());
         if first_line != record.line() {
@@ -45,4 +49,9 @@ pub fn read(
         if is_one_too_many { Err(Mistake::TooManyRows(MAX_CANDIDATES.into())) } else { Ok(()) }
     })?;
     Ok(names)
+}
+
+/// Whether the text is a bare figure, or has the marks of a footnote or a label.
+fn is_remark(text: &str) -> bool {
+    !text.contains(char::is_alphabetic) || text.starts_with(['*', '#', '†']) || text.ends_with(':')
 }

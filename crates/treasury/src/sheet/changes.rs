@@ -35,8 +35,8 @@ pub struct Wished {
 pub enum RowWish {
     /// They join, or stay. The address may be [`NEW_ACCOUNT`]. What the row leaves blank stays as it is.
     Set { address: Option<Address>, shares: Option<u64> },
-    /// They leave.
-    Remove,
+    /// They leave. The address only says who is meant.
+    Remove { address: Option<Address> },
 }
 
 impl Wished {
@@ -49,7 +49,11 @@ impl Wished {
 
     /// Whether the row has neither an address nor `new`.
     pub(crate) fn is_bare(&self) -> bool {
-        !matches!(self.wish, RowWish::Set { address: Some(_), .. })
+        matches!(self.wish, RowWish::Set { address: None, .. } | RowWish::Remove { address: None })
+    }
+
+    pub(crate) fn removes(&self) -> bool {
+        matches!(self.wish, RowWish::Remove { .. })
     }
 
     /// The address that the row gives them.
@@ -149,7 +153,7 @@ fn wished(row: &Row, positions: [usize; 3]) -> Result<Wished, Mistake> {
         return Err(Mistake::Empty("member"));
     } else if address.is_empty() && id::may_label_total(id) {
         return Err(Mistake::MayBeTotal);
-    } else if address.is_empty() && id::may_stand_for_none(id) {
+    } else if address.is_empty() && (id::may_stand_for_none(id) || [id, shares] == ["0"; 2]) {
         return Err(Mistake::Placeholder(id.into()));
     }
     let parsed = |text: &str| match text {
@@ -158,7 +162,9 @@ fn wished(row: &Row, positions: [usize; 3]) -> Result<Wished, Mistake> {
     };
     let address = Some(address).filter(|it| !it.is_empty()).map(parsed).transpose()?;
     let wish = match shares {
-        _ if shares.eq_ignore_ascii_case(REMOVE) => RowWish::Remove,
+        _ if shares.eq_ignore_ascii_case(REMOVE) => {
+            RowWish::Remove { address: address.filter(|&it| it != NEW_ACCOUNT) }
+        }
         "" if address.is_none() => return Err(Mistake::Empty("shares")),
         "" => RowWish::Set { address, shares: None },
         _ if shares.starts_with(['+', '\u{ff0b}']) => {

@@ -143,7 +143,7 @@ pub enum Mistake {
     IdRounded(String),
     #[error("member {id:?} is already on line {first_line}")]
     RepeatedId { id: String, first_line: usize },
-    #[error("address {}: {}", quoted(.0), .1)]
+    #[error("address {}: {}{}", quoted(.0), .1, if_postal(.0))]
     Address(String, ParseAddressError),
     #[error("address {address} is already on line {first_line}")]
     RepeatedAddress { address: Address, first_line: usize },
@@ -211,8 +211,30 @@ pub enum Mistake {
     DoubtfulShares(String),
     #[error("shares {} look like a change: write how many the member holds in all, with no sign", quoted(.0))]
     SignedShares(String),
-    #[error("this may be a row of totals: remove it, or give the member's address")]
+    #[error(
+        "this may be a row of totals: remove it, or give the member's address, which is `new` for a joiner"
+    )]
     MayBeTotal,
+    #[error(
+        "this row is taken for a total, and has {written}, but the members' shares add up to {sum}: look \
+         for missing or changed rows. If there are none, correct this row or remove it"
+    )]
+    WrongTotal { written: u64, sum: u128 },
+    #[error(
+        "member {id:?} is at {address}, but the row has another address: correct the id or the address"
+    )]
+    OtherAddress { id: String, address: Address },
+    #[error(
+        "no member has the id {id:?} now, but the row may mean member {now:?}: to remove them, write that id"
+    )]
+    StillMember { id: String, now: String },
+    #[error("{} stands for a missing value: write the member's id", quoted(.0))]
+    NoId(String),
+    #[error(
+        "{} may be a note or a count: remove it. If it is a candidate, write just their name, with no \
+         blank row above it", quoted(.0)
+    )]
+    NoteAsName(String),
     #[error(
         "a cell of several lines may be several rows between two stray quotation marks: remove the line breaks"
     )]
@@ -236,6 +258,13 @@ fn headings(columns: &[(usize, String)]) -> String {
         _ => quoted(heading).to_string(),
     };
     Vec::from_iter(columns.iter().map(name)).join(", ")
+}
+
+fn if_postal(cell: &str) -> &'static str {
+    match super::members::resembles_address(cell) {
+        true => "",
+        false => ". If the column has postal addresses, leave it unread with --address-column=",
+    }
 }
 
 fn undoing(cause: Cause) -> &'static str {

@@ -49,7 +49,17 @@ pub(super) fn only_labels_total(cell: &str) -> bool {
 
 /// Whether the cell is what a program or a clerk writes for a value that is missing.
 pub(super) fn may_stand_for_none(cell: &str) -> bool {
-    const WORDS: [&str; 9] =
-        ["n/a", "na", "nan", "null", "nil", "none", "undefined", "unknown", "tbd"];
-    !cell.contains(char::is_alphanumeric) || WORDS.iter().any(|it| it.eq_ignore_ascii_case(cell))
+    !cell.contains(char::is_alphanumeric) || is_word_for_none(cell)
+}
+
+/// The same for words alone. Some of them are also names.
+pub(super) fn is_word_for_none(cell: &str) -> bool {
+    const WORDS: [&str; 7] = ["na", "nan", "null", "nil", "none", "unknown", "tbd"];
+    stands_for_none(cell) || WORDS.iter().any(|it| it.eq_ignore_ascii_case(cell))
+}
+
+/// Whether it is such a word, as no name is written.
+pub(super) fn stands_for_none(cell: &str) -> bool {
+    ["NaN", "NULL", "<NA>", "\\N"].contains(&cell)
+        || ["n/a", "undefined"].iter().any(|it| it.eq_ignore_ascii_case(cell))
 }

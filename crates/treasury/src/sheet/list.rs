@@ -97,12 +97,11 @@ pub fn read(bytes: &[u8], options: &ListOptions) -> Result<Listed, SheetErrors> 
 
 /// The columns that are read, and those that are to be ignored.
 fn settled_columns(
-    Header { row, positions }: &Header<5>,
+    header @ Header { row, positions }: &Header<5>,
     ignored: &[String],
 ) -> Result<Vec<usize>, SheetErrors> {
-    let is_ignored = |at: &usize| {
-        ignored.iter().any(|it| it.trim().to_lowercase() == row.value(*at).to_lowercase())
-    };
+    let ignored = Vec::from_iter(ignored.iter().flat_map(|it| header.named(it)));
+    let is_ignored = |at: &usize| ignored.contains(at);
     if let Some(at) = (0..row.cells.len()).filter(is_ignored).find(|at| positions.contains(at)) {
         return Err(SheetErrors::IgnoredButRead(row.value(at).into()));
     }
@@ -190,10 +189,12 @@ impl Rows<'_> {
         let too_large = || Mistake::Money("amount", amount.to_string(), BadNumber::TooLarge);
         self.listed.total().checked_add(amount).ok_or_else(too_large)?;
         self.listed.push(u32::try_from(row.line).unwrap_or(u32::MAX), &id, payment);
+        let others = (0..width).filter(|at| !self.settled.contains(at));
+        others.filter_map(|at| row.value(at).parse().ok()).for_each(|it| self.listed.state(it));
         Ok(())
     }
 
-    /// An export's own columns hide nothing: an address, and a `paid` that is what the row pays.
+    /// An export's own columns hide nothing: an address, which must be its member's, and a `paid` that is what the row pays.
     fn note_unread(&mut self, row: &Row, paid: Amount) {
         let is_paid = |at: usize| {
             self.header.row.value(at).eq_ignore_ascii_case("paid")

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use marrowgate_types::Address;
 
+use super::own_totals::OwnTotals;
 use super::{BadRow, COLUMNS, Doubt, Doubts, Mistake, Options, SheetErrors, TableError, id};
 use crate::export::Recogniser;
 use crate::table::number::{self, DECIMAL_MARKS, Marks};
@@ -63,6 +64,8 @@ impl Reading {
 pub(super) struct Outcome {
     pub(super) members: Result<Roster, SheetErrors>,
     pub(super) doubts: Doubts,
+    /// Whether the rows that were skipped as totals add up.
+    pub(super) own_totals: Result<(), SheetErrors>,
 }
 
 pub(super) fn read(
@@ -81,6 +84,7 @@ pub(super) fn read(
         roster: Roster::default(),
         bad_rows: Vec::new(),
         doubts: Doubts::default(),
+        own_totals: OwnTotals::default(),
         lines: Vec::new(),
         marks: Marks::default(),
         export: Recogniser::new(header.row.filled()),
@@ -110,6 +114,7 @@ struct Members<'a> {
     roster: Roster,
     bad_rows: Vec<BadRow>,
     doubts: Doubts,
+    own_totals: OwnTotals,
     /// The line of each row of the roster.
     lines: Vec<u32>,
     marks: Marks,
@@ -162,6 +167,7 @@ impl Members<'_> {
             || (is_labelled_total() && row.filled().any(|cell| cell.contains(char::is_numeric)))
         {
             self.doubts.add(row.line, Doubt::MayBeTotal);
+            self.add_total(row);
         } else {
             self.notes.push(row.line);
         }
@@ -178,14 +184,18 @@ impl Members<'_> {
         let doubt = if is_labelled_total { Doubt::MayBeTotal } else { Doubt::NoAddress };
         self.doubts.add(row.line, doubt);
         match self.reading.1 {
-            Keyless::Unlabelled if is_labelled_total => {}
+            Keyless::Unlabelled if is_labelled_total => self.add_total(row),
             Keyless::Unlabelled | Keyless::All => self.add_member(row),
             Keyless::AllButLast => {
                 self.add_last_keyless();
                 self.last_keyless = Some(row.clone());
             }
-            Keyless::None => {}
+            Keyless::None => self.add_total(row),
         }
+    }
+
+    fn add_total(&mut self, row: &Row) {
+        self.own_totals.add(row, self.header.positions[2]);
     }
 
     fn add_last_keyless(&mut self) {
@@ -228,12 +238,16 @@ impl Members<'_> {
             Doubt::ShiftedShares(_) => !self.has_unlike_lengths,
             _ => false,
         });
+        self.last_keyless.take().iter().for_each(|row| self.add_total(row));
+        let rows =
+            (0..).zip(&self.lines).map(|(row, &line)| (line as usize, self.roster.shares(row)));
+        let own_totals = self.own_totals.check(rows);
         let members = match (self.bad_rows.is_empty(), self.lines.is_empty()) {
             (false, _) => Err(SheetErrors::BadRows(self.bad_rows)),
             (true, true) => Err(SheetErrors::NoMembers),
             (true, false) => Ok(self.roster),
         };
-        Outcome { members, doubts: self.doubts }
+        Outcome { members, doubts: self.doubts, own_totals }
     }
 
     fn refuse(&mut self, line: usize, mistake: Mistake) {
@@ -254,6 +268,7 @@ impl Members<'_> {
         let (line, [_, address, shares]) = (row.line, self.header.positions);
         self.doubt_notes();
         self.last_member_line = line;
+        self.own_totals.note_member(row, self.header.positions);
         // A cut to the left of the address would have moved that, unless a cell between them is left out.
         let is_spare = |at| !self.header.positions.contains(&at);
         let is_anchored = self.anchor(row).is_some_and(|at| at > shares);
@@ -279,7 +294,8 @@ impl Members<'_> {
         {
             return self.refuse(line, Mistake::AddressElsewhere);
         }
-        let id = self.cell(row, 0).and_then(|cell| self.new_id(cell));
+        let id =
+            self.cell(row, 0).and_then(|cell| self.new_id(cell, row.value(address).is_empty()));
         let address = self.cell(row, 1).and_then(|cell| self.new_address(cell));
         let shares = self.cell(row, 2).and_then(|cell| self.shares(row, cell));
         let id = id.map_err(|mistake| self.refuse(line, mistake)).unwrap_or_default();
@@ -352,8 +368,13 @@ impl Members<'_> {
         Ok(number.value)
     }
 
-    fn new_id(&self, cell: &str) -> Result<String, Mistake> {
+    fn new_id(&self, cell: &str, is_bare: bool) -> Result<String, Mistake> {
         let id = id::read(cell)?;
+        if id::stands_for_none(cell) && !self.is_present(cell) {
+            return Err(Mistake::NoId(id));
+        } else if is_bare && id::is_word_for_none(cell) && !self.is_present(cell) {
+            return Err(Mistake::Placeholder(id));
+        }
         match self.roster.with_id(&id).map(|row| self.lines[row as usize] as usize) {
             Some(first_line) => Err(Mistake::RepeatedId { id, first_line }),
             None => Ok(id),
@@ -381,7 +402,7 @@ pub(super) fn is_new(cell: &str) -> bool {
 }
 
 /// Whether the text is meant as an address, even a mistyped one.
-fn resembles_address(text: &str) -> bool {
+pub(super) fn resembles_address(text: &str) -> bool {
     text.len() > 40 && text.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("mg1"))
 }
 

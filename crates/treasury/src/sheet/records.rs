@@ -63,6 +63,8 @@ pub(super) struct Record<'a> {
     /// Whether it has one value, and a blank row just above the header sets it apart, which no sorting
     /// does. Or else it is an export's comment, such as `# Exported: today`.
     pub(super) looks_like_title: bool,
+    /// Whether it has one value, and a blank row sets it apart from rows that follow each other closely.
+    pub(super) looks_like_note: bool,
 }
 
 impl Record<'_> {
@@ -103,6 +105,7 @@ pub(super) fn read<const N: usize>(
     let (header, delimiter) = (table.header.clone(), table.delimiter());
     let (mut bad_rows, mut is_empty) = (BadRows::default(), true);
     let (positions, mut above) = (&header.positions, Vec::<Row>::new());
+    let (mut next_line, mut least_gap) = (0, usize::MAX);
     table.visit_rows(|row| {
         if row.line < header.row.line {
             // Excel takes a first line such as `sep=;` for the delimiter.
@@ -114,14 +117,24 @@ pub(super) fn read<const N: usize>(
         for row in above.drain(..) {
             let looks_like_title =
                 row.filled().count() == 1 && (is_set_apart || row.value(0).starts_with("# "));
-            if may_be_record(&Record { row: &row, columns, positions, looks_like_title }) {
+            if may_be_record(&Record {
+                row: &row,
+                columns,
+                positions,
+                looks_like_title,
+                looks_like_note: false,
+            }) {
                 bad_rows.add(row.line, Mistake::RowAboveHeader(header.row.line));
             }
         }
+        let gap = row.line.saturating_sub(std::mem::replace(&mut next_line, last_line(&row) + 1));
         if row.line == header.row.line || header.is_repeated_by(&row) {
             return;
         }
-        let record = Record { row: &row, columns, positions, looks_like_title: false };
+        let looks_like_note = gap > least_gap && row.filled().count() == 1;
+        least_gap = least_gap.min(gap);
+        let record =
+            Record { row: &row, columns, positions, looks_like_title: false, looks_like_note };
         is_empty = false;
         let is_wide = (header.row.cells.len()..row.cells.len()).any(|at| !row.value(at).is_empty());
         let taken = match delimiter {

@@ -1,6 +1,6 @@
 //! Finds the row that names the columns.
 
-use super::{Row, TableError};
+use super::{Row, TableError, quoted};
 
 /// A column to look for.
 pub(crate) struct Column<'a> {
@@ -8,7 +8,7 @@ pub(crate) struct Column<'a> {
     pub(crate) name: &'static str,
     /// Other headings that can only mean it, as [`plain`] writes them.
     pub(crate) also: &'static [&'static str],
-    /// The heading that the user has named instead of all those.
+    /// The heading that the user has named instead of all those. An empty one leaves an optional column unread.
     pub(crate) chosen: Option<&'a str>,
     /// Whether a table may lack it.
     pub(crate) is_optional: bool,
@@ -64,6 +64,9 @@ impl<const N: usize> Header<N> {
         for (table, rows) in tables {
             for row in rows {
                 let matches = columns.each_ref().map(|column| {
+                    if column.is_optional && column.chosen == Some("") {
+                        return vec![ABSENT];
+                    }
                     let found = candidates(row, column);
                     let is_absent = may_lack && column.is_optional && column.chosen.is_none();
                     if found.is_empty() && is_absent { vec![ABSENT] } else { found }
@@ -106,6 +109,12 @@ impl<const N: usize> Header<N> {
         Ok(Self { row, positions })
     }
 
+    /// The columns that a user means by this heading.
+    pub(crate) fn named(&self, heading: &str) -> Vec<usize> {
+        let column = Column { name: "", also: &[], chosen: Some(heading), is_optional: true };
+        candidates(&self.row, &column)
+    }
+
     /// Whether `row` is the header again, as at the top of each page of a report.
     pub(crate) fn is_repeated_by(&self, row: &Row) -> bool {
         self.positions.iter().all(|&at| row.value(at).eq_ignore_ascii_case(self.row.value(at)))
@@ -119,7 +128,9 @@ fn candidates(row: &Row, column: &Column<'_>) -> Vec<usize> {
     };
     let chosen = column.chosen;
     let name = chosen.unwrap_or(column.name).trim().to_lowercase();
-    let exact = cells(&|heading| heading.to_lowercase() == name);
+    // Messages show a line break in a heading as `\n`, and users copy that.
+    let as_shown = format!("\"{name}\"");
+    let exact = cells(&|it| it.to_lowercase() == name || quoted(it).to_lowercase() == as_shown);
     if chosen.is_some() && !exact.is_empty() {
         return exact;
     }

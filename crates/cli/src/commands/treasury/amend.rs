@@ -124,7 +124,9 @@ async fn new_account(desk: &Desk<'_>, id: &str) -> anyhow::Result<Address> {
         return Ok(member.address);
     }
     let address = NewAccounts::read(reader).await?.for_member(id);
-    eprintln!("the new account is {address}. `marrowgate treasury invite` makes its link");
+    eprintln!(
+        "the new account is {address}. Once the move is done, `marrowgate treasury invite` makes its link"
+    );
     Ok(address)
 }
 

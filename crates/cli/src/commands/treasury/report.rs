@@ -1,5 +1,7 @@
 //! `show` and `statement`: a treasury as an officer sees it, and as a member does.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{Change, Reason};
 use marrowgate_treasury::{
@@ -132,9 +134,15 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         }
     }
     let member = identity.as_ref().and_then(|it| it.member.as_ref());
+    let earlier = match &identity {
+        Some(identity) => earlier_addresses(&books.reader, identity).await?,
+        None => Vec::new(),
+    };
+    let left_with = earlier.iter().find(|it| it.cause == Cause::Left).map(|it| it.address);
+    let address = member.map(|it| it.address).or(left_with);
     // A retired key votes for nobody, but its member's votes belong in the statement.
     let who = match identity.as_ref().filter(|it| !it.is_unknown) {
-        Some(identity) => latest_name(&books.reader, identity).await?.unwrap_or(who),
+        Some(identity) => latest_name(&books.reader, identity, left_with).await?.unwrap_or(who),
         None => who,
     };
     if let Some(member) = member {
@@ -142,16 +150,14 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         notes.add_money("balance", books.balance(member.address).await?, books.params.decimals);
         notes.add("shares", member.shares.to_string());
         notes.add("total_shares", books.reader.summary().await?.total_shares.to_string());
+    } else if let Some(address) = left_with {
+        notes.add("last_address", address.to_string());
+        notes.add_money("balance", books.balance(address).await?, books.params.decimals);
     }
     let (dividends, unknown_dividends) = add_dividends(&books, &who, &mut notes).await?;
-    if let Some(member) = member {
-        add_taken_back(&books, member.address, &mut notes).await?;
-    }
+    let accounts = BTreeSet::from_iter(earlier.iter().map(|it| it.address).chain(address));
+    add_taken_back(&books, accounts, &mut notes).await?;
     let (ballots, unknown_ballots) = add_ballots(&books, &who, &mut notes).await?;
-    let address = match &identity {
-        Some(identity) => last_address(&books.reader, identity).await?,
-        None => None,
-    };
     let named = if let Who::Address(address) = who { Some(address) } else { None };
     if let Some(address) = address.or(named) {
         cash_out::describe_in_line(&books, address, &mut notes).await?;
@@ -182,7 +188,11 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
 }
 
 /// The id, or else the last key, by which the ballots know this member.
-async fn latest_name(reader: &Reader, identity: &Identity) -> anyhow::Result<Option<Who>> {
+async fn latest_name(
+    reader: &Reader,
+    identity: &Identity,
+    left_with: Option<Address>,
+) -> anyhow::Result<Option<Who>> {
     if let Some(member) = &identity.member {
         return Ok(Some(Who::Id(member.id.clone())));
     }
@@ -191,23 +201,20 @@ async fn latest_name(reader: &Reader, identity: &Identity) -> anyhow::Result<Opt
         return Ok(Some(id));
     }
     // A newcomer has been given their id.
-    Ok(last_address(reader, identity).await?.map(Who::Address))
+    Ok(left_with.map(Who::Address))
 }
 
-/// A member's address, or the one that they had when they left.
-async fn last_address(reader: &Reader, identity: &Identity) -> anyhow::Result<Option<Address>> {
-    if let Some(member) = &identity.member {
-        return Ok(Some(member.address));
-    }
-    for Former { address, id, cause } in reader.former().await? {
-        if cause == Cause::Left
-            && id == identity.id
-            && is_theirs(reader, identity, &Who::Address(address)).await?
+/// The addresses that a member has left, under the id that was asked for or their present one.
+async fn earlier_addresses(reader: &Reader, identity: &Identity) -> anyhow::Result<Vec<Former>> {
+    let (present_id, mut earlier) = (identity.member.as_ref().map(|it| &it.id), Vec::new());
+    for former in reader.former().await? {
+        if (former.id == identity.id || Some(&former.id) == present_id)
+            && is_theirs(reader, identity, &Who::Address(former.address)).await?
         {
-            return Ok(Some(address));
+            earlier.push(former);
         }
     }
-    Ok(None)
+    Ok(earlier)
 }
 
 async fn is_theirs(reader: &Reader, identity: &Identity, who: &Who) -> anyhow::Result<bool> {
@@ -272,24 +279,36 @@ async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::R
     Ok((count, unknown))
 }
 
-/// What the board has taken back from an account while it was unclaimed. Only an archive knows that.
-async fn add_taken_back(books: &Books, account: Address, notes: &mut Notes) -> anyhow::Result<()> {
+/// What the board has taken back from these accounts while they were unclaimed. Only an archive knows that.
+async fn add_taken_back(
+    books: &Books,
+    mut accounts: BTreeSet<Address>,
+    notes: &mut Notes,
+) -> anyhow::Result<()> {
     let (client, register) = (&books.client, books.reader.treasury().register);
-    let Some(number) = account_number(register, account) else { return Ok(()) };
-    let now = client.guardian(register).await?.time;
-    if !client.invitations(register).await?.iter().any(|it| it.covers(number) && it.expires < now) {
+    if accounts.iter().all(|&it| account_number(register, it).is_none()) {
         return Ok(());
     }
-    let entries = match client.entries_between(account, Timestamp(0)..=now).await {
-        Ok((entries, _)) => entries,
-        Err(error) => {
-            notes
-                .text
-                .add("taken back", format_args!("it is unknown whether anything was: {error}"));
-            notes.json.insert("taken_back".into(), Value::Null);
-            return Ok(());
+    let (now, batches) =
+        (client.guardian(register).await?.time, client.invitations(register).await?);
+    let has_expired = |number| batches.iter().any(|it| it.covers(number) && it.expires < now);
+    accounts.retain(|&it| account_number(register, it).is_some_and(has_expired));
+    if accounts.is_empty() {
+        return Ok(());
+    }
+    let mut entries = Vec::new();
+    for account in accounts {
+        match client.entries_between(account, Timestamp(0)..=now).await {
+            Ok((more, _)) => entries.extend(more),
+            Err(error) => {
+                notes
+                    .text
+                    .add("taken back", format_args!("it is unknown whether anything was: {error}"));
+                notes.json.insert("taken_back".into(), Value::Null);
+                return Ok(());
+            }
         }
-    };
+    }
     let mut lines = Vec::new();
     for entry in entries.iter().filter(|it| it.reason == Reason::TakenBack) {
         let Change::Out(amount) = entry.amount else { continue };

@@ -56,7 +56,7 @@ pub(super) struct Import {
     /// Undo a mistaken import: accept addresses that an import replaced, though not those a move did
     #[arg(long)]
     pub(super) restore: bool,
-    /// Each member who gets another address is the same person, and no newcomer who takes over the id
+    /// Each member who gets another address, or whom --restore brings back, is the same person, and no newcomer who takes over the id
     #[arg(long)]
     same_people: bool,
     /// Each new id without an address is a new person, and not the corrected id of a member who is removed
@@ -69,6 +69,16 @@ pub(super) struct Import {
 }
 
 impl Import {
+    /// The words that make another command plan the import as this one did.
+    fn arguments(&self) -> String {
+        let flags = [
+            (self.restore, " --restore"),
+            (self.same_people, " --same-people"),
+            (self.new_people, " --new-people"),
+        ];
+        self.sheet.arguments() + &String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1))
+    }
+
     /// A dry run shows the rows that the importer is to vouch for, so it takes that as done.
     pub(super) fn vouched(&self) -> Vouched {
         let Self { same_people, new_people, .. } = *self;
@@ -90,7 +100,7 @@ pub(super) async fn create(
             Some(treasury::Error::BadMembers(_)) => error.context("nothing was sent"),
             _ => error,
         })?;
-    eprintln!("deployed. If loading is interrupted, {}", remedy(treasury, &sheet));
+    eprintln!("deployed. If loading is interrupted, {}", remedy(treasury, &sheet.arguments()));
     let mut notes = Notes::default();
     notes.add("treasury", treasury.fund.to_string());
     notes
@@ -105,7 +115,7 @@ pub(super) async fn create(
         },
     );
     let (loaded, reservation) = tokio::join!(loading, Reservation::attempt(&session, treasury));
-    let summary = loaded.with_context(|| stopped(treasury, &sheet))?;
+    let summary = loaded.with_context(|| stopped(treasury, &sheet.arguments()))?;
     describe_decision(Decision::Done(summary), treasury.fund, &mut notes);
     reservation.describe(treasury, &mut notes);
     notes.print(global)
@@ -171,6 +181,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
     args.consent.ask(&plan, replaced)?;
+    let arguments = args.arguments();
     let send = SendArgs::plain(args.treasury, args.wait);
     let desk = send.open(global).await?;
     // A batch needs no loading after its last approval, so the others can give that in the console.
@@ -180,7 +191,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     match BatchPlan::of(&plan, true).filter(|_| is_settled && !is_alone) {
         Some(batch) => changes::send_batch(&desk, &plan, &batch).await?,
         None => {
-            load(&desk.session, reader.treasury(), &plan, &args.sheet, &mut notes).await?;
+            load(&desk.session, reader.treasury(), &plan, &arguments, &mut notes).await?;
             notes.print(global)?;
         }
     }
@@ -213,7 +224,7 @@ async fn resume_create(
             rest.load(sender(&session), treasury, progress).await
         };
         let loaded = with_progress(&session, treasury.register, CHUNKS, loading).await;
-        let summary = loaded.with_context(|| stopped(treasury, &args.sheet))?;
+        let summary = loaded.with_context(|| stopped(treasury, &args.arguments()))?;
         describe_decision(Decision::Done(summary), treasury.fund, &mut notes);
     }
     notes.print(global)
@@ -228,7 +239,7 @@ pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> a
         let loading = async |progress: &mut dyn FnMut(u64, u64)| {
             treasury::load_import(sender(session), desk.treasury, plan, progress).await
         };
-        let stopped = "the import is approved, but loading stopped: `treasury import` with the sheet resumes it";
+        let stopped = "the import is approved, but loading stopped: `treasury import` with the sheet resumes it, given the proposer's options, such as --restore";
         loaded = Some(
             with_progress(session, desk.treasury.register, CHUNKS, loading)
                 .await
@@ -251,19 +262,19 @@ pub(super) fn sender<'a>(session: &'a Session) -> Sender<'a> {
     Sender { client: &session.client, signer: &session.signer, wait: session.wait() }
 }
 
-fn remedy(treasury: Treasury, sheet: &Sheet) -> String {
-    format!("resume with `marrowgate treasury import {} {}`", treasury.fund, sheet.arguments())
+fn remedy(treasury: Treasury, arguments: &str) -> String {
+    format!("resume with `marrowgate treasury import {} {arguments}`", treasury.fund)
 }
 
-fn stopped(treasury: Treasury, sheet: &Sheet) -> String {
-    format!("the import stopped. When the cause is mended, {}", remedy(treasury, sheet))
+fn stopped(treasury: Treasury, arguments: &str) -> String {
+    format!("the import stopped. When the cause is mended, {}", remedy(treasury, arguments))
 }
 
 async fn load(
     session: &Session<'_>,
     treasury: Treasury,
     plan: &ImportPlan,
-    sheet: &Sheet,
+    arguments: &str,
     notes: &mut Notes,
 ) -> anyhow::Result<()> {
     let loading = async |progress: &mut dyn FnMut(u64, u64)| {
@@ -271,7 +282,7 @@ async fn load(
     };
     let decision = with_progress(session, treasury.register, CHUNKS, loading)
         .await
-        .with_context(|| stopped(treasury, sheet))?;
+        .with_context(|| stopped(treasury, arguments))?;
     describe_decision(decision, treasury.fund, notes);
     Ok(())
 }

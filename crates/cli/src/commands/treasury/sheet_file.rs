@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::sheet::changes::{self, Wished};
-use marrowgate_treasury::sheet::{self, Options, SheetErrors, Stated};
+use marrowgate_treasury::sheet::{self, Mistake, Options, SheetErrors, Stated};
 use marrowgate_treasury::{Former, IdSet, Roster, Totals};
 
 use crate::show::quoted;
@@ -20,7 +20,7 @@ pub(super) struct Sheet {
     /// The heading of the column of ids, if it is not "member"
     #[arg(long, value_name = "HEADING")]
     member_column: Option<String>,
-    /// The heading of the column of addresses, if it is not "address"
+    /// The heading of the column of addresses, if it is not "address". An empty one reads none
     #[arg(long, value_name = "HEADING")]
     address_column: Option<String>,
     /// The heading of the column of shares, if it is not "shares"
@@ -64,6 +64,13 @@ impl Sheet {
         match self.read_members(&[])? {
             Ok(members) => return Ok(members),
             Err(SheetErrors::Doubtful(doubts)) if doubts.may_be_of_present_members() => {
+                self.present = present().await?.into();
+            }
+            Err(SheetErrors::BadRows(rows))
+                if rows
+                    .iter()
+                    .any(|it| matches!(it.mistake, Mistake::NoId(_) | Mistake::Placeholder(_))) =>
+            {
                 self.present = present().await?.into();
             }
             Err(_) => {}

@@ -93,21 +93,35 @@ impl Wish<'_> {
 }
 
 /// Stops if `officer` still approves a change that can undo what they now `wish`.
+///
+/// The register does not record who of the staff has proposed what. So for them, any proposal counts that
+/// no officer has approved, and any that names the same members.
 pub(super) async fn check_own_approvals(
     reader: &Reader,
     officer: Address,
     wish: Wish<'_>,
 ) -> anyhow::Result<()> {
     let (treasury, mut remedies) = (reader.treasury(), Vec::new());
+    let is_staff = reader.post(officer).await?.role.is_some()
+        && !reader.officers().await?.addresses.contains(&officer);
     for Proposal { id, action, approvers } in reader.proposals_of(treasury.register).await? {
-        if approvers.contains(&officer) && wish.is_undone_by(&action, reader).await? {
-            remedies.push(format!("`marrowgate treasury revoke {} {}`", treasury.fund, Hash(id)));
+        let names_members =
+            !matches!(wish, Wish::Members) && !matches!(action, RegisterAction::Import { .. });
+        let is_own = approvers.contains(&officer) || is_staff && approvers.is_empty();
+        if (is_own || is_staff && names_members) && wish.is_undone_by(&action, reader).await? {
+            let by = if is_own { "" } else { ", which each officer who has approved it must run" };
+            remedies.push(format!(
+                "`marrowgate treasury revoke {} {}`{by}",
+                treasury.fund,
+                Hash(id)
+            ));
         }
     }
+    let (what, who) = if is_staff { ("a proposal", "the") } else { ("your approval", "other") };
     ensure!(
         remedies.is_empty(),
-        "nothing was changed: the register is as you ask, but your approval of what can change that is \
-         still pending, and other officers can complete it. Take it back with {}",
+        "nothing was changed: the register is as you ask, but {what} of what can change that is \
+         still pending, and {who} officers can complete it. Take it back with {}",
         remedies.join(" and ")
     );
     Ok(())
