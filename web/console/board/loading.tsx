@@ -1,7 +1,7 @@
 // Loading an import that the board has approved. The tab that gave the last approval begins it
 // unasked, and every officer is offered the rest until it is done.
 
-import { useEffect } from "preact/hooks";
+import { useEffect, useRef } from "preact/hooks";
 import {
   type Address,
   Board,
@@ -58,7 +58,10 @@ export function RestOfImport({
   useEffect(() => {
     if (isDue && officer) load(board, officer);
   }, [isDue]);
-  if (!unfinished) return null;
+  const wasUnfinished = useRef(false);
+  wasUnfinished.current ||= !!unfinished;
+  if (!unfinished)
+    return wasUnfinished.current ? <Notice tone="good">The register is whole again.</Notice> : null;
   return (
     <Card title="An import is approved, and not yet loaded">
       <p>
