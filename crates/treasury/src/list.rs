@@ -17,8 +17,8 @@ use crate::batch::NAMES_PER_VIEW;
 use crate::merkle::Tree;
 use crate::sheet::{BadRows, Mistake, SheetErrors};
 use crate::{
-    Cause, Error, Fate, List, ListChunk, ListRow, NOBODY, Order, Part, Payee, PaymentKind, Reader,
-    Sender, Treasury, Who, units,
+    Ahead, Cause, Error, Fate, List, ListChunk, ListRow, NOBODY, Order, Part, Payee, PaymentKind,
+    Reader, Sender, Treasury, Who, units,
 };
 
 /// How many ids one view looks up. The longest still fit its input.
@@ -193,13 +193,16 @@ impl<'a> ListPlan<'a> {
         Self::look_up(reader, id, listed, shared, None, &mut progress).await
     }
 
-    /// Whether this unpaid upload is before the board, or else was not revoked and has no id that has been
-    /// two members'.
+    /// Whether this unpaid upload is being paid or is before the board, or else was not revoked and has no
+    /// id that has been two members'.
     async fn still_stands(
         &self,
         reader: &Reader,
         progress: &mut impl FnMut(u64, u64),
     ) -> Result<bool, Error> {
+        if Ahead::read(reader).await?.payments.iter().any(|it| it.0 == self.order) {
+            return Ok(true);
+        }
         let (id, (proposal, _)) = (&self.order.id, reader.proposal_of(&self.order).await?);
         match reader.recorded_fate(Part::Fund, proposal).await? {
             Fate::Pending | Fate::Running | Fate::Done => return Ok(true),

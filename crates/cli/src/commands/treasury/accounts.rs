@@ -168,7 +168,7 @@ pub(super) async fn void(args: Void, global: &Global) -> anyhow::Result<()> {
 
 pub(super) async fn replace_key(args: ReplaceKey, global: &Global) -> anyhow::Result<()> {
     let board = args.board.open(global).await?;
-    let (member, key) = (board.number_of(&args.member).await?, args.new_key);
+    let (member, key) = (board.number_for_key(&args.member).await?, args.new_key);
     let (client, address) = (&board.books.client, Address::of_member(board.register, member));
     ensure!(
         !client.account_keys(address, None).await?.has_objected,

@@ -4,7 +4,9 @@
 //! signed and printed a few thousand at a time.
 //!
 //! A batch covers no member who gets no link, since its expiry lets the board empty their account.
+//! So a register whose accounts have very many gaps takes several batches.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -23,6 +25,9 @@ use crate::progress::Progress;
 use crate::{Global, show};
 
 const LINKS_AT_ONCE: usize = 4_000;
+
+/// The key of each batch, by the first account that it covers.
+type Inviters = BTreeMap<u32, SecretKey>;
 
 #[derive(clap::Args)]
 pub(super) struct Invite {
@@ -72,14 +77,14 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
     let unclaimed = || covered().filter(|(number, _)| claimed.binary_search(number).is_err());
     let (ranges, total) = (ranges_of(covered().map(|it| it.0)), unclaimed().count() as u64);
     ensure!(
-        ranges.len() <= MAX_ORDER_MEMBERS,
+        named.is_empty() || ranges.len() <= MAX_ORDER_MEMBERS,
         "nothing was sent, because a batch holds only {MAX_ORDER_MEMBERS} scattered accounts: name fewer at \
          a time, or none to invite all who have no key"
     );
     let in_ms = |it: Duration| u64::try_from(it.as_millis()).ok().filter(|&ms| ms < 1 << 48);
     let (expires, delay_ms) =
         in_ms(args.expires).zip(in_ms(args.delay)).context("that time is too long")?;
-    let (inviter, expires) = (marrowgate_keyfile::generate(), board.now.after_ms(expires));
+    let (mut inviters, expires) = (Inviters::new(), board.now.after_ms(expires));
     let mut notes = Notes::default();
     let has_anyone = total > 0;
     if has_anyone {
@@ -94,15 +99,32 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
                 false => "of these members stop working once the board has approved this",
             },
         );
-        let order =
-            Order::Invite { inviter: inviter.address(), members: ranges, expires, delay_ms };
-        notes.append(board.propose(order).await?);
-        notes
-            .add("batch", inviter.address().to_string())
-            .add("expires", show::time(expires).to_string());
+        let mut batches = Vec::new();
+        for members in ranges.chunks(MAX_ORDER_MEMBERS) {
+            let key = marrowgate_keyfile::generate();
+            let order = Order::Invite {
+                inviter: key.address(),
+                members: members.into(),
+                expires,
+                delay_ms,
+            };
+            let mut batch = board.propose(order).await?;
+            batch.add("batch", key.address().to_string());
+            batches.push(batch.json.clone());
+            notes.append(batch);
+            inviters.insert(members[0].0, key);
+        }
+        if batches.len() > 1 {
+            notes.text.add(
+                "batches",
+                format_args!("{}, and each needs its own approvals", batches.len()),
+            );
+            notes.json.insert("batches".into(), json!(batches));
+        }
+        notes.add("expires", show::time(expires).to_string());
     }
     let chain = client.genesis().await?.chain();
-    let mut links = Links::begin(chain, inviter, &args, &notes, global.json)?;
+    let mut links = Links::begin(chain, inviters, &args, &notes, global.json)?;
     let (mut progress, mut rest) = (Progress::new(), unclaimed());
     while links.count < total {
         links.write(board.register, &Vec::from_iter(rest.by_ref().take(LINKS_AT_ONCE)))?;
@@ -136,7 +158,7 @@ fn check_no_void_waits(agenda: &Agenda, is_invited: impl Fn(u32) -> bool) -> any
 async fn named_members(board: &Board<'_>, ids: &[String]) -> anyhow::Result<Vec<(u32, String)>> {
     let mut members = Vec::<(u32, String)>::new();
     for id in ids {
-        let number = board.number_of(id).await?;
+        let number = board.number_for_key(id).await?;
         let address = Address::of_member(board.register, number);
         let is_claimed = !board.books.client.account_keys(address, None).await?.keys.is_empty();
         ensure!(
@@ -164,7 +186,7 @@ fn ranges_of(numbers: impl Iterator<Item = u32>) -> Vec<(u32, u32)> {
 /// The links on standard output: CSV, or one JSON object that ends with their list.
 struct Links<'a> {
     chain: ChainId,
-    inviter: SecretKey,
+    inviters: Inviters,
     args: &'a Invite,
     is_json: bool,
     count: u64,
@@ -177,7 +199,7 @@ const UNWRITTEN: &str =
 impl<'a> Links<'a> {
     fn begin(
         chain: ChainId,
-        inviter: SecretKey,
+        inviters: Inviters,
         args: &'a Invite,
         notes: &Notes,
         is_json: bool,
@@ -189,15 +211,17 @@ impl<'a> Links<'a> {
             false => writeln!(out, "member,link"),
         }
         .context(UNWRITTEN)?;
-        Ok(Self { chain, inviter, args, is_json, count: 0, out })
+        Ok(Self { chain, inviters, args, is_json, count: 0, out })
     }
 
     fn write(&mut self, register: Address, members: &[(u32, &str)]) -> anyhow::Result<()> {
         let sponsor = Address::of_member(register, 0);
         let row = |(at, &(number, id)): (usize, &(u32, &str))| {
             let address = sponsor.with_number(number);
+            let (_, inviter) =
+                self.inviters.range(..=number).next_back().expect("a batch covers it");
             let invitation =
-                Invitation::new(self.chain, &self.inviter, self.args.board.treasury, address);
+                Invitation::new(self.chain, inviter, self.args.board.treasury, address);
             let (link, comma) = (
                 invitation.link(&self.args.url),
                 if at == 0 && self.count == 0 { "" } else { "," },

@@ -76,6 +76,18 @@ impl<'a> Board<'a> {
         })
     }
 
+    /// The same for an account that is to get a key. One that the register has never had may yet go to anyone.
+    pub(super) async fn number_for_key(&self, member: &str) -> anyhow::Result<u32> {
+        let number = self.number_of(member).await?;
+        let address = Address::of_member(self.register, number);
+        ensure!(
+            self.books.reader.identity(&Who::Address(address)).await?.is_some(),
+            "nothing was sent, because no member has had the account {address} yet: first approve the \
+             move or the import that gives it"
+        );
+        Ok(number)
+    }
+
     /// Approves `order`, as a new motion unless one that is open has it.
     pub(super) async fn propose(&self, order: Order) -> anyhow::Result<Notes> {
         let agenda = Agenda::read(&self.books).await?;
