@@ -21,7 +21,7 @@ advice = capture(r"resume with `marrowgate (.*?)`", net.attempt(*words, key=ann)
 net.json("transfer", anns, 100)
 assert coop.do("show")["half_loaded"]
 
-net.run(*shlex.split(advice), *["--restore"] * CONTROL, key=ann)
+net.run(*shlex.split(advice), *["--restore"] * (CONTROL and "--restore" not in advice), key=ann)
 shown = coop.do("show")
 say("the register has", shown["members"], "members")
 verdict(shown["half_loaded"], "the advised command does not resume the import", "the import is resumed")

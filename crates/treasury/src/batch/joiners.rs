@@ -81,13 +81,15 @@ fn possible_totals<'a>(wished: &'a [Wished], forms: &Forms) -> impl Iterator<Ite
         _ => 0,
     };
     let (sum, others) = (wished.iter().map(shares).sum::<u128>(), wished.len() as u128 - 1);
-    let (mut above, mut earlier_sums, mut last_form) = (0u128, HashSet::new(), None);
+    let (mut above, mut earlier_sums, mut last_form) = (0u128, HashSet::new(), None::<String>);
     wished.iter().filter(move |row| {
         let (form, figure) = (form(&spelling(&row.id)), shares(row));
         let is_words = form.is_empty();
         let stands_out = forms.foreign.contains(&form) && last_form.as_ref() != Some(&form);
         let sums_all = others > 1 && figure == sum - figure;
-        let sums_a_run = above.checked_sub(figure).is_some_and(|it| earlier_sums.contains(&it));
+        let follows_a_member = last_form.as_ref().is_some_and(|it| !forms.foreign.contains(it));
+        let sums_a_run = follows_a_member
+            && above.checked_sub(figure).is_some_and(|it| earlier_sums.contains(&it));
         let counts_all = others > 2 && figure == others;
         earlier_sums.insert(above);
         (above, last_form) = (above + figure, Some(form));
@@ -131,6 +133,7 @@ mod tests {
         for (member, rows) in [
             ("1001", "2051;10,2052;10,2053;20"),
             ("1001", "N-1;10,N-2;10"),
+            ("M-1", "zoë;1,No 7;1"),
             ("ann", "bob;10,cy;10"),
             ("ann", "bob;1,cy;1,di;2,ed;1"),
         ] {
