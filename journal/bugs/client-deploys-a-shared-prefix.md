@@ -9,6 +9,7 @@ It is built with plain `cargo build`, and only the command `contract deploy` wou
 
 **Cause,** from reading the code. Only `contract build` and `contract deploy` check the module's records of its collections.
 
-**Fix.** None has been tried yet.
+**Fix.** The check moved from the devkit to the ledger, and a node makes it before it accepts or simulates a deployment or an upgrade. It is no rule of blocks, so chains on rules 4
+have it too. A module that `contract build` made has no records, and costs one pass over its sections' headers.
 
-**Test.** [`admitted/client_deploys_a_shared_prefix`](../../known-bugs/cases/admitted/client_deploys_a_shared_prefix.py), which is expected to fail.
+**Test.** [`admitted/client_deploys_a_shared_prefix`](../../known-bugs/cases/admitted/client_deploys_a_shared_prefix.py).

@@ -11,6 +11,6 @@ when that emits an event named `Paid`. With --control the module emits one.
 
 **Cause,** from reading the code. It notes a fund only when that emits the event `Paid`.
 
-**Fix.** None has been tried yet.
+**Fix.** The audit names a fund at the upgrade that gives it other code. It still passes, since anyone can deploy and alter a fund, and could otherwise fail every audit.
 
-**Test.** [`indexes/drained_fund_is_not_named_unchecked`](../../known-bugs/cases/indexes/drained_fund_is_not_named_unchecked.py), which is expected to fail.
+**Test.** [`indexes/drained_fund_is_not_named_unchecked`](../../known-bugs/cases/indexes/drained_fund_is_not_named_unchecked.py).

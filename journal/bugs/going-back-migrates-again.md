@@ -12,6 +12,9 @@ With --control version 3 keeps the migration, so that the command asks.
 
 **Cause,** from reading the code. The command compares the module only with the present code, and not with the replaced ones.
 
-**Fix.** None has been tried yet.
+**Fix.** The command and the devkit read every module that the contract has had, and choose a migration only if none of them had it. The command also says which it runs.
+Comparing the file's hash with those of the replaced modules would have missed a rebuilt version.
 
-**Test.** [`authors/going_back_migrates_again`](../../known-bugs/cases/authors/going_back_migrates_again.py), which is expected to fail.
+**Cost.** One more route, and one read for each earlier upgrade. A node of 0.4.0 lacks that route, so through it a migration must be named.
+
+**Test.** [`authors/going_back_migrates_again`](../../known-bugs/cases/authors/going_back_migrates_again.py).

@@ -12,6 +12,8 @@ With --control the method is named `next_round`.
 
 **Cause,** from reading the code. A method's bare name is also its symbol for the linker.
 
-**Fix.** None has been tried yet.
+**Fix.** `#[contract]` gives such a method a longer name for the linker, and `contract build` gives it back its own afterwards. Refusing those names would have broken sound contracts that use no floats.
 
-**Test.** [`authors/method_named_round_replaces_rounding`](../../known-bugs/cases/authors/method_named_round_replaces_rounding.py), which is expected to fail.
+**Cost.** A module with such a method needs `contract build`. `contract deploy` refuses one from plain `cargo build`, and says so.
+
+**Test.** [`authors/method_named_round_replaces_rounding`](../../known-bugs/cases/authors/method_named_round_replaces_rounding.py).

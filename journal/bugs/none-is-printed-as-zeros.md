@@ -10,6 +10,6 @@ With --control the view gives `Some(0)`.
 
 **Cause,** from reading the code. The API's `null` means both "none" and "not decoded".
 
-**Fix.** None has been tried yet.
+**Fix.** `contract view` has the interface, and prints `null` where that describes the method. Other commands lack it, and print `null (the byte 00)`, which is true either way.
 
-**Test.** [`authors/none_is_printed_as_zeros`](../../known-bugs/cases/authors/none_is_printed_as_zeros.py), which is expected to fail.
+**Test.** [`authors/none_is_printed_as_zeros`](../../known-bugs/cases/authors/none_is_printed_as_zeros.py).

@@ -10,6 +10,6 @@ at once, although it was asked to wait until final. With --control the producers
 
 **Cause,** from reading the code. It compares with the confirmed code, and does not wait for what it has read.
 
-**Fix.** None has been tried yet.
+**Fix.** A repeated command waits until the block that it read is as final as `--wait` asks, and then compares the code again. Comparing with the final code alone would be wrong for an upgrade that goes back.
 
-**Test.** [`authors/repeated_upgrade_is_done_too_soon`](../../known-bugs/cases/authors/repeated_upgrade_is_done_too_soon.py), which is expected to fail.
+**Test.** [`authors/repeated_upgrade_is_done_too_soon`](../../known-bugs/cases/authors/repeated_upgrade_is_done_too_soon.py).

@@ -9,6 +9,14 @@ try of a job gets a new container. With --control both runs have one --id.
 
 **Cause,** from reading the code. Only a note on the first machine tells a rerun from a new payment.
 
-**Fix.** None has been tried yet.
+**Fix.** Like payments now take their made-up names, and so their nonces, from one series that is the same on every machine. Each machine remembers the last
+one whose outcome it has shown, and pays nothing if the chain has a later one from the last 7 days. A first run that no block holds yet has the rerun's nonce, so only one is made.
+`treasury withdraw` goes by the same record. Demanding `--id` off a terminal would have broken every script, where this breaks only those that could be reruns.
 
-**Test.** [`admitted/rerun_without_a_name_pays_twice`](../../known-bugs/cases/admitted/rerun_without_a_name_pays_twice.py), which is expected to fail.
+**Wrong guesses.** With the expiry derived from the name, two machines signed one transaction, and both would have reported it as theirs. So the expiry is drawn.
+The first version waited for a current node before it looked. The case then passed for the wrong reason: nothing was sent in the halt at all.
+
+**Cost.** One more read for each payment, and one small file for each set of terms. Machines that share a key need `--id` or a memo to make like payments in one week.
+A command that printed its outcome to nobody still pays again on that machine, since nothing tells it from one that was read.
+
+**Test.** [`admitted/rerun_without_a_name_pays_twice`](../../known-bugs/cases/admitted/rerun_without_a_name_pays_twice.py). [`clients/like_payments_from_two_machines`](../../known-bugs/cases/clients/like_payments_from_two_machines.py) shows that each success is one payment.

@@ -6,6 +6,10 @@
 
 **Cause.** The fix of F473 refuses the sign, which a spreadsheet drops. Only totals can tell, and they are optional.
 
-**Fix.** None yet.
+**Fix.** `import --changes` asks before a row leaves a member with fewer shares, unless `--total-shares` bears that out.
 
-**Test.** `known-bugs/run F1510`, which is expected to fail.
+**Cost.** A script that lowers shares needs `--total-shares` or `--yes`.
+
+**What is left.** A `+5` for a member with 3 shares gives them 5 and not 8. Only the total shows that. Asking for every change would stop every daily script.
+
+**Test.** `known-bugs/run F1510`.
