@@ -12,6 +12,6 @@ With --control the follower between them is an archive too.
 
 **Cause,** from reading the code. A status carries only the relay's own holdings.
 
-**Fix.** None has been tried yet.
+**Fix.** A node's status now includes the wholes of the archives below it. A producer passes on only the blocks, and only of old segments that are not shared, since its other claims are counted as copies.
 
-**Test.** [`peers/producers_are_ready_without_their_share`](../../known-bugs/cases/peers/producers_are_ready_without_their_share.py), which is expected to fail.
+**Test.** [`peers/producers_are_ready_without_their_share`](../../known-bugs/cases/peers/producers_are_ready_without_their_share.py).

@@ -13,6 +13,6 @@ With --control nobody else reads.
 
 **Cause,** from reading the code. The fetcher serves the latest segment first, and the time-out blames producers that were never asked.
 
-**Fix.** None has been tried yet.
+**Fix.** Clients' wants are served in the order in which they came.
 
-**Test.** [`peers/readers_starve_older_blocks`](../../known-bugs/cases/peers/readers_starve_older_blocks.py), which is expected to fail.
+**Test.** [`peers/readers_starve_older_blocks`](../../known-bugs/cases/peers/readers_starve_older_blocks.py).

@@ -13,6 +13,12 @@ piece is left of the two that are needed. Seven founders fare alike with two dow
 
 **Cause,** from reading the code. Full copies go once a final quorum holds its pieces, which does not leave enough different pieces in every majority.
 
-**Fix.** None has been tried yet.
+**Fix.** A full copy now goes only once the producers who answer would have enough different pieces after the loss of any minority.
+Where their duties fall short by `n`, each also keeps the `n` pieces that follow its own. Any set of them then has `n` more, so nobody need agree on who takes what.
+If the others take none, as 0.4.0 does not, a producer in the end keeps enough to restore the segment alone. A property test tries every minority.
 
-**Test.** [`upkeep/restart_loses_old_blocks`](../../known-bugs/cases/upkeep/restart_loses_old_blocks.py), which is expected to fail.
+**Cost.** Only segments that are sealed during such an absence take more room, but for good: two pieces each with 2 of 7 or 12 of 60 absent, and nine with 19 of 60.
+
+**Limit.** Segments are not counted again when a producer is added, although a larger committee outlasts a larger loss.
+
+**Test.** [`upkeep/restart_loses_old_blocks`](../../known-bugs/cases/upkeep/restart_loses_old_blocks.py).

@@ -11,6 +11,9 @@ So `missing` stays empty, the log names nothing, and the three stay rebuilding, 
 
 **Cause,** from reading the code. A segment counts as obtainable if any holder has one piece.
 
-**Fix.** None has been tried yet.
+**Fix.** A producer polls those who claim a doubtful segment, and counts their different pieces. If all answer and those are too few, the segment is missing until
+some holder comes to offer it. The poll is one that 0.4.0 answers. Counting claimants would not do, since one may hold several pieces, or two the same.
 
-**Test.** [`upkeep/too_few_pieces_are_never_missing`](../../known-bugs/cases/upkeep/too_few_pieces_are_never_missing.py), which is expected to fail.
+**Limit.** A follower cannot be polled, so a running leaver's piece still counts as an offer. So does a damaged piece.
+
+**Test.** [`upkeep/too_few_pieces_are_never_missing`](../../known-bugs/cases/upkeep/too_few_pieces_are_never_missing.py).

@@ -58,6 +58,7 @@ const LEAST_COST_BYTES: u32 = 32 << 10;
 struct Want {
     need: Need,
     urgent: bool,
+    since_ms: u64,
     lapses_ms: u64,
     /// After this it is wanted only by nodes that have asked this one's sources themselves.
     wanted_here_ms: u64,
@@ -95,6 +96,7 @@ impl Fetcher {
             let want = self.wants.entry(need.item).or_insert_with(|| Want {
                 need,
                 urgent,
+                since_ms: now_ms,
                 lapses_ms: 0,
                 wanted_here_ms: 0,
                 asked_below: BTreeMap::new(),
@@ -169,7 +171,11 @@ impl Fetcher {
         for kind in [(true, true), (true, false), (false, true), (false, false)] {
             let is_of_kind = |it: &&mut Want| (it.urgent, it.need.stripe.is_none()) == kind;
             let mut wants: Vec<_> = self.wants.values_mut().filter(is_of_kind).collect();
-            wants.sort_by_key(|want| (want.begun_ms.is_none(), Reverse(want.need.item.segment)));
+            // Clients take turns.
+            wants.sort_by_key(|want| {
+                let turn = want.urgent.then_some(want.since_ms);
+                (want.begun_ms.is_none(), turn, Reverse(want.need.item.segment))
+            });
             let most = match kind {
                 (_, true) => 2 * usual,
                 (true, false) => usual,

@@ -95,6 +95,12 @@ impl Fills {
         self.filling.as_ref().map(|it| it.segment)
     }
 
+    /// The segments that have been tried in vain.
+    pub(crate) fn failed(&self) -> Ranges {
+        let failed = self.unfilled.iter().filter(|(_, retry)| retry.failures > 0);
+        failed.map(|(&segment, _)| segment..=segment).collect()
+    }
+
     /// Notes whether a segment is to be fetched.
     pub(crate) fn set(&mut self, segment: u64, is_wanted: bool) {
         self.segments.set(segment, is_wanted);

@@ -31,6 +31,11 @@ pub struct Holdings {
 }
 
 impl Holdings {
+    /// The segments that it has in full, with their seal.
+    fn wholes(&self, segment_store: &SegmentStore) -> Ranges {
+        segment_store.complete_in(&self.blocks).within(&self.sealed)
+    }
+
     /// Whether an honest node could have sent this.
     pub fn is_within_limits(&self) -> bool {
         [&self.blocks, &self.sealed, &self.shared].iter().all(|it| it.ranges().len() <= MAX_RANGES)
@@ -86,9 +91,7 @@ impl Holders {
         let (code, seats) = (segment_store.code, segment_store.seating().committee.size());
         let enough = code.needed.div_ceil(code.pieces.div_ceil(seats));
         let pieces = Ranges::common_to(enough, self.0.values().map(|it| &it.sealed));
-        let wholes =
-            self.0.values().map(|it| segment_store.complete_in(&it.blocks).within(&it.sealed));
-        wholes.fold(pieces, |all, wholes| all.with(&wholes))
+        self.0.values().fold(pieces, |all, it| all.with(&it.wholes(segment_store)))
     }
 
     /// The heights of the blocks that at least `least` other producers have in full.
@@ -107,19 +110,29 @@ impl Archive {
         if let Some(Holdings { sealed, .. }) = holdings
             && before.as_ref().is_none_or(|before| before.sealed != *sealed)
         {
-            self.fills.hurry(&sealed.clone().without(&before.unwrap_or_default().sealed));
+            let gained = sealed.clone().without(&before.unwrap_or_default().sealed);
+            self.fills.hurry(&gained);
+            self.census.reopen(&gained);
             self.is_shared_stale = true;
         }
     }
 
-    /// What to tell the peers.
-    pub fn holdings(&self) -> Holdings {
-        let [blocks, sealed, shared] = [
-            self.store.held(),
-            self.store.segment_store.sealed(),
-            self.store.segment_store.shared(),
-        ]
-        .map(|it| it.coarsened(MAX_RANGES));
+    /// What to tell the peers. That includes the wholes that it can get from the followers `below` it.
+    pub fn holdings(&self, below: &[Peer]) -> Holdings {
+        let store = &self.store.segment_store;
+        let (mut sealed, shared) = (store.sealed(), store.shared());
+        let below = below.iter().filter_map(|peer| self.holders.0.get(peer));
+        let mut relayed = below.fold(Ranges::default(), |all, it| all.with(&it.wholes(store)));
+        if store.is_producer() {
+            // Its word on a seal, or on the newest blocks, is counted as a copy of its own.
+            relayed = relayed
+                .without(&shared)
+                .without(&(self.frontier.saturating_sub(2)..=u64::MAX - 1).into());
+        } else {
+            sealed = sealed.with(&relayed);
+        }
+        let blocks = self.store.held().with(&store.heights_in(&relayed));
+        let [blocks, sealed, shared] = [blocks, sealed, shared].map(|it| it.coarsened(MAX_RANGES));
         Holdings { blocks, sealed, shared }
     }
 
@@ -161,11 +174,14 @@ impl Archive {
             .without(&segment_store.complete_in(&self.store.log.held()))
     }
 
-    /// The segments of which a holder has a sealed piece or the whole, or whose blocks the producers
-    /// have between them.
+    /// The segments of which a holder has a sealed piece or the whole, unless the pieces are known to be
+    /// too few, and those whose blocks the producers have between them.
     pub(crate) fn obtainable(&self) -> Ranges {
         let blocks = self.holders.blocks(1).with(&self.store.held());
-        self.holders.sealed().with(&self.store.segment_store.complete_in(&blocks))
+        let followers = self.holders.0.iter().filter(|(peer, _)| peer.producer().is_none());
+        let scarce =
+            followers.fold(self.census.scarce.clone(), |all, (_, it)| all.without(&it.sealed));
+        self.holders.sealed().without(&scarce).with(&self.store.segment_store.complete_in(&blocks))
     }
 
     /// Those of the `absent` segments that every producer has said that it cannot give.

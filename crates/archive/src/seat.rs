@@ -16,7 +16,7 @@ use std::sync::Arc;
 use marrowgate_types::{Committee, Committees, ProducerId};
 
 /// Pieces have the numbers of the founders.
-type Pieces = BTreeSet<ProducerId>;
+pub(crate) type Pieces = BTreeSet<ProducerId>;
 
 /// Who shares the history now, and this node's part in that.
 #[derive(Debug)]
@@ -94,9 +94,26 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::code::Code;
 
     fn producer(number: usize) -> Producer {
         Producer { name: number.to_string(), key: Address([number as u8; 32]) }
+    }
+
+    /// Whether a final quorum with its spares can restore a segment after the loss of each minority.
+    fn spares_suffice(seating: &Seating, code: Code) -> bool {
+        let committee = &seating.committee;
+        let holders: Vec<_> =
+            committee.ids().skip(committee.size() - committee.final_quorum()).collect();
+        let spares = seating.spares_among(code, committee, &holders);
+        let is_minority =
+            |lost: &u32| lost.count_ones() as usize == committee.size() - committee.majority();
+        (0..1 << holders.len()).filter(is_minority).all(|lost| {
+            let left = holders.iter().enumerate().filter(|(at, _)| lost >> at & 1 == 0);
+            let pieces: Pieces =
+                left.flat_map(|(_, &id)| seating.with_spares(code, id, spares)).collect();
+            pieces.len() >= code.needed
+        })
     }
 
     proptest! {
@@ -129,6 +146,7 @@ mod tests {
                     for id in committees.latest().ids() {
                         prop_assert!((1..=founders.div_ceil(size)).contains(&seating.duty(id).count()));
                     }
+                    prop_assert!(size > 10 || spares_suffice(&seating, Code::new(&committees.all()[0])));
                 }
             }
         }

@@ -81,6 +81,9 @@ struct Catalog {
     unverified: BTreeMap<u64, bool>,
     /// The pieces that this producer is to keep.
     duty: BTreeSet<ProducerId>,
+    /// The pieces that it needs of every segment before a removal, and the segments that have them.
+    spares: BTreeSet<ProducerId>,
+    with_spares: Ranges,
     /// What follows from `files`: the segments with a whole, with this node's share, and with a seal
     /// beside a piece or the whole.
     wholes: Ranges,
@@ -103,6 +106,11 @@ impl Catalog {
         self.review(segment);
     }
 
+    fn review_all(&mut self) {
+        let held: BTreeSet<_> = self.files.iter().map(|&(segment, _)| segment).collect();
+        held.into_iter().for_each(|segment| self.review(segment));
+    }
+
     fn review(&mut self, segment: u64) {
         let has = |wanted: &dyn Fn(Part) -> bool| parts(&self.files, segment).any(wanted);
         let has_whole = has(&|it| it == Part::Whole);
@@ -110,6 +118,7 @@ impl Catalog {
             && has(&|it| !matches!(it, Part::Seal(_)));
         let has_piece = |&piece| self.files.contains(&(segment, Part::Piece(piece)));
         let has_pieces = !self.duty.is_empty() && self.duty.iter().all(has_piece);
+        self.with_spares.set(segment, self.spares.iter().all(has_piece));
         self.own_shares.set(segment, has_whole || has_pieces);
         self.wholes.set(segment, has_whole);
         self.is_resealed |= is_sealed != self.sealed.contains(segment);
@@ -185,8 +194,7 @@ impl SegmentStore {
         let has_changed = before.me != me || catalog.duty != duty;
         if has_changed {
             catalog.duty = duty;
-            let held: BTreeSet<_> = catalog.files.iter().map(|&(segment, _)| segment).collect();
-            held.into_iter().for_each(|segment| catalog.review(segment));
+            catalog.review_all();
         }
         has_changed
     }
@@ -314,7 +322,8 @@ impl SegmentStore {
     pub(crate) fn lacking(&self, segment: u64) -> Vec<Part> {
         let catalog = self.catalog.lock();
         let damaged = parts(&catalog.damaged, segment).filter(|it| !matches!(it, Part::Seal(_)));
-        let wanted = self.share().chain(parts(&catalog.extra, segment));
+        let spares = catalog.spares.iter().copied().map(Part::Piece);
+        let wanted = self.share().chain(spares).chain(parts(&catalog.extra, segment));
         let absent = wanted.filter(|&part| !catalog.files.contains(&(segment, part)));
         absent.chain(damaged).collect::<BTreeSet<_>>().into_iter().collect()
     }
@@ -356,6 +365,23 @@ impl SegmentStore {
         if catalog.extra.insert((segment, part)) {
             catalog.changed.insert(segment);
         }
+    }
+
+    /// Wants these `pieces` of every segment, in place of the last such. Says whether they differ.
+    pub(crate) fn want_everywhere(&self, pieces: &BTreeSet<ProducerId>) -> bool {
+        let mut catalog = self.catalog.lock();
+        let has_changed = catalog.spares != *pieces;
+        if has_changed {
+            catalog.spares.clone_from(pieces);
+            catalog.review_all();
+        }
+        has_changed
+    }
+
+    /// The segments of which this node has its share, but not all of those pieces.
+    pub(crate) fn short_of_spares(&self) -> Ranges {
+        let catalog = self.catalog.lock();
+        catalog.own_shares.clone().without(&catalog.with_spares)
     }
 
     pub(crate) fn is_wanted(&self, segment: u64, part: Part) -> bool {

@@ -5,6 +5,9 @@
 //! every other piece. If a seat stays absent, one producer stands in for it. If that one does not,
 //! the next does, and in the end every producer keeps the piece itself. So no rule depends on the
 //! producers' agreeing about who is absent, and a disagreement only keeps more.
+//!
+//! Those who are present must also have the [spares](crate::spares) that their number calls for. If the
+//! others take none, a producer in the end keeps enough pieces to restore the segment by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -166,15 +169,21 @@ impl Signer {
             };
             (seal.signed, seal.signatures) = best;
         }
-        let present = answers
-            .iter()
-            .filter(|(id, answer)| seating.duty(**id).all(|it| answer.pieces.contains(&it)));
-        let present: Vec<_> = present.map(|(&id, _)| id).collect();
-        let unheld = unheld(segment_store.code, &answers);
+        let code = segment_store.code;
+        let keeping = |spares| -> Vec<_> {
+            let has_them =
+                |id: &_| seating.with_spares(code, *id, spares).is_subset(&answers[id].pieces);
+            answers.keys().copied().filter(has_them).collect()
+        };
+        let due = |holders: &[_]| seating.spares_among(code, &seating.committee, holders);
+        let is_left_alone = turns > STAND_INS;
+        let outlasts_a_loss = (0..code.needed).any(|spares| due(&keeping(spares)) <= spares)
+            || is_left_alone && keeping(code.needed).contains(&self.me);
+        let (present, unheld) = (keeping(0), unheld(code, &answers));
         let verdict = match () {
-            () if !segment_store.code.divides() => Verdict::Done,
+            () if !code.divides() => Verdict::Done,
             () if present.len() < self.final_quorum() => Verdict::TooFew,
-            () if unheld.is_empty() => Verdict::Done,
+            () if unheld.is_empty() && outlasts_a_loss => Verdict::Done,
             () => Verdict::Quorate,
         };
         let stage = if matches!(verdict, Verdict::Done) { Stage::Shared } else { Stage::Sealed };
@@ -185,6 +194,12 @@ impl Signer {
             let mine =
                 unheld.into_iter().filter(|&it| self.stands_in(segment, it, &present, turns));
             mine.for_each(|piece| segment_store.want(segment, Part::Piece(piece)));
+            if turns > 0 && !outlasts_a_loss {
+                let spares = if is_left_alone { code.needed } else { due(&present) };
+                for piece in seating.with_spares(code, self.me, spares) {
+                    segment_store.want(segment, Part::Piece(piece));
+                }
+            }
         }
         self.store.release(segment)?;
         self.store.trim_log()?;

@@ -19,8 +19,8 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::{Proposal, READY_MS, State};
 use marrowgate_store::{load_going_back, load_handovers, load_overruling, save_handovers};
 use marrowgate_types::{
-    Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committees, Decision, Handover,
-    Hash, Height, Nonce, Round, Transaction, encode,
+    Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committee, Committees, Decision,
+    Handover, Hash, Height, Nonce, Round, Transaction, encode,
 };
 
 use crate::chain::tree::Tree;
@@ -57,7 +57,8 @@ pub(crate) struct Succession {
 #[derive(Clone, Copy)]
 pub(crate) struct Condition {
     pub(crate) is_current: bool,
-    pub(crate) is_rebuilding: bool,
+    /// Whether it has all the history that it must have before a producer leaves.
+    pub(crate) has_history: bool,
 }
 
 impl Succession {
@@ -222,12 +223,13 @@ impl Succession {
     }
 
     /// The transactions by which this node says that it is ready for the changes that wait for it.
+    /// `condition` is told the committees that the approved removals would lead to.
     pub(crate) fn declarations(
         &mut self,
         io: &Io<'_>,
         config: &Config,
         state: &State,
-        condition: impl FnOnce() -> Condition,
+        condition: impl FnOnce(&[Committee]) -> Condition,
     ) -> Result<Vec<Transaction>, Halt> {
         let height = state.height();
         if std::mem::replace(&mut self.searched.1, height) == height {
@@ -235,10 +237,14 @@ impl Succession {
         }
         let proposals = state.proposals()?;
         self.declared.retain(|id, _| proposals.iter().any(|(open, _)| open == id));
-        if proposals.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (condition, mut transactions) = (condition(), Vec::new());
+        let committee = &state.epoch().committee;
+        let after_removals: Vec<_> = (proposals.iter())
+            .filter(|(_, proposal)| proposal.approvals.len() >= committee.final_quorum())
+            .map(|(_, proposal)| &proposal.decision.change)
+            .filter(|change| matches!(change, Change::RemoveProducer(_)))
+            .map(|change| committee.after(change))
+            .collect();
+        let (condition, mut transactions) = (condition(&after_removals), Vec::new());
         // However long blocks take, a word is repeated before it lapses.
         let patience = blocks_in(io.params, 4_000, 4).min(blocks_in(io.params, READY_MS / 4, 1));
         for (id, proposal) in proposals {
@@ -281,8 +287,7 @@ impl Succession {
         };
         let is_able = match change {
             Change::Rules { rules, .. } => *rules <= config.latest_rules,
-            // The pieces of those who left before must be held again first.
-            Change::RemoveProducer(_) => !condition.is_rebuilding,
+            Change::RemoveProducer(_) => condition.has_history,
             Change::AddProducer(_) | Change::Params(_) | Change::Steward(_) => true,
             Change::Restart(_) => false,
         };

@@ -58,7 +58,7 @@ impl Replica {
             leads_to_archive: self.archive.acts_as_archive()
                 || !self.peers.toward_archives().is_empty(),
             is_rebuilding: self.archive.is_rebuilding(),
-            holdings: self.archive.holdings().into(),
+            holdings: self.archive.holdings(&self.peers.toward_archives()).into(),
             seeks_chain: self.wants_offers(),
             way_ms: self
                 .peers

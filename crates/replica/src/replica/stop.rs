@@ -38,7 +38,7 @@ impl Replica {
     /// A producer needs every block, or else a majority that keeps the state while it is away.
     fn can_mend_state(&self) -> bool {
         let committee = self.port.committees.latest();
-        let held = self.archive.holdings().blocks;
+        let held = self.archive.holdings(&[]).blocks;
         let has_all = held.contains(1) && held.ranges().len() == 1;
         let keepers = self.peers.matching(|peer, link| {
             peer.producer().is_some()

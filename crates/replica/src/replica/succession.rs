@@ -191,9 +191,17 @@ impl Replica {
         self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree);
         let is_current = self.activity() == Activity::Current
             && self.role.producer().is_none_or(|it| it.consensus.is_sure());
-        let condition =
-            || Condition { is_current, is_rebuilding: self.archive.is_rebuilding_without(1) };
         let state = &self.chain.confirmed().state;
+        let condition = |after_removals: &[_]| {
+            let settled = self.peers.links.iter().filter(|(_, link)| {
+                link.status.epoch >= state.epoch().number && !link.status.is_rebuilding
+            });
+            let settled: Vec<_> = settled.filter_map(|(peer, _)| peer.producer()).collect();
+            let has_history = is_current
+                && self.archive.prepare_for_removals(after_removals, &settled)
+                && !self.archive.is_rebuilding_without(1);
+            Condition { is_current, has_history }
+        };
         let own = self.succession.declarations(&self.port.io(), &self.config, state, condition)?;
         if !own.is_empty() {
             // Like a follower's, they need no answer, and are sent again if no block holds them.

@@ -72,8 +72,13 @@ fn rebuild_from_leavers(newcomers: usize, leavers: &[usize], wiped: &[usize]) {
         net.kill(at);
         net.start(at);
     }
-    net.tamper = Some(Box::new(|_, _, message| match &message {
+    net.tamper = Some(Box::new(|_, _, message| match message {
         Message::Archive(ArchiveMessage::Answer(_, Supply::Pieces(_) | Supply::Whole(_))) => None,
+        // An heir that owned up to lacking its pieces would have the others fetch spares first.
+        Message::Status(mut status) => {
+            status.is_rebuilding = false;
+            Some(Message::Status(status))
+        }
         _ => Some(message),
     }));
     for &at in leavers {
