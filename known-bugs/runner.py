@@ -165,6 +165,7 @@ def main() -> bool:
     parser.add_argument(
         "--control", action="store_true", help="leave each trigger out, so that all must pass"
     )
+    parser.add_argument("--replaced", action="store_true", help="first replace each genesis's producers")
     parser.add_argument("--binary", type=Path, default=TARGET / "debug/marrowgate", help="the binary to test")
     parser.add_argument(
         "--logs", type=Path, default=TARGET / "known-bugs/logs", help="where outputs are kept"
@@ -180,6 +181,8 @@ def main() -> bool:
         parser.error(f"there is no {given.binary}: run `cargo build`" if cases else "no case matches")
     if given.control:
         cases = [replace(it, name=f"{it.name} --control", state="fixed") for it in cases]
+    if given.replaced:
+        os.environ["KNOWN_BUGS_REPLACED"] = "1"
     # Under `nohup` this is ignored, and the nodes would inherit that.
     signal.signal(signal.SIGHUP, lambda *_: None)
     os.environ["MARROWGATE"] = str(given.binary.resolve())

@@ -1,6 +1,7 @@
 """A network of real nodes on loopback, and the command line that talks to it."""
 
 import json
+import os
 import random
 import re
 import signal
@@ -15,6 +16,7 @@ from typing import Any
 from harness.addresses import someone
 from harness.case import BINARY, WORK, broken, capture, say, sh, spawn, until, wait_for
 from harness.loopback import free_ports, http
+from harness.replaced import replace_genesis
 
 Done = subprocess.CompletedProcess[str]
 
@@ -40,6 +42,8 @@ class Net:
         self.port, self.key = free_ports(2 * self.count + 12), self.dir / "key.json"
         self.nodes: dict[int, subprocess.Popen[Any]] = {}
         self.make_homes([f"--block-time={block_time}", *(f"--set={it}" for it in sets)], settings)
+        if "KNOWN_BUGS_REPLACED" in os.environ and binary == BINARY:
+            replace_genesis(self)
         if start:
             self.up()
 
