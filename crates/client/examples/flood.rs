@@ -20,6 +20,7 @@ const INSTRUCTIONS: usize = 100_000;
 const TICKS_A_SECOND: usize = 10;
 
 #[tokio::main]
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 async fn main() -> Result<(), Box<dyn Error>> {
     let [_, api, key, rate, seconds] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("give a node's address, a key file, the calls a second and the seconds".into());

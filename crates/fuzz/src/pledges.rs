@@ -15,6 +15,7 @@ fn key(seed: u8) -> SecretKey {
 }
 
 /// The first of three producers.
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 static CONFIG: LazyLock<Config> = LazyLock::new(|| {
     let mut config = crate::wire::config(0);
     let producer = |seed: u8| Producer { name: seed.to_string(), key: key(seed).address() };

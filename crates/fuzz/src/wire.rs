@@ -19,6 +19,7 @@ use crate::canonical;
 use crate::chain::sample_transactions;
 
 /// A lone producer, or with another `seed` a follower of it.
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 pub(crate) fn config(seed: u8) -> Config {
     let mut genesis: Genesis = Sandbox::new().state().ledger().genesis().clone();
     genesis.producers[0].key = SecretKey::from_seed([0; 32]).address();

@@ -106,6 +106,10 @@ impl Restarts {
 
 impl Config {
     /// Whether this node is its chain's only producer.
+    #[allow(
+        clippy::disallowed_fields,
+        reason = "a disk that cannot be read shows no later committee"
+    )]
     pub(crate) fn is_alone(&self) -> bool {
         matches!(&self.genesis.producers[..], [only] if only.key == self.key.address())
     }

@@ -79,6 +79,7 @@ pub(crate) fn create(
 }
 
 /// The last record and its origin, unless later ones are lost to damage.
+#[allow(clippy::disallowed_fields, reason = "it is read before any committee is known")]
 fn last_saved(disk: &dyn Disk, genesis: &Genesis) -> Result<Option<(Record, Origin)>, StoreError> {
     let mut last = Vec::new();
     let reader = RecordReader::open(disk, NAME, FORMAT)?;
@@ -104,6 +105,7 @@ fn last_saved(disk: &dyn Disk, genesis: &Genesis) -> Result<Option<(Record, Orig
 
 /// Whether the file was written in much less time than it took to cast its votes. A record of disk
 /// format 1 names no file, and this shows most copies of one.
+#[allow(clippy::disallowed_fields, reason = "it is read before any committee is known")]
 fn is_younger_than_its_votes(reader: &RecordReader, genesis: &Genesis) -> Result<bool, StoreError> {
     let mut heights = BTreeSet::new();
     reader.scan(|scanned| {

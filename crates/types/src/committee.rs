@@ -67,6 +67,7 @@ pub(crate) fn final_quorum(producers: usize, chosen: Option<u16>) -> usize {
 
 impl Committee {
     /// The producers that `genesis` names. Everyone else asks an [`Epoch`](crate::Epoch).
+    #[allow(clippy::disallowed_fields, reason = "this is the first epoch")]
     pub(crate) fn new(genesis: &Genesis) -> Self {
         let producers = genesis.producers.iter();
         let (roster, names): (Vec<_>, _) = producers.map(|it| (it.key, it.name.clone())).unzip();

@@ -25,6 +25,7 @@ pub struct Committees {
 
 impl Committees {
     /// The founders alone.
+    #[allow(clippy::disallowed_fields, reason = "this is the first epoch")]
     pub fn new(genesis: &Genesis) -> Self {
         let roomiest = Arc::new(genesis.params.clone());
         let all = Arc::new([Arc::new(Committee::new(genesis))]);

@@ -92,6 +92,7 @@ impl Epochs {
     }
 
     /// The same as a release had it whose new blocks named `rules`.
+    #[allow(clippy::disallowed_fields, reason = "this is the first epoch")]
     pub fn under(genesis: &Genesis, rules: Rules) -> Self {
         Self(Arc::new([Arc::new(Epoch {
             number: 0,

@@ -2,6 +2,8 @@
 //!
 //! It holds no network addresses, so a producer can move without starting a new chain.
 
+#![allow(clippy::disallowed_fields, reason = "it defines them")]
+
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 
@@ -215,6 +217,11 @@ impl Params {
 }
 
 impl Genesis {
+    /// How many decimal places a coin has. No change alters that.
+    pub fn decimals(&self) -> u8 {
+        self.params.decimals
+    }
+
     /// Refuses a genesis under which the chain could not keep its promises.
     pub fn check(&self) -> Result<(), BadGenesis> {
         match self.rules {

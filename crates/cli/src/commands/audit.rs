@@ -48,7 +48,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let show = move |done, total| progress.count("blocks replayed", done, total);
     let auditing = async {
         let client = connect_to_show(global).await?;
-        let decimals = client.genesis().await?.params.decimals;
+        let decimals = client.genesis().await?.decimals();
         let parse = |books: String| {
             Accounts::parse(&books, totals, decimals).context(
                 "--books takes the CSV file as `treasury books` printed it, and not one that a spreadsheet has saved again",

@@ -70,7 +70,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let mut fields = Fields::default();
     fields
         .add("address", address)
-        .add("balance", balance.to_coins(genesis.params.decimals))
+        .add("balance", balance.to_coins(genesis.decimals()))
         .add("as of", format_args!("block {height}, which is {}", args.at))
         .add("proof", proof);
     global.print(&Balance { height, address, balance, verified }, fields)

@@ -64,6 +64,7 @@ impl Args {
     }
 
     /// Refuses options that an existing devnet would silently ignore.
+    #[allow(clippy::disallowed_fields, reason = "the options describe how the devnet began")]
     fn check_against(&self, devnet: &Devnet) -> anyhow::Result<()> {
         let (fixed, producers) = (&devnet.genesis().params, devnet.genesis().producers.len());
         let followers = devnet.nodes().len() - producers;

@@ -188,6 +188,7 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
 }
 
 /// Names are other people's text, so they are shown quoted and escaped.
+#[allow(clippy::disallowed_fields, reason = "it shows the genesis")]
 fn describe(genesis: &Genesis) -> anyhow::Result<String> {
     let committee = Epochs::new(genesis).committee().clone();
     let mut text = format!("name         {:?}\nhash         {}\n", genesis.name, genesis.hash());
@@ -207,7 +208,7 @@ fn describe(genesis: &Genesis) -> anyhow::Result<String> {
         write!(text, "\nproducer {id:<3} {} {:?}", producer.key, producer.name)?;
     }
     for Allocation { address, balance } in &genesis.allocations {
-        write!(text, "\nfunded       {address} {}", balance.to_coins(genesis.params.decimals))?;
+        write!(text, "\nfunded       {address} {}", balance.to_coins(genesis.decimals()))?;
     }
     Ok(text)
 }

@@ -33,7 +33,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     {
         global.clear_once_shown(note);
     }
-    let text = show::transaction(&info, client.genesis().await?.params.decimals);
+    let text = show::transaction(&info, client.genesis().await?.decimals());
     global.print_outcome(&info, &LongJson::default(), text, info.status.has_ended())
 }
 

@@ -23,6 +23,7 @@ fn the_guide_works_as_it_is_written() {
 }
 
 #[test]
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 fn a_module_in_assemblyscript_costs_what_its_simulation_says() {
     let network = with_key(Network::launch(3, 0, |_| ()));
     let (dir, api) = (network.dir.path(), network.devnet.node(0).api());

@@ -219,6 +219,7 @@ fn a_producer_has_every_metric_that_the_alerts_and_the_dashboard_read() {
 }
 
 #[test]
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 fn producers_names_the_one_that_is_down_and_gives_the_margin_as_do_the_metrics() {
     let network = Network::launch(4, 0, |_| ());
     let (dir, node) = (network.dir.path(), network.devnet.node(0));

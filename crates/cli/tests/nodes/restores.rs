@@ -97,6 +97,7 @@ fn a_copy_of_a_whole_home_of_format_1_gives_itself_away() {
 }
 
 #[test]
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 fn homes_of_format_1_with_no_sign_of_a_copy_wait_for_every_producer_and_name_it() {
     let (_scratch, devnet) = open_copy(&format!("{OLD_DATA}/format-1-four-producers"));
     let nodes = devnet.nodes();
@@ -130,6 +131,7 @@ fn a_used_key_in_a_new_home_does_not_begin_the_chain_again() {
 }
 
 #[test]
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 fn a_join_that_was_cut_short_can_be_run_again() {
     let dir = tempfile::tempdir().unwrap();
     let home = Home::new(dir.path());

@@ -117,6 +117,7 @@ fn metric(network: &Network, node: usize, name: &str) -> f64 {
 }
 
 #[test]
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 fn neither_strangers_nor_followers_with_a_place_can_make_a_follower_flood_its_upstream() {
     let mut network = Network::launch(1, 1, |_| ());
     let peers = Home::new(network.devnet.node(1).home()).settings().unwrap().peers.listen;

@@ -54,6 +54,7 @@ impl Ledger {
     }
 
     /// The same as a release had it whose new blocks named `rules`.
+    #[allow(clippy::disallowed_fields, reason = "no change alters `max_memory_bytes`")]
     pub fn under(genesis: &Genesis, store: Store, rules: Rules) -> Self {
         let (modules, step_watcher) = (Modules::new(&genesis.params), OnceLock::new());
         let (genesis, chain) = (genesis.clone(), genesis.chain());

@@ -18,6 +18,7 @@ pub(crate) struct Charter {
 }
 
 impl Charter {
+    #[allow(clippy::disallowed_fields, reason = "this is the first charter")]
     pub(crate) fn of(genesis: &Genesis) -> Self {
         let (params, steward) = (genesis.params.clone(), genesis.steward());
         Self { rules: Rules::FIRST, params, steward, reservations: Vec::new() }

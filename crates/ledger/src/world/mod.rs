@@ -114,6 +114,7 @@ pub(crate) struct World {
 }
 
 impl World {
+    #[allow(clippy::disallowed_fields, reason = "no change alters `step_gap_blocks`")]
     pub(crate) fn genesis(genesis: &Genesis, first_epoch: &Epochs, store: &Store) -> Result<Self> {
         let header = Header {
             height: Height::ZERO,

@@ -225,6 +225,7 @@ impl Prepaid {
         self.pins.map_or(Rules::FIRST, |pins| pins.prices)
     }
 
+    #[allow(clippy::disallowed_fields, reason = "a call without pins began before any change")]
     fn unit_price(&self, genesis: &Genesis) -> Amount {
         self.pins.map_or(genesis.params.unit_price, |pins| pins.unit_price)
     }

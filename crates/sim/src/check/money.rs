@@ -56,6 +56,7 @@ pub(super) struct Money {
 }
 
 impl Money {
+    #[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
     pub(super) fn new(setup: &Setup, genesis: &Genesis) -> Self {
         let balances = genesis.allocations.iter().map(|it| (it.address, it.balance.0 as i128));
         Self {

@@ -136,6 +136,7 @@ impl Cluster {
     }
 
     /// The length of a slot.
+    #[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
     pub fn slot_ms(&self) -> u64 {
         self.genesis.params.block_time_ms
     }

@@ -65,6 +65,7 @@ impl Ran {
 impl Replay {
     /// An audit that has seen only the genesis, and keeps its state in the empty `store`, which it
     /// writes to whenever more than `max_dirty_bytes` are only in memory.
+    #[allow(clippy::disallowed_fields, reason = "an audit begins at the genesis")]
     pub fn new(genesis: &Genesis, store: Store, max_dirty_bytes: u64) -> Result<Self, Error> {
         genesis.check()?;
         let state = Ledger::new(genesis, store).genesis_state()?;

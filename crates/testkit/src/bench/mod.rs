@@ -3,6 +3,8 @@
 //! It uses only what any client can. Everything that it sends is due at a time that does not
 //! depend on how the nodes are doing, and waits are measured from that time.
 
+#![allow(clippy::disallowed_fields, reason = "a scenario describes how its chain begins")]
+
 mod background;
 mod book;
 mod claims;

@@ -3,6 +3,8 @@
 //! Nodes are numbered from 0, producers first. They stop when the [`Devnet`] is dropped, and when
 //! its process dies in any way. A node that dies stays dead until it is started again.
 
+#![allow(clippy::disallowed_fields, reason = "a devnet's homes follow its genesis")]
+
 mod error;
 mod homes;
 mod node;

@@ -58,6 +58,7 @@ struct Chain {
 
 /// A chain whose block 2 starts a computation of several steps, and parks a call behind it. The
 /// producers vote for whatever `forge` makes of a block, and for `extra` in block 3.
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 fn chain(extra: &[Transaction], forge: impl Fn(&mut Block)) -> Chain {
     let (genesis, contract) = (genesis(), Address::of_contract(key(9).address(), Nonce(0)));
     let sign = |body: Body| body.sign(&key(9)).unwrap();
@@ -158,6 +159,7 @@ fn a_block_that_is_out_of_place_or_has_other_batches_is_caught() {
 }
 
 #[test]
+#[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 fn a_block_over_its_budget_is_caught() {
     let code = vec![0; MAX_CODE_BYTES];
     let heavy = body(3, Action::Deploy { code, reads: vec![] }).sign(&key(9)).unwrap();
