@@ -245,6 +245,12 @@ pub enum Hindrance {
     )]
     LaterBlock { height: Height },
     #[error(
+        "this producer is alone on its disk, but its marks show that it has voted after a later change, \
+         which may have added others. Start those and list one in `peers.seeds`, or `marrowgate restore` a \
+         later backup. To give that change and all later blocks up, add --ignore-followers"
+    )]
+    LaterChange,
+    #[error(
         "this producer's log has lost block {height}, which it is locked on, and no other producer \
          has given it back. Start the others. If none has it, {LAST_RESORT}"
     )]

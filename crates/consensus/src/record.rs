@@ -40,6 +40,13 @@ pub struct Progress {
     asked: Round,
 }
 
+impl Progress {
+    /// The last epoch in which it has voted, or which it has asked to enter.
+    pub fn epoch(&self) -> u64 {
+        self.voted.map_or(self.asked, |(round, _)| round.max(self.asked)).epoch()
+    }
+}
+
 /// A producer's vote record. Each one saved replaces the last.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Record {

@@ -115,6 +115,11 @@ pub struct Votes {
 }
 
 impl Votes {
+    /// The epoch that the marks showed at the start.
+    pub fn marked_epoch(&self) -> u64 {
+        self.marks.epoch()
+    }
+
     /// Whether the data has ever had a mark outside its home.
     pub fn has_had_mark(&self) -> bool {
         self.marks.is_kept

@@ -140,7 +140,7 @@ impl Producer {
         }
         let is_unproven =
             record.as_ref().is_some_and(Record::is_unproven) && !matches!(trust, Trust::Old(_));
-        let wait = Wait::new(config, is_unproven && votes.has_had_mark());
+        let wait = Wait::new(config, &votes, is_unproven);
         let mut consensus = Consensus::new(
             consensus::Config {
                 committees: succession.committees().clone(),

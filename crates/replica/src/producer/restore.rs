@@ -7,12 +7,13 @@
 //! - It has an offer. It then catches up from a follower that has the block, as from any peer, but never in
 //!   a way that skips a block which nobody could fetch later. Or its operator brings the blocks over.
 //! - It has no block at all, and so does not even know who the producers are.
+//! - It is alone, but its marks show a later epoch, in which it may not have been.
 //! - Its mark is gone, and no producer is free of doubt. They may then all have been rolled back.
 
 use std::collections::BTreeSet;
 
 use marrowgate_consensus::Hindrance;
-use marrowgate_store::trust::Trust;
+use marrowgate_store::trust::{Trust, Votes};
 use marrowgate_types::{BlockRef, Height};
 
 use super::{Around, Producer};
@@ -39,14 +40,19 @@ pub(super) struct Wait {
     offered: Option<Height>,
     lacks_first_block: bool,
     lacks_mark: bool,
+    /// The epoch of its marks, while it is alone in an earlier one.
+    later_epoch: Option<u64>,
     /// Whether a linked producer has blocks, and does not seek the chain itself.
     has_settled_peer: bool,
 }
 
 impl Wait {
-    pub(super) fn new(config: &Config, lacks_mark: bool) -> Self {
+    pub(super) fn new(config: &Config, votes: &Votes, is_unproven: bool) -> Self {
         let lacks_first_block = config.trust_disk && !config.from_genesis;
-        Self { lacks_first_block, lacks_mark, ..Self::default() }
+        let lacks_mark = is_unproven && votes.has_had_mark();
+        let later_epoch =
+            (!config.from_genesis && !config.ignore_followers).then(|| votes.marked_epoch());
+        Self { lacks_first_block, lacks_mark, later_epoch, ..Self::default() }
     }
 
     fn lacks_voucher(&self) -> bool {
@@ -109,7 +115,8 @@ impl Producer {
             }
             _ if !self.consensus.is_about_to_trust() => None,
             Some(height) => Some(Hindrance::LaterBlock { height }),
-            None => self.wait.lacks_first_block.then_some(Hindrance::NoBlocks),
+            None if self.wait.lacks_first_block => Some(Hindrance::NoBlocks),
+            None => self.wait.later_epoch.map(|_| Hindrance::LaterChange),
         }
     }
 
@@ -119,6 +126,8 @@ impl Producer {
         let (seeks_chain, wait) = (self.seeks_chain(), &mut self.wait);
         wait.offered = offered;
         wait.lacks_first_block &= around.chain.confirmed().block.height == Height::ZERO;
+        wait.later_epoch
+            .take_if(|it| *it <= around.io.committee.epoch() || around.io.producers > 1);
         wait.stalled_ms =
             self.consensus.is_stalled().then(|| wait.stalled_ms.unwrap_or(around.io.uptime_ms));
         wait.has_settled_peer = seeks_chain
@@ -132,7 +141,8 @@ impl Producer {
         if self.asks_followers && !seeks_chain {
             around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
         }
-        self.consensus.set_awaiting_blocks(must_wait || wait.lacks_first_block);
+        self.consensus
+            .set_awaiting_blocks(must_wait || wait.lacks_first_block || wait.later_epoch.is_some());
     }
 
     /// Says whether to go on from a certified block that a follower shows and holds, and if so keeps that

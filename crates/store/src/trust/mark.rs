@@ -141,6 +141,11 @@ impl Marks {
         self.found.iter().any(|&(of, progress)| of > era || of == era && record.lacks(progress))
     }
 
+    /// The epoch of the latest mark that was there at the start.
+    pub(super) fn epoch(&self) -> u64 {
+        self.found.iter().map(|(era, progress)| (era, progress.epoch())).max().map_or(0, |it| it.1)
+    }
+
     /// An era that follows `era` and that of every mark.
     pub(super) fn era_after(&self, era: Era, now: Timestamp) -> Era {
         let latest = self.found.iter().fold(era, |latest, mark| latest.max(mark.0));
