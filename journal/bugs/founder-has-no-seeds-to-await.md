@@ -10,9 +10,10 @@ also undo such an edit. So it has no seed to wait for. With --control it lists t
 
 **Cause.** An unproven producer waits only for its committee and its seeds, and the manual never gives a lone founder any.
 
-**Fix.** A producer whose mark is gone goes on only beside one that is free of doubt. The wait for seeds is deleted. Its disk is byte for byte that of a sound lone producer that
-has lost its mark, so no rule can let one go on and stop the other. A follower cannot vouch either, since it may have been cut off before the lost blocks.
+**Tried.** A producer whose mark was gone went on only beside one that was free of doubt. The case then passed, but every sound lone producer without its mark halted, and so did a
+restart of all without theirs. Those must go on, so it was undone.
 
-**Cost.** A chain whose marks are all gone, as in containers with no volume for them, waits until they are back or it is given `--trust-disk`. `marrowgate devnet` expects no marks, since a resting devnet's are swept away.
+**Why it stays.** The founder's disk, settings and silent network are just those of a sound lone producer that has lost its mark. No rule can let one go on and stop the other.
+It waits 4 to 16 s for [offers](../offers.md), so a running node that knows better and dials it stops it. In this case none runs.
 
-**Test.** [`mends/founder_has_no_seeds_to_await`](../../known-bugs/cases/mends/founder_has_no_seeds_to_await.py). In the simulator, `snapshots_of_all_that_have_lost_their_marks_wait_though_no_other_node_runs`.
+**Test.** [`mends/founder_has_no_seeds_to_await`](../../known-bugs/cases/mends/founder_has_no_seeds_to_await.py), which is expected to fail.

@@ -93,6 +93,7 @@ impl Client {
     }
 
     /// The parameters of the next block. They may change, so each call asks the node.
+    #[allow(clippy::disallowed_fields, reason = "such a node is too old to know of changes")]
     pub async fn params(&self) -> Result<Params> {
         match self.find::<marrowgate_api::ChainInfo>("/v1/chain").await? {
             Some(chain) => Ok(chain.params),

@@ -232,11 +232,11 @@ pub enum Hindrance {
     )]
     Unprovable { doubtful: usize },
     #[error(
-        "no producer has the mark of its votes, so all their disks may be old snapshots. Give each its \
-         earlier folder as --marks. If those are gone, and no disk was rolled back, restart the \
-         producers once with --trust-disk. If one may have been, {LAST_RESORT}"
+        "this producer's disk cannot be told from a copy made before the chain had other producers, \
+         so it does not vote until every node in `peers.seeds` has answered. Start them. If they are \
+         gone for good, {LAST_RESORT}"
     )]
-    NoMarks,
+    SilentSeeds,
     #[error(
         "another node has proved that block {height} is final, which this disk lacks, so the chain \
          goes on from no earlier one. Start the node that holds it. If this producer does not catch up, \

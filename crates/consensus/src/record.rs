@@ -130,12 +130,6 @@ impl Record {
         Self { unproven: true, ..self }
     }
 
-    /// The same record, to be saved where something else will raise that doubt again.
-    #[must_use]
-    pub fn proven(self) -> Self {
-        Self { unproven: false, ..self }
-    }
-
     /// Whether it is [unproven](Self::unproven), and the others have yet to settle that.
     pub fn is_unproven(&self) -> bool {
         self.unproven

@@ -110,8 +110,6 @@ pub struct Start<'a> {
 pub struct Votes {
     file: VoteFile,
     marks: Marks,
-    /// Whether a lost mark is the only reason why the record is unproven.
-    lacks_only_mark: bool,
 }
 
 impl Votes {
@@ -120,17 +118,8 @@ impl Votes {
         self.marks.epoch()
     }
 
-    /// Whether the data has ever had a mark outside its home.
-    pub fn has_had_mark(&self) -> bool {
-        self.marks.is_kept
-    }
-
     /// Makes `record` durable. The marks follow, so a crash never leaves one ahead of the record.
     pub fn save(&mut self, record: &Record) -> Result<(), StoreError> {
-        // The mark stays lost instead, so that a start with the right folder of marks ends the doubt.
-        if self.lacks_only_mark && record.is_unproven() {
-            return self.file.save(&record.clone().proven());
-        }
         self.file.save(record)?;
         record.progress().map_or(Ok(()), |progress| self.marks.note((self.file.era, progress)))
     }
@@ -161,7 +150,7 @@ pub fn judge_producer(
             remove_copy_mark(&**disk)?;
         }
         file.era = marks.era_after(file.era, start.now);
-        let votes = Votes { file, marks, lacks_only_mark: false };
+        let votes = Votes { file, marks };
         return Ok(ProducerDisk { trust: Trust::Old(Sign::Empty), record: None, votes });
     };
     let is_rolled_back = marks.are_ahead_of(file.era, &saved.record);
@@ -179,10 +168,9 @@ pub fn judge_producer(
     }
     remove_copy_mark(&**disk)?;
 
-    // This doubt is never saved, since no mark is written while it lasts. So a start that was given the
-    // wrong folder of marks leaves the disk sound.
-    let lacks_only_mark = trust == Trust::Sound && marks.is_lost;
-    if lacks_only_mark {
+    // This doubt need not be saved here, since no mark is written before a record that carries it. So
+    // a command that only looks, and was given the wrong folder of marks, leaves the disk sound.
+    if trust == Trust::Sound && marks.is_lost {
         tracing::warn!(
             "the mark of this producer's votes is gone from its folder of marks, so its data cannot \
              be told from a snapshot. Always give --marks the same folder, on a volume that lasts"
@@ -204,7 +192,7 @@ pub fn judge_producer(
         trust =
             if start.trust_disk { Trust::Old(Sign::LostBlock) } else { Trust::LacksBlock(block) };
     }
-    Ok(ProducerDisk { trust, record: Some(record), votes: Votes { file, marks, lacks_only_mark } })
+    Ok(ProducerDisk { trust, record: Some(record), votes: Votes { file, marks } })
 }
 
 fn find_sign(

@@ -99,7 +99,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     } else {
         Devnet::create(&program, &args.dir, &args.plan()?)?
     };
-    devnet.use_machines_marks()?;
+    devnet.use_machines_marks();
     devnet.start_all()?;
     tokio::select! {
         () = &mut stop => {}

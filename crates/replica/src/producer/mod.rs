@@ -231,6 +231,7 @@ impl Producer {
                 let sign = if let Trust::Old(sign) = self.trust { Some(sign) } else { None };
                 tracing::error!(
                     waiting_for = awaited.map(tracing::field::debug),
+                    silent_seeds = self.wait.awaited_seeds().map(tracing::field::debug),
                     here = sign.map(tracing::field::display),
                     "{hindrance}"
                 );

@@ -8,7 +8,8 @@
 //!   a way that skips a block which nobody could fetch later. Or its operator brings the blocks over.
 //! - It has no block at all, and so does not even know who the producers are.
 //! - It is alone, but its marks show a later epoch, in which it may not have been.
-//! - Its mark is gone, and no producer is free of doubt. They may then all have been rolled back.
+//! - Its disk is unproven, no producer is free of that doubt, and a seed has not answered. That seed may have
+//!   become a producer since.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +22,7 @@ use crate::io::Io;
 use crate::limits::{MAX_DEPTH, heartbeat_ms};
 use crate::overlay::LONGEST_PAUSE_BEATS;
 use crate::overlay::offer::is_later;
-use crate::{Config, Peer, Place};
+use crate::{Action, Config, Endpoint, Peer, Place};
 
 /// In this many heartbeats, a producer that has just linked to the others hears whether they make blocks.
 const HEARING_BEATS: u64 = 4;
@@ -39,7 +40,9 @@ pub(super) struct Wait {
     /// The height of the offer.
     offered: Option<Height>,
     lacks_first_block: bool,
-    lacks_mark: bool,
+    /// The seeds that an unproven producer has not reached in this run.
+    silent_seeds: BTreeSet<Endpoint>,
+    dial_due_ms: u64,
     /// The epoch of its marks, while it is alone in an earlier one.
     later_epoch: Option<u64>,
     /// Whether a linked producer has blocks, and does not seek the chain itself.
@@ -49,17 +52,37 @@ pub(super) struct Wait {
 impl Wait {
     pub(super) fn new(config: &Config, votes: &Votes, is_unproven: bool) -> Self {
         let lacks_first_block = config.trust_disk && !config.from_genesis;
-        let lacks_mark = is_unproven && votes.has_had_mark();
+        let others = config.seeds.iter().filter(|&it| Some(it) != config.advertise.as_ref());
+        let silent_seeds = others.filter(|_| is_unproven).cloned().collect();
         let later_epoch =
             (!config.from_genesis && !config.ignore_followers).then(|| votes.marked_epoch());
-        Self { lacks_first_block, lacks_mark, later_epoch, ..Self::default() }
+        Self { lacks_first_block, silent_seeds, later_epoch, ..Self::default() }
     }
 
-    fn lacks_voucher(&self) -> bool {
-        self.lacks_mark && !self.has_settled_peer
+    pub(super) fn awaited_seeds(&self) -> Option<&BTreeSet<Endpoint>> {
+        Some(&self.silent_seeds).filter(|it| !it.is_empty() && !self.has_settled_peer)
     }
 
-    /// Whether followers have had two turns to dial since a majority was linked, and since a node last turned up.
+    /// Dials the awaited seeds once a turn, since the mesh does not say which of them it has reached.
+    fn call_seeds(&mut self, around: &mut Around<'_>, turn_ms: u64) {
+        let links = &around.peers.links;
+        self.silent_seeds
+            .retain(|seed| links.values().all(|it| it.status.endpoint.as_ref() != Some(seed)));
+        self.has_settled_peer = links.iter().any(|(peer, it)| {
+            peer.producer().is_some()
+                && it.status.confirmed > Height::ZERO
+                && !it.status.seeks_chain
+        });
+        if let Some(seeds) = self.awaited_seeds()
+            && around.io.reached(self.dial_due_ms)
+        {
+            seeds.iter().for_each(|seed| around.io.act(Action::Dial(seed.clone())));
+            self.dial_due_ms = around.io.uptime_ms + turn_ms;
+        }
+    }
+
+    /// Whether followers have had two turns to dial since a majority and the seeds were reached, and since
+    /// a node last turned up.
     /// Anyone can make new followers, so those count only for as long as the deepest tree needs.
     fn have_followers_had_time(&mut self, around: &mut Around<'_>) -> bool {
         let turn_ms = u64::from(LONGEST_PAUSE_BEATS) * heartbeat_ms(around.io.params);
@@ -72,7 +95,10 @@ impl Wait {
                 self.last_ms = now_ms;
             }
         }
-        if around.peers.producers().len() < around.io.producers / 2 {
+        self.call_seeds(around, turn_ms);
+        if around.peers.producers().len() < around.io.producers / 2
+            || self.awaited_seeds().is_some()
+        {
             self.last_ms = now_ms;
         }
         around.io.reached(self.last_ms.max(self.last_producer_ms) + 2 * turn_ms)
@@ -82,6 +108,10 @@ impl Wait {
 impl Producer {
     pub(crate) fn seeks_chain(&self) -> bool {
         self.asks_followers && self.has_old_disk()
+    }
+
+    pub(crate) fn note_reached(&mut self, endpoint: &Endpoint) {
+        self.wait.silent_seeds.remove(endpoint);
     }
 
     /// Says once that a recovery on the operator's word has ended.
@@ -107,14 +137,12 @@ impl Producer {
     /// What keeps it from going on, if time alone will not end that.
     pub(super) fn lasting_wait(&self) -> Option<Hindrance> {
         match self.wait.offered {
-            _ if self.consensus.is_awaiting_proof() => {
-                let have_all_answered = self.consensus.hindrance().is_none();
-                let has_blocks = !matches!(self.trust, Trust::LacksBlock(_));
-                (have_all_answered && has_blocks && self.wait.lacks_voucher())
-                    .then_some(Hindrance::NoMarks)
-            }
-            _ if !self.consensus.is_about_to_trust() => None,
+            _ if !self.is_about_to_go_on() || matches!(self.trust, Trust::LacksBlock(_)) => None,
             Some(height) => Some(Hindrance::LaterBlock { height }),
+            None if self.consensus.is_awaiting_proof() => self
+                .consensus
+                .hindrance()
+                .or(self.wait.awaited_seeds().map(|_| Hindrance::SilentSeeds)),
             None if self.wait.lacks_first_block => Some(Hindrance::NoBlocks),
             None => self.wait.later_epoch.map(|_| Hindrance::LaterChange),
         }
@@ -130,14 +158,7 @@ impl Producer {
             .take_if(|it| *it <= around.io.committee.epoch() || around.io.producers > 1);
         wait.stalled_ms =
             self.consensus.is_stalled().then(|| wait.stalled_ms.unwrap_or(around.io.uptime_ms));
-        wait.has_settled_peer = seeks_chain
-            && around.peers.links.iter().any(|(peer, it)| {
-                peer.producer().is_some()
-                    && it.status.confirmed > Height::ZERO
-                    && !it.status.seeks_chain
-            });
-        let must_wait = seeks_chain
-            && (!wait.have_followers_had_time(around) || offered.is_some() || wait.lacks_voucher());
+        let must_wait = seeks_chain && (!wait.have_followers_had_time(around) || offered.is_some());
         if self.asks_followers && !seeks_chain {
             around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
         }

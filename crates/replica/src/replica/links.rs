@@ -15,6 +15,7 @@ impl Replica {
         }
         if let Some(endpoint) = dialled {
             self.peers.links.entry(peer).and_modify(|link| link.is_dialled = true);
+            self.with_producer(|producer, _| producer.note_reached(&endpoint));
             self.dial_ended(&endpoint, Some(peer));
         }
     }

@@ -120,7 +120,7 @@ fn trust_disks(net: &mut Net, producers: usize) {
 
 #[test]
 fn sound_disks_that_have_lost_their_marks_go_on_by_themselves() {
-    let sizes = [(2, 1, 0), (3, 2, 0), (4, 3, 0), (4, 1, 1), (7, 2, 1), (7, 6, 0)];
+    let sizes = [(1, 1, 0), (2, 1, 0), (2, 2, 0), (3, 3, 0), (4, 4, 0), (4, 1, 1), (7, 2, 1)];
     for ((producers, restarted, down), followers) in
         sizes.into_iter().flat_map(|it| [(it, 0), (it, 1)])
     {
@@ -138,57 +138,6 @@ fn sound_disks_that_have_lost_their_marks_go_on_by_themselves() {
                 net.final_height(0) > before + 1 && (0..restarted).all(|at| net.view(at).voting)
             });
         }
-    }
-}
-
-#[test]
-fn snapshots_of_all_that_have_lost_their_marks_wait_though_no_other_node_runs() {
-    for producers in [1, 2, 3, 4] {
-        let net = roll_back_without_marks(producers, 0, producers);
-        assert_eq!(hindrance(&net, 0), Some(Hindrance::NoMarks));
-    }
-}
-
-#[test]
-fn sound_disks_that_have_all_lost_their_marks_go_on_once_they_get_those_back_or_are_trusted() {
-    for (producers, are_found) in (1..=4).flat_map(|it| [(it, false), (it, true)]) {
-        let mut net = with_marks(producers, 1);
-        net.pay(0, ALICE, 5);
-        net.until_paid(ALICE, 5);
-        let marks: Vec<_> = net.nodes.iter().map(|it| it.config.marks.clone()).collect();
-        (0..producers).for_each(|at| net.kill(at));
-        (0..producers).for_each(|at| give_new_marks(&mut net, at));
-        for _ in 0..2 {
-            (0..producers).for_each(|at| net.start(at));
-            net.run_slots(60);
-            assert_eq!(hindrance(&net, 0), Some(Hindrance::NoMarks));
-            (0..producers).for_each(|at| net.kill(at));
-        }
-        for (at, marks) in marks.into_iter().enumerate().take(producers) {
-            match are_found {
-                true => net.nodes[at].config.marks = marks,
-                false => net.nodes[at].config.trust_disk = true,
-            }
-            net.start(at);
-        }
-        net.until_paid(ALICE, 5);
-        net.pay(0, ALICE, 1);
-        net.until_paid(ALICE, 6);
-    }
-}
-
-#[test]
-fn an_empty_disk_and_lost_marks_need_no_operator_while_they_are_no_majority() {
-    for (producers, unmarked) in [(4, 1), (5, 1), (6, 2), (7, 2)] {
-        let mut net = with_marks(producers, 0);
-        let before = net.final_height(0);
-        (0..producers).for_each(|at| net.kill(at));
-        net.replace_disk(0, MemDisk::new());
-        (1..=unmarked).for_each(|at| give_new_marks(&mut net, at));
-        (0..producers).for_each(|at| net.start(at));
-        net.until("all vote", 60_000, |net| {
-            net.final_height(0) > before + 2 && net.views().all(|it| it.voting)
-        });
     }
 }
 
@@ -272,4 +221,19 @@ fn trusted_producers_that_have_all_lost_their_last_blocks_do_not_replace_a_follo
     }
     net.run_slots(100);
     assert!(was.is_some() && hash(&net, 0).is_none_or(|now| Some(now) == was));
+}
+
+#[test]
+fn an_empty_disk_and_lost_marks_need_no_operator_while_they_are_no_majority() {
+    for (producers, unmarked) in [(4, 1), (5, 1), (6, 2), (7, 2)] {
+        let mut net = with_marks(producers, 0);
+        let before = net.final_height(0);
+        (0..producers).for_each(|at| net.kill(at));
+        net.replace_disk(0, MemDisk::new());
+        (1..=unmarked).for_each(|at| give_new_marks(&mut net, at));
+        (0..producers).for_each(|at| net.start(at));
+        net.until("all vote", 60_000, |net| {
+            net.final_height(0) > before + 2 && net.views().all(|it| it.voting)
+        });
+    }
 }

@@ -76,11 +76,8 @@ impl Devnet {
 
     /// Has its producers mark their votes in the machine's folder, as they do when started by hand.
     /// Otherwise they do so in the devnet's, which leaves nothing behind when that is deleted.
-    ///
-    /// The machine sweeps away the marks of a devnet that has rested for a day, so none is expected.
-    pub fn use_machines_marks(&mut self) -> Result<()> {
+    pub fn use_machines_marks(&mut self) {
         self.nodes.iter_mut().for_each(|node| node.marks = None);
-        self.nodes.iter().try_for_each(|node| node.expect_no_mark())
     }
 
     /// Takes up the devnet in `dir` again, and starts nothing. The nodes move to other ports if

@@ -240,14 +240,9 @@ impl Node {
         marrowgate_disk::if_found(fs::remove_file(self.home().join("last-vote")))
             .and_then(|_| remove_additions(&data, &saved))
             .and_then(|()| copy_folder(&saved, &data))
-            .map_err(at(&saved))?;
-        self.expect_no_mark()
-    }
-
-    /// Makes its data forget that it has had a mark of its votes.
-    pub(super) fn expect_no_mark(&self) -> Result<()> {
-        let note = self.home.data().join("chain/marked");
-        marrowgate_disk::if_found(fs::remove_file(&note)).map(drop).map_err(at(&note))
+            .and_then(|()| marrowgate_disk::if_found(fs::remove_file(data.join("chain/marked"))))
+            .map(drop)
+            .map_err(at(&saved))
     }
 
     fn saved_data(&self) -> PathBuf {
