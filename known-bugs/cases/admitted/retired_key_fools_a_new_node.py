@@ -17,7 +17,9 @@ assert net.change("--remove", "node0", via=successor)
 lose_disks(net, founder)
 net.stop(successor)
 net.restore(founder, WORK / "backup")
+net.options = ["--ignore-followers"]
 net.start(founder, trust_disk=True)
+net.options = []
 assert net.ready(founder) == "ready", net.log(founder)
 net.json("transfer", shop, 5, "--id", "never-made")
 new = net.join(net.port + 2 * (successor if CONTROL else founder) + 1)

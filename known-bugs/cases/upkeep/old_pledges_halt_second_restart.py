@@ -14,6 +14,7 @@ from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.changing import Changing
 
 net, stayers = Changing(5, block_time="100ms"), [0, 1, 2]
+assert net.reach(1)
 net.json("backup", "--home", net.home(0), WORK / "backup")
 assert net.reach(net.height() + 120)
 net.kill(3, 4)

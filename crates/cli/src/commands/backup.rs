@@ -234,7 +234,8 @@ async fn standing(home: &Home, global: &Global) -> anyhow::Result<(Option<Height
                      it holds only what is on this disk",
                 ));
             }
-            lock => return Ok(lock.map(|_| (None, false))?),
+            Ok(_) | Err(HomeError::Missing(_)) => return Ok((None, false)),
+            Err(error) => return Err(error.into()),
         },
     };
     let named = match global.api_is_typed {
