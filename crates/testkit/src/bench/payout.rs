@@ -216,8 +216,11 @@ async fn meddle(
         latest = latest.max(height);
     }
     let ((landed, paid), (withdrawn, outcome)) = (payout.end().await?, withdrawal.end().await?);
-    // Cancelling a payout voids the approvals that wait behind it.
-    let lapses = paid.status == TxStatus::Failed && status == TxStatus::Waiting;
+    let block = run.ask(run.next_node(), async |client| client.raw_block(withdrawn).await).await.1;
+    // Before rules 5, cancelling a payout voids every approval that waits behind it.
+    let lapses = paid.status == TxStatus::Failed
+        && status == TxStatus::Waiting
+        && block.block.rules < marrowgate_types::Rules::FIFTH;
     let (what, due, amount) = match lapses {
         true => ("the withdrawal lapses", TxStatus::Failed, Amount::ZERO),
         false => ("the withdrawal goes through", TxStatus::Succeeded, WITHDRAWAL),
