@@ -249,7 +249,9 @@ pub enum BadKeyChange {
     #[error("money can be taken back only from accounts whose invitation has expired unused")]
     TooEarly,
     #[error(
-        "since the officer signed this approval, they have revoked its order or it has been carried out"
+        "since the officer signed this approval, they have revoked its order or it has been \
+         carried out. A new approval by the commands of 0.4.0 cannot be told from such a one, so use \
+         those of this release"
     )]
     Revoked,
     #[error(
