@@ -112,7 +112,7 @@ test("a vote is called counted only if it is, wherever the network is cut", asyn
     await own.see(`${name}?`);
     const prepare = () => own.page.getByRole("radio", { name: "yes" }).check();
     const times = async () => (await treasury.marks(name, { Id: "voter" }))?.length ?? 0;
-    return { prepare, button: /^Sign and vote$/, success: /You voted yes/, times };
+    return { prepare, button: /^Sign and (change )?vote$/, success: /You voted yes/, times };
   });
 });
 
