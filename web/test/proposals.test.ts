@@ -5,7 +5,6 @@ import { after, type TestContext, test } from "node:test";
 import { Board, Key, Treasury } from "../client/index.ts";
 import { launch, PHONE, visit } from "./browser.ts";
 import { crowd, Devnet, until } from "./devnet.ts";
-import { openBug } from "./open-bug.ts";
 import { file, SmallCoop, signedBy } from "./small-coop.ts";
 import { card, omits, says } from "./words.ts";
 
@@ -79,7 +78,7 @@ test("a ballot's proposal says that it was carried out", async (t) => {
   await says(tab, /This has been carried out/);
 });
 
-openBug("F1426", "an abandoned import is not called carried out", async (t) => {
+test("an abandoned import is not called carried out", async (t) => {
   const all = crowd(10_200);
   const own = await annsOwn(all.slice(0, 3));
   const found = (await Treasury.open(net.client, own.fund)) ?? assert.fail();
@@ -94,7 +93,7 @@ openBug("F1426", "an abandoned import is not called carried out", async (t) => {
   const tab = await visit(t, browser, net.api);
   await tab.open(...route);
   await tab.see("Proposals");
-  return () => omits(tab, /This has been carried out/);
+  await omits(tab, /This has been carried out/);
 });
 
 test("a recovery that is half done is not called carried out", async (t) => {

@@ -8,7 +8,6 @@
 //
 // Release 0.4.0 kept a *local* key in the browser instead. Those still sign, and no more are made.
 
-import { p256 } from "@noble/curves/nist.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
@@ -51,35 +50,22 @@ function derivedKey(credential: PublicKeyCredential): Key | null {
   return seed ? new Key(new Uint8Array(seed as ArrayBuffer)) : null;
 }
 
-const POINT_BYTES = 65;
+/** An uncompressed point of P-256, alone and as a browser gives it. */
+const POINT_BYTES = { bare: 65, encoded: 91 };
 
 const pointKey = (handle: Uint8Array, point: Uint8Array) =>
   new Key(sha256(concatBytes(HANDLE_DOMAIN, handle, point)));
-
-/** The two public keys that can have made a signature on P-256. A signature of another kind gives none. */
-function pointsOf({ response }: PublicKeyCredential): Uint8Array[] {
-  const { authenticatorData, clientDataJSON, signature } =
-    response as AuthenticatorAssertionResponse;
-  const signed = sha256(
-    concatBytes(new Uint8Array(authenticatorData), sha256(new Uint8Array(clientDataJSON))),
-  );
-  try {
-    const parsed = p256.Signature.fromBytes(new Uint8Array(signature), "der");
-    return [0, 1].map((bit) => parsed.addRecoveryBit(bit).recoverPublicKey(signed).toBytes(false));
-  } catch {
-    return [];
-  }
-}
 
 function handleOf({ response }: PublicKeyCredential): Uint8Array {
   return new Uint8Array((response as AuthenticatorAssertionResponse).userHandle ?? []);
 }
 
 /** Of both kinds, since a passkey may have PRF on one device and lack it on the one that made it. */
-function keysOf(used: PublicKeyCredential): Key[] {
-  const handle = handleOf(used);
-  const keys = [derivedKey(used), ...pointsOf(used).map((point) => pointKey(handle, point))];
-  return keys.filter((key) => key !== null);
+async function keysOf(used: PublicKeyCredential): Promise<Key[]> {
+  const points = (await import("./decoder.js")).pointsOf(used);
+  return [derivedKey(used), ...points.map((point) => pointKey(handleOf(used), point))].filter(
+    (key) => key !== null,
+  );
 }
 
 async function prompt(request: Promise<Credential | null>): Promise<PublicKeyCredential> {
@@ -170,11 +156,11 @@ export async function enrol(
 function pointOf(made: PublicKeyCredential): Uint8Array {
   const response = made.response as AuthenticatorAttestationResponse;
   const encoded = response.getPublicKeyAlgorithm() === ES256 && response.getPublicKey();
-  if (!encoded)
+  if (!encoded || encoded.byteLength !== POINT_BYTES.encoded)
     throw new Error(
       "this device's passkeys cannot keep a key safely, so nothing was done. Use another device, such as your phone",
     );
-  return p256.Point.fromBytes(new Uint8Array(encoded).slice(-POINT_BYTES)).toBytes(false);
+  return new Uint8Array(encoded).slice(-POINT_BYTES.bare);
 }
 
 /** Asks for any passkey of this site's. `keys` are those that follow from it. */
@@ -186,7 +172,7 @@ export async function recognise() {
   return {
     number: new DataView(handle.buffer).getUint32(0),
     treasury: addressOf(handle.slice(4, 36)),
-    keys: keysOf(used).map(({ address }) => address),
+    keys: (await keysOf(used)).map(({ address }) => address),
     passkey: bytesToHex(new Uint8Array(used.rawId)),
   };
 }
@@ -195,10 +181,16 @@ export async function recognise() {
 export async function unlock({ key: address, passkey, isLocal }: Membership): Promise<SigningKey> {
   const used = passkey ? await confirm(passkey) : null;
   if (!isLocal) {
-    const keyIn = (it: PublicKeyCredential) => keysOf(it).find((key) => key.address === address);
+    const keyIn = async (it: PublicKeyCredential) => {
+      const derived = derivedKey(it);
+      return derived?.address === address
+        ? derived
+        : (await keysOf(it)).find((key) => key.address === address);
+    };
     // A passkey need show its handle only when the request names no passkey.
     const key =
-      used && (keyIn(used) ?? (handleOf(used).length ? null : keyIn(await confirm(null))));
+      used &&
+      ((await keyIn(used)) ?? (handleOf(used).length ? null : await keyIn(await confirm(null))));
     if (key) return key;
     throw new Error("the passkey did not give your key on this device: try the one that made it");
   }
