@@ -40,6 +40,13 @@ pub struct Progress {
     asked: Round,
 }
 
+impl Progress {
+    /// The last epoch in which it has voted, or which it has asked to enter.
+    pub fn epoch(&self) -> u64 {
+        self.voted.map_or(self.asked, |(round, _)| round.max(self.asked)).epoch()
+    }
+}
+
 /// A producer's vote record. Each one saved replaces the last.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Record {
@@ -121,12 +128,6 @@ impl Record {
     #[must_use]
     pub fn unproven(self) -> Self {
         Self { unproven: true, ..self }
-    }
-
-    /// The same record, to be saved where something else will raise that doubt again.
-    #[must_use]
-    pub fn proven(self) -> Self {
-        Self { unproven: false, ..self }
     }
 
     /// Whether it is [unproven](Self::unproven), and the others have yet to settle that.
