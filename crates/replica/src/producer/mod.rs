@@ -140,7 +140,7 @@ impl Producer {
         }
         let is_unproven =
             record.as_ref().is_some_and(Record::is_unproven) && !matches!(trust, Trust::Old(_));
-        let wait = Wait::new(config, is_unproven && votes.has_had_mark());
+        let wait = Wait::new(config, &votes, is_unproven);
         let mut consensus = Consensus::new(
             consensus::Config {
                 committees: succession.committees().clone(),
@@ -231,6 +231,7 @@ impl Producer {
                 let sign = if let Trust::Old(sign) = self.trust { Some(sign) } else { None };
                 tracing::error!(
                     waiting_for = awaited.map(tracing::field::debug),
+                    silent_seeds = self.wait.awaited_seeds().map(tracing::field::debug),
                     here = sign.map(tracing::field::display),
                     "{hindrance}"
                 );
