@@ -7,8 +7,8 @@
 //! A node that is not current refuses nothing for good that a block it lacks could make wrong. It
 //! takes no call either: a vote, for one, could wait here past its deadline.
 
-mod funds;
 mod gather;
+mod rejudge;
 mod repeats;
 mod turns;
 mod verdict;
@@ -276,11 +276,7 @@ async fn hand_over(
     summaries: Vec<TxSummary>,
     doubt: Option<Problem>,
 ) -> Vec<(Verdict, Option<u8>)> {
-    let before = funds::Before::now(api);
-    let mut answers = gather::take(api, transactions).await;
-    if doubt.is_none() {
-        before.reconsider(api, summaries.iter().map(|summary| summary.sender), &mut answers).await;
-    }
+    let (answers, doubt) = rejudge::take(api, transactions, doubt).await;
     let holders: Vec<_> = answers.iter().map(|answer| answer.as_ref().ok().copied()).collect();
     let answers = summaries.into_iter().zip(answers);
     let verdicts: Vec<_> =

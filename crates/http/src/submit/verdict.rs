@@ -11,6 +11,7 @@ use marrowgate_index::{Found, Snapshot};
 use marrowgate_replica::Refusal;
 use marrowgate_types::{Address, Body, Nonce, Timestamp, Transaction, TxId};
 
+use super::rejudge::Doubt;
 use crate::Api;
 use crate::freshness::not_ready;
 use crate::handle::Holders;
@@ -105,17 +106,15 @@ impl TxSummary {
         self,
         snapshot: &Snapshot,
         verdict: Verdict,
-        doubt: Option<&Problem>,
+        doubt: Option<&Doubt>,
     ) -> Reply<Verdict> {
         let Self { id, sender, nonce, expires, .. } = self;
         if !snapshot.confirmed.state.nonce_used(sender, nonce)? {
             let Verdict::Refused(problem) = &verdict else { return Ok(verdict) };
-            return Ok(match (problem.code, doubt) {
+            return Ok(match (problem.code, doubt.and_then(|it| it.about(problem.code))) {
                 // The replica is a block ahead, and that block may hold this very transaction.
                 (ErrorCode::NonceUsed, _) => self.unreviewed(verdict),
-                (ErrorCode::CannotPay | ErrorCode::Denied, Some(doubt)) => {
-                    self.put_off(doubt.clone())
-                }
+                (_, Some(doubt)) => self.put_off(doubt.clone()),
                 // Only a final block that is past its time shows that no block ever held it in time.
                 (ErrorCode::Expired, _) if Some(snapshot.finalized.state.time()) <= expires => {
                     let cause =
@@ -166,7 +165,7 @@ impl TxSummary {
 pub(super) async fn review(
     api: &Arc<Api>,
     verdicts: Vec<(Verdict, TxSummary)>,
-    doubt: Option<Problem>,
+    doubt: Option<Doubt>,
 ) -> Vec<Verdict> {
     let open =
         Vec::from_iter(verdicts.iter().filter(|(it, summary)| summary.needs_review(it)).cloned());
@@ -186,7 +185,7 @@ pub(super) async fn review(
     verdicts.into_iter().map(settle).collect()
 }
 
-fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {
+pub(super) fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {
     use marrowgate_ledger::Refusal::*;
     match refusal {
         WrongChain { .. } => ErrorCode::WrongChain,
