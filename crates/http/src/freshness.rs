@@ -33,6 +33,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_MS: u64 = 250;
 /// With this many confirmed blocks not final, a doubt about the final state will not pass in a moment.
 const UNFINAL_BLOCKS: u64 = 3;
+pub(super) const AWAITS_WORD: &str = "the node may be behind: it awaits word of the latest blocks";
 const REBUILDING: &str =
     "this producer is getting its share of history back, so replace no other producer's disk yet";
 
@@ -45,7 +46,7 @@ pub(super) struct Freshness {
     activity: Activity,
     hindrance: Option<Hindrance>,
     lacks_place: bool,
-    pub(super) is_rebuilding: bool,
+    is_rebuilding: bool,
     /// Whether the index has a snapshot to answer from.
     serves: bool,
     height: Height,
@@ -107,6 +108,11 @@ impl Freshness {
     fn is_current(&self, now: Moment) -> bool {
         let is_fresh = self.as_of.age_ms(now).is_some_and(|age_ms| age_ms <= self.window_ms);
         self.serves && self.activity == Activity::Current && is_fresh
+    }
+
+    /// Whether it is current and, if it is a producer, has its share of history.
+    pub(super) fn is_ready(&self) -> bool {
+        self.is_current(moment()) && !self.is_rebuilding
     }
 
     /// Whether the snapshot has all that was confirmed by `then`.
@@ -219,7 +225,7 @@ impl Freshness {
             let (ours, asked) = (self.final_height, demand.min_final_height);
             format!("the node is behind: its last final block is {ours}, not {asked}")
         } else if demand.max_age_ms.is_some_and(|most| self.as_of.age_ms(came) > Some(most)) {
-            "the node may be behind: it awaits word of the latest blocks".into()
+            AWAITS_WORD.into()
         } else {
             return Ok(());
         };

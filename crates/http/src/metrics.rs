@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use super::App;
 use super::reply::{Refused, Reply};
 use crate::figures::{self, Figure};
+use crate::freshness::Freshness;
 use crate::handle::Handle;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -44,10 +45,11 @@ pub(super) struct Metrics {
 }
 
 impl Metrics {
-    pub(super) fn register(node: &Handle) -> Self {
+    pub(super) fn register(node: &Handle, freshness: watch::Receiver<Freshness>) -> Self {
         let mut registry = node.registry().lock();
         registry.register_collector(Box::new(Gauges {
             views: node.watch(),
+            freshness,
             started: marrowgate_process::now(),
         }));
         let registry = registry.sub_registry_with_prefix("marrowgate");
@@ -97,6 +99,7 @@ pub(super) async fn metrics(api: App) -> Reply {
 #[derive(Debug)]
 struct Gauges {
     views: watch::Receiver<Arc<View>>,
+    freshness: watch::Receiver<Freshness>,
     started: Timestamp,
 }
 
@@ -106,7 +109,12 @@ impl Collector for Gauges {
         let memory =
             resident_bytes().map(|n| ("process_resident_memory_bytes", "Resident memory", n));
         let start = ("process_start_time_seconds", "When it started", self.started.0 / 1_000);
-        let gauges = work(&state).into_iter().flatten().chain(memory).chain([start]);
+        let ready = (
+            "marrowgate_ready",
+            "1 while the node is current and, if it is a producer, has its share of history",
+            self.freshness.borrow().is_ready().into(),
+        );
+        let gauges = work(&state).into_iter().flatten().chain(memory).chain([start, ready]);
         figures::write_gauges(&mut encoder, gauges)?;
         let time = clock_gettime(ClockId::ProcessCPUTime);
         let cpu = ConstCounter::new(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9);

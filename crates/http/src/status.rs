@@ -22,7 +22,7 @@ pub(super) async fn status(api: App) -> Reply {
     let stale = stale || span.is_none();
     Ok(json(&Status {
         height,
-        ready: !stale && !freshness.is_rebuilding,
+        ready: !stale && freshness.is_ready(),
         stale,
         age_ms,
         reason: freshness.ailment(),

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use marrowgate_http::figures::{self, Figure};
-use marrowgate_replica::{Activity, Relation, StageTimes, View, WaitStage};
+use marrowgate_replica::{Relation, StageTimes, View, WaitStage};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -35,11 +35,6 @@ impl Gauges {
         let linked = |kind| view.peers.iter().filter(|peer| peer.relation == kind).count() as u64;
         let (committee, counters) = (&view.epoch().committee, view.counters);
         vec![
-            (
-                "ready",
-                "1 while the node is current and, if it is a producer, has its share of history",
-                (view.activity == Activity::Current && !view.history.is_rebuilding).into(),
-            ),
             ("producer", "1 if the node is a producer", view.producer.is_some().into()),
             ("voting", "1 while its votes reach the latest blocks", view.voting.into()),
             ("round", "The node's round", view.round.0),
