@@ -10,9 +10,11 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::http::HeaderMap;
+use axum::extract::Request;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use axum::response::IntoResponse;
+use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use marrowgate_api::limits::{BEAT_MS, HEARTBEAT_SECONDS, STREAM_ADDRESSES};
@@ -29,12 +31,13 @@ use super::connections::{OneShot, crowded};
 use super::feed::{Feed, Piece, message};
 use super::reply::{Refused, Reply};
 use super::request::Query;
-use super::retry::Retries;
+use super::retry::{Fetching, Retries};
 use super::{Api, App, blocks};
 
 /// A stream that has had nothing to tell for this long ends unless its node is current, since a
 /// balancer may then choose a better.
 const QUIET: Duration = Duration::from_secs(4);
+const LAST_EVENT_ID: &str = "last-event-id";
 
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -94,7 +97,7 @@ pub(super) async fn events(
     if one_shot.is_some() {
         return Err(crowded("fill of streams and other connections").into());
     }
-    let resumed = headers.get("last-event-id").map(|id| {
+    let resumed = headers.get(LAST_EVENT_ID).map(|id| {
         let height = id.to_str().ok().and_then(|id| id.parse().ok());
         height.ok_or_else(|| Refused::bad_request("Last-Event-ID must be a block's height"))
     });
@@ -122,6 +125,21 @@ pub(super) async fn events(
     let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
     let body = Body::from_stream(all.map(Ok::<_, Infallible>));
     Ok((headers, [("x-accel-buffering", "no")], body).into_response())
+}
+
+/// Wraps the stream's route. A browser gives a stream up for good at any status but 200. So one that
+/// resumes while the node is not ready, or is full, gets a stream that ends at once, and comes again.
+pub(super) async fn keep_resuming(request: Request, next: Next) -> Response {
+    let resumes = request.headers().contains_key(LAST_EVENT_ID);
+    let response = next.run(request).await;
+    match response.status() {
+        StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS
+            if resumes && response.extensions().get::<Fetching>().is_none() =>
+        {
+            ([(CONTENT_TYPE, "text/event-stream")], ": try again\nretry: 1000\n\n").into_response()
+        }
+        _ => response,
+    }
 }
 
 /// Beats, or else comments, which keep a proxy from closing the connection.
