@@ -104,6 +104,9 @@ impl Inbox {
     ) -> Result<Report, Halt> {
         self.elsewhere.add(others);
         let kept = self.admission.take().filter(|kept| kept.state().root() == state.root());
+        if kept.is_none() {
+            self.lapsed.clear();
+        }
         let mut admission = kept.unwrap_or_else(|| Admission::new(state));
         admission.expect(submissions.iter().flat_map(|it| &it.transactions))?;
         let record = self.journal.next_record()?;
@@ -342,7 +345,13 @@ impl Inbox {
         if is_client && self.is_unbacked(transaction, admission)? {
             return Ok(Err(Refusal::Ledger(ledger::Refusal::StepsPending)));
         }
-        let price = match self.price(transaction, admission, now)? {
+        let mut price = self.price(transaction, admission, now)?;
+        if matches!(price, Err(Refusal::Ledger(ledger::Refusal::CannotPay { .. })))
+            && self.lapsed.release(transaction.body().sender, &self.pool, admission.state())?
+        {
+            price = self.price(transaction, admission, now)?;
+        }
+        let price = match price {
             // Its rival may have reserved the money that it lacks.
             Ok(_) | Err(Refusal::Ledger(ledger::Refusal::CannotPay { .. }))
                 if self.is_contested(transaction) =>

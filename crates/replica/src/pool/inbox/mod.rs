@@ -17,6 +17,7 @@
 mod admit;
 mod elsewhere;
 mod journal;
+mod lapsed;
 mod lobby;
 mod nonces;
 mod pool;
@@ -36,6 +37,7 @@ pub(crate) use self::admit::{Answer, Source, Submission, Verdict};
 use self::elsewhere::Elsewhere;
 pub use self::journal::has_unreadable_inbox;
 use self::journal::{Held, Journal};
+use self::lapsed::Lapsed;
 use self::lobby::Lobby;
 pub use self::pool::Pool;
 use self::pool::Standing;
@@ -76,6 +78,7 @@ pub(crate) struct Inbox {
     /// Kept from one job to the next while the confirmed state stays the same.
     admission: Option<Admission>,
     elsewhere: Elsewhere,
+    lapsed: Lapsed,
     /// A follower's transactions, by the height at which to forward them again or, if it only relays
     /// them, to forget them. A producer keeps none, since it holds its own batches until they are confirmed.
     overdue: Option<BTreeMap<Height, Vec<TxId>>>,
@@ -122,6 +125,7 @@ impl Inbox {
             journal: Journal::open(disk, committee.chain(), confirmed)?,
             admission: None,
             elsewhere: Elsewhere::default(),
+            lapsed: Lapsed::default(),
             overdue: me.producer().is_none().then(BTreeMap::new),
             standby: BTreeMap::new(),
             written_off: VecDeque::new(),
@@ -239,6 +243,7 @@ impl Inbox {
         // It holds a state that is no longer the confirmed one.
         self.admission = None;
         self.elsewhere.clear();
+        self.lapsed.clear();
         self.journal.trim(finalized)?;
         let mut report = Report { send: self.overdue(state.height(), resend), ..Report::default() };
         while self.pool.lock().load.bytes < self.pool_bytes

@@ -168,6 +168,13 @@ impl Pool {
         self.all().into_iter().filter(|pending| pending.standing == Standing::Active).collect()
     }
 
+    /// What `tell` says of each transaction that has reserved money, in no order.
+    pub(super) fn reserving<T>(&self, tell: impl Fn(&Transaction) -> T) -> Vec<T> {
+        let pool = self.0.read();
+        let reserving = pool.by_id.values().filter(|it| it.pending.reserved > Amount::ZERO);
+        reserving.map(|it| tell(&it.pending.transaction)).collect()
+    }
+
     pub(super) fn lock(&self) -> RwLockWriteGuard<'_, Contents> {
         self.0.write()
     }
