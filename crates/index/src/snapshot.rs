@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_api::{BlockSummary, Level};
-use marrowgate_ledger::{Receipt, Repeat};
+use marrowgate_ledger::{Module, Receipt, Repeat};
 use marrowgate_replica::{Branch, Summary, Tip};
 use marrowgate_types::{Address, Height, Nonce, Ranges, TxId};
 use parking_lot::RwLock;
@@ -165,6 +165,19 @@ impl Snapshot {
         }
     }
 
+    /// The module that the call `id` ran in a contract, if it ended at `height`.
+    pub fn module_of(&self, contract: Address, id: TxId, height: Height) -> Result<Option<Module>> {
+        let state = &self.confirmed.state;
+        if let Some(module) = state.module_of(contract, id, height)? {
+            return Ok(Some(module));
+        }
+        // It shares its block with an upgrade, and only the receipts show which ended first.
+        let Some(block) = self.any_block(height)? else { return Ok(None) };
+        let end = |id| block.outcome.receipts.iter().rposition(|it| it.id == id);
+        let own = end(id);
+        Ok(state.module_after(contract, height, |upgrade| end(upgrade) <= own)?)
+    }
+
     /// The transaction that used a nonce.
     pub fn find_by_nonce(&self, sender: Address, nonce: Nonce) -> Result<Found> {
         if !self.confirmed.state.nonce_used(sender, nonce)? {
@@ -278,6 +291,10 @@ impl Snapshot {
             let repeat =
                 self.block(height)?.and_then(|it| it.outcome.repeats.get(ordinal).copied());
             if let Some(repeat) = repeat.filter(|repeat| repeat.id == id) {
+                // It has a receipt, in a block that this node lacks.
+                if self.confirmed.state.was_denied(id)? {
+                    return Ok(Found::Forgotten);
+                }
                 return Ok(match self.winner_since(repeat.sender, repeat.nonce)? {
                     Some((winner, since)) if winner != id && self.lacks_none(since, height) => {
                         Found::Lost { repeat, height, winner }

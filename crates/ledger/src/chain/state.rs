@@ -13,7 +13,7 @@ use crate::world::World;
 use crate::world::accounts::NonceUse;
 use crate::world::facts::Facts;
 use crate::world::storage::Space;
-use crate::world::upgrades::{Approval, Ran};
+use crate::world::upgrades::{Approval, Past, Ran};
 use crate::{Board, Fault, Halt, Ledger, Limit, Result};
 
 /// The state after one block. It never changes, and a clone shares it.
@@ -229,6 +229,11 @@ impl State {
         Ok(self.0.world.accounts.clone().nonce(sender, nonce)? == NonceUse::Used)
     }
 
+    /// Whether a block has ended the transaction by denying its key. That uses no nonce.
+    pub fn was_denied(&self, id: TxId) -> Result<bool> {
+        self.0.world.paid.was_denied(id)
+    }
+
     /// Whether a new call to the contract would find it locked, or find a line.
     pub fn would_wait(&self, contract: Address) -> Result<bool> {
         self.world().would_wait(contract)
@@ -286,10 +291,15 @@ impl State {
         mut visit: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
         let mut contracts = self.current_world()?.contracts;
-        let fits = prefix.len().max(from.len()) <= Limit::KeyBytes.most();
+        let most = Limit::KeyBytes.most();
+        let fits = prefix.len() <= most;
         let Some(row) = contracts.get(contract.0)?.filter(|_| fits) else { return Ok(()) };
-        let mut entries = row.storage.range(&Space::Data.key(prefix), &Space::Data.key(from));
+        let mut entries = row
+            .storage
+            .range(&Space::Data.key(prefix), &Space::Data.key(&from[..from.len().min(most)]));
         let start = Space::Data.key(&[]).len();
+        // A `from` that is longer than any key comes after the key that it begins with.
+        let mut visit = |key: &[u8], value: &[u8]| key < from || visit(key, value);
         while entries.peek()?.is_some_and(|(key, value)| visit(&key[start..], value)) {
             entries.pass();
         }
@@ -299,9 +309,27 @@ impl State {
     /// The module that the call `id` ran in a contract, if it ended at `height`. That is unknown for
     /// a call in the very block of an upgrade that took no lock.
     pub fn module_of(&self, contract: Address, id: TxId, height: Height) -> Result<Option<Module>> {
+        self.past_module(contract, |past| past.code_of(id, height))
+    }
+
+    /// The same for any call, given which of its block's upgrades `came_first`, or are that call.
+    pub fn module_after(
+        &self,
+        contract: Address,
+        height: Height,
+        came_first: impl Fn(TxId) -> bool,
+    ) -> Result<Option<Module>> {
+        self.past_module(contract, |past| past.code_after(height, came_first))
+    }
+
+    fn past_module(
+        &self,
+        contract: Address,
+        pick: impl FnOnce(&Past) -> Result<Ran>,
+    ) -> Result<Option<Module>> {
         let mut world = self.current_world()?;
         let Some(row) = world.contracts.get(contract.0)? else { return Ok(None) };
-        let code = match row.past.code_of(id, height)? {
+        let code = match pick(&row.past)? {
             Ran::Present => row.code.clone(),
             Ran::Replaced(code) => code,
             Ran::Unknown => return Ok(None),

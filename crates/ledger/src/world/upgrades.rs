@@ -54,6 +54,23 @@ impl Past {
         Ok(())
     }
 
+    /// What a call ran that ended at `height`, after just those of that block's upgrades that `came_first`.
+    pub(crate) fn code_after(
+        &self,
+        height: Height,
+        came_first: impl Fn(TxId) -> bool,
+    ) -> Result<Ran> {
+        let from = height.0.to_be_bytes();
+        for entry in self.0.range(&[], &from) {
+            let (key, value) = entry?;
+            let Landed { id, replaced: (hash, bytes), .. } = decode(&value.bytes)?;
+            if !key.starts_with(&from) || !came_first(id) {
+                return Ok(Ran::Replaced(Code { hash, bytes, blob: value.blob(0)? }));
+            }
+        }
+        Ok(Ran::Present)
+    }
+
     /// What the call `id` ran, which ended at `height`. An upgrade runs its own new code.
     pub(crate) fn code_of(&self, id: TxId, height: Height) -> Result<Ran> {
         let (from, mut is_past_it) = (height.0.to_be_bytes(), false);
