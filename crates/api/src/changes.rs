@@ -1,8 +1,8 @@
 //! A chain's present terms, the changes that led to them, and those that are proposed.
 
 use marrowgate_types::{
-    Address, Certificate, Change, Handover, Hash, Height, Params, ProducerId, Rules, Timestamp,
-    Warrant,
+    Address, Amount, Certificate, Change, Handover, Hash, Height, Params, ProducerId, Rules,
+    Timestamp, Warrant,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -37,6 +37,20 @@ pub struct ChainInfo {
     pub changes: Vec<DecidedChange>,
     /// The proposals that are open.
     pub proposals: Vec<ProposalInfo>,
+}
+
+impl ChainInfo {
+    /// The highest unit price that is in force, decided or proposed. A transaction pays the price of the
+    /// block that holds it, and any of these may have taken effect by then.
+    pub fn highest_unit_price(&self) -> Amount {
+        let decided =
+            self.changes.iter().filter(|it| it.first_height.is_none()).map(|it| &it.change);
+        let coming = decided.chain(self.proposals.iter().map(|it| &it.change));
+        coming.fold(self.params.unit_price, |highest, change| match change {
+            Change::Params(params) => highest.max(params.unit_price),
+            _ => highest,
+        })
+    }
 }
 
 /// A producer that has a seat.

@@ -25,6 +25,8 @@ enum Place {
 
 pub(super) struct Cost {
     units: Units,
+    /// The highest that may hold when a block takes the call.
+    unit_price: Amount,
     pub(super) tip: Amount,
     cap: Amount,
     place: Place,
@@ -59,9 +61,9 @@ impl Cost {
         };
         let units = call.max_units;
         let entry_units = entry_units(books, call.clone()).await?;
-        let prepaid = params.unit_price.checked_add(tip).and_then(|it| it.checked_times(units));
-        let fee =
-            prepaid.and_then(|it| it.checked_add(params.unit_price.checked_times(entry_units)?));
+        let unit_price = books.client.chain().await?.highest_unit_price();
+        let prepaid = unit_price.checked_add(tip).and_then(|it| it.checked_times(units));
+        let fee = prepaid.and_then(|it| it.checked_add(unit_price.checked_times(entry_units)?));
         let blocks = if matches!(place, Place::Reserved | Place::Leading) {
             units.0.div_ceil(queue.lead_units.0.max(1))
         } else {
@@ -69,7 +71,7 @@ impl Cost {
             units.0.div_ceil(params.step_units.0).saturating_mul(params.step_gap_blocks)
         };
         let fee = fee.context("the fee would overflow: lower --tip or --max-units")?;
-        Ok(Self { units, tip, cap, place, fee, blocks })
+        Ok(Self { units, unit_price, tip, cap, place, fee, blocks })
     }
 
     /// Adds the most that these short calls can cost, which have no tip.
@@ -80,7 +82,7 @@ impl Cost {
     ) -> anyhow::Result<Self> {
         for call in calls {
             let units = call.max_units + entry_units(books, call).await?;
-            let fee = books.params.unit_price.checked_times(units);
+            let fee = self.unit_price.checked_times(units);
             self.fee =
                 fee.and_then(|it| it.checked_add(self.fee)).context("the fee would overflow")?;
         }
