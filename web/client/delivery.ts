@@ -73,10 +73,13 @@ export class Delivery {
       if (fault && copies.count === 0) throw fault;
     }
     const doubts = { count: 0 };
+    const leftInTime = Number(transaction.expires ?? 0) >= Date.now();
     copies.count += 1;
     try {
       await this.#post(id, transaction, doubts, signal);
     } catch (error) {
+      // A proxy may have left a copy at a node in time, and a block charges for that.
+      if (leftInTime && error instanceof Refused && error.code === "expired") doubts.count += 1;
       const [refusal, isOnlyCopy] = [refusalOf(error), doubts.count === 0 && copies.count === 1];
       if (
         refusal === "hopeless" ||

@@ -13,11 +13,11 @@ const REFUSALS: Record<Problem["code"], Refusal> = {
   // No copy can take effect through any node, ever.
   bad_signature: "hopeless",
   bad_module: "hopeless",
-  expired: "hopeless",
   // The fault is the transaction's, so other nodes would have refused this request too.
   wrong_chain: "declined",
   too_large: "declined",
   bad_request: "declined",
+  expired: "declined",
   // It holds of this node at this moment. A proxy may have tried another before, which took it.
   cannot_pay: "turned away",
   cannot_change: "turned away",

@@ -1,4 +1,5 @@
-// The cases that the Rust client is held to as well: when a submission counts as refused.
+// The cases that the Rust client is held to as well: when a submission counts as refused, and whom to
+// ask after a read has failed.
 
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
@@ -12,15 +13,39 @@ interface Case {
   outcome: string;
 }
 
-const file = new URL("../../../crates/client/tests/refusals.json", import.meta.url);
-const cases: Case[] = JSON.parse(await readFile(file, "utf8"));
+async function table<T>(name: string): Promise<T[]> {
+  const file = new URL(`../../../crates/client/tests/${name}.json`, import.meta.url);
+  return JSON.parse(await readFile(file, "utf8"));
+}
+
+test("each failure gets the remedy that both clients agree on", async (t) => {
+  type Row = Case["answers"][number] & { remedy: string };
+  const isAnswered = (...urls: string[]) =>
+    new mg.Client(urls.join(",")).status().then(Boolean, () => false);
+  for (const { status, code, remedy } of await table<Row>("remedies")) {
+    const failing = (failures: number) => {
+      let tries = 0;
+      return gateway(t, async ({ url }) => {
+        if (!url?.startsWith("/v1/status") || tries++ >= failures)
+          return Response.json({ height: 1 });
+        return code
+          ? Response.json({ code, message: "no" }, { status })
+          : new Response("<html>", { status });
+      });
+    };
+    let found = "none";
+    if (await isAnswered(await failing(1))) found = "again";
+    else if (await isAnswered(await failing(Infinity), await failing(0))) found = "elsewhere";
+    assert.equal(found, remedy, `${status} ${code}`);
+  }
+});
 
 test("each run of answers gives the outcome that both clients agree on", async (t) => {
   const transaction = new mg.Signer("00".repeat(16), mg.Key.generate()).sign({
     type: "cancel",
     nonce: 1,
   });
-  for (const { answers, outcome } of cases) {
+  for (const { answers, outcome } of await table<Case>("refusals")) {
     let tries = 0;
     const url = await gateway(t, async ({ method }) => {
       if (method !== "POST") return new Response("<html>", { status: 404 });

@@ -6,6 +6,8 @@ use marrowgate_api::{ErrorCode, Problem};
 use marrowgate_types::{Oversized, TxId};
 use reqwest::StatusCode;
 
+use crate::names::UNANSWERED;
+
 /// The result of a client's call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -46,6 +48,17 @@ pub enum Error {
     Oversized(#[from] Oversized),
 }
 
+/// Whom to ask after a request has failed. `tests/remedies.json` holds the TypeScript client to this too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Remedy {
+    /// The same node or another, after a pause.
+    Again,
+    /// Only another node.
+    Elsewhere,
+    /// Nobody, since every node would say the same.
+    None,
+}
+
 fn phrase(status: u16) -> String {
     StatusCode::from_u16(status).map_or_else(|_| status.to_string(), |it| it.to_string())
 }
@@ -63,10 +76,27 @@ impl Error {
         }
     }
 
+    pub(crate) fn remedy(&self) -> Remedy {
+        match (self, self.code()) {
+            (Self::Unreachable { .. } | Self::Gateway { status: 408 | 429 | 500.., .. }, _) => {
+                Remedy::Again
+            }
+            (_, Some(code)) if code.is_temporary() => Remedy::Again,
+            (Self::Gateway { .. } | Self::BadReply { .. } | Self::OtherChain { .. }, _)
+            | (_, Some(ErrorCode::HistoryUnavailable | ErrorCode::Internal)) => Remedy::Elsewhere,
+            _ => Remedy::None,
+        }
+    }
+
     /// Whether the same request may succeed later.
     pub fn is_temporary(&self) -> bool {
-        matches!(self, Self::Unreachable { .. } | Self::Gateway { status: 408 | 429 | 500.., .. })
-            || self.code().is_some_and(ErrorCode::is_temporary)
+        self.remedy() == Remedy::Again
+    }
+
+    /// Whether nothing was found at the address. A gateway's reply, or a lookup of the name that is
+    /// still under way, does not show that.
+    pub fn suggests_wrong_address(&self) -> bool {
+        matches!(self, Self::Unreachable { cause, .. } if !cause.starts_with(UNANSWERED))
     }
 
     /// How long the node or its gateway asks to be left alone.

@@ -17,6 +17,8 @@ use tokio::time::timeout;
 const FRESH: Duration = Duration::from_secs(1);
 /// Shorter than a connection may take, so that the error names the cause.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// How the error begins while a lookup goes on.
+pub(crate) const UNANSWERED: &str = "no name server has answered for";
 
 type Answer = Result<Vec<SocketAddr>, String>;
 
@@ -73,7 +75,7 @@ impl Resolve for Names {
         Box::pin(async move {
             let known = timeout(PATIENCE, entry.wait_for(|it| it.answer.is_some())).await;
             let answer = known.ok().and_then(|known| known.ok()?.answer.clone());
-            let silent = || Err(format!("no name server has answered for {}", name.as_str()));
+            let silent = || Err(format!("{UNANSWERED} {}", name.as_str()));
             Ok(Box::new(answer.unwrap_or_else(silent)?.into_iter()) as Addrs)
         })
     }

@@ -23,8 +23,8 @@ impl Refusal {
     pub fn of(problem: Option<&Problem>) -> Self {
         use ErrorCode::*;
         match problem.map(|it| it.code) {
-            Some(BadSignature | BadModule | Expired) => Self::Hopeless,
-            Some(WrongChain | TooLarge | BadRequest) => Self::Declined,
+            Some(BadSignature | BadModule) => Self::Hopeless,
+            Some(WrongChain | TooLarge | BadRequest | Expired) => Self::Declined,
             Some(CannotPay | CannotChange | Denied | NonceUsed | Busy | NotReady) => {
                 Self::TurnedAway
             }

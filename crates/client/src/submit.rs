@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use marrowgate_api::{ErrorCode, Problem, Verdict};
@@ -134,6 +134,10 @@ impl Client {
         {
             return Err(Error::Rejected { index: 0, id: one.id(), problem });
         }
+        let first_left = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let left_in_time = |it: &Transaction| {
+            it.body().expires.is_some_and(|at| Duration::from_millis(at.0) >= first_left)
+        };
         // They are noted first, since the caller may drop this while a request is out.
         for &index in &indexes {
             in_doubt |= self.nodes.abroad.lock().note(transactions[index].id());
@@ -177,6 +181,12 @@ impl Client {
             let is_certain = match transactions {
                 [one] if error.code() == Some(ErrorCode::NonceUsed) => {
                     self.has_lost_its_nonce(one).await
+                }
+                // A proxy may have left a copy at a node in time, and a block charges for that.
+                _ if error.code() == Some(ErrorCode::Expired)
+                    && transactions.iter().any(left_in_time) =>
+                {
+                    false
                 }
                 // Doubt about a list may be about others than those that are refused.
                 [_, _, ..] if in_doubt => false,

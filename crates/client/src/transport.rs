@@ -8,13 +8,17 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use marrowgate_api::{BINARY, ErrorCode, Level, Problem, TransactionInfo};
 use marrowgate_types::{TxId, encode};
 use reqwest::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, interval_at};
 
+use crate::error::Remedy;
 use crate::nodes::Fitness;
 use crate::seen::{is_unmarked_but_older, number};
 use crate::{Client, Error, Result};
@@ -28,6 +32,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// long is made on another too. A larger one may just be slow to send.
 const SECOND_TRY_BYTES: usize = 16 << 10;
 const SECOND_TRY_AFTER: Duration = Duration::from_secs(10);
+/// The same for a view or a simulation, which is seldom still running by then.
+const SECOND_RUN_AFTER: Duration = Duration::from_secs(60);
 /// A request that is larger than this fills a packet.
 const PACKET_BYTES: usize = 1_000;
 const ONLY_SMALL: &str = "it answers small requests, so the link may be too slow for this one, or \
@@ -215,8 +221,54 @@ impl Client {
         Tried { result, left_a_node: true }
     }
 
+    /// A try of a view or a simulation. A balancer may have given it to a node that has stopped, so
+    /// a long one gets others beside it, one at a time. It may be running still, so their faults do not end it.
+    async fn try_run(&self, request: &Request<'_>) -> Result<Bytes> {
+        let others = async {
+            let mut turns = interval_at(Instant::now() + SECOND_RUN_AFTER, SECOND_RUN_AFTER);
+            loop {
+                turns.tick().await;
+                if let Ok(Tried { result, .. }) =
+                    tokio::time::timeout(SECOND_RUN_AFTER, self.try_fetch(request)).await
+                    && !result.as_ref().is_err_and(|error| error.remedy() != Remedy::None)
+                {
+                    return result;
+                }
+            }
+        };
+        tokio::select! {
+            tried = self.try_fetch(request) => tried.result,
+            result = others, if !self.patience.is_zero() => result,
+        }
+    }
+
     async fn fetch(&self, request: Request<'_>) -> Result<Bytes> {
-        self.retry(|| async { self.try_fetch_twice(&request).await.result }).await
+        let attempt = || async {
+            match request.run_time {
+                Some(_) => Box::pin(self.try_run(&request)).await,
+                None => self.try_fetch_twice(&request).await.result,
+            }
+        };
+        match self.retry(attempt).await {
+            Err(error) if error.remedy() == Remedy::Elsewhere => {
+                Box::pin(self.fetch_elsewhere(&request)).await.ok_or(error)
+            }
+            result => result,
+        }
+    }
+
+    /// The first answer of the nodes that are not in use. The client does not move for it, since a
+    /// node that lacks one answer is as fit as before for the others.
+    async fn fetch_elsewhere(&self, request: &Request<'_>) -> Option<Bytes> {
+        let (asked, mut tries) = (self.node(), FuturesUnordered::new());
+        for node in (0..self.nodes.endpoints.len()).filter(|&node| node != asked) {
+            tries.push(self.retry(move || self.fetch_from(node, request)));
+        }
+        loop {
+            if let Ok((answer, _)) = tries.next().await? {
+                return Some(answer);
+            }
+        }
     }
 
     pub(crate) async fn get_bytes(&self, route: &str, accept: &'static str) -> Result<Bytes> {

@@ -54,8 +54,9 @@ async fn greet(global: &Global, timeout: Option<Duration>) -> anyhow::Result<(Cl
         client = client.with_patience(patience).with_reply_limit(timeout.saturating_add(GRACE));
     }
     let status = match client.clone().with_patience(FIRST_PATIENCE).status().await {
-        // A gateway that limits the rate of requests is no wrong address.
-        Err(marrowgate_client::Error::Gateway { status: 429 | 503, .. }) => client.status().await,
+        Err(error) if error.is_temporary() && !error.suggests_wrong_address() => {
+            client.status().await
+        }
         status => status,
     }?;
     Ok((client, status))
