@@ -3,9 +3,9 @@
 use marrowgate_abi::{Interface, MAX_JSON_BYTES, Method, SECTION, Type};
 use marrowgate_api as api;
 use marrowgate_ledger::{
-    Approval, Board, Computation, Entry, Event, Failure, Module, Receipt, State, Status, Wait,
+    Approval, Board, Computation, Entry, Event, Failure, Module, Receipt, Status, Wait,
 };
-use marrowgate_types::{Address, Height, TxId};
+use marrowgate_types::{Address, TxId};
 use serde_json::Value;
 
 use super::memory::Memory;
@@ -152,17 +152,16 @@ impl<'a> Values<'a> {
         self.decode(interface.and_then(|it| it.event(&event.name)), &event.data)
     }
 
-    /// The events of the call `id`, which ended at `height` or would.
+    /// The events of a call, which ran the code that `module_of` gives in each contract that it called.
     pub(super) fn events(
         &mut self,
         events: &[Event],
-        state: &State,
-        (id, height): (TxId, Height),
+        module_of: impl Fn(Address) -> Reply<Option<Module>>,
     ) -> Reply<Vec<api::ContractEvent>> {
         let mut interfaces = Interfaces::default();
         let describe = |event @ Event { name, data, .. }: &Event| {
             let interface = match event.callee() {
-                Some(callee) => interfaces.of(state, callee, id, height)?,
+                Some(callee) => interfaces.of(module_of(callee)?),
                 None => self.interface,
             };
             let (value, data) = (self.event(interface, event)?, api::Bytes(data.clone()));
@@ -179,15 +178,8 @@ pub(super) struct Interfaces(Vec<(Module, Option<Interface>)>);
 impl Interfaces {
     const MOST: usize = 16;
 
-    /// That of the code which the call `id` ran in a contract.
-    pub(super) fn of(
-        &mut self,
-        state: &State,
-        contract: Address,
-        id: TxId,
-        height: Height,
-    ) -> Reply<Option<&Interface>> {
-        let Some(module) = state.module_of(contract, id, height)? else { return Ok(None) };
+    pub(super) fn of(&mut self, module: Option<Module>) -> Option<&Interface> {
+        let module = module?;
         let is_same = |(known, _): &(Module, _)| {
             known.custom_section(SECTION) == module.custom_section(SECTION)
         };
@@ -195,6 +187,6 @@ impl Interfaces {
         if at == self.0.len() && at < Self::MOST {
             self.0.push((module.clone(), interface(&module)));
         }
-        Ok(self.0.get(at).and_then(|(_, interface)| interface.as_ref()))
+        self.0.get(at)?.1.as_ref()
     }
 }

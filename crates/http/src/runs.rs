@@ -138,11 +138,9 @@ pub(super) async fn simulate(
             result: output.as_deref().map_or(Ok(None), |it| run.result(&mut values, it))?,
             output: Bytes(output.unwrap_or_default()),
             failure,
-            events: values.events(
-                &simulated.events,
-                &run.state,
-                (TxId::ZERO, run.state.height().next()),
-            )?,
+            events: values.events(&simulated.events, |callee| {
+                Ok(run.state.module_of(callee, TxId::ZERO, run.state.height().next())?)
+            })?,
             more_events: simulated.more_events,
             prints: simulated.prints,
             profile: simulated.profile.into_iter().take(PROFILED_FUNCTIONS).map(cost).collect(),

@@ -60,7 +60,7 @@ fn show(api: &Api, snapshot: &Snapshot, transaction: &Transaction, ended: Option
     // A call that has yet to end will run the present code.
     let ran = |call: &Call| {
         let height = ended.unwrap_or(snapshot.height(Level::Confirmed).next());
-        snapshot.confirmed.state.module_of(call.contract, transaction.id(), height)
+        snapshot.module_of(call.contract, transaction.id(), height)
     };
     let interface = match transaction.body().action.code() {
         Some(code) => Interface::of_module(code).ok().flatten(),

@@ -159,7 +159,8 @@ pub(super) async fn events(
             (Values::of_large(None, api.lanes.json_memory.share()), Interfaces::default());
         let mut events = Vec::new();
         'page: for call in listed.chunk_by(|a, b| a.transaction == b.transaction) {
-            let interface = interfaces.of(state, contract, call[0].transaction, call[0].height)?;
+            let interface =
+                interfaces.of(snapshot.module_of(contract, call[0].transaction, call[0].height)?);
             for &ListedEvent { height, transaction, number, ref event, position } in call {
                 let (value, name, data) = (
                     values.event(interface, event)?,

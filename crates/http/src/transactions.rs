@@ -275,15 +275,14 @@ fn ended(
         Kind::Call(call) => {
             info.contract = Some(call.contract);
             if info.failure.is_none() {
-                let module =
-                    snapshot.confirmed.state.module_of(call.contract, receipt.id, height)?;
+                let module_of = |contract| Ok(snapshot.module_of(contract, receipt.id, height)?);
+                let module = module_of(call.contract)?;
                 let interface = module.as_ref().and_then(describe::interface);
                 info.output = Some(Bytes(call.output.clone()));
                 let mut values =
                     Values::of_receipt(interface.as_ref(), api.lanes.json_memory.share());
                 info.result = values.result(&call.method, &call.output)?;
-                info.events =
-                    values.events(&call.events, &snapshot.confirmed.state, (receipt.id, height))?;
+                info.events = values.events(&call.events, module_of)?;
                 info.more_events = call.more_events;
                 // The values stay charged until they are text.
                 return Ok(json(&info));
