@@ -45,6 +45,8 @@ tests:
       - { series: 'marrowgate_producers{instance="margin"}', values: 60x9 }
       - { series: 'marrowgate_producer{instance="new key"}', values: 1x4 0x4 }
       - { series: 'marrowgate_producer{instance="labelled",role="producer"}', values: 0x9 }
+      - { series: 'marrowgate_producer{instance="leaver",role="producer"}', values: 1x4 0x4 }
+      - { series: 'marrowgate_removed{instance="leaver",role="producer"}', values: 0x4 1x4 }
       - { series: 'marrowgate_producer{instance="follower"}', values: 0x9 }
       - { series: 'marrowgate_urgent_computations{instance="outbid"}', values: 1x9 }
       - { series: 'marrowgate_urgent_step_blocks{instance="outbid"}', values: 0x4 7 15 2 10 17 }

@@ -47,11 +47,12 @@ groups:
 
       - alert: MarrowgateProducerIsFollower
         expr: >-
-          marrowgate_producer{role="producer"} == 0
-          or (marrowgate_producer == 0 and max_over_time(marrowgate_producer[1d]) == 1)
+          (marrowgate_producer{role="producer"} == 0
+          or (marrowgate_producer == 0 and max_over_time(marrowgate_producer[1d]) == 1))
+          unless marrowgate_removed == 1
         labels: { severity: page }
         annotations:
-          summary: The node should be a producer, and only follows. Its key.json is not the one that the genesis names.
+          summary: The node should be a producer, and only follows. Its key.json is not one that `marrowgate chain show` lists.
 
       - alert: MarrowgatePayoutStalled
         expr: >-

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use marrowgate_http::figures::{self, Figure};
 use marrowgate_replica::{Relation, StageTimes, View, WaitStage};
+use marrowgate_types::Address;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -14,6 +15,7 @@ use tokio::sync::watch;
 
 #[derive(Debug)]
 pub(super) struct Gauges {
+    pub(super) key: Address,
     pub(super) data: PathBuf,
     pub(super) views: watch::Receiver<Arc<View>>,
 }
@@ -21,7 +23,7 @@ pub(super) struct Gauges {
 impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let view = self.views.borrow().clone();
-        figures::write_gauges(&mut encoder, [Self::chain(&view), self.disk()].concat())?;
+        figures::write_gauges(&mut encoder, [self.chain(&view), self.disk()].concat())?;
         super::producers::write(&mut encoder, &view)?;
         write_stages(&mut encoder, &view)?;
         totals(&view).into_iter().try_for_each(|(name, help, value)| {
@@ -31,11 +33,14 @@ impl Collector for Gauges {
 }
 
 impl Gauges {
-    fn chain(view: &View) -> Vec<Figure> {
+    fn chain(&self, view: &View) -> Vec<Figure> {
         let linked = |kind| view.peers.iter().filter(|peer| peer.relation == kind).count() as u64;
         let (committee, counters) = (&view.epoch().committee, view.counters);
+        let was_removed =
+            committee.roster().contains(&self.key) && committee.keys().all(|it| it != self.key);
         vec![
             ("producer", "1 if the node is a producer", view.producer.is_some().into()),
+            ("removed", "1 if its key had a seat, and a change has taken that", was_removed.into()),
             ("voting", "1 while its votes reach the latest blocks", view.voting.into()),
             ("round", "The node's round", view.round.0),
             ("confirmed_height", "The last confirmed block", view.confirmed.block.height.0),

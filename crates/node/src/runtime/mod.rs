@@ -359,7 +359,11 @@ impl Parts<'_> {
         let mut registry = Registry::default();
         let ours = registry.sub_registry_with_prefix("marrowgate");
         transport.register_metrics(ours);
-        ours.register_collector(Box::new(Gauges { data: self.home.data(), views: views.clone() }));
+        ours.register_collector(Box::new(Gauges {
+            key: key.address(),
+            data: self.home.data(),
+            views: views.clone(),
+        }));
         if let Some(place) = self.settings.backup.to.clone() {
             continuous::start(
                 self.origin(&replica, views.clone(), input_sender.clone()),
