@@ -12,14 +12,15 @@ const DEFENCES = ["drop", "object", "end_dispute"];
 
 /** A node that cannot tell in this time is sent the transaction, and judges it itself. */
 const CHECK_MS = 5_000;
+const NONCES_AT_ONCE = 32;
 
 type Terms = { chain: Hex; genesis: Genesis };
 
 export class Funds {
   readonly #http: Transport;
   #terms: Terms | undefined;
-  /** As it was when a sender last seemed short. */
-  #unitPrice: Amount | undefined;
+  /** The last that a node has named, and as of which block. */
+  #price: { height: number; unitPrice: Amount } | undefined;
 
   constructor(http: Transport) {
     this.#http = http.with({ allowStale: true, patienceMs: 0 });
@@ -36,10 +37,21 @@ export class Funds {
     return this.#find(transaction, limit).catch(() => null);
   }
 
+  /** The unit price as of the block at `height`, or of a later one. */
+  async #priceAt(height: number, signal: AbortSignal): Promise<Amount | undefined> {
+    if (this.#price && this.#price.height >= height) return this.#price.unitPrice;
+    // A node of an earlier release has no such route, and its chain has had no change.
+    const asked = this.#http.request<ChainInfo>("/v1/chain", { timeless: true, signal });
+    const chain = await unlessNotFound(asked);
+    if (!chain) return undefined;
+    if (chain.height < height) throw new Error("another node has answered, and is behind");
+    this.#price = { height: chain.height, unitPrice: chain.params.unit_price };
+    return chain.params.unit_price;
+  }
+
   async #find(transaction: Transaction, signal: AbortSignal): Promise<Refused | null> {
     const terms = await (this.#terms ??
       this.#http.request<Terms>("/v1/genesis", { timeless: true, signal }));
-    let unitPrice = this.#unitPrice ?? terms.genesis.params.unit_price;
     this.#terms = terms;
     const [account, nonce] = [`/v1/accounts/${transaction.sender}`, BigInt(transaction.nonce)];
     const isUnknown = async (path: string) =>
@@ -50,10 +62,11 @@ export class Funds {
     const isClaim = action.type === "keys" && action.change.type === "claim";
     const look = async (demand = {}) => {
       const request = { query: { at: "confirmed", ...demand }, signal };
-      const [{ balance }, member] = await Promise.all([
+      const [{ balance, height }, member] = await Promise.all([
         this.#http.request<Account>(account, request),
         key ? this.#http.request<AccountKeys>(`${account}/keys`, request) : null,
       ]);
+      const unitPrice = (await this.#priceAt(height, signal)) ?? terms.genesis.params.unit_price;
       const sponsorship = BigInt(member?.sponsorship ?? 0);
       return {
         balance: BigInt(balance),
@@ -65,14 +78,19 @@ export class Funds {
     if (!first.isDenied && first.balance >= first.least(true)) return null;
     // Only a refusal needs all that is confirmed by now, which takes a node longer.
     const { balance, isDenied, least } = await look({ max_age_ms: 0 });
-    // A node of an earlier release has no such route, and its chain has had no change.
-    const present = this.#http.request<ChainInfo>("/v1/chain", { timeless: true, signal });
-    unitPrice = this.#unitPrice = (await unlessNotFound(present))?.params.unit_price ?? unitPrice;
-    const opensWord =
-      nonce > 0n &&
-      nonce % BigInt(NONCES_PER_WORD) === 0n &&
-      (await isUnknown(`${account}/nonces/${nonce + 1n}`));
-    const needed = least(opensWord);
+    const isWordUnused = async () => {
+      const first = nonce - (nonce % BigInt(NONCES_PER_WORD));
+      for (let at = 0; first > 0n && at < NONCES_PER_WORD; at += NONCES_AT_ONCE) {
+        const ask = (_: unknown, n: number) =>
+          isUnknown(`${account}/nonces/${first + BigInt(at + n)}`);
+        const unused = await Promise.all(Array.from({ length: NONCES_AT_ONCE }, ask));
+        if (unused.includes(false)) return false;
+      }
+      return first > 0n;
+    };
+    // The word takes many requests, so it is read only if its price decides the matter.
+    const wordDecides = least(false) <= balance && balance < least(true);
+    const needed = least(wordDecides && (await isWordUnused()));
     // An earlier run may have sent it, and the money may be gone for that very reason.
     const isShort =
       (isDenied || balance < needed) &&
