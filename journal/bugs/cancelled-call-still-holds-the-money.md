@@ -10,8 +10,8 @@ of it for good, since the dead call keeps its claim until a block has held it.
 
 With --control there is no crowd.
 
-**Cause,** from reading the code. The pool releases a claim only when a block holds that very transaction.
+**Cause.** The pool releases a claim only when a block holds that very transaction.
 
-**Fix.** None has been tried yet.
+**Fix.** When a sender seems short, those of their pending transactions that have lost their nonce or expired keep only the fee that a block can still take (`inbox/lapsed.rs`). They still go into a block. It costs one walk over the pool for each block in which a sender with pending transactions seems short.
 
-**Test.** [`peers/cancelled_call_still_holds_the_money`](../../known-bugs/cases/peers/cancelled_call_still_holds_the_money.py), which is expected to fail.
+**Test.** [`peers/cancelled_call_still_holds_the_money`](../../known-bugs/cases/peers/cancelled_call_still_holds_the_money.py).

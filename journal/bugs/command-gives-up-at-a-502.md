@@ -8,8 +8,8 @@ nginx answers 502 meanwhile. A command's first request has a patience of 1 s, to
 only a gateway's 429 and 503 are excepted. The TypeScript client sits the same restart out. With --control
 nginx answers 503.
 
-**Cause,** from reading the code. `greet` repeats only 429 and 503.
+**Cause.** `greet` repeats only 429 and 503.
 
-**Fix.** None has been tried yet.
+**Fix.** A command gives up early only if nothing was found at the address. Any other temporary error gets the whole patience.
 
-**Test.** [`connectors/command_gives_up_at_a_502`](../../known-bugs/cases/connectors/command_gives_up_at_a_502.py), which is expected to fail.
+**Test.** [`connectors/command_gives_up_at_a_502`](../../known-bugs/cases/connectors/command_gives_up_at_a_502.py).

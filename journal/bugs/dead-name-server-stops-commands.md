@@ -7,8 +7,8 @@
 The command gives up on the look-up after 4 s and does not try again, so it never reaches a node by name.
 Other programs do. With --control both name servers answer.
 
-**Cause,** from reading the code. Probably the first connection is not tried again once the look-up's patience has passed.
+**Cause.** A command's first request has a patience of 1 s, so it ended at the first failure, though the lookup went on and would have served a second try.
 
-**Fix.** None has been tried yet.
+**Fix.** A lookup that is still under way is not taken for a wrong address, so the command goes on trying. With no name server at all, the error now takes up to 30 s.
 
-**Test.** [`clients/dead_name_server_stops_commands`](../../known-bugs/cases/clients/dead_name_server_stops_commands.py), which is expected to fail.
+**Test.** [`clients/dead_name_server_stops_commands`](../../known-bugs/cases/clients/dead_name_server_stops_commands.py).

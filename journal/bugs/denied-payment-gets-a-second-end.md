@@ -12,8 +12,8 @@ nonce's loser: it is `final` with another height, cause and fee, and names a win
 
 With --control the follower runs the blocks instead of syncing.
 
-**Cause,** from reading the code. `first_repeat` takes every repeat for the loser of a nonce.
+**Cause.** `first_repeat` takes every repeat for the loser of a nonce.
 
-**Fix.** None has been tried yet.
+**Fix.** The state keeps the id of every denied transaction. A repeat of one is never its end, so a node that lacks the receipt says that it lacks that history. Comparing the heights of the repeat and the winner would not do, since either may come first.
 
-**Test.** [`record/denied_payment_gets_a_second_end`](../../known-bugs/cases/record/denied_payment_gets_a_second_end.py), which is expected to fail.
+**Test.** [`record/denied_payment_gets_a_second_end`](../../known-bugs/cases/record/denied_payment_gets_a_second_end.py).

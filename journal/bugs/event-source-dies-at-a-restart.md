@@ -7,8 +7,8 @@ others. It answers the reconnection with 503, after which the standard has a bro
 page gets no more blocks, and the manual does not say so. With --control this node starts last, so it is ready
 at once.
 
-**Cause,** from reading the code. The route answers 503 while the node is not ready, and a browser does not try again after that.
+**Cause.** The route answers 503 while the node is not ready, and a browser does not try again after that.
 
-**Fix.** None has been tried yet.
+**Fix.** A request with `Last-Event-ID` gets, in place of 503 or 429, a stream that ends at once and names a pause. The browser then comes again. A first connection still gets the error, which its page can see.
 
-**Test.** [`outside/event_source_dies_at_a_restart`](../../known-bugs/cases/outside/event_source_dies_at_a_restart.py), which is expected to fail.
+**Test.** [`outside/event_source_dies_at_a_restart`](../../known-bugs/cases/outside/event_source_dies_at_a_restart.py).

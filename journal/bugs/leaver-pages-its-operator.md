@@ -5,8 +5,8 @@
 **How it showed.** A producer is removed as the manual says, and keeps running as a follower. The shipped alerts page at once,
 and say that its key.json is not the one in the genesis. With --control the change is of a price.
 
-**Cause,** from reading the code. The alert's rule does not know that a producer can leave.
+**Cause.** The alert's rule does not know that a producer can leave.
 
-**Fix.** None has been tried yet.
+**Fix.** The metric `marrowgate_removed` is 1 at a node whose key has lost its seat, and the alert excepts such a node.
 
-**Test.** [`outside/leaver_pages_its_operator`](../../known-bugs/cases/outside/leaver_pages_its_operator.py), which is expected to fail.
+**Test.** [`outside/leaver_pages_its_operator`](../../known-bugs/cases/outside/leaver_pages_its_operator.py).

@@ -10,8 +10,8 @@ entries and no next page. A reader that goes on after its last key so misses all
 
 With --control the keys have 255 bytes.
 
-**Cause,** from reading the code. `visit_storage` gives nothing if `from` is longer than a key.
+**Cause.** `visit_storage` gives nothing if `from` is longer than a key.
 
-**Fix.** None has been tried yet.
+**Fix.** The listing begins at the longest key that `from` begins with, and passes over that key.
 
-**Test.** [`record/listing_ends_after_a_long_key`](../../known-bugs/cases/record/listing_ends_after_a_long_key.py), which is expected to fail.
+**Test.** [`record/listing_ends_after_a_long_key`](../../known-bugs/cases/record/listing_ends_after_a_long_key.py).

@@ -11,8 +11,8 @@ transaction can never take effect. The same bytes then succeed. F15 was this fau
 
 With --control the follower has caught up first.
 
-**Cause,** from reading the code. Only `cannot_pay` is judged again after the node has caught up.
+**Cause.** Only `cannot_pay` is judged again after the node has caught up.
 
-**Fix.** None has been tried yet.
+**Fix.** Every refusal that rests on state waits for the blocks that were confirmed when the request came. If any has come, the replica judges the transaction again (`submit/rejudge.rs`). That replaces the comparison of balances. It costs such a refusal up to half a second, and every submission a copy of its transactions in memory.
 
-**Test.** [`record/new_key_is_denied`](../../known-bugs/cases/record/new_key_is_denied.py), which is expected to fail.
+**Test.** [`record/new_key_is_denied`](../../known-bugs/cases/record/new_key_is_denied.py).

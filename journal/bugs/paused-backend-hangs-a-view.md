@@ -9,8 +9,8 @@ only asks for the status meanwhile, which the balancer has from the sound node. 
 a view goes to it, and the balancer gives every new connection to node 0. With --control it is paused at
 another read.
 
-**Cause,** from reading the code. A run gets no second try, and the other node answers the client's check for signs of life.
+**Cause.** A run gets no second try, and the other node answers the client's check for signs of life.
 
-**Fix.** None has been tried yet.
+**Fix.** A run that has had no answer for a minute gets another try beside it, and a new one each minute. A further try that is turned away does not end the first. A shorter wait would make long simulations run twice.
 
-**Test.** [`connectors/paused_backend_hangs_a_view`](../../known-bugs/cases/connectors/paused_backend_hangs_a_view.py), which is expected to fail.
+**Test.** [`connectors/paused_backend_hangs_a_view`](../../known-bugs/cases/connectors/paused_backend_hangs_a_view.py).

@@ -9,8 +9,8 @@ price of the moment, and the signed call names no price. Here a rise from 1 to 1
 show` lists it, but it has yet to take effect. The officer's follower accepts the call, and its link to the
 producer stalls for three seconds. With --control the rise has taken effect before the command begins.
 
-**Cause,** from reading the code. The command takes today's price, and a transaction signs no greatest price.
+**Cause.** The command takes today's price, and a transaction signs no greatest price.
 
-**Fix.** None has been tried yet.
+**Fix.** The printed fee takes the highest price that is in force, decided or proposed. A change that is first proposed after the fee was printed, and takes effect before a block holds the call, can still pass it. Only a greatest price in the signed transaction would close that, and the format has none.
 
-**Test.** [`upkeep/price_rise_passes_max_fee`](../../known-bugs/cases/upkeep/price_rise_passes_max_fee.py), which is expected to fail.
+**Test.** [`upkeep/price_rise_passes_max_fee`](../../known-bugs/cases/upkeep/price_rise_passes_max_fee.py).

@@ -9,8 +9,8 @@ The index of an archive is lost, and its disk takes 10 ms for a read, which stan
 metric comes from the chain alone, while the status and the health check also ask the index. So no rule of
 deploy/alerts.yml can fire, however many hours the node serves nobody. --control keeps the index.
 
-**Cause,** from reading the code. The metric asks only the replica.
+**Cause.** The metric asks only the replica.
 
-**Fix.** None has been tried yet.
+**Fix.** The API writes the metric, from the same verdict as the status.
 
-**Test.** [`stress/ready_while_refusing_everyone`](../../known-bugs/cases/stress/ready_while_refusing_everyone.py), which is expected to fail.
+**Test.** [`stress/ready_while_refusing_everyone`](../../known-bugs/cases/stress/ready_while_refusing_everyone.py).

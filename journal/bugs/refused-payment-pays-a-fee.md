@@ -9,8 +9,8 @@ expired, and the client gives that as a refusal although it knows that the follo
 is back, the copy is charged for. With --control the follower never gets it, and it is as late at the
 producer.
 
-**Cause,** from reading the code. The clients call that refusal final, but a block charges an expired copy.
+**Cause.** The clients call that refusal final, but a block charges an expired copy.
 
-**Fix.** None has been tried yet.
+**Fix.** In both clients, `expired` is a refusal only if no earlier try may have been taken, and the time was up by the client's clock before the transaction left. Otherwise the outcome is unknown. The second condition covers a proxy that repeats a request unseen.
 
-**Test.** [`connectors/refused_payment_pays_a_fee`](../../known-bugs/cases/connectors/refused_payment_pays_a_fee.py), which is expected to fail.
+**Test.** [`connectors/refused_payment_pays_a_fee`](../../known-bugs/cases/connectors/refused_payment_pays_a_fee.py). One row of `refusals.json` had required the wrong answer.

@@ -8,8 +8,8 @@ The Rust client moves to the other node, takes its 410 for the answer, and asks 
 alone it waits and succeeds, and so does the TypeScript client with both. If the other node is named first,
 `history` always fails. With --control both nodes are archives.
 
-**Cause,** from reading the code. `at_fit_node` takes any coded refusal for a sound answer, and asks no other node.
+**Cause.** `at_fit_node` takes any coded refusal for a sound answer, and asks no other node.
 
-**Fix.** None has been tried yet.
+**Fix.** After an error that is one node's own, a read asks all the other nodes, and takes the first answer. If one of those is down and none answers, the error now takes the client's patience to come.
 
-**Test.** [`connectors/rust_client_leaves_the_archive`](../../known-bugs/cases/connectors/rust_client_leaves_the_archive.py), which is expected to fail.
+**Test.** [`connectors/rust_client_leaves_the_archive`](../../known-bugs/cases/connectors/rust_client_leaves_the_archive.py). Both clients' tests also read one table of remedies, `crates/client/tests/remedies.json`.

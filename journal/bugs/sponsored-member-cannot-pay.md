@@ -13,8 +13,8 @@ crates/http/src/submit/funds.rs). A member's fees come from the sponsor, so thei
 
 The follower's link is 300 ms slow. With --control it has caught up first.
 
-**Cause,** from reading the code. The refusal stands if the sender's balance is unchanged, and sponsored fees never change it.
+**Cause.** The refusal stands if the sender's balance is unchanged, and sponsored fees never change it.
 
-**Fix.** None has been tried yet.
+**Fix.** The replica judges the transaction again, as for [F1110](new-key-is-denied.md). Nothing guesses any longer at which changes could help a sender.
 
-**Test.** [`record/sponsored_member_cannot_pay`](../../known-bugs/cases/record/sponsored_member_cannot_pay.py), which is expected to fail.
+**Test.** [`record/sponsored_member_cannot_pay`](../../known-bugs/cases/record/sponsored_member_cannot_pay.py).

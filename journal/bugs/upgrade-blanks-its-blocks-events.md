@@ -9,8 +9,8 @@ upgrade's block succeed, but their `result` and each event's `value` are null, i
 archive's list. For an option, null is the JSON of "none". `Past::code_of` cannot tell on which side of the
 upgrade a call ran, though it has the upgrade's position. With --control the calls pause for the upgrade.
 
-**Cause,** from reading the code. `Past::code_of` is not given the receipt's position in the block.
+**Cause.** `Past::code_of` is not given the receipt's position in the block.
 
-**Fix.** None has been tried yet.
+**Fix.** Where the state cannot tell, `Snapshot::module_of` reads the block, and counts the upgrades whose receipts come before the call's. The position in the state's key would not do: under rules 5 it numbers the contract's upgrades.
 
-**Test.** [`authors/upgrade_blanks_its_blocks_events`](../../known-bugs/cases/authors/upgrade_blanks_its_blocks_events.py), which is expected to fail.
+**Test.** [`authors/upgrade_blanks_its_blocks_events`](../../known-bugs/cases/authors/upgrade_blanks_its_blocks_events.py).
