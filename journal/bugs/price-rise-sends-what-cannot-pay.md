@@ -8,8 +8,8 @@ docs/reference/clients.md says that with too low a balance a client sends nothin
 genesis's price. Here the price is 100, and a sender leaves 100 base units for the fee. With --control the
 genesis has that price.
 
-**Cause,** from reading the code. `find_shortage` takes the genesis's price for its first look.
+**Cause.** `find_shortage` takes the genesis's price for its first look.
 
-**Fix.** None has been tried yet.
+**Fix.** Both clients take the price as of the block whose balance they have read. They remember it, so that costs a further request only when a block has come.
 
-**Test.** [`upkeep/price_rise_sends_what_cannot_pay`](../../known-bugs/cases/upkeep/price_rise_sends_what_cannot_pay.py), which is expected to fail.
+**Test.** [`upkeep/price_rise_sends_what_cannot_pay`](../../known-bugs/cases/upkeep/price_rise_sends_what_cannot_pay.py).

@@ -10,8 +10,8 @@ those 12, a member's payment of their whole balance is sent, refused, and report
 the sponsor, and the note stops the same command after the sponsor is filled. With --control the sponsor holds
 too little for the size.
 
-**Cause,** from reading the code. `find_shortage` misses that every named nonce opens a new word.
+**Cause.** `find_shortage` misses that every named nonce opens a new word.
 
-**Fix.** None has been tried yet.
+**Fix.** Where the 12 units decide the matter, both clients ask for every nonce of the word. That is up to 256 small requests, but it is exact, and nodes of 0.4.0 answer them too. To assume that a high nonce always opens its word would refuse payments that can be made.
 
-**Test.** [`connectors/short_sponsor_leaves_payment_unknown`](../../known-bugs/cases/connectors/short_sponsor_leaves_payment_unknown.py), which is expected to fail.
+**Test.** [`connectors/short_sponsor_leaves_payment_unknown`](../../known-bugs/cases/connectors/short_sponsor_leaves_payment_unknown.py).

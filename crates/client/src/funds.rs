@@ -3,17 +3,21 @@
 //! Once it has left, `cannot_pay` shows nothing: a proxy may have left a copy at a node that took it
 //! while the money was there, and that copy is paid when money comes again.
 
+use std::future::ready;
 use std::time::Duration;
 
-use marrowgate_api::{Account, AccountKeys, ErrorCode, Level, Problem};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use marrowgate_api::{Account, AccountKeys, ChainInfo, ErrorCode, Level, Problem};
 use marrowgate_types::{
-    Action, Amount, KeyChange, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce, Transaction, Units,
+    Action, Address, Amount, Height, KeyChange, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce,
+    Transaction, Units,
 };
 
 use crate::{Client, NonceUse, Result};
 
 /// A node that cannot tell in this time is sent the transaction, and judges it itself.
 const CHECK_TIME: Duration = Duration::from_secs(5);
+const NONCES_AT_ONCE: usize = 32;
 
 /// What the sender must hold at least, if the nonce costs `nonce_units` and a sponsor pays fees of up
 /// to `sponsorship`.
@@ -55,6 +59,36 @@ impl Client {
         tokio::time::timeout(CHECK_TIME, once.find_shortage(transaction)).await.ok()?.ok()?
     }
 
+    /// The unit price as of the block at `height`, or of a later one.
+    async fn unit_price_at(&self, height: Height) -> Result<Amount> {
+        let known = *self.nodes.seen.unit_price.lock();
+        if let Some((_, unit_price)) = known.filter(|&(at, _)| at >= height) {
+            return Ok(unit_price);
+        }
+        let (at, params) = match self.find::<ChainInfo>("/v1/chain").await? {
+            Some(chain) => (chain.height, chain.params),
+            None => (height, self.params().await?),
+        };
+        if at < height {
+            return Err(Problem::new(
+                ErrorCode::NotReady,
+                "another node has answered, and is behind",
+            )
+            .into());
+        }
+        *self.nodes.seen.unit_price.lock() = Some((at, params.unit_price));
+        Ok(params.unit_price)
+    }
+
+    /// Whether the nonce would be the sender's first in a word that costs.
+    async fn opens_word(&self, sender: Address, nonce: Nonce) -> Result<bool> {
+        let first = nonce.0 - nonce.0 % NONCES_PER_WORD;
+        let uses =
+            stream::iter(0..NONCES_PER_WORD).map(|it| self.nonce_use(sender, Nonce(first + it)));
+        Ok(first > 0
+            && uses.buffered(NONCES_AT_ONCE).try_all(|it| ready(it == NonceUse::Unused)).await?)
+    }
+
     async fn find_shortage(&self, transaction: &Transaction) -> Result<Option<Problem>> {
         let (body, genesis) = (transaction.body(), self.genesis().await?);
         let (sender, nonce) = (body.sender, body.nonce);
@@ -72,28 +106,27 @@ impl Client {
         if body.chain != genesis.chain() {
             return Ok(None);
         }
-        // Every sender waits for this first look, so it is one round trip and takes the first price.
-        let (account, (sponsorship, is_denied)) = tokio::try_join!(self.account(sender), keys(""))?;
-        let first_price = genesis.params.unit_price;
-        if !is_denied && account.balance >= cost(first_price, NONCE_WORD_UNITS, sponsorship) {
+        // Every sender waits for this first look, so it is one round trip unless a block has come.
+        let (account, (sponsorship, is_denied), _) =
+            tokio::try_join!(self.account(sender), keys(""), self.unit_price_at(self.height()))?;
+        let unit_price = self.unit_price_at(account.height).await?;
+        if !is_denied && account.balance >= cost(unit_price, NONCE_WORD_UNITS, sponsorship) {
             return Ok(None);
         }
         // Only a refusal needs all that is confirmed by now, which takes a node longer.
         let (sponsorship, is_denied) = keys("?max_age_ms=0").await?;
-        let Account { balance, .. } =
+        let Account { balance, height, .. } =
             self.get(&format!("/v1/accounts/{sender}?max_age_ms=0")).await?;
-        let unit_price = self.params().await?.unit_price;
-        let is_unused = async |nonce| {
-            Ok::<_, crate::Error>(self.nonce_use(sender, nonce).await? == NonceUse::Unused)
-        };
-        let opens_word =
-            nonce.0 > 0 && nonce.0 % NONCES_PER_WORD == 0 && is_unused(Nonce(nonce.0 + 1)).await?;
-        let nonce_units = if opens_word { NONCE_WORD_UNITS } else { Units::ZERO };
-        let needed = cost(unit_price, nonce_units, sponsorship);
+        let unit_price = self.unit_price_at(height).await?;
+        let [least, most] =
+            [Units::ZERO, NONCE_WORD_UNITS].map(|it| cost(unit_price, it, sponsorship));
+        // The word takes many requests, so it is read only if its price decides the matter.
+        let opens_word = (least..most).contains(&balance) && self.opens_word(sender, nonce).await?;
+        let needed = if opens_word { most } else { least };
         // An earlier run may have sent it, and the money may be gone for that very reason.
         let is_short = (is_denied || balance < needed)
             && self.transaction(transaction.id()).await?.is_none()
-            && is_unused(nonce).await?;
+            && self.nonce_use(sender, nonce).await? == NonceUse::Unused;
         if is_denied {
             let message = "the key that signed is not one of the account's keys";
             return Ok(is_short.then(|| Problem::new(ErrorCode::Denied, message)));

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use marrowgate_api::{Level, header};
-use marrowgate_types::Height;
+use marrowgate_types::{Amount, Height};
 use parking_lot::Mutex;
 use reqwest::header::{HeaderMap, HeaderValue};
 
@@ -20,6 +20,8 @@ pub(crate) struct Seen {
     chain: OnceLock<HeaderValue>,
     height: AtomicU64,
     final_height: AtomicU64,
+    /// The last unit price that a node has named, and as of which block.
+    pub(crate) unit_price: Mutex<Option<(Height, Amount)>>,
     /// The age of the last answer that was stale.
     pub(crate) stale_age: Mutex<Option<Duration>>,
     /// Why the last request failed, if it did.
@@ -43,6 +45,7 @@ impl Seen {
         let (chain, height, final_height, stale_age, trouble, has_timed_out) = Default::default();
         Self {
             made: Instant::now(),
+            unit_price: Mutex::default(),
             chain,
             height,
             final_height,
