@@ -10,6 +10,7 @@ import { gateway } from "./proxies.ts";
 interface Case {
   /** The last repeats. One with no code is a proxy's. */
   answers: { status: number; code?: string }[];
+  left_in_time?: boolean;
   outcome: string;
 }
 
@@ -41,11 +42,9 @@ test("each failure gets the remedy that both clients agree on", async (t) => {
 });
 
 test("each run of answers gives the outcome that both clients agree on", async (t) => {
-  const transaction = new mg.Signer("00".repeat(16), mg.Key.generate()).sign({
-    type: "cancel",
-    nonce: 1,
-  });
-  for (const { answers, outcome } of await table<Case>("refusals")) {
+  const signer = new mg.Signer("00".repeat(16), mg.Key.generate());
+  for (const { answers, left_in_time, outcome } of await table<Case>("refusals")) {
+    const transaction = signer.sign({ type: "cancel", nonce: 1 }, left_in_time ? 2 ** 50 : 1);
     let tries = 0;
     const url = await gateway(t, async ({ method }) => {
       if (method !== "POST") return new Response("<html>", { status: 404 });

@@ -13,14 +13,16 @@ use axum::routing::{get, post};
 use marrowgate_client::api::{Account, ErrorCode, GenesisInfo, Problem, Verdict};
 use marrowgate_client::{Client, Error, Signer, Wait};
 use marrowgate_types::{
-    Action, Address, Amount, BlockHash, ChainId, Genesis, Height, Params, SecretKey, Timestamp,
-    Transaction, encode,
+    Action, Address, Amount, BlockHash, ChainId, Genesis, Height, Nonce, Params, SecretKey,
+    Timestamp, Transaction, encode,
 };
 use serde::Deserialize;
 
 #[derive(Debug, Clone, Deserialize)]
 struct Case {
     answers: Vec<Answer>,
+    #[serde(default)]
+    left_in_time: bool,
     outcome: String,
 }
 
@@ -86,7 +88,11 @@ async fn each_run_of_answers_gives_the_outcome_that_both_clients_agree_on() {
         };
         let patience = Duration::from_secs(if case.answers.len() > 1 { 60 } else { 0 });
         let client = client_of(case.answers.iter().map(reply).collect(), patience).await;
-        assert_eq!(outcome(&client.submit(&transfers(1)).await), case.outcome, "{case:?}");
+        let signer = Signer::new(ChainId::ZERO, SecretKey::from_seed([1; 32]));
+        let expires = Timestamp(if case.left_in_time { 1 << 50 } else { 1 });
+        let sent =
+            signer.sign_until(Nonce::ZERO, Some(expires), Action::Cancel { nonce: Nonce(1) });
+        assert_eq!(outcome(&client.submit(&[sent.unwrap()]).await), case.outcome, "{case:?}");
     }
 }
 
