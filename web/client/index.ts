@@ -26,6 +26,7 @@ export { type SealedKey, sealedKeyIn, sealKey, unsealKey } from "./sealed.ts";
 export {
   encodeBody,
   FIRST_SALT,
+  highestUnitPrice,
   isSigned,
   maxFee,
   nonceOf,

@@ -8,6 +8,7 @@ import type {
   Amount,
   Body,
   Call,
+  ChainInfo,
   Hex,
   Transaction,
   Upgrade,
@@ -250,4 +251,14 @@ export class Signer<K extends SigningKey = Key> {
       action: copy(action),
     };
   }
+}
+
+/**
+ * The highest unit price that is in force, decided or proposed. A transaction pays the price of the
+ * block that holds it, and any of these may have taken effect by then.
+ */
+export function highestUnitPrice({ params, changes, proposals }: ChainInfo): Amount {
+  return [...changes.filter((it) => it.first_height === null), ...proposals]
+    .flatMap(({ change }) => ("params" in change ? [change.params.unit_price] : []))
+    .reduce((most, it) => (BigInt(it) > BigInt(most) ? it : most), params.unit_price);
 }

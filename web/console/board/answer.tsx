@@ -2,7 +2,14 @@
 
 import { useState } from "preact/hooks";
 import type { Proposal } from "../../client/board.ts";
-import { type Action, type Address, type Board, maxFee, messageOf } from "../../client/index.ts";
+import {
+  type Action,
+  type Address,
+  type Board,
+  highestUnitPrice,
+  maxFee,
+  messageOf,
+} from "../../client/index.ts";
 import { confirmed, SLOW, useChain, useLoad } from "../node.ts";
 import { Coins, Loaded, Notice, Text, TransactionLink } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
@@ -96,15 +103,16 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
   // It is made ready before the press, so it names the treasury as this page has shown it.
   const load = async () => {
     const approval = await board.approval(proposal, officer);
-    const [obstacle, { balance }, { calls }, loading] = await Promise.all([
+    const [obstacle, { balance }, { calls }, loading, loadingNow] = await Promise.all([
       hasApproved ? null : board.obstacle(proposal, officer),
       confirmed.account(officer),
       confirmed.openCalls(officer),
+      isLast ? board.loadingFee(proposal, highestUnitPrice(terms)) : 0n,
       isLast ? board.loadingFee(proposal, terms.params.unit_price) : 0n,
     ]);
     const hasOpenCall =
       approval.type === "call" && calls.some(({ contract }) => contract === approval.contract);
-    return { approval, obstacle, balance, hasOpenCall, loading };
+    return { approval, obstacle, balance, hasOpenCall, loading, loadingNow };
   };
   const ready = useLoad(load, [officer, proposal.approvers.join()], SLOW);
   const send = async (action: Action, choice: number) => {
@@ -130,13 +138,19 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
     balance,
     hasOpenCall,
     loading,
+    loadingNow,
   }: Awaited<ReturnType<typeof load>>) => {
     // An order about members' accounts is no call, and pays only for its size.
     const fee =
       approval.type === "call"
-        ? `${BigInt(maxFee(approval, terms.params.unit_price)) + loading}`
+        ? `${BigInt(maxFee(approval, highestUnitPrice(terms))) + loading}`
         : null;
-    const isAffordable = BigInt(balance) >= BigInt(fee ?? 1);
+    // A rise that has yet to come keeps nobody from approving.
+    const due =
+      approval.type === "call"
+        ? BigInt(maxFee(approval, terms.params.unit_price)) + loadingNow
+        : 1n;
+    const isAffordable = BigInt(balance) >= due;
     return (
       <>
         {obstacle && (

@@ -7,6 +7,7 @@ import { useEffect, useState } from "preact/hooks";
 import {
   type Address,
   type DetailedBallot,
+  highestUnitPrice,
   MAX_REPLACED,
   type Marks,
   maxFee,
@@ -153,10 +154,13 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
     [JSON.stringify(choice), ...signed],
     SLOW,
   );
-  const fee = quote.value && maxFee(quote.value.action, terms.params.unit_price, isMember);
+  const fee = quote.value && maxFee(quote.value.action, highestUnitPrice(terms), isMember);
+  // A rise that has yet to come must keep nobody from voting.
+  const due = quote.value && BigInt(maxFee(quote.value.action, terms.params.unit_price, isMember));
   const isSponsored = quote.value && fee && BigInt(quote.value.sponsorship) >= BigInt(fee);
   const affordable =
-    isSponsored || (quote.value && fee && BigInt(quote.value.balance) >= BigInt(fee));
+    quote.value &&
+    [quote.value.sponsorship, quote.value.balance].some((it) => BigInt(it) >= (due ?? 0n));
   const send = async () => {
     if (!quote.value || choice === null) return;
     onTrouble(null);
