@@ -44,6 +44,11 @@ pub enum Error {
         "this node's history does not add up to the treasury's balance and payments: try another archive"
     )]
     BooksDoNotAddUp,
+    #[error(
+        "a joiner would get the account {0}, which no member has had, but which someone has claimed: add \
+         the joiners with --changes, which gives them other accounts"
+    )]
+    ClaimedAccount(Address),
     #[error("only {0} may reserve")]
     NotSteward(Address),
     #[error("transaction {id} failed: {}", reason.escape_debug())]

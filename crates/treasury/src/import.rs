@@ -305,6 +305,7 @@ pub async fn plan_import(
     // An import that is being resumed was approved as a whole.
     if !plan.is_resumed() {
         plan.check_people(vouched)?;
+        check_unclaimed(&reader, &plan).await?;
         if let Some(leavers) = leavers {
             // A word that the importer had to give for members who move says nothing of leavers.
             let moves_nobody = plan.check_people(Vouched { same_people: false, ..vouched }).is_ok();
@@ -312,6 +313,21 @@ pub async fn plan_import(
         }
     }
     Ok(Some(plan))
+}
+
+/// Fails if a joiner's account has a key already. Release 0.4.0 could invite one that was nobody's.
+async fn check_unclaimed(reader: &Reader, plan: &ImportPlan) -> Result<(), Error> {
+    let (rows, sides) = (&plan.review().rows, plan.review().rows.sides());
+    let joiners = || rows.pairs().filter_map(|it| it.row()).filter(|&row| sides.is_joiner(row));
+    if joiners().next().is_none() {
+        return Ok(());
+    }
+    let claimed = reader.client().claimed(reader.treasury().register).await?;
+    let has_key = |&it: &Address| {
+        sides.account_number(it).is_some_and(|it| claimed.binary_search(&it).is_ok())
+    };
+    let found = joiners().map(|row| sides.new_address(row)).find(has_key);
+    found.map_or(Ok(()), |it| Err(Error::ClaimedAccount(it)))
 }
 
 /// The same changes, cut as those of a pending proposal if one has them.

@@ -241,7 +241,7 @@ fn an_id_loses_only_what_a_format_for_numbers_has_surely_added() {
 #[test]
 fn a_file_that_is_no_member_sheet_is_refused_with_the_cause() {
     assert!(matches!(read(b"PK\x03\x04rest"), Err(SheetErrors::Table(TableError::Workbook(_)))));
-    let message = read(b"member;konto;shares\n").unwrap_err().to_string();
+    let message = read(sheet("member;konto;shares\na;@1;1\n").as_bytes()).unwrap_err().to_string();
     assert!(message.contains("\"konto\"") && message.ends_with("--address-column"), "{message}");
     assert_eq!(read(b"\n \n"), Err(TableError::Empty.into()));
     assert_eq!(read(b"member,address,shares\n"), Err(SheetErrors::NoMembers));

@@ -44,10 +44,15 @@ impl<'a> Joiners<'a> {
     }
 }
 
-/// What the ids of one series share, given the [`spelling`] of one. All that have no digit are one series.
+/// What the ids of one series share, given the [`spelling`] of one. All that have no number are one series.
+/// So are all that have several, since no two random codes have the same letters.
 fn form(spelling: &str) -> String {
     let parts = spelling.split(' ').map(|it| if it.contains(char::is_numeric) { "#" } else { it });
-    if spelling.contains(char::is_numeric) { parts.collect() } else { String::new() }
+    match parts.clone().filter(|&it| it == "#").count() {
+        0 => String::new(),
+        1 => parts.collect(),
+        _ => "##".into(),
+    }
 }
 
 /// How the joiners' ids compare with the register's.
@@ -133,6 +138,7 @@ mod tests {
         for (member, rows) in [
             ("1001", "2051;10,2052;10,2053;20"),
             ("1001", "N-1;10,N-2;10"),
+            ("3fa9c1", "3fa9c1;1,b7e20d;1"),
             ("M-1", "zoë;1,No 7;1"),
             ("ann", "bob;10,cy;10"),
             ("ann", "bob;1,cy;1,di;2,ed;1"),

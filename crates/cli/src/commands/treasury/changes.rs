@@ -1,5 +1,7 @@
 //! `import --changes` and `move-shares`, and how any change of the register is put to the board.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, bail};
 use marrowgate_treasury::{
     BEYOND_REGISTRAR, BatchPlan, Difference, Error, ImportPlan, MAX_BATCH_CHANGES, Proposal,
@@ -73,6 +75,17 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
         };
         return desk.report_earlier(None, describe, summary).await;
     };
+    let rows = plan.review().rows.iter();
+    let changed = BTreeSet::from_iter(
+        rows.flat_map(|row| [row.before(), row.after()].map(|it| it.map(|it| it.id.clone())))
+            .flatten(),
+    );
+    let kept =
+        Vec::from_iter(wished.iter().map(|row| &*row.id).filter(|&id| !changed.contains(id)));
+    if !kept.is_empty() {
+        check_own_approvals(&books.reader, desk.session.signer.address(), Wish::OtherRowsOf(&kept))
+            .await?;
+    }
     let batch = BatchPlan::of(&plan, false).with_context(|| {
         format!(
             "nothing was sent: that is over {MAX_BATCH_CHANGES} changes, counting three for a new \

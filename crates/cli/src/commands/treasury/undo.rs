@@ -47,6 +47,8 @@ pub(super) enum Wish<'a> {
     AddressOf(&'a str),
     /// The members with these ids as they are.
     RowsOf(&'a [&'a str]),
+    /// The same, in a sheet that changes others, and may be the correction of an earlier one.
+    OtherRowsOf(&'a [&'a str]),
     /// The role that this key has, or lacks.
     RoleOf(Address),
     /// The present terms of cash-outs.
@@ -61,7 +63,9 @@ impl Wish<'_> {
             Self::AddressOf(whom) => {
                 change.member() == Some(whom) && !matches!(change, Change::SetShares { .. })
             }
-            Self::RowsOf(ids) => change.member().is_some_and(|id| ids.contains(&id)),
+            Self::RowsOf(ids) | Self::OtherRowsOf(ids) => {
+                change.member().is_some_and(|id| ids.contains(&id))
+            }
             _ => false,
         };
         Ok(match (self, action) {
@@ -73,7 +77,8 @@ impl Wish<'_> {
             (Self::AddressOf(_) | Self::RowsOf(_), Amend(changes)) => {
                 changes.iter().any(is_undone_by)
             }
-            (Self::AddressOf(_) | Self::RowsOf(_), Batch(batch)) => {
+            (Self::OtherRowsOf(_), Batch(batch)) if batch.is_whole => false,
+            (Self::AddressOf(_) | Self::RowsOf(_) | Self::OtherRowsOf(_), Batch(batch)) => {
                 // Pieces that are missing can be uploaded by anyone on the staff.
                 let proposed = proposed_batch(reader, batch).await?;
                 proposed.is_none_or(|it| it.changes.iter().any(is_undone_by))
@@ -117,10 +122,11 @@ pub(super) async fn check_own_approvals(
             ));
         }
     }
+    let so = if let Wish::OtherRowsOf(_) = wish { "a member" } else { "the register" };
     let (what, who) = if is_staff { ("a proposal", "the") } else { ("your approval", "other") };
     ensure!(
         remedies.is_empty(),
-        "nothing was changed: the register is as you ask, but {what} of what can change that is \
+        "nothing was changed: {so} is as you ask, but {what} of what can change that is \
          still pending, and {who} officers can complete it. Take it back with {}",
         remedies.join(" and ")
     );
