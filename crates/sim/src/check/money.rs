@@ -47,11 +47,12 @@ pub(super) struct Money {
     upgrades: BTreeMap<TxId, (Hash, Hash)>,
     are_upgradable: bool,
     pub(super) dividends: BTreeSet<String>,
-    /// The dividends that were signed before another was cancelled or stopped, and had not begun.
-    /// They must lapse.
+    /// The dividends that a cancel or a stop has ended before they began. They must lapse.
     lapsing: BTreeSet<TxId>,
-    /// How many were cancelled or stopped.
-    cancels: u32,
+    /// The order on which each cancel bears. A stop, and a cancel before rules 5, bears on all.
+    cancels: Vec<Option<Order>>,
+    /// The calls in the order in which blocks first held them.
+    places: BTreeMap<TxId, usize>,
     running: BTreeSet<TxId>,
 }
 
@@ -77,7 +78,8 @@ impl Money {
             are_upgradable: setup.rules >= Rules::FOURTH,
             dividends: BTreeSet::new(),
             lapsing: BTreeSet::new(),
-            cancels: 0,
+            cancels: Vec::new(),
+            places: BTreeMap::new(),
             running: BTreeSet::new(),
         }
     }
@@ -116,19 +118,13 @@ impl Money {
                 let body = bodies.get(&id).filter(|_| fresh).ok_or_else(again)?;
                 self.accounts.enter(body, receipt)?;
                 self.enter(body, receipt);
-                let basis = self.open.get(&id).and_then(|call| without_basis(call.clone()).1);
-                self.lapsing.extend(basis.filter(|it| it.cancels != self.cancels).map(|_| id));
+                self.note_arrival(id);
             }
             self.running.extend((receipt.status == Status::Running).then_some(id));
-            if receipt.sender == Setup::officer()
-                && matches!(receipt.kind, Kind::Cancel { ended: Some(_), .. })
-            {
-                self.cancels += 1;
-                self.lapse_waiting_dividends();
-            }
             if let Some(details) = receipt.call().filter(|_| receipt.ended())
                 && let Some(call) = self.open.remove(&id)
             {
+                self.note_cancel(&call, receipt, block.block.rules);
                 paid |= self.end(&call, receipt, details)?;
             }
         }
@@ -243,20 +239,33 @@ impl Money {
         Ok(pays)
     }
 
-    fn lapse_waiting_dividends(&mut self) {
-        let dividends = self.open.iter().filter(|(_, call)| dividend(call).is_some());
-        self.lapsing.extend(dividends.map(|(&id, _)| id).filter(|id| !self.running.contains(id)));
+    fn note_arrival(&mut self, id: TxId) {
+        let Some(call) = self.open.get(&id) else { return };
+        self.places.insert(id, self.places.len());
+        let Some(basis) = without_basis(call.clone()).1 else { return };
+        let (since, order) = (self.cancels.get(basis.cancels as usize..), dividend(call));
+        if since.is_none_or(|since| since.iter().any(|it| it.is_none() || *it == order)) {
+            self.lapsing.insert(id);
+        }
+    }
+
+    /// Notes what lapses if `call` is a dividend that has been cancelled or stopped.
+    fn note_cancel(&mut self, call: &Call, receipt: &Receipt, rules: Rules) {
+        let cause = receipt.failure().map(|it| &it.cause).filter(|it| it.is_interruption());
+        let Some((order, cause)) = dividend(call).zip(cause) else { return };
+        let only = (rules >= Rules::FIFTH && cause.code() == "cancelled").then_some(order);
+        let was_running = self.running.contains(&receipt.id);
+        for (id, other) in self.open.iter().filter(|(id, _)| !self.running.contains(id)) {
+            let follows = was_running || self.places[id] > self.places[&receipt.id];
+            if dividend(other).is_some_and(|it| only.is_none() || follows && only == Some(it)) {
+                self.lapsing.insert(*id);
+            }
+        }
+        self.cancels.push(only);
     }
 
     fn check_result(&mut self, call: &Call, receipt: &Receipt, details: &CallReceipt) -> Checked {
         let (id, cause) = (receipt.id, receipt.failure().map(|failure| &failure.cause));
-        if dividend(call).is_some()
-            && details.started.is_some()
-            && cause.is_some_and(Cause::is_interruption)
-        {
-            self.cancels += u32::from(cause.is_some_and(|it| it.code() == "stopped"));
-            self.lapse_waiting_dividends();
-        }
         self.running.remove(&id);
         let upgrade = self.upgrades.remove(&id);
         let must_lapse = self.lapsing.remove(&id)
