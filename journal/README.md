@@ -37,6 +37,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [interpreter](interpreter.md) | How can the interpreter be fast, and still stop at an exact instruction? |
 | [floats](floats.md) | How can floats give the same bits on every machine? |
 | [calls-between-contracts](calls-between-contracts.md) | How can contracts call each other, when a long call holds a lock? |
+| [blocked-calls](blocked-calls.md) | Where does a call wait whose callee is being upgraded? |
 | [contract-upgrades](contract-upgrades.md) | How do new code and a long migration take effect together? |
 | [events-without-a-limit](events-without-a-limit.md) | Where do a long call's events go, if no receipt can hold them? |
 | [contract-projects](contract-projects.md) | Where does a new project get the SDK? |
@@ -56,7 +57,9 @@ An entry describes the project as it was when the entry was written. The [manual
 | [import-review](import-review.md) | How do the other officers see what an import changes? |
 | [daily-changes](daily-changes.md) | How are a few rows changed without the whole sheet or the whole board? |
 | [lapsing-approvals](lapsing-approvals.md) | When must an approval stop counting? |
+| [one-record-date](one-record-date.md) | How does a proposal keep one record date, and which approvals does a cancel end? |
 | [approvals-and-terms](approvals-and-terms.md) | How are the ledger's approvals tied to one board, and how was room made in the fund? |
+| [dated-approvals](dated-approvals.md) | How does a late copy of an approval fail? |
 | [calls-with-context](calls-with-context.md) | Why does an approval or a vote say what its signer had seen? |
 | [record-dates](record-dates.md) | How does a pending dividend survive changes of the register? |
 | [dividend-rows](dividend-rows.md) | Where are the rows of a past dividend kept? |
@@ -64,6 +67,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [elections](elections.md) | How did ballots gain seats, quorums and one vote for each member? |
 | [cash-out-payees](cash-out-payees.md) | Whom does a bank file pay, in what currency, and with whose coins? |
 | [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
+| [lost-bank-runs](lost-bank-runs.md) | How is a bank run put back after a restore? |
 | [books](books.md) | Where do a treasury's books come from? |
 | [ids-with-two-readings](ids-with-two-readings.md) | What does a command do when an id may mean two people? |
 | [who-a-row-is](who-a-row-is.md) | How does one function say which member a row of an import is? |
@@ -77,6 +81,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | Entry | The question that it settles |
 | --- | --- |
 | [members-accounts](members-accounts.md) | How can a member be paid before they have a key, and after they lose it? |
+| [disputed-accounts](disputed-accounts.md) | What happens when an account's keys disagree? |
 | [console](console.md) | How does the console stay light, hold a key, and show strangers' text safely? |
 | [board-in-the-console](board-in-the-console.md) | What does an officer read and sign in a browser? |
 | [console-sending](console-sending.md) | How does the console send, so that no page forgets what may have been paid? |
@@ -111,6 +116,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [old-disks](old-disks.md) | How does a producer recognise that its disk is a copy? |
 | [marks-and-one-verdict](marks-and-one-verdict.md) | How does it notice a snapshot of its whole volume? |
 | [finding-followers](finding-followers.md) | How do restored producers find the followers that have later blocks? |
+| [offers](offers.md) | How does the proof of a later final block reach restored producers? |
 | [absence-proves-nothing](absence-proves-nothing.md) | What may a start conclude from a lost mark, or from empty disks? |
 | [epochs](epochs.md) | Which part of the code owns the committee, the parameters and the slots? |
 | [handover](handover.md) | How does a running chain pass to other producers? |
