@@ -2,7 +2,7 @@
 
 **Found by** reading the fix of F1041, which distrusted only followers.
 
-**How it showed.** In the simulator, producers that were shown another branch's change by one of their own made no block again. On real nodes, one try did not show it,
+**How it showed.** It has not been seen. By reading, producers that are shown another branch's change by one of their own make no block again. On real nodes, one try did not show it,
 because the returning producer met the conflict and stopped first.
 
 **Cause.** A producer believed any other's handover, and saved it.
