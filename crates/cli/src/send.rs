@@ -117,7 +117,7 @@ impl<'a> Session<'a> {
     pub(crate) async fn open(global: &'a Global, args: &WaitArgs) -> anyhow::Result<Self> {
         let key = global.secret_key()?;
         let client = args.connect(global).await?;
-        let params = client.params().await?;
+        let params = client.last_known_params().await?;
         let signer = client.signer_for(global.account.unwrap_or(key.address()), key).await?;
         Ok(Self { signer, client, params, global, args: *args })
     }

@@ -67,7 +67,7 @@ impl Client {
         }
         let (at, params) = match self.find::<ChainInfo>("/v1/chain").await? {
             Some(chain) => (chain.height, chain.params),
-            None => (height, self.params().await?),
+            None => (height, self.last_known_params().await?),
         };
         if at < height {
             return Err(Problem::new(

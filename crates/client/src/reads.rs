@@ -92,9 +92,19 @@ impl Client {
         self.get("/v1/chain").await
     }
 
-    /// The parameters of the next block. They may change, so each call asks the node.
-    #[allow(clippy::disallowed_fields, reason = "such a node is too old to know of changes")]
+    /// The parameters of the next block. They may change, so each call asks a node that is current.
     pub async fn params(&self) -> Result<Params> {
+        match self.chain().await {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+                self.last_known_params().await
+            }
+            chain => Ok(chain?.params),
+        }
+    }
+
+    /// The same as one node last knew them, for what must work in a halt too.
+    #[allow(clippy::disallowed_fields, reason = "such a node is too old to know of changes")]
+    pub async fn last_known_params(&self) -> Result<Params> {
         match self.find::<marrowgate_api::ChainInfo>("/v1/chain").await? {
             Some(chain) => Ok(chain.params),
             // A node of an earlier release has no such route, and its chain has had no change.

@@ -128,7 +128,7 @@ async fn fetch(client: Client, height: Height) -> Result<(RawBlock, BlockOutcome
         if reached <= before {
             return Err(error.into());
         }
-        let slot = Duration::from_millis(client.params().await?.block_time_ms);
+        let slot = Duration::from_millis(client.last_known_params().await?.block_time_ms);
         tokio::time::sleep(pause.max(STILL_SLOTS * slot)).await;
     }
 }
