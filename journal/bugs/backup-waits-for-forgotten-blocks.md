@@ -10,6 +10,6 @@ backup over four hours. With --control the fourth has lost its pieces too.
 
 **Cause,** from reading the code. One piece counts as an offer of the segment.
 
-**Fix.** None has been tried yet.
+**Fix.** A given-up segment is asked for only if a final quorum holds it again, as in a continuous backup. The node's own piece counts only while it hears no such quorum.
 
-**Test.** [`upkeep/backup_waits_for_forgotten_blocks`](../../known-bugs/cases/upkeep/backup_waits_for_forgotten_blocks.py), which is expected to fail.
+**Test.** [`upkeep/backup_waits_for_forgotten_blocks`](../../known-bugs/cases/upkeep/backup_waits_for_forgotten_blocks.py).

@@ -200,7 +200,9 @@ impl Remote for Node<'_> {
         let holdings =
             self.holdings.get_or_insert_with(|| self.runtime.block_on(client.holdings()).ok());
         holdings.as_ref().is_some_and(|it| {
-            [&it.blocks, &it.sealed, &it.shared].iter().any(|it| it.contains(height.0))
+            // One piece restores nothing. It is a sign only while too few producers are heard to know more.
+            let pieces = if it.shared.is_empty() { &it.sealed } else { &it.shared };
+            it.blocks.contains(height.0) || pieces.contains(height.0)
         })
     }
 }
