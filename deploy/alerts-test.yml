@@ -48,6 +48,19 @@ tests:
         eval_time: 5m
         exp_samples: [{ labels: '{alertname="MarrowgateFinalityLag",instance="stuck"}', value: 1 }]
 
+  - name: lost blocks page, and a share that is being fetched is reported only after an hour
+    interval: 1m
+    input_series:
+      - { series: 'marrowgate_missing_blocks{instance="lost"}', values: 64x10 }
+      - { series: 'marrowgate_lacking_segments{instance="slow"}', values: 3x70 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="MarrowgateMissingBlocks",instance="lost"}', value: 1 }]
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{ labels: '{alertname="MarrowgateLackingHistory",instance="slow"}', value: 1 }]
+
   - name: a backup that stays behind pages, and a short outage does not
     interval: 1m
     input_series:

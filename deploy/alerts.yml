@@ -154,6 +154,20 @@ groups:
         annotations:
           summary: The continuous backup lacks recent final blocks. The node's log says why.
 
+      - alert: MarrowgateMissingBlocks
+        expr: marrowgate_missing_blocks > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "No node can give {{ $value }} final blocks. /v1/holdings lists them. Restore a backup that has them."
+
+      - alert: MarrowgateLackingHistory
+        expr: marrowgate_lacking_segments > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: The node has lacked some of its share of old blocks for an hour. Replace no other disk, and keep every backup.
+
       - alert: MarrowgateDiskLow
         expr: >-
           marrowgate_disk_free_bytes / marrowgate_disk_size_bytes < 0.1

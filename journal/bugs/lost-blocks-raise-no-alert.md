@@ -10,6 +10,7 @@ reads that metric. So nobody is told while a backup could still bring them back.
 
 **Cause,** from reading the code. No rule reads `marrowgate_lacking_segments`.
 
-**Fix.** None has been tried yet.
+**Fix.** The new `marrowgate_missing_blocks` pages after two minutes, and a share that is lacking for an hour raises a ticket. `deploy/alerts-test.yml` tries both.
+Health stays 200, since every producer lacks the same blocks, and a balancer would otherwise take them all out.
 
-**Test.** [`stress/lost_blocks_raise_no_alert`](../../known-bugs/cases/stress/lost_blocks_raise_no_alert.py), which is expected to fail.
+**Test.** [`stress/lost_blocks_raise_no_alert`](../../known-bugs/cases/stress/lost_blocks_raise_no_alert.py).

@@ -67,6 +67,11 @@ impl Gauges {
                 view.history.lacking_segments,
             ),
             (
+                "missing_blocks",
+                "Final blocks that this producer lacks, and that no producer or archive can give",
+                view.history.missing.count(),
+            ),
+            (
                 "sealed_blocks_from",
                 "The first block that is known to have a seal, or 0",
                 view.history.first_sealed.map_or(0, |it| it.0),
