@@ -295,7 +295,7 @@ async fn fetch_block(client: &Client, home: &Home, height: Height) -> anyhow::Re
             error.code(),
             Some(ErrorCode::NotFound | ErrorCode::NotReady | ErrorCode::HistoryUnavailable)
         );
-        let slots = 4 * Duration::from_millis(client.params().await?.block_time_ms);
+        let slots = 4 * Duration::from_millis(client.last_known_params().await?.block_time_ms);
         let further = if rebuilding { REBUILD_PATIENCE } else { Duration::ZERO };
         if !may_come || since.elapsed() > PATIENCE + slots + further {
             anyhow::bail!(
