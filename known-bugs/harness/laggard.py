@@ -51,7 +51,10 @@ class Laggard(Relay):
 
     def __init__(self, settings: Sequence[str] = (), follower: Sequence[str] = (), **options: Any) -> None:
         super().__init__(lambda: self.net.port + 1)
-        self.net = Net(settings=[f"peers.advertise=127.0.0.1:{self.port}", *settings], **options)
+        self.net = Net(settings=settings, start=False, **options)
+        # A devnet writes this setting itself, whatever it is given.
+        self.net.edit(0, *(f'advertise = "127.0.0.1:{it}"' for it in (self.net.port + 1, self.port)))
+        self.net.up()
         assert self.net.ready(self.net.join(self.port, *follower)) == "ready"
 
     def api_that_cuts(self) -> str:
