@@ -7,7 +7,7 @@ return then paid her coins to Ben, and only he could cancel.
 
 **Cause.** The fund credited whichever member had the address when the request was made, at their present address.
 
-**Fix.** If that member has given the address up and another has got it, the coins go to the other, since they came from that key.
+**Fix.** If that member has given the address up and another has it now, the coins go to the other, since they came from that key.
 The request is still listed in the statement of the member that the mistake named.
 
 **Test.** `coins_go_back_to_the_key_that_gave_them_after_a_mistaken_import_is_undone`, and the model.

@@ -105,14 +105,14 @@ impl Found {
         MOVES.at(REGISTER.0).get(&(member, LATEST)).unwrap_or(self.0.address)
     }
 
-    /// Where its coins go back to. They are those of whoever holds the key that they came from. If the
-    /// board has taken that address from one member and given it to another, it was the other's all along.
+    /// Where its coins go back to. If the address that they came from is now another member's, it was
+    /// theirs all along. They never follow that member further, who may have had it only by mistake.
     fn owner(&self) -> Address {
         let (from, present) = (self.0.address, self.address_of(self.1));
         let holder = (present != from).then(|| REGISTER.person(&Who::Address(from))).flatten();
         match holder.filter(|it| it.number != self.1) {
-            Some(other) => self.address_of(other.number),
-            None => present,
+            Some(other) if self.address_of(other.number) == from => from,
+            _ => present,
         }
     }
 

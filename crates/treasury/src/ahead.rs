@@ -34,6 +34,8 @@ pub struct Ahead {
     proposals: BTreeMap<ProposalId, (Order, BTreeSet<Address>)>,
     /// The revocations in line. Each voids its officer's approvals that are signed before it has run.
     revocations: BTreeMap<(ProposalId, Address), TxId>,
+    /// The coins of the cash-outs that wait, or are in a run that is not settled.
+    set_aside: Amount,
     fund: Address,
     basis: Basis,
     officers: Officers,
@@ -81,8 +83,10 @@ impl Ahead {
         let standing = |it: Proposal<FundAction>| {
             (it.id, (it.action.order, BTreeSet::from_iter(it.approvers)))
         };
+        let (held, set_aside) = (client.account(fund).await?.balance, reader.set_aside().await?);
         let mut ahead = Self {
-            balance: client.account(fund).await?.balance.saturating_sub(reader.set_aside().await?),
+            balance: held.saturating_sub(set_aside),
+            set_aside,
             is_balance_unknown: false,
             running: None,
             payments: Vec::new(),
@@ -199,8 +203,12 @@ impl Ahead {
         Ok(cost.min(self.balance))
     }
 
-    /// What the fund must hold for `order` to begin.
+    /// What the fund must hold for `order` to begin. Returns are taken to have their coins set aside if
+    /// that can be so. If their run is settled after all, the fund itself refuses what it cannot pay.
     pub fn cost(&self, order: &Order) -> Amount {
+        if let PaymentKind::Returns { .. } = order.kind {
+            return order.amount.saturating_sub(self.set_aside);
+        }
         order.cost(self.granted.get(&self.proposal_of(order)).copied().unwrap_or(self.members))
     }
 

@@ -59,11 +59,11 @@ impl Register {
         self.members.get(&person).unwrap_or_else(|| &self.leavers[&person]).address
     }
 
-    /// Where the coins go back to that `person` handed in `from` a key. If they have given that key up to
-    /// another, the coins are the other's.
+    /// Where the coins go back to that `person` handed in `from` a key. If that key is now another's,
+    /// so are the coins.
     pub(crate) fn refund_address(&self, person: Person, from: Address) -> Address {
-        let is_still_theirs = self.address_of(person) == from;
-        if is_still_theirs { from } else { self.address_of(self.holders[&from]) }
+        let is_in_use = self.address_of(self.holders[&from]) == from;
+        if is_in_use { from } else { self.address_of(person) }
     }
 
     /// The leavers whom a list can name: nobody has had their id or their address since.

@@ -119,32 +119,34 @@ impl Past {
                     if matched.contains(&(index, payment.number)) {
                         continue;
                     }
-                    let Some(Request { cash_out, .. }) =
-                        candidates(payment).into_iter().find(|it| {
-                            payment.known.likeness(payment.number, it) == likeness
-                                && (likeness == Likeness::Same
-                                    || !taken.contains(&it.cash_out.number))
-                        })
-                    else {
-                        continue;
-                    };
+                    let may_be = candidates(payment).into_iter().filter(|it| {
+                        payment.known.likeness(payment.number, it) == likeness
+                            && (likeness == Likeness::Same || !taken.contains(&it.cash_out.number))
+                    });
+                    // An answer comes before a question, and that before a request which is ruled out.
+                    let ranked = may_be.map(|Request { cash_out, .. }| {
+                        let number = cash_out.number;
+                        let is_paid = match likeness {
+                            Likeness::Same => Some(&true),
+                            _ => verdicts.get(&number),
+                        };
+                        let is_own = |run: &BankRun| own_seals.contains(&run.seal);
+                        let (rank, found) = match (cash_out.stage, is_paid) {
+                            (CashOutStage::Asked, Some(true)) => (0, Found::Waiting(number)),
+                            (CashOutStage::Exported | CashOutStage::Returned, _) => {
+                                match run_of(runs, number).is_some_and(is_own) {
+                                    true => (0, Found::Closed(number)),
+                                    false => (1, Found::Lost),
+                                }
+                            }
+                            (CashOutStage::Asked, None) => (2, Found::Unsure(number)),
+                            _ => (3, Found::Lost),
+                        };
+                        (rank, found, cash_out)
+                    });
+                    let Some((_, found, cash_out)) = ranked.min_by_key(|it| it.0) else { continue };
                     let number = cash_out.number;
-                    let is_paid = if likeness == Likeness::Same {
-                        Some(&true)
-                    } else {
-                        verdicts.get(&number)
-                    };
-                    payment.found = match (cash_out.stage, is_paid) {
-                        (CashOutStage::Asked, Some(true)) => Found::Waiting(number),
-                        (CashOutStage::Asked, None) => Found::Unsure(number),
-                        (CashOutStage::Exported | CashOutStage::Returned, _)
-                            if run_of(runs, number)
-                                .is_some_and(|it| own_seals.contains(&it.seal)) =>
-                        {
-                            Found::Closed(number)
-                        }
-                        _ => Found::Lost,
-                    };
+                    payment.found = found;
                     matched.insert((index, payment.number));
                     // One that a later run has paid, on the treasurer's word, stays the answer to that question.
                     if likeness == Likeness::Unsure || cash_out.stage == CashOutStage::Asked {
