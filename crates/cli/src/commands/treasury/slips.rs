@@ -72,12 +72,16 @@ pub(super) async fn name_withdrawal(
     let mut paid = reader.payments().await?;
     paid.retain(|it| is_alike(&it.payment.order));
     let is_officer = reader.officers().await?.addresses.contains(&sender);
+    let terms = Hash::of(&encode(&(to, amount, paid.len() as u64)));
+    let name = format!("{MADE_UP}{:.24}", terms.to_string());
+    // A machine that has proposed `name` before, in vain, was past the last paid one already then.
+    let is_behind_us = |id: &String| last_shown.as_ref().is_some_and(|it| it == id || *it == name);
     let recent = paid.iter().max_by_key(|it| it.payment.time_ms).filter(|it| {
         let time = UNIX_EPOCH + Duration::from_millis(it.payment.time_ms);
         let id = &it.payment.order.id;
         let has_approved = it.particulars.as_ref().is_some_and(|it| it.approvers.contains(&sender));
-        let may_be_meant = is_officer && !has_approved
-            || id.starts_with(MADE_UP) && last_shown.as_ref() != Some(id);
+        let may_be_meant =
+            is_officer && !has_approved || id.starts_with(MADE_UP) && !is_behind_us(id);
         may_be_meant && time + RERUN_TIME > SystemTime::now()
     });
     let open = ahead.pending().chain(ahead.payments.iter().map(|(order, _)| order));
@@ -96,8 +100,7 @@ pub(super) async fn name_withdrawal(
              name as --id. If you mean another, give --id and a new name"
         );
     }
-    let terms = Hash::of(&encode(&(to, amount, paid.len() as u64)));
-    Ok(format!("{MADE_UP}{:.24}", terms.to_string()))
+    Ok(name)
 }
 
 /// Whether `order` is a dividend whose rounding or minimum leaves nothing for anyone.
