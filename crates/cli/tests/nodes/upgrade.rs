@@ -179,6 +179,7 @@ fn so_do_four_that_restore_the_copies_which_formats_1_and_2_called_backups() {
 fn use_the_new_features(
     run: &(impl Fn(&str, &str) -> Value + Sync),
     dir: &Path,
+    api: &str,
     treasury: Address,
 ) -> Vec<u128> {
     let run = |key, verb: &str, rest: &str| run(key, &format!("treasury {verb} {treasury} {rest}"));
@@ -199,8 +200,14 @@ fn use_the_new_features(
         });
         scope.spawn(|| {
             decide("ballot open", "--id slip Whom? --quorum 10%");
-            run("m3", "ballot vote", "--id slip --abstain");
             assert_eq!(decide("ballot withdraw", "--id slip")["stage"], "withdrawn");
+        });
+        scope.spawn(|| {
+            decide("ballot open", "--id quorate Whom? --quorum 10%");
+            run("m3", "ballot vote", "--id quorate --abstain");
+            let withdraw = format!("treasury ballot withdraw {treasury} --id quorate");
+            let refusal = support::refusal(dir, &format!("{withdraw} --key key.json --api {api}"));
+            assert!(refusal.contains("members have voted"), "{refusal}");
         });
         scope.spawn(|| {
             let list = "one.csv --id refund --rows 1 --total 2 --ignore-column iban";
@@ -295,7 +302,7 @@ fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
     assert_eq!(balances.balances, amounts);
 
     assert_the_past_is_served(devnet, dir, old_blocks, balances.height);
-    let later = use_the_new_features(&run, dir, treasury);
+    let later = use_the_new_features(&run, dir, api, treasury);
     let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
     let dividends = audit["dividends"].as_array().unwrap().iter();
     let dividends = dividends.map(|it| (it["amount"].clone(), it["each_paid_once"].clone()));

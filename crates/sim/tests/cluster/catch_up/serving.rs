@@ -7,14 +7,15 @@ use marrowgate_disk::Disk;
 use marrowgate_replica::{Activity, Halt, Message, Response, Update};
 use marrowgate_sim::Line;
 use marrowgate_state::StateError;
-use marrowgate_types::{Action, Address, Amount, Call, Hash, Units, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, Rules, Units, encode};
 
 use super::{open_accounts, wipe};
 use crate::net::Net;
 
 #[test]
 fn snapshots_that_hold_snapshots_do_not_take_a_round_trip_each() {
-    let mut net = Net::new(4, 0);
+    // Snapshots nest only under these rules, but a state keeps those that they have left in it.
+    let mut net = Net::set_up(4, 0, |setup| setup.rules = Rules::FOURTH);
     let code = r#"(module (import "marrowgate" "snapshot_keep" (func $keep (param i32 i32 i32)))
         (memory (export "memory") 1) (data (i32.const 0) "ab") (func (export "keep") (local $i i32)
         (loop $again (call $keep (i32.const 0) (i32.and (local.get $i) (i32.const 1)) (i32.const 1))
