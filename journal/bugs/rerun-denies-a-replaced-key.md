@@ -6,6 +6,8 @@
 
 **Cause.** The command never looked whether the order was in effect.
 
-**Fix.** None yet. If no such proposal is pending, and the key is the account's only one or waits to be, the command should say that it is done and send nothing.
+**Fix.** If no new key is proposed for that account, and this key is its only one or waits to be, the command waits until that is final, says that it was done before, and sends nothing.
 
-**Test.** [`year/rerun_denies_a_replaced_key`](../../known-bugs/cases/year/rerun_denies_a_replaced_key.py), which is expected to fail.
+**Left.** Once the member has added another key, the same command is a new order, since that is how a board removes a stolen one.
+
+**Test.** [`year/rerun_denies_a_replaced_key`](../../known-bugs/cases/year/rerun_denies_a_replaced_key.py).

@@ -6,6 +6,8 @@
 
 **Cause.** The command looks only at the member's present address.
 
-**Fix.** None yet. It should also name each account in the register's `former` list whose `identity` is that member. Naming the old account itself works today.
+**Fix.** A member's id now names their present account and each one that they were moved from. Those are matched by the register's `identity`, since an id may have been corrected or given out again. A member with an address of their own is no longer refused if they had an account before.
 
-**Test.** [`year/void_misses_an_earlier_account`](../../known-bugs/cases/year/void_misses_an_earlier_account.py), which is expected to fail.
+**Cost.** `void` reads the list of former addresses, and makes one view for each account that anyone was moved from.
+
+**Test.** [`year/void_misses_an_earlier_account`](../../known-bugs/cases/year/void_misses_an_earlier_account.py).

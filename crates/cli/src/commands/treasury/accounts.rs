@@ -1,21 +1,26 @@
 //! Looking after members' accounts: `accounts`, `sponsor`, `allowance`, `void`, `replace-key` and `take-back`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_client::api::InvitationBatch;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use marrowgate_client::api::{AccountKeys, InvitationBatch};
+use marrowgate_treasury::{Cause, Decision, Identity, Who, account_number};
 use marrowgate_types::{Action, Address, Amount, MAX_ORDER_MEMBERS, Order};
 use serde_json::json;
 
 use super::agenda::{Agenda, invites};
 use super::books::{Books, ReadArgs};
-use super::motions::{Board, BoardArgs};
+use super::desk::await_what_was_read;
+use super::motions::{Board, BoardArgs, in_words};
 use super::notes::Notes;
 use super::unclaimed::Unclaimed;
 use crate::commands::account;
 use crate::send::{NameArgs, Session, WaitArgs};
 use crate::{Global, show};
+
+const LOOKUPS_AT_ONCE: usize = 4;
 
 #[derive(clap::Args)]
 pub(super) struct Sponsor {
@@ -137,11 +142,46 @@ async fn numbers_of(board: &Board<'_>, members: &[String]) -> anyhow::Result<Vec
     Ok(numbers)
 }
 
+/// The accounts that members have left for another address, each with the number of its member's identity.
+/// The ids in the register's list would not do, since they may have been corrected or given out again.
+async fn earlier_accounts(board: &Board<'_>) -> anyhow::Result<Vec<(u32, u64)>> {
+    let reader = &board.books.reader;
+    let moved = reader.former().await?.into_iter().filter(|it| it.cause != Cause::Left);
+    let numbers = moved.filter_map(|it| account_number(board.register, it.address));
+    let lookups = numbers.filter(|&it| it > 0).map(|account| async move {
+        let who = Who::Address(Address::of_member(board.register, account));
+        anyhow::Ok(reader.identity(&who).await?.map(|it| (account, it.number)))
+    });
+    let found: Vec<_> = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+/// As [`numbers_of`], with the earlier accounts of each member who is named by id.
+async fn all_numbers_of(board: &Board<'_>, members: &[String]) -> anyhow::Result<Vec<u32>> {
+    let reader = &board.books.reader;
+    let (earlier, mut numbers) = (earlier_accounts(board).await?, BTreeSet::new());
+    for name in members {
+        let mut own = Vec::new();
+        if let Some(Identity { number, member: Some(member), id, .. }) =
+            reader.identity(&Who::Id(name.clone())).await?
+            && member.id == id
+        {
+            own.extend(earlier.iter().filter(|it| it.1 == number).map(|it| it.0));
+            own.extend(account_number(board.register, member.address).filter(|&it| it > 0));
+        }
+        if own.is_empty() {
+            own.push(board.number_of(name).await?);
+        }
+        numbers.extend(own);
+    }
+    Ok(numbers.into_iter().collect())
+}
+
 pub(super) async fn void(args: Void, global: &Global) -> anyhow::Result<()> {
     let board = args.board.open(global).await?;
     let order = match args.batch {
         Some(inviter) => Order::VoidBatch { inviter },
-        None => Order::VoidInvitations { members: numbers_of(&board, &args.members).await? },
+        None => Order::VoidInvitations { members: all_numbers_of(&board, &args.members).await? },
     };
     let named =
         if let Order::VoidInvitations { members } = &order { members.clone() } else { Vec::new() };
@@ -166,16 +206,36 @@ pub(super) async fn void(args: Void, global: &Global) -> anyhow::Result<()> {
     notes.print(global)
 }
 
+/// Whether `key` is the account's only one and stays so, or the board has made it wait to be.
+fn is_replaced_by(account: &AccountKeys, key: Address) -> bool {
+    match account.waiting.iter().find(|it| it.dropped_by.is_none()) {
+        Some(change) => change.key == key,
+        None => account.keys == [key] && account.frozen_by.is_empty(),
+    }
+}
+
 pub(super) async fn replace_key(args: ReplaceKey, global: &Global) -> anyhow::Result<()> {
     let board = args.board.open(global).await?;
     let (member, key) = (board.number_for_key(&args.member).await?, args.new_key);
     let (client, address) = (&board.books.client, Address::of_member(board.register, member));
+    // Read first, so that a motion which is carried out meanwhile shows in the keys.
+    let is_proposed = Agenda::read(&board.books).await?.standing().any(
+        |it| matches!(it.motion.order, Order::ReplaceKeys { member: whose, .. } if whose == member),
+    );
+    let before = client.account_keys(address, None).await?;
     ensure!(
-        !client.account_keys(address, None).await?.has_objected,
+        !before.has_objected,
         "nothing was sent, because the member has objected. The board can only send their future \
          payments to a new account, with `marrowgate treasury move TREASURY MEMBER new`"
     );
-    let mut notes = board.propose(Order::ReplaceKeys { member, key }).await?;
+    let (order, mut notes) = (Order::ReplaceKeys { member, key }, Notes::default());
+    if !is_proposed && is_replaced_by(&before, key) {
+        await_what_was_read(&board.session, before.height).await?;
+        notes.add("action", in_words(&board.books, &order).await?);
+        notes.add_decision(Decision::AlreadyDone(()), args.board.treasury);
+    } else {
+        notes = board.propose(order).await?;
+    }
     let now = client.account_keys(address, None).await?;
     notes.add("account", address.to_string());
     account::describe(address, &now, &mut notes.text);
