@@ -54,7 +54,8 @@ async fn a_run_is_refused_by_the_memory_that_it_holds_and_not_by_what_it_has_wri
               (br_if $again (i32.le_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 100000)))))"#
         )
     };
-    let keep = "(call $keep (i32.const 0) (i32.const 0) (i32.const 0))";
+    // Each has a key of its own, since one that is replaced is freed.
+    let keep = "(call $keep (i32.const 0) (i32.const 1024) (i32.const 4))";
     let methods = [deep("kept", keep), deep("deep", ""), wide("wide", 4), wide("narrow", 1)];
     let contract = deploy(&net, &methods.concat(), Value::Null).await;
     for (route, method) in [("view", "kept"), ("simulate", "wide")] {
