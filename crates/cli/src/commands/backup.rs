@@ -200,7 +200,9 @@ impl Remote for Node<'_> {
         let holdings =
             self.holdings.get_or_insert_with(|| self.runtime.block_on(client.holdings()).ok());
         holdings.as_ref().is_some_and(|it| {
-            [&it.blocks, &it.sealed, &it.shared].iter().any(|it| it.contains(height.0))
+            // One piece restores nothing. It is a sign only while too few producers are heard to know more.
+            let pieces = if it.shared.is_empty() { &it.sealed } else { &it.shared };
+            it.blocks.contains(height.0) || pieces.contains(height.0)
         })
     }
 }
@@ -293,7 +295,7 @@ async fn fetch_block(client: &Client, home: &Home, height: Height) -> anyhow::Re
             error.code(),
             Some(ErrorCode::NotFound | ErrorCode::NotReady | ErrorCode::HistoryUnavailable)
         );
-        let slots = 4 * Duration::from_millis(client.params().await?.block_time_ms);
+        let slots = 4 * Duration::from_millis(client.last_known_params().await?.block_time_ms);
         let further = if rebuilding { REBUILD_PATIENCE } else { Duration::ZERO };
         if !may_come || since.elapsed() > PATIENCE + slots + further {
             anyhow::bail!(
