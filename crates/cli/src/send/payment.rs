@@ -18,7 +18,7 @@ use serde_json::json;
 
 use super::named::{has_lost_its_nonce, is_cancel, paid_nothing};
 use super::notes::{Intent, Note, Noted, Payment};
-use super::series::sent_elsewhere;
+use super::series::{drawn_name, sent_elsewhere};
 use super::{Session, Until};
 use crate::show;
 
@@ -81,9 +81,16 @@ impl Session<'_> {
             }
             None => {
                 let next = async |intent: &Intent, shown| self.next_name(intent, shown).await;
-                let unnamed = self.unnamed(words, title.clone(), next).await?;
+                let mut unnamed = self.unnamed(words, title.clone(), next).await?;
+                let action = complete(terms).await?;
+                let mut transaction =
+                    self.sign_under_new_name(&unnamed.name, action.clone()).await?;
+                // One that empties its account has no mark, so only its name can make it this command's own.
+                if transaction.body().expires.is_none() {
+                    unnamed.name = drawn_name()?;
+                    transaction = self.sign_under_new_name(&unnamed.name, action).await?;
+                }
                 let name = unnamed.name.clone();
-                let transaction = self.sign_under_new_name(&name, complete(terms).await?).await?;
                 (name, (self.send_unnamed(unnamed, transaction, self.args.wait).await?, false))
             }
         };

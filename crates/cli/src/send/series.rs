@@ -28,6 +28,13 @@ pub(super) fn is_made_up(name: &str) -> bool {
     })
 }
 
+/// A name that belongs to no series.
+pub(super) fn drawn_name() -> anyhow::Result<String> {
+    let mut random = [0; (INTENT_DIGITS + PLACE_DIGITS) / 2];
+    getrandom::fill(&mut random).map_err(anyhow::Error::msg)?;
+    Ok(format!("{START}{}", hex::encode(random)))
+}
+
 impl Intent {
     fn start_of_names(&self) -> String {
         format!("{START}{:.INTENT_DIGITS$}", self.stem())
@@ -75,7 +82,9 @@ impl Session<'_> {
         };
         let first = intent.place_after(last_shown);
         let is_used = async |place| Ok(!matches!(use_of(place).await?, NonceUse::Unused));
-        let free = first_free(first, is_used).await.unwrap_or(first);
+        // A restore may have lost the last shown payment, and no other machine would look past that gap.
+        let has_gap = first > 0 && matches!(is_used(first - 1).await, Ok(false));
+        let free = first_free(if has_gap { 0 } else { first }, is_used).await.unwrap_or(first);
         for place in (first..free).rev() {
             let name = intent.name_at(place);
             let nonce = nonce_of(&name);
@@ -94,18 +103,18 @@ impl Session<'_> {
                 ),
             };
             match ended {
-                Some(height) if self.age(&client, height).await? > RERUN_TIME => break,
+                Some(height) if age(&client, height).await > Some(RERUN_TIME) => break,
                 _ => bail!(sent_elsewhere(&name, &standing)),
             }
         }
         Ok(intent.name_at(free))
     }
+}
 
-    /// How long ago the chain passed `height`, at the least.
-    async fn age(&self, client: &Client, height: Height) -> anyhow::Result<Duration> {
-        let blocks = client.status().await?.confirmed_height.0.saturating_sub(height.0);
-        Ok(Duration::from_millis(blocks.saturating_mul(self.params.block_time_ms)))
-    }
+/// How long ago the chain passed `height`, if the node can say.
+async fn age(client: &Client, height: Height) -> Option<Duration> {
+    let (then, now) = (client.block(height).await.ok()?, client.status().await.ok()?.confirmed?);
+    Some(Duration::from_millis(now.time.0.saturating_sub(then.time.0)))
 }
 
 /// The first place from `from` on that is not used. Places are used in order, and may be many.
