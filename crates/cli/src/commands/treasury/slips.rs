@@ -72,18 +72,26 @@ pub(super) async fn name_withdrawal(
     let mut paid = reader.payments().await?;
     paid.retain(|it| is_alike(&it.payment.order));
     let is_officer = reader.officers().await?.addresses.contains(&sender);
-    let terms = Hash::of(&encode(&(to, amount, paid.len() as u64)));
-    let name = format!("{MADE_UP}{:.24}", terms.to_string());
-    // A machine that has proposed `name` before, in vain, was past the last paid one already then.
-    let is_behind_us = |id: &String| last_shown.as_ref().is_some_and(|it| it == id || *it == name);
-    let recent = paid.iter().max_by_key(|it| it.payment.time_ms).filter(|it| {
-        let time = UNIX_EPOCH + Duration::from_millis(it.payment.time_ms);
-        let id = &it.payment.order.id;
-        let has_approved = it.particulars.as_ref().is_some_and(|it| it.approvers.contains(&sender));
-        let may_be_meant =
-            is_officer && !has_approved || id.starts_with(MADE_UP) && !is_behind_us(id);
-        may_be_meant && time + RERUN_TIME > SystemTime::now()
+    let name_after = |count: usize| {
+        let terms = Hash::of(&encode(&(to, amount, count as u64)));
+        format!("{MADE_UP}{:.24}", terms.to_string())
+    };
+    let name = name_after(paid.len());
+    // The last one shown may have been revoked since. This machine had still got past those before it.
+    let names = (0..=paid.len()).rev().map(name_after);
+    let passed = Vec::from_iter(names.skip_while(|it| Some(it) != last_shown.as_ref()));
+    paid.retain(|it| {
+        UNIX_EPOCH + Duration::from_millis(it.payment.time_ms) + RERUN_TIME > SystemTime::now()
     });
+    paid.sort_by_key(|it| it.payment.time_ms);
+    let of_others = paid.iter().rfind(|it| {
+        is_officer && !it.particulars.as_ref().is_some_and(|it| it.approvers.contains(&sender))
+    });
+    let unshown = paid
+        .iter()
+        .rfind(|it| it.payment.order.id.starts_with(MADE_UP))
+        .filter(|it| !passed.iter().chain(&last_shown).any(|shown| *shown == it.payment.order.id));
+    let recent = unshown.or(of_others);
     let open = ahead.pending().chain(ahead.payments.iter().map(|(order, _)| order));
     let open = open.filter(|it| is_alike(it)).map(|it| (it, "has been proposed"));
     if let Some((Order { id, .. }, state)) = open
