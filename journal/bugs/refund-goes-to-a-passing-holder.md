@@ -10,6 +10,7 @@ her key. Her statement calls them returned. With --control the first sheet is ri
 
 **Cause.** `Found::owner` followed whoever last had the request's address, even if they had it only by mistake.
 
-**Fix.** The fix of F1740 had caused this. Coins now go to the address that they came from if that is another member's present one, and never follow that member further. If the mistake still stands at the credit, they thus go to Ada's old key. If Ada takes a new key after the swap of F1740 is undone, they go to the member that the mistake named.
+**Fix.** The fix of F1740 had caused this. Coins now go to the address that they came from if that is another member's present one. They follow that member further only if it had come back to them.
+Never following them was tried first, and failed F1740's test. If the mistake still stands at the credit, the coins go to Ada's old key.
 
 **Test.** [`stamps/refund_goes_to_a_passing_holder`](../../known-bugs/cases/stamps/refund_goes_to_a_passing_holder.py).

@@ -106,14 +106,26 @@ impl Found {
     }
 
     /// Where its coins go back to. If the address that they came from is now another member's, it was
-    /// theirs all along. They never follow that member further, who may have had it only by mistake.
+    /// theirs all along. They follow that member further only if the address had come *back* to them,
+    /// since anyone else may have had it just by mistake.
     fn owner(&self) -> Address {
         let (from, present) = (self.0.address, self.address_of(self.1));
         let holder = (present != from).then(|| REGISTER.person(&Who::Address(from))).flatten();
         match holder.filter(|it| it.number != self.1) {
             Some(other) if self.address_of(other.number) == from => from,
+            Some(other) if self.came_back_to(other.number) => self.address_of(other.number),
             _ => present,
         }
+    }
+
+    /// Whether `other` gave up the request's address before its own member last did.
+    fn came_back_to(&self, other: u64) -> bool {
+        let revisions = |member: u64| {
+            let moves = MOVES.at(REGISTER.0).iter_from(&(member, 0));
+            let own = moves.take_while(move |((it, _), _)| *it == member);
+            own.filter(|(_, address)| *address == self.0.address).map(|((_, revision), _)| revision)
+        };
+        revisions(other).next().is_some_and(|first| revisions(self.1).any(|it| first < it))
     }
 
     fn credit(self, to: &Address, stage: CashOutStage) {

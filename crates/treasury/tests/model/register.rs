@@ -21,6 +21,8 @@ pub(crate) struct Register {
     pub(crate) leavers: BTreeMap<Person, Member>,
     /// Who has each address, or last had it.
     holders: BTreeMap<Address, Person>,
+    /// Everyone who has got an address since the upgrade, or had it then, in order.
+    stints: Vec<(Address, Person)>,
     /// Who last gave up each address.
     givers: BTreeMap<Address, Person>,
     /// Everyone who has left, in order.
@@ -60,10 +62,19 @@ impl Register {
     }
 
     /// Where the coins go back to that `person` handed in `from` a key. If that key is now another's,
-    /// so are the coins.
+    /// or has gone back to one who had it before, so have the coins.
     pub(crate) fn refund_address(&self, person: Person, from: Address) -> Address {
-        let is_in_use = self.address_of(self.holders[&from]) == from;
-        if is_in_use { from } else { self.address_of(person) }
+        let holder = self.holders[&from];
+        let first = self.stints.iter().position(|it| *it == (from, holder));
+        let came_back = first.is_some_and(|at| self.stints[at..].contains(&(from, person)));
+        let is_theirs = came_back || self.address_of(holder) == from;
+        self.address_of(if is_theirs { holder } else { person })
+    }
+
+    /// Earlier releases recorded no moves.
+    pub(crate) fn forget_stints(&mut self) {
+        let owned = self.holders.keys().filter_map(|&key| Some((key, self.owner_of(key)?)));
+        self.stints = owned.collect();
     }
 
     /// The leavers whom a list can name: nobody has had their id or their address since.
@@ -250,6 +261,7 @@ impl Register {
         self.leavers.remove(&person);
         self.ids.insert((person, row.id.clone()));
         self.holders.insert(row.address, person);
+        self.stints.push((row.address, person));
         self.members.insert(person, row);
     }
 }

@@ -218,6 +218,7 @@ impl World {
         let coming = judged.flat_map(|it| [&mut it.before, &mut it.after]);
         for model in coming.chain([&mut self.model]) {
             model.end_release(ended);
+            model.register.forget_stints();
             model.upgraded_ms = last_ms;
         }
     }
