@@ -268,7 +268,10 @@ impl Client {
     /// What has become of one of a sender's nonces, by the confirmed blocks. If `final` is false, it
     /// may still be final at a node that is out of reach.
     pub async fn nonce_use(&self, sender: Address, nonce: Nonce) -> Result<NonceUse> {
-        match self.at(Level::Confirmed).get(&format!("/v1/accounts/{sender}/nonces/{nonce}")).await
+        match self
+            .at(Level::Confirmed)
+            .get_here(&format!("/v1/accounts/{sender}/nonces/{nonce}"))
+            .await
         {
             Ok(info) => Ok(NonceUse::By(info)),
             Err(error) => match error.code() {

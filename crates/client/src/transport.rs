@@ -279,6 +279,14 @@ impl Client {
         self.decode_json(&self.get_bytes(route, JSON).await?)
     }
 
+    /// As [`Self::get`], from the node in use alone, for an answer that later requests must find there too.
+    pub(crate) async fn get_here<T: DeserializeOwned>(&self, route: &str) -> Result<T> {
+        let request = Request::get(route, JSON);
+        self.decode_json(
+            &self.retry(|| async { self.try_fetch_twice(&request).await.result }).await?,
+        )
+    }
+
     /// As [`Self::get`], with `None` for what is unknown at this node.
     pub(crate) async fn find<T: DeserializeOwned>(&self, route: &str) -> Result<Option<T>> {
         unless_unknown(self.get(route).await)
