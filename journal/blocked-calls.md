@@ -7,7 +7,7 @@ A call that finds its callee in an upgrade is undone, and must run later. Four t
 3. No stranger can hold that contract up.
 4. Nobody gets unpaid runs without end.
 
-Rules 4 kept the last two. Where the callee is a stranger's, 2 and 3 exclude each other: the stranger's upgrade need never end. So rules 5 ask who chose the callee.
+Rules 4 kept the last two. Where the callee is a stranger's, 2 and 3 exclude each other: the stranger's upgrade need never end. So rules 5 ask who controls the callee.
 
 | Weighed | Outcome |
 | --- | --- |
@@ -16,7 +16,8 @@ Rules 4 kept the last two. Where the callee is a stranger's, 2 and 3 exclude eac
 | Run on the callee's old code | The migration would overwrite its writes |
 | Bar a callee's next upgrade until the call has run | The call can wait for a second, endless upgrade, and so bar that one for ever |
 | Charge each undone run | Its units would run out, which drops it |
-| **Keep its place only for a callee that is in `reads` or has the same deployer** | Built |
+| Keep its place for a callee that is in `reads` or has the same deployer | Built first. [A stranger could freeze the caller](bugs/sleeping-line-locks-out-its-owner.md) |
+| **Keep its place only for a callee with the same deployer and the same deciders** | Built |
 
 A call that is passed takes the time of the latest call that passed it. Giving it the present time would be simpler, but would make it late even if only timely calls had passed.
 That takes one row for each contract whose calls have ever waited so, and one lookup for each landing.

@@ -1,9 +1,9 @@
-"""One first run can load 28 large modules, which takes longer than a slot of the fast profile.
+"""One first run can load so many large modules that it takes longer than a slot of the fast profile.
 
 A genesis is refused if the work that nothing cuts short could take over a quarter of a slot. That counts a
 first run's instructions, but not the loading of its callees. A stranger deploys more code than a node's cache
-of modules holds, and sends calls of 2,000 units that each ask 28 of those contracts for a view.
-Four producers have the fast profile's terms. --control has every call ask the same 28, which the cache holds.
+of modules holds, and sends calls of 2,000 units that each ask four of them, the most allowed, for a view.
+Four producers have the fast profile's terms. --control has every call ask the same four, which stay cached.
 """
 
 import time
@@ -14,12 +14,12 @@ from harness.modules import module, section
 from harness.net import Net
 from harness.signing import COIN, Account, call, le, submit
 
-SLOT, SETS, SET_BYTES = 0.3, 6, 28 * 32
+SLOT, SETS, SET_BYTES = 0.3, 42, 4 * 32
 net = Net(4, block_time="300ms", sets=["block_units=1000000"])
 stranger = Account(net, 20 * COIN)
 SLOW = module(f"""{"(type (func))" * 48_000} (func (export "v"))
   (func (result i32) i32.const 0 {"i32.clz " * 116_000})""")
-callees = deploy_all(stranger, [SLOW + section("number", le(it, 2)) for it in range(28 * SETS)])
+callees = deploy_all(stranger, [SLOW + section("number", le(it, 2)) for it in range(4 * SETS)])
 ASKER = module(f"""(memory 1) (data (i32.const 0) {addresses(callees)}) (data (i32.const 8192) "v")
   (func (export "ask") (local $at i32) (drop (call $input (i32.const 8200) (i32.const 4))) (loop $next
     (drop (call $view (i32.add (local.get $at) (i32.load (i32.const 8200))) (i32.const 8192) (i32.const 1)
@@ -28,7 +28,7 @@ ASKER = module(f"""(memory 1) (data (i32.const 0) {addresses(callees)}) (data (i
     (br_if $next (i32.lt_u (local.get $at) (i32.const {SET_BYTES})))))""")
 asker = stranger.deploy(ASKER)
 asked = stranger.do(call(asker, "ask", bytes(4)))
-assert asked["status"] == "succeeded" or "bytes of code" in asked["failure"]["message"], asked
+assert asked["status"] == "succeeded", asked
 
 first, began, gap = net.height(), time.time(), 0.0
 height, seen, sent = first, began, 0

@@ -2,7 +2,7 @@
 //!
 //! A migration runs inside the first block of those rules, on whichever parent that has. It rewrites
 //! no open call, no account, and no storage but a little of a treasury's. Its time follows the number
-//! of contracts and lines, and of treasuries' payments and departures.
+//! of contracts and waiting calls, and of treasuries' payments and departures.
 
 mod first_term;
 mod released;
@@ -17,6 +17,7 @@ use std::sync::Arc;
 use marrowgate_types::{Address, Rules};
 
 use crate::engine::procedures::Procedures;
+use crate::engine::scheduler::blocked;
 use crate::rules::Rulebook;
 use crate::runtime::modules::Modules;
 use crate::world::World;
@@ -35,6 +36,9 @@ pub(crate) fn migrate(
     let succession = &procedures.succession;
     let from = std::mem::replace(&mut world.rulebook, to);
     Arc::make_mut(&mut world.charter).rules = to.rules;
+    if to.calls.outwaits_upgrades && !from.calls.outwaits_upgrades {
+        blocked::watch_earlier_calls(world)?;
+    }
     if to.sets_namesakes_aside && !from.sets_namesakes_aside {
         world.accounts.rows.set_namesakes_aside();
     }

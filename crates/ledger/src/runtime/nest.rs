@@ -81,9 +81,20 @@ pub(crate) enum Nested {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Blocker {
     pub(crate) contract: Address,
-    /// Whether each caller on the way to it has named its callee at deployment, or has the same
-    /// deployer. Any other callee may be a stranger's choice.
+    /// Whether each caller on the way to it [trusts] its callee.
     pub(crate) is_trusted: bool,
+}
+
+/// Whether two contracts have one deployer and the same deciders, so that those whom the callee's upgrade
+/// holds up can stop it. The deciders alone would not do, since anyone can hand an authority to anyone.
+pub(crate) fn trusts(world: &mut World, caller: Address, callee: Address) -> Result<bool> {
+    let mut owners = |contract| -> Result<_> {
+        let holder = world.authority(contract)?;
+        let mut board = world.deciders(holder)?;
+        board.members.sort();
+        Ok((world.contract(contract)?.deployer, board.members, board.threshold))
+    };
+    Ok(owners(caller)? == owners(callee)?)
 }
 
 /// The fuel that a contract and its callees may use.
@@ -223,7 +234,9 @@ impl<'a> Nest<'a> {
         }
         let (was_in_view, is_in_view) = (self.is_in_view, self.is_in_view || is_view);
         if !is_in_view && !self.is_tried && self.world.lock(contract)?.is_some() {
-            return Ok(Nested::Blocked(Blocker { contract, is_trusted: self.trusts(contract)? }));
+            let is_trusted =
+                self.world.rulebook.calls.outwaits_upgrades && self.all_trust(contract)?;
+            return Ok(Nested::Blocked(Blocker { contract, is_trusted }));
         }
         if value > Amount::ZERO {
             caller.pay(contract, value);
@@ -280,11 +293,9 @@ impl<'a> Nest<'a> {
         Ok(ended)
     }
 
-    fn trusts(&mut self, mut callee: Address) -> Result<bool> {
+    fn all_trust(&mut self, mut callee: Address) -> Result<bool> {
         for &caller in self.callers.iter().rev() {
-            let deployer = self.world.contract(callee)?.deployer;
-            let row = self.world.contract(caller)?;
-            if row.deployer != deployer && !row.reads.contains(&callee) {
+            if !trusts(self.world, caller, callee)? {
                 return Ok(false);
             }
             callee = caller;

@@ -124,7 +124,10 @@ impl Lines {
         let is_long = has_lanes && receipt.status == Status::Waiting(Wait::Place);
         let own = self.waiting.get(&id).copied();
         let (line, lane) = own.unwrap_or((call.contract, Lane::Plain));
+        // No contract is at the address of a call's own line, so a call to it fails at once.
+        let calls_nothing = self.holds(TxId(call.contract.0));
         if lane != Lane::Board
+            && !calls_nothing
             && (is_long || receipt.entry == Entry::Included && call.started.is_some())
         {
             let lane = self.lanes.get(&(line, lane));

@@ -11,7 +11,7 @@ use marrowgate_types::{Address, Height, TxId};
 
 use super::queues::{refile, reopen};
 use crate::engine::block::Block;
-use crate::runtime::nest::Blocker;
+use crate::runtime::nest::{Blocker, trusts};
 use crate::world::World;
 use crate::world::lines::{Lane, Queue, Turn};
 use crate::world::parked::Parked;
@@ -52,10 +52,10 @@ pub(super) fn wait_for(
     let mut sleeps_in = None;
     if block.world.rulebook.calls.outwaits_upgrades {
         block.world.facts.watch_order(own)?;
+        // A line of its own would give it no turn among the long calls of its contract.
+        let is_alone = locked != own && call.needs.times_blocked > MOST_PROMPT_TRIES;
         sleeps_in =
-            (blocker.is_trusted && line == own)
-                .then_some(own)
-                .or((call.needs.times_blocked > MOST_PROMPT_TRIES).then_some(alone));
+            (blocker.is_trusted && line == own).then_some(own).or(is_alone.then_some(alone));
     }
     let Some(sleeps_in) = sleeps_in else {
         block.report(call, entry, Status::Waiting(Wait::Lock { computation }), Progress::default());
@@ -79,6 +79,19 @@ pub(super) fn wait_for(
     sleep(&mut block.world, sleeps_in, (locked, computation), since).map(|()| has_left)
 }
 
+/// In the move to rules 5, begins to note what passes the calls that have already waited for a callee.
+pub(crate) fn watch_earlier_calls(world: &mut World) -> Result<()> {
+    for line in world.lines.rows.rows(&[]) {
+        for waiting in line?.1.iter() {
+            let (_, Parked { call, .. }) = waiting?;
+            if call.needs.times_blocked > 0 {
+                world.facts.watch_order(call.contract)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 fn sleep(
     world: &mut World,
     line: Address,
@@ -89,7 +102,8 @@ fn sleep(
     world.lines.set_turn(line, Turn::Asleep { locked, computation, since, until })
 }
 
-/// Looks at the lines whose sleep is over, as far as effort is on offer, and wakes those whose lock has lifted.
+/// Looks at the lines whose sleep is over, as far as effort is on offer, and wakes those whose lock has lifted
+/// or is no longer trusted.
 pub(super) fn wake(block: &mut Block) -> Result<()> {
     let Block { world, effort, .. } = block;
     while effort.is_on_offer()
@@ -98,7 +112,9 @@ pub(super) fn wake(block: &mut Block) -> Result<()> {
         && until <= world.height
     {
         effort.spend(WAKING);
-        match world.lock(locked)? == Some(computation) {
+        let is_alone = world.contracts.get(line.0)?.is_none();
+        match world.lock(locked)? == Some(computation) && (is_alone || trusts(world, line, locked)?)
+        {
             true => sleep(world, line, (locked, computation), since)?,
             false => reopen(world, line, true)?,
         }

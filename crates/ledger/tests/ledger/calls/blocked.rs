@@ -51,7 +51,7 @@ fn held_ms(receipt: &Receipt) -> u128 {
 fn a_call_keeps_its_place_if_its_contract_chose_the_callee_and_else_takes_the_time_of_those_that_pass()
  {
     for (deployer, is_named, keeps_place) in
-        [(alice(), false, true), (bob(), true, true), (bob(), false, false)]
+        [(alice(), false, true), (bob(), true, false), (bob(), false, false)]
     {
         let (mut chain, contracts) = chain_of(1);
         let token = contracts[1];
@@ -82,6 +82,22 @@ fn a_line_sleeps_only_for_as_long_as_its_first_call_is_there() {
     cancel(&mut chain, first);
     (0..2).for_each(|_| _ = chain.block());
     assert_eq!(chain.receipt(second).unwrap().status, Status::Succeeded);
+}
+
+#[test]
+fn a_callee_whose_authority_has_gone_to_another_holds_up_nobody() {
+    for blocks_before in [0, 3] {
+        let (mut chain, contracts) = chain_of(1);
+        let [caller, callee] = contracts[..] else { unreachable!() };
+        endless_upgrade(&mut chain, callee);
+        let first = send(&mut chain, bob(), script().invoke(callee, &script(), Some(0)).on(caller));
+        let second = send(&mut chain, bob(), script().on(caller));
+        (0..blocks_before).for_each(|_| _ = chain.block());
+        chain.send(alice(), Action::SetAuthority { contract: callee, authority: Some(bob()) });
+        (0..4).for_each(|_| _ = chain.block());
+        assert!(!chain.receipt(first).unwrap().ended());
+        assert_eq!(chain.receipt(second).unwrap().status, Status::Succeeded);
+    }
 }
 
 fn endless_upgrade(chain: &mut Sandbox, contract: Address) -> TxId {

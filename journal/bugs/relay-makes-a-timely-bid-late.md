@@ -1,0 +1,11 @@
+# F1882: a relayed call makes a timely bid late
+
+**Found by** an independent, model-run test of the fixes of waiting calls.
+
+**How it showed.** A bid kept its place during a trusted token's upgrade. A stranger called the auction through another contract, and the bid was told that it was held only then.
+
+**Cause.** A relayed call [passes a line](relayed-call-passes-a-line.md), and every call that had waited for a callee took the time of the latest landing.
+
+**Fix.** None yet. Only a call that has left its line should take a later time, which needs a flag on the call.
+
+**Test.** The case `lines/relay_makes_a_timely_bid_late`, which is expected to fail.
