@@ -48,7 +48,6 @@ pub use marrowgate_proof::{
 pub use marrowgate_state::from_memory;
 pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use query::admission::{Admission, Refusal, check_chain};
-pub use query::collections;
 pub use query::members::{Claimed, MemberAccount};
 pub use query::motions::{Fate, Guardian, OpenMotion};
 pub use query::progress::{Computation, Line, OpenCall};
@@ -59,6 +58,7 @@ pub use receipt::{
 };
 pub use rules::costs;
 pub use rules::costs::NONCE_WORD_UNITS;
+pub use runtime::collections;
 pub use runtime::events::EventLog;
 pub use runtime::modules::BadModule;
 pub use runtime::nest::Payments;

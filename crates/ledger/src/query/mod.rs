@@ -2,7 +2,6 @@
 
 pub(crate) mod admission;
 mod changes;
-pub mod collections;
 mod forecast;
 mod hindsight;
 pub(crate) mod members;

@@ -3,6 +3,7 @@
 //! Nothing here knows of blocks. The engine decides when a call runs, and what becomes of its result.
 
 mod answer;
+pub mod collections;
 pub(crate) mod effort;
 pub(crate) mod events;
 pub(crate) mod execution;
