@@ -10,6 +10,8 @@ next invoice it says that the same reference was paid already. With --control th
 
 **Cause,** from reading the code. The console takes such a part for the random ending of its own links.
 
-**Fix.** The console's own ending is now longer than any reference can be. A link that 0.4.0 made, with a reference, is still paid once, but its 16 digits now count as part of the reference.
+**Tried and undone.** The console's own ending is now longer than any reference can be. But counting 16 digits as part of the reference broke every link with a reference that 0.4.0 had made ([F1895](old-link-cannot-be-paid.md)).
+
+**Why it stays open.** 0.4.0 ends its links with any 16 hex digits, so it can make this very link for the reference "INV". No rule can read both rightly. Keeping the digits when none is a letter would give a wrong reference to one old code in 1,845, and printed codes cannot be changed. A shop's own link can: `INV%2F2027010900000001` keeps its whole reference.
 
 **Test.** [`pages/long_invoice_number_is_dropped`](../../known-bugs/cases/pages/long_invoice_number_is_dropped.py).

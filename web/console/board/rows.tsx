@@ -170,7 +170,9 @@ function withRenames(rows: RowChange[], changes: Change[]): RowChange[] {
       before && left.has(before.id) ? [[before.address, before] as const] : [],
     ),
   );
-  const taken = new Set(rows.map(({ after }) => after?.address));
+  // A member who stays is not the leaver whose address they get.
+  const newcomers = rows.filter(({ id, before }) => !before || left.has(id));
+  const taken = new Set(newcomers.map(({ after }) => after?.address));
   return rows.flatMap(({ id, before, after }) => {
     const stayer = left.has(id) ? null : before;
     const isGone = before && (left.has(id) ? !taken.has(before.address) : !after);

@@ -29,10 +29,9 @@ export const fits = (reference: string) => utf8ToBytes(reference).length <= MAX_
 /** The reference in the parts of a link that follow its amount. It may have slashes. */
 export function referenceIn(parts: string[]): string {
   const [first = "", ...rest] = parts.slice(0, parts.findLastIndex(Boolean) + 1);
-  const [whole, end] = [[first, ...rest].join("/"), rest.join("/")];
-  // An occasion of release 0.4.0 looks like an invoice's number, which must never be dropped.
-  const isOldOccasion = first === "" && /^[\da-f]{16}$/.test(end);
-  return isOldOccasion || /^once-[\da-f]{28}$/.test(end) ? first : whole;
+  // The codes that release 0.4.0 made are in print, and their occasion is any 16 hex digits.
+  const isOccasion = /^([\da-f]{16}|once-[\da-f]{28})$/.test(rest.join("/"));
+  return isOccasion ? first : [first, ...rest].join("/");
 }
 
 export interface Bill {
