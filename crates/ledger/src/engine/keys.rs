@@ -33,7 +33,7 @@ impl World {
         let has_disputes = self.rulebook.has_disputes;
         let Some(ring) = self.keyring(body.sender, self.time)? else { return Ok(false) };
         Ok(match has_disputes {
-            true => ring.is_defended_by(key, change),
+            true => ring.is_free(key, change),
             false => {
                 *change == KeyChange::Object
                     && ring.waiting.iter().any(|it| it.dropped_by.is_none())

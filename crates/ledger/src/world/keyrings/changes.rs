@@ -20,12 +20,16 @@ type Verdict = Result<(), BadKeyChange>;
 
 /// Within one delay. Otherwise a thief could move to a new key whenever the member named the last.
 const MAX_SELF_DROPS: u8 = MAX_KEYS;
+/// After this many, leaving a dispute costs a fee. Otherwise two keys could freeze and thaw for free without end.
+const FREE_THAWS: u8 = 3;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Defences {
     dispute: Option<Box<Dispute>>,
     /// How many keys have dropped themselves in the period that ends then.
     self_drops: Option<(u8, Timestamp)>,
+    /// How many disputes their own parties have ended.
+    thaws: u8,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -81,8 +85,7 @@ impl Keyring {
         }
     }
 
-    /// Whether this is a defence that would change something. Those are free, and a frozen account
-    /// allows nothing else.
+    /// Whether this is a defence that would change something. A frozen account allows nothing else.
     pub(crate) fn is_defended_by(&self, signer: Address, change: &KeyChange) -> bool {
         match (self.dispute(), change) {
             (Some(it), KeyChange::Object) => {
@@ -100,6 +103,12 @@ impl Keyring {
             }
             _ => false,
         }
+    }
+
+    pub(crate) fn is_free(&self, signer: Address, change: &KeyChange) -> bool {
+        let thaws = self.added.0.as_ref().map_or(0, |it| it.defences.thaws);
+        self.is_defended_by(signer, change)
+            && (*change != KeyChange::EndDispute || thaws < FREE_THAWS)
     }
 
     /// Makes a change whose `signer` has not been denied.
@@ -181,14 +190,27 @@ impl Keyring {
         Ok(())
     }
 
+    /// The keys that answer for the requests of `asker`. If it has left, its owner may hold any key that
+    /// it has not asked to drop.
+    fn side_of(&self, asker: Address) -> impl Iterator<Item = Address> {
+        let has_left = !self.keys.contains(&asker);
+        let keys = self.keys.iter().copied();
+        keys.filter(move |&key| key == asker || has_left && !self.is_asked(Some(asker), key))
+    }
+
     fn object(&mut self, signer: Address) {
         if let Some(dispute) = &mut self.added().defences.dispute {
             return dispute.parties.push(signer);
         }
         let mut parties = vec![signer];
+        let askers = self.waiting.iter().filter_map(|it| it.dropped_by);
+        for key in askers.flat_map(|asker| self.side_of(asker)) {
+            if !parties.contains(&key) {
+                parties.push(key);
+            }
+        }
         for stopped in self.waiting.extract_if(.., |it| it.dropped_by != Some(signer)) {
             self.has_objected |= stopped.dropped_by.is_none();
-            parties.extend(stopped.dropped_by.filter(|it| !parties.contains(it)));
         }
         if parties.len() > 1 {
             let (paused, given_up) = (std::mem::take(&mut self.waiting), Vec::new());
@@ -203,6 +225,8 @@ impl Keyring {
             dispute.parties.is_empty()
         });
         if let Some(dispute) = ended {
+            let thaws = &mut self.added().defences.thaws;
+            *thaws = thaws.saturating_add(1);
             // Only the board's change can wait in a frozen account.
             if self.has_objected {
                 self.waiting.clear();
