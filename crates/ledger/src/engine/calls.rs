@@ -381,7 +381,7 @@ impl Block {
         let refund = call.cost(genesis, call.max_units - used);
         self.world.accounts.credit(call.payer(), refund)?;
         if call.payer() != call.sender {
-            self.world.keyring_mut(call.sender)?.give_back(refund);
+            self.world.give_back(call.sender, refund, call.unit_price(genesis))?;
         }
         Ok(self.report(call, entry, status, progress))
     }

@@ -247,7 +247,18 @@ impl Block {
         }
         let shortfall = debits.take(&mut self.world.accounts)?;
         if shortfall.is_none() {
-            self.world.spend_allowance(body.sender, needed)?;
+            // A top-up pays the price of its call.
+            let mut counted = needed;
+            if let Action::TopUp { nonce, .. } = body.action
+                && self.world.rulebook.follows_new_params
+                && let Some(call) = self.world.open_call(body.sender, nonce)?
+            {
+                let (from, to) =
+                    (call.unit_price(self.ledger.genesis()), self.world.charter.params.unit_price);
+                let added = self.world.restated(body.sender, needed - bill.fee, from, to)?;
+                counted = bill.fee + added.min(bill.sponsorship - bill.fee);
+            }
+            self.world.spend_allowance(body.sender, counted)?;
         }
         Ok(shortfall)
     }

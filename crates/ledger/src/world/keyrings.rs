@@ -11,9 +11,7 @@ use marrowgate_types::{Address, Amount, Body, Height, Timestamp};
 
 use self::changes::Defences;
 use crate::Result;
-use crate::rules::Rulebook;
 use crate::world::World;
-use crate::world::facts::Facts;
 use crate::world::table::{Tail, plain_row};
 
 /// The most keys that an account has at once.
@@ -91,15 +89,6 @@ impl Keyring {
         self.former.push(key);
     }
 
-    fn is_due(&self, now: Timestamp, facts: &Facts, rulebook: &Rulebook) -> Result<bool> {
-        let Some(first) = self.waiting.first().filter(|it| it.due <= now) else { return Ok(false) };
-        if rulebook.has_disputes {
-            return Ok(facts.moved_deadline(first.due)? <= now);
-        }
-        let halted_ms = facts.halt_at(first.due)?.map_or(0, |halt| halt.until.ms_since(halt.from));
-        Ok(now.ms_since(first.due) >= halted_ms)
-    }
-
     fn make_first_change(&mut self) {
         let WaitingChange { dropped_by, key, .. } = self.waiting.remove(0);
         if dropped_by.is_some() {
@@ -114,9 +103,8 @@ impl Keyring {
         if now < self.period_ends { self.sponsored } else { Amount::ZERO }
     }
 
-    /// A call has returned this much of what the sponsor prepaid.
-    pub(crate) fn give_back(&mut self, refund: Amount) {
-        self.sponsored = self.sponsored.saturating_sub(refund);
+    fn unit_price(&self) -> Option<Amount> {
+        self.added.0.as_ref()?.unit_price
     }
 }
 
@@ -132,13 +120,24 @@ impl World {
         self.keyrings.prefetch(members.into_iter())
     }
 
+    /// Whether the first change that waits in an account has taken effect by `now`.
+    fn is_due(&mut self, account: Address, now: Timestamp) -> Result<bool> {
+        let first = self.keyrings.get(account.0)?.and_then(|it| it.waiting.first());
+        let Some(due) = first.map(|it| it.due).filter(|&due| due <= now) else { return Ok(false) };
+        let under_rules_4 = match self.rulebook.has_disputes {
+            false => Some(now),
+            true if self.facts.moved_deadline(due)? <= now => return Ok(true),
+            true => self.guardians.last_move()?.map(|it| it.time),
+        };
+        // Rules 4 count one halt only, and what took effect under them stays so.
+        let Some(then) = under_rules_4.filter(|&it| due <= it) else { return Ok(false) };
+        let halted_ms = self.facts.halt_at(due)?.map_or(0, |halt| halt.until.ms_since(halt.from));
+        Ok(then.ms_since(due) >= halted_ms)
+    }
+
     /// An account's keys as they are at `now`.
     pub(crate) fn keyring(&mut self, account: Address, now: Timestamp) -> Result<Option<&Keyring>> {
-        while self
-            .keyrings
-            .get(account.0)?
-            .map_or(Ok(false), |it| it.is_due(now, &self.facts, self.rulebook))?
-        {
+        while self.is_due(account, now)? {
             self.keyrings.slot(account.0)?.iter_mut().for_each(Keyring::make_first_change);
         }
         self.keyrings.get(account.0)
@@ -150,22 +149,49 @@ impl World {
         Ok(self.keyrings.slot(account.0)?.get_or_insert_default())
     }
 
-    /// How much of an account's allowance is used at `now`. The default allowance is a number of units,
-    /// so what was spent of it follows the price.
-    fn spent_allowance(&mut self, account: Address, now: Timestamp) -> Result<Amount> {
-        let Some(ring) = self.keyrings.get(account.0)? else { return Ok(Amount::ZERO) };
-        let (spent, noted) =
-            (ring.sponsored_by(now), ring.added.0.as_ref().and_then(|it| it.unit_price));
-        let price = self.charter.params.unit_price;
+    /// What a sum that was paid at one price takes of an allowance at another. Only the default allowance,
+    /// which is a number of units, follows the price.
+    pub(crate) fn restated(
+        &mut self,
+        account: Address,
+        sum: Amount,
+        from: Amount,
+        to: Amount,
+    ) -> Result<Amount> {
         if !self.rulebook.follows_new_params
-            || noted == Some(price)
+            || from == to
             || self.guardians.has_set_allowance(account)?
         {
-            return Ok(spent);
+            return Ok(sum);
         }
-        let earlier = noted.or(self.guardians.last_move()?.map(|it| it.unit_price));
-        let rescaled = earlier.and_then(|it| spent.0.saturating_mul(price.0).checked_div(it.0));
-        Ok(rescaled.map_or(spent, Amount))
+        Ok(sum.0.saturating_mul(to.0).checked_div(from.0).map_or(sum, Amount))
+    }
+
+    /// How much of an account's allowance is used at `now`.
+    fn spent_allowance(&mut self, account: Address, now: Timestamp) -> Result<Amount> {
+        let Some(ring) = self.keyrings.get(account.0)? else { return Ok(Amount::ZERO) };
+        let (spent, price) = (ring.sponsored_by(now), self.charter.params.unit_price);
+        let earlier = match ring.unit_price() {
+            None if self.rulebook.follows_new_params => {
+                self.guardians.last_move()?.map(|it| it.unit_price)
+            }
+            noted => noted,
+        };
+        self.restated(account, spent, earlier.unwrap_or(price), price)
+    }
+
+    /// A call has returned this much of what the sponsor prepaid at `price`.
+    pub(crate) fn give_back(
+        &mut self,
+        account: Address,
+        refund: Amount,
+        price: Amount,
+    ) -> Result<()> {
+        let noted = self.keyring_mut(account)?.unit_price();
+        let refund = self.restated(account, refund, price, noted.unwrap_or(price))?;
+        let ring = self.keyring_mut(account)?;
+        ring.sponsored = ring.sponsored.saturating_sub(refund);
+        Ok(())
     }
 
     /// The most that an account's sponsor would pay for it at `now`.

@@ -226,7 +226,7 @@ impl Prepaid {
     }
 
     #[allow(clippy::disallowed_fields, reason = "a call without pins began before any change")]
-    fn unit_price(&self, genesis: &Genesis) -> Amount {
+    pub(crate) fn unit_price(&self, genesis: &Genesis) -> Amount {
         self.pins.map_or(genesis.params.unit_price, |pins| pins.unit_price)
     }
 
