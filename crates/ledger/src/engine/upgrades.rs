@@ -103,6 +103,10 @@ impl Block {
         let (method, input) = (call.method.clone(), input.to_vec());
         let digest = Call { contract, method, input, value, max_units, tip }
             .upgrade_digest(row.code.hash, new.hash);
+        if rulebook.has_terms && self.prefers_another(sender, contract, digest, call.held_at)? {
+            return Ok(Err(Cause::Overtaken));
+        }
+        let row = self.world.contract(contract)?;
         let others = row.traits.approvals.iter().filter(|it| {
             it.digest == digest
                 && now <= it.until
@@ -151,6 +155,7 @@ impl Block {
             false => self.outcome.receipts.len() as u32,
         };
         let place = (self.world.height, position);
+        self.note_upgrade(call.contract, code.hash)?;
         let (now, row) = (self.world.time, self.world.contract_mut(call.contract)?);
         let replaced = std::mem::replace(&mut row.code, code);
         row.past.add(place, (call.id, entry == Entry::Updated), &replaced)?;
