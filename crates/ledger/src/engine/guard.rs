@@ -58,6 +58,9 @@ impl Block {
             if let Some(why) = fault.or(self.obstacle(motion)?) {
                 return Ok(Err(Cause::Keys(why)));
             }
+            if self.is_late_invitation(motion)? {
+                return Ok(Err(Cause::Overtaken));
+            }
             pending.approvals.retain(|(officer, _)| *officer != sender);
             pending.approvals.push((sender, basis));
             // Its links exist from now on, so they can go astray and be voided.
@@ -75,6 +78,25 @@ impl Block {
         }
         let moved = if is_done { self.carry_out(motion)? } else { moved };
         Ok(Ok(GuardReceipt { is_done, approvals, threshold, moved }))
+    }
+
+    /// Whether an invitation first arrives after one that was signed later, whose links it would void.
+    /// Only the ends of its ranges are looked at, which bounds the work.
+    fn is_late_invitation(&mut self, motion: &Motion) -> Result<bool> {
+        let Order::Invite { inviter, ref members, .. } = motion.order else { return Ok(false) };
+        let (sponsor, guardians) =
+            (Address::of_member(motion.guardian, 0), &mut self.world.guardians);
+        if guardians.is_proposed(sponsor, inviter)? || guardians.batch(sponsor, inviter)?.is_some()
+        {
+            return Ok(false);
+        }
+        for number in members.iter().flat_map(|&(first, last)| [first, last]) {
+            let latest = guardians.invited(sponsor.with_number(number))?;
+            if latest.is_some_and(|it| signed_at(motion.until) < it.signed) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// What has voided an officer's approval since they signed it, if anything has.
@@ -166,7 +188,8 @@ impl Block {
                         Batch { inviter, members, expires, delay_ms, since, is_void: false };
                     if world.rulebook.has_terms {
                         batch.since = world.guardians.date_batch(sponsor, inviter, height)?;
-                        let invited = Invited { since: batch.since, expires };
+                        let signed = signed_at(motion.until).min(now);
+                        let invited = Invited { since: batch.since, expires, signed };
                         world.guardians.note_invited(sponsor, &batch.members, invited)?;
                     }
                     world.guardians.set_batch(sponsor, batch);

@@ -152,6 +152,10 @@ impl Guardians {
         self.0.set(key(member, Subject::Batch, batch.inviter.0), Some(Decision::Batch(batch)));
     }
 
+    pub(crate) fn is_proposed(&mut self, member: Address, inviter: Address) -> Result<bool> {
+        Ok(self.0.get(key(member, Subject::Inviter, inviter.0))?.is_some())
+    }
+
     /// The block in which a batch was first proposed, which is `now` unless it has been before.
     pub(crate) fn date_batch(
         &mut self,

@@ -82,7 +82,11 @@ impl Guardians {
         match decision {
             // Its board was told that it would void no earlier link, and members may hold only those.
             Decision::Batch(batch) if now <= batch.expires => {
-                let invited = Invited { since: Height::ZERO, expires: batch.expires };
+                let invited = Invited {
+                    since: Height::ZERO,
+                    expires: batch.expires,
+                    signed: Timestamp::ZERO,
+                };
                 self.note_invited(sponsor, &batch.members, invited)?;
             }
             Decision::Termless(Termless { motion, words }) => {

@@ -19,12 +19,18 @@ pub(crate) struct Invited {
     /// The links of every batch from before this block are void.
     pub(crate) since: Height,
     pub(crate) expires: Timestamp,
+    /// When its motion was signed.
+    pub(crate) signed: Timestamp,
 }
 
 impl Invited {
     fn and(self, other: Option<Self>) -> Self {
         let other = other.unwrap_or(self);
-        Self { since: self.since.max(other.since), expires: self.expires.max(other.expires) }
+        Self {
+            since: self.since.max(other.since),
+            expires: self.expires.max(other.expires),
+            signed: self.signed.max(other.signed),
+        }
     }
 }
 
@@ -130,7 +136,7 @@ mod tests {
             let mut guardians = Guardians::new(Store::in_memory().tree());
             let sponsor = Address::of_member(Address([1; 32]), 0);
             for &(first, last, since, expires) in &batches {
-                let invited = Invited { since: Height(since), expires: Timestamp(expires) };
+                let invited = Invited { since: Height(since), expires: Timestamp(expires), signed: Timestamp::ZERO };
                 guardians.note_invited(sponsor, &[(first, last)], invited).unwrap();
                 prop_assert!(guardians.cached_rows() <= 7);
                 guardians.commit().unwrap();

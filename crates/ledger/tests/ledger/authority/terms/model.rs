@@ -62,6 +62,8 @@ struct Model {
     made: BTreeMap<Address, usize>,
     /// The approved batches, each with its one account and its expiry.
     batches: Vec<(Address, u32, Timestamp)>,
+    /// The latest `until` of the motions that have invited each account.
+    invited_until: BTreeMap<u32, Timestamp>,
     voided: BTreeMap<u32, usize>,
     words_on_their_way: Vec<(u64, usize, Transaction)>,
     withdrawn: BTreeMap<u64, usize>,
@@ -122,7 +124,10 @@ impl Model {
     ) -> bool {
         let mut approvals = self.approvals.get(&motion.id()).cloned().unwrap_or_default();
         let is_possible = match order {
-            Order::Invite { expires, .. } => now <= *expires,
+            Order::Invite { inviter, members, expires, .. } => {
+                let is_latest = self.invited_until.get(&members[0].0) <= Some(&motion.until);
+                now <= *expires && (is_latest || self.made.contains_key(inviter))
+            }
             Order::TakeBack { members, .. } => {
                 self.batches.iter().all(|&(_, number, end)| number != members[0] || end < now)
             }
@@ -146,6 +151,8 @@ impl Model {
             _ if count < 2 => return false,
             Order::Invite { inviter, members, expires, .. } => {
                 self.batches.push((*inviter, members[0].0, *expires));
+                let until = self.invited_until.entry(members[0].0).or_default();
+                *until = motion.until.max(*until);
             }
             Order::VoidInvitations { members } => _ = self.voided.insert(members[0], moment),
             _ => {}
