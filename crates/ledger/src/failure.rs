@@ -117,9 +117,9 @@ pub enum Cause {
     )]
     OutOfStack { max_bytes: u64 },
     #[error(
-        "it may have been signed before its sender withdrew an approval, or before the board or the \
-         chain's rules changed. Run this release's command again, or sign it again to expire 30 days \
-         after the chain's time"
+        "it may have been signed before its sender withdrew an approval, before a later upgrade or \
+         order that takes its place, or before the board or the chain's rules changed. Run this \
+         release's command again, or sign it again to expire 30 days after the chain's time"
     )]
     Overtaken,
 }
