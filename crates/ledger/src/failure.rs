@@ -204,7 +204,7 @@ pub enum Denial {
     Superseded,
     #[error(
         "the account is frozen, because one of its keys objected to what another asked for. Ask the \
-         cooperative to replace the keys, or withdraw the objection with each of those keys"
+         cooperative to replace the keys, or end the dispute with each of those keys"
     )]
     Frozen,
 }

@@ -58,7 +58,7 @@ impl Block {
             if let Some(why) = fault.or(self.obstacle(motion)?) {
                 return Ok(Err(Cause::Keys(why)));
             }
-            if self.is_late_invitation(motion)? {
+            if self.is_late(motion)? {
                 return Ok(Err(Cause::Overtaken));
             }
             pending.approvals.retain(|(officer, _)| *officer != sender);
@@ -80,23 +80,32 @@ impl Block {
         Ok(Ok(GuardReceipt { is_done, approvals, threshold, moved }))
     }
 
-    /// Whether an invitation first arrives after one that was signed later, whose links it would void.
-    /// Only the ends of its ranges are looked at, which bounds the work.
-    fn is_late_invitation(&mut self, motion: &Motion) -> Result<bool> {
-        let Order::Invite { inviter, ref members, .. } = motion.order else { return Ok(false) };
-        let (sponsor, guardians) =
-            (Address::of_member(motion.guardian, 0), &mut self.world.guardians);
-        if guardians.is_proposed(sponsor, inviter)? || guardians.batch(sponsor, inviter)?.is_some()
-        {
+    /// Whether a motion first arrives after one that was signed later, and would take that one's place.
+    fn is_late(&mut self, motion: &Motion) -> Result<bool> {
+        let (sponsor, signed) = (Address::of_member(motion.guardian, 0), signed_at(motion.until));
+        let world = &mut self.world;
+        if world.guardians.motion(motion)?.is_some() {
             return Ok(false);
         }
-        for number in members.iter().flat_map(|&(first, last)| [first, last]) {
-            let latest = guardians.invited(sponsor.with_number(number))?;
-            if latest.is_some_and(|it| signed_at(motion.until) < it.signed) {
-                return Ok(true);
+        match motion.order {
+            Order::ReplaceKeys { member, .. } => {
+                let ring = world.keyrings.get(sponsor.with_number(member).0)?;
+                Ok(ring.is_some_and(|it| it.is_replaced_since(signed)))
             }
+            Order::Invite { inviter, ref members, .. }
+                if !world.guardians.is_proposed(sponsor, inviter)? =>
+            {
+                // Looking only at the ends of its ranges bounds the work.
+                for number in members.iter().flat_map(|&(first, last)| [first, last]) {
+                    let latest = world.guardians.invited(sponsor.with_number(number))?;
+                    if latest.is_some_and(|it| signed < it.signed) {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            }
+            _ => Ok(false),
         }
-        Ok(false)
     }
 
     /// What has voided an officer's approval since they signed it, if anything has.
@@ -206,7 +215,11 @@ impl Block {
                 }
             }
             Order::ReplaceKeys { member, key } => {
+                let has_terms = world.rulebook.has_terms;
                 let ring = world.keyring_mut(sponsor.with_number(member))?;
+                if has_terms {
+                    ring.note_replacement(signed_at(motion.until).min(now));
+                }
                 // Nobody could object for an account that has no key.
                 if ring.keys.is_empty() { ring.keys.push(key) } else { ring.begin(None, key, now) }
             }

@@ -57,11 +57,22 @@ struct Added {
     /// The price of a unit when the sponsor last paid.
     unit_price: Option<Amount>,
     defences: Defences,
+    /// When the latest of the board's replacements was signed.
+    replacement_signed: Timestamp,
 }
 
 impl Keyring {
     fn added(&mut self) -> &mut Added {
         self.added.0.get_or_insert_default()
+    }
+
+    pub(crate) fn note_replacement(&mut self, signed: Timestamp) {
+        let latest = &mut self.added().replacement_signed;
+        *latest = signed.max(*latest);
+    }
+
+    pub(crate) fn is_replaced_since(&self, signed: Timestamp) -> bool {
+        self.added.0.as_ref().is_some_and(|it| signed < it.replacement_signed)
     }
 
     pub(crate) fn delay_ms(&self) -> u64 {
