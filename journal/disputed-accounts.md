@@ -8,7 +8,7 @@ freezes the account, and the board, which can meet the member, decides. `crates/
 
 | The thief | The rule |
 | --- | --- |
-| empties the account and its allowance | A drop, an objection and ending a dispute are free when they change something. |
+| empties the account and its allowance | A drop, an objection and ending a dispute are free when they change something. Ending one costs a fee after three thaws. |
 | adds a second key while the first is being removed | A key whose removal waits can add none. |
 | asks to drop the member, who answers in kind and is a little later | The answer is refused, and says to object. |
 | moves to a new key each time that the member names the last | Only 8 keys can drop themselves in one delay. |

@@ -256,7 +256,7 @@ impl Block {
                 let (from, to) =
                     (call.unit_price(self.ledger.genesis()), self.world.charter.params.unit_price);
                 let added = self.world.restated(body.sender, needed - bill.fee, from, to)?;
-                counted = bill.fee + added.min(bill.sponsorship - bill.fee);
+                counted = Amount(bill.fee.0.saturating_add(added.0));
             }
             self.world.spend_allowance(body.sender, counted)?;
         }

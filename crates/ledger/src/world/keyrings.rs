@@ -222,7 +222,7 @@ impl World {
         let spent = self.spent_allowance(account, self.time)?;
         let unit_price = self.rulebook.follows_new_params.then_some(self.charter.params.unit_price);
         let (now, ring) = (self.time, self.keyring_mut(account)?);
-        ring.sponsored = spent + fee;
+        ring.sponsored = Amount(spent.0.saturating_add(fee.0));
         if unit_price.is_some() {
             ring.added().unit_price = unit_price;
         }

@@ -216,6 +216,20 @@ fn a_stolen_key_that_objects_to_its_removal_outlasts_it_only_under_rules_4() {
 }
 
 #[test]
+fn a_thief_cannot_thaw_the_account_alone_after_the_member_has_changed_keys() {
+    let (mut coop, [old, new, stolen]) = (Coop::new(), [10, 11, 12]);
+    coop.claim(1, key(old));
+    for it in [stolen, new] {
+        assert!(coop.sign(old, &KeyChange::Add { key: key(it) }));
+    }
+    for it in [stolen, old] {
+        assert!(coop.sign(old, &KeyChange::Drop { key: key(it) }));
+    }
+    assert!(coop.sign(stolen, &KeyChange::Object) && coop.sign(stolen, &KeyChange::EndDispute));
+    assert_eq!(coop.look().frozen_by, [key(new)]);
+}
+
+#[test]
 fn a_thief_cannot_move_from_key_to_key_for_ever() {
     let mut coop = Coop::new();
     coop.claim(1, key(10));

@@ -1,0 +1,11 @@
+# F1863: replaced upgrade lands from the line
+
+**Found by** an independent, model-run test of the fixes of keys and approvals.
+
+**How it showed.** An upgrade that waited for a lock landed, though its sender had since approved another.
+
+**Cause.** That of [F1862](replaced-upgrade-still-lands.md).
+
+**Fix.** An upgrade is compared with its sender's present approval again when it begins.
+
+**Test.** `known-bugs/cases/disputes/replaced_upgrade_lands_from_the_line.py`.
