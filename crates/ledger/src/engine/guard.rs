@@ -58,6 +58,9 @@ impl Block {
             if let Some(why) = fault.or(self.obstacle(motion)?) {
                 return Ok(Err(Cause::Keys(why)));
             }
+            if self.is_late(motion)? {
+                return Ok(Err(Cause::Overtaken));
+            }
             pending.approvals.retain(|(officer, _)| *officer != sender);
             pending.approvals.push((sender, basis));
             // Its links exist from now on, so they can go astray and be voided.
@@ -75,6 +78,34 @@ impl Block {
         }
         let moved = if is_done { self.carry_out(motion)? } else { moved };
         Ok(Ok(GuardReceipt { is_done, approvals, threshold, moved }))
+    }
+
+    /// Whether a motion first arrives after one that was signed later, and would take that one's place.
+    fn is_late(&mut self, motion: &Motion) -> Result<bool> {
+        let (sponsor, signed) = (Address::of_member(motion.guardian, 0), signed_at(motion.until));
+        let world = &mut self.world;
+        if world.guardians.motion(motion)?.is_some() {
+            return Ok(false);
+        }
+        match motion.order {
+            Order::ReplaceKeys { member, .. } => {
+                let ring = world.keyrings.get(sponsor.with_number(member).0)?;
+                Ok(ring.is_some_and(|it| it.is_replaced_since(signed)))
+            }
+            Order::Invite { inviter, ref members, .. }
+                if !world.guardians.is_proposed(sponsor, inviter)? =>
+            {
+                // Looking only at the ends of its ranges bounds the work.
+                for number in members.iter().flat_map(|&(first, last)| [first, last]) {
+                    let latest = world.guardians.invited(sponsor.with_number(number))?;
+                    if latest.is_some_and(|it| signed < it.signed) {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            }
+            _ => Ok(false),
+        }
     }
 
     /// What has voided an officer's approval since they signed it, if anything has.
@@ -166,7 +197,8 @@ impl Block {
                         Batch { inviter, members, expires, delay_ms, since, is_void: false };
                     if world.rulebook.has_terms {
                         batch.since = world.guardians.date_batch(sponsor, inviter, height)?;
-                        let invited = Invited { since: batch.since, expires };
+                        let signed = signed_at(motion.until).min(now);
+                        let invited = Invited { since: batch.since, expires, signed };
                         world.guardians.note_invited(sponsor, &batch.members, invited)?;
                     }
                     world.guardians.set_batch(sponsor, batch);
@@ -183,7 +215,11 @@ impl Block {
                 }
             }
             Order::ReplaceKeys { member, key } => {
+                let has_terms = world.rulebook.has_terms;
                 let ring = world.keyring_mut(sponsor.with_number(member))?;
+                if has_terms {
+                    ring.note_replacement(signed_at(motion.until).min(now));
+                }
                 // Nobody could object for an account that has no key.
                 if ring.keys.is_empty() { ring.keys.push(key) } else { ring.begin(None, key, now) }
             }
