@@ -1,0 +1,14 @@
+# F1915: missing id joins by changes
+
+**Found by** an independent, model-run test of the fixes of sheets and the API.
+
+**How it showed.** A joiner has no number yet, so pandas writes `NaN` as their id. The manual says that such a new id is
+refused, and a whole sheet is. But `import --changes` admits the member "NaN" if the row has an address or
+`new`. The next day's joiner with no number is then taken for that member, and overwrites their shares.
+With --control the row is in a whole sheet.
+
+**Cause.** treasury/src/sheet/changes.rs `wished` checks for placeholders only in a row with no address, and never calls `stands_for_none` on the others.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`rows/missing_id_joins_by_changes`](../../known-bugs/cases/rows/missing_id_joins_by_changes.py), which is expected to fail.

@@ -1,0 +1,14 @@
+# F1909: page promises what a payout will spend
+
+**Found by** an independent, model-run test of the fixes of nameless payments and the console.
+
+**How it showed.** While a payout runs, a proposal's page promises a payment for which that payout leaves no money.
+The treasury holds 10,000, and a dividend of 9,000 is running. `treasury approve` refuses a withdrawal of
+5,000, since the treasury will be short. console.md says that the page tells of an approval that would fail.
+It says that this one "would carry this out". With --control the withdrawal is of 500.
+
+**Cause.** web/client/board.ts, #failure: it goes by the confirmed balance, and does not count the running payout, as the command does.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`series/page_promises_what_a_payout_will_spend`](../../known-bugs/cases/series/page_promises_what_a_payout_will_spend.py), which is expected to fail.

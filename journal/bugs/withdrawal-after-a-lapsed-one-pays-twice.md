@@ -1,0 +1,16 @@
+# F1908: withdrawal after a lapsed one pays twice
+
+**Found by** an independent, model-run test of the fixes of nameless payments and the console.
+
+**How it showed.** A withdrawal without --id is paid twice if the rerun's machine once showed a like one that was not paid.
+Ann proposes a withdrawal on her laptop, and it lapses when the board lets each officer act alone. She makes
+it from the office, where the command cannot print its outcome, and so runs it again on the laptop.
+payments.md says that this sends nothing. But the lapsed proposal and the paid one have the same made-up name,
+so the laptop believes that it has shown the payment. With --control the lapsed one was made on a third
+machine.
+
+**Cause.** slips.rs, name_withdrawal: the name counts only paid withdrawals, so a lapsed proposal's name is used again, and a note settled as "pending" passes for having shown the later payment.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`series/withdrawal_after_a_lapsed_one_pays_twice`](../../known-bugs/cases/series/withdrawal_after_a_lapsed_one_pays_twice.py), which is expected to fail.
