@@ -1,0 +1,14 @@
+# F1923: survivor defeats ignore followers
+
+**Found by** an independent, model-run test of the fixes of restores and restarts.
+
+**How it showed.** --ignore-followers does not end the wait while a lagging producer with a sound disk runs.
+Three of four producers are restored. A follower has proved a later final block to the fourth and stopped.
+The fourth passes that on, so they wait. The three start again with --ignore-followers, as their logs
+advise, but the chain stays down. With --control the follower stops before it has shown anything.
+
+**Cause.** by reading, replica/src/replica/offers.rs, `go_on_from` gives consensus the certificate of a block that no linked node holds. It reaches the sound producer, which keeps it even over a restart, and gives it back to those that ignore offers.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`offers/survivor_defeats_ignore_followers`](../../known-bugs/cases/offers/survivor_defeats_ignore_followers.py), which is expected to fail.

@@ -1,0 +1,13 @@
+# F1925: two invitations share a block
+
+**Found by** an independent, model-run test of the fixes of keys and approvals.
+
+**How it showed.** Of two invitations whose first approvals share a block, neither voids the other.
+One member is invited twice within a slot, as two officers or a script may do. Each command says that the
+member's old links stop working, and both links work. With --control the second comes in a later block.
+
+**Cause.** crates/ledger/src/engine/keys.rs, `invitation_denial`: `latest > Some(batch.since)` compares heights, so a tie voids neither.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`disputes/two_invitations_share_a_block`](../../known-bugs/cases/disputes/two_invitations_share_a_block.py), which is expected to fail.
