@@ -122,6 +122,11 @@ export class Board {
 
   /** Everything that is pending: in the three contracts, and about members' accounts. */
   async proposals(): Promise<Proposal[]> {
+    return (await this.allProposals()).live;
+  }
+
+  /** Those, and the `dead` payments, whose ids have been paid on other terms. */
+  async allProposals(): Promise<{ live: Proposal[]; dead: Proposal[] }> {
     const ofContract = async (part: "fund" | "register" | "ballots") => {
       const all: Proposal[] = [];
       for (;;) {
@@ -144,11 +149,15 @@ export class Board {
         ? [{ part: "accounts", id, action: motion, approvers, revocations }]
         : [];
     });
-    const isDead = async (it: Proposal) =>
-      it.part === "fund" && view(this.treasury.fund, "payment", { id: it.action.order.id });
-    // A payment whose id has been paid on other terms can never be made.
-    const dead = await Promise.all(others.flat().map(isDead));
-    return [...others.flat().filter((_, index) => !dead[index]), ...ofAccounts];
+    const all = [...others.flat(), ...ofAccounts];
+    const isDead = await Promise.all(all.map((it) => this.#isDead(it)));
+    return { live: all.filter((_, at) => !isDead[at]), dead: all.filter((_, at) => isDead[at]) };
+  }
+
+  async #isDead({ part, action }: Proposal): Promise<boolean> {
+    return (
+      part === "fund" && !!(await view(this.treasury.fund, "payment", { id: action.order.id }))
+    );
   }
 
   /** What its proposer says that a payment is for. */
@@ -326,6 +335,7 @@ export class Board {
   /** What the approval of a payment or a ballot would fail with. */
   async #failure(proposal: Proposal, officer: Address): Promise<string | null> {
     if (proposal.part !== "fund" && proposal.part !== "ballots") return null;
+    if (await this.#isDead(proposal)) return "its id has been paid";
     const isLast = proposal.approvers.length + 1 >= (await this.officers()).threshold;
     const record = isLast && proposal.part === "fund" && (await this.recordDate(proposal));
     if (!record) {

@@ -24,7 +24,7 @@ import { inWords } from "./words.ts";
 function useBoard(treasury: Treasury) {
   const board = useMemo(() => new Board(node, treasury), [treasury.address]);
   const pending = useLoad(
-    () => Promise.all([board.proposals(), board.officers(), runningProposals(node, board)]),
+    () => Promise.all([board.allProposals(), board.officers(), runningProposals(node, board)]),
     [treasury.address],
     SLOW,
   );
@@ -43,10 +43,10 @@ export function BoardPage({ treasury }: { treasury: Treasury }) {
       <RestOfImport board={board} />
       <RestOfRecovery board={board} />
       <Loaded from={pending}>
-        {([proposals, { threshold }, running]) => (
+        {([{ live }, { threshold }, running]) => (
           <Card title="Waiting for approval">
             <PagedTable
-              items={proposals}
+              items={live}
               empty="Nothing is waiting."
               columns={[
                 {
@@ -200,7 +200,7 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
                 {last?.id !== live.id && outcome}
               </Card>
             );
-          const proposal = proposals.find((it) => it.id === id);
+          const proposal = [...proposals.live, ...proposals.dead].find((it) => it.id === id);
           if (!proposal) {
             return (
               <>
@@ -211,6 +211,11 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
           }
           return (
             <div class="stack">
+              {proposals.dead.includes(proposal) && (
+                <Notice tone="warn">
+                  A payment with this id has been made, so no approval can carry this out.
+                </Notice>
+              )}
               <div class="pair">
                 <Card title="What is proposed">
                   <Details board={board} proposal={proposal} threshold={threshold} />

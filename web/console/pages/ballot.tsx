@@ -1,11 +1,13 @@
 // One ballot: its question, the member's vote, and the tally.
 
 import type { DetailedBallot, Treasury } from "../../client/index.ts";
+import { useActors } from "../actors.ts";
+import { useKey } from "../device.ts";
 import { counted, moment } from "../format.ts";
 import { SLOW, useLoad } from "../node.ts";
 import { Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
-import { useActor } from "../parts/member.tsx";
+import { useActor, WhoseKey } from "../parts/member.tsx";
 import { Result } from "../parts/result.tsx";
 import { quorum, weights } from "../parts/rules.ts";
 import { asShown, Stage, useTiming } from "../parts/stage.tsx";
@@ -15,6 +17,9 @@ import { TreasuryLink } from "./treasury.tsx";
 
 function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBallot }) {
   const voter = useActor((who) => treasury.standing(ballot.id, who, "confirmed"));
+  const [held, [first]] = [useKey(), useActors()];
+  // A key file whose account is not known yet may be another's than the member who has signed in.
+  const isPassedOver = held?.address === first && !!voter.value && voter.value !== first;
   const timing = useTiming(treasury, ballot);
   const open = timing?.open === true;
   const { text, choices, closes_ms } = ballot.question;
@@ -34,6 +39,7 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBall
       )}
       <div class="pair">
         <Card title="Your vote">
+          {held && isPassedOver && <WhoseKey treasury={treasury} ballot={ballot.id} held={held} />}
           <Loaded from={voter}>
             {(voter) =>
               voter ? <Vote key={voter} {...{ treasury, ballot, voter, open }} /> : <KeyForm />

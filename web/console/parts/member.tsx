@@ -27,19 +27,23 @@ export function useActor(find: (who: Who) => Promise<unknown>): Loading<Address 
 }
 
 /** Asks whose account a key file opens. */
-export function WhoseKey({ treasury, held }: { treasury: Treasury; held: Key }) {
+export function WhoseKey(props: { treasury: Treasury; ballot: string; held: Key }) {
+  const { treasury, ballot, held } = props;
   const [who, choose] = useState<Who | null>(null);
   const check = async () => {
     if (!who) return null;
-    const account =
-      "Address" in who ? who.Address : (await treasury.identity(who))?.member?.address;
-    return account !== undefined && adopt(held, account);
+    if ("Address" in who) return adopt(held, who.Address);
+    // A leaver has a row only in the ballot's roll.
+    const member =
+      (await treasury.identity(who))?.member ??
+      (await treasury.standing(ballot, who, "confirmed"))?.member;
+    return !!member && adopt(held, member.address);
   };
   const isOwn = useLoad(check, [JSON.stringify(who), held.address], SLOW);
   return (
     <>
       <p>
-        If you claimed your account with this key file, give your member id or your account's
+        If you claimed your account with the open key file, give your member id or your account's
         address.
       </p>
       <MemberSearch found={choose} />

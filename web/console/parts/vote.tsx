@@ -307,7 +307,7 @@ export function Vote(props: Props) {
         No voter has the address <AccountLink address={voter} />. Only those who were members when
         the ballot was proposed vote.
       </Notice>
-      <WhoseKey treasury={treasury} held={held} />
+      <WhoseKey treasury={treasury} ballot={ballot.id} held={held} />
     </>
   ) : (
     <Notice tone="warn">
