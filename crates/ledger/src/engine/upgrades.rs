@@ -6,7 +6,7 @@
 //! It lands only in the term in which it began.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{APPROVAL_MS, Action, Address, Body, Call, Hash, Timestamp};
+use marrowgate_types::{APPROVAL_MS, Action, Address, Body, Call, Hash};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
@@ -103,9 +103,7 @@ impl Block {
         let (method, input) = (call.method.clone(), input.to_vec());
         let digest = Call { contract, method, input, value, max_units, tip }
             .upgrade_digest(row.code.hash, new.hash);
-        // An approval that bears the time of the block which held the upgrade was signed after that block.
-        let sent = Timestamp(call.held_at.0.saturating_sub((call.held_at < now).into()));
-        if rulebook.has_terms && self.prefers_another(sender, contract, digest, sent)? {
+        if rulebook.has_terms && self.prefers_another(sender, contract, digest, call.held_at)? {
             return Ok(Err(Cause::Overtaken));
         }
         let row = self.world.contract(contract)?;
