@@ -33,6 +33,11 @@ interface Props {
 
 type LinkProps = Props & { coins: string; occasion: string };
 
+/** The page reads a member's cash-outs once, so that its two cards never disagree. */
+interface Listed {
+  listed: ReturnType<typeof useLoad<Awaited<ReturnType<typeof cashOutsOf>>>>;
+}
+
 const NOT_OFFERED = "The cooperative does not offer this now.";
 
 const STAGES = {
@@ -111,13 +116,11 @@ function callSeries({ member: { account }, treasury }: Props, name: string[]) {
 }
 
 /** Where a request that the fund accepted stands now. */
-function Accepted({ member, treasury, number }: Props & { number: string }) {
-  const load = async () =>
-    (await treasury.cashOutsOf({ Address: member.account })).find((it) => it.number === number)
-      ?.stage;
+function Accepted({ listed, number }: Listed & { number: string }) {
+  const stage = listed.value?.final.find((it) => it.number === number)?.stage;
   return (
-    <Loaded from={useLoad(load, [number], LIVE)}>
-      {(stage) =>
+    <Loaded from={listed}>
+      {() =>
         stage === "Cancelled" || stage === "Returned" ? (
           <Notice tone="plain">
             This request was {stage.toLowerCase()}, so the bank will not pay it.
@@ -130,7 +133,7 @@ function Accepted({ member, treasury, number }: Props & { number: string }) {
   );
 }
 
-function Request({ member, treasury, coins, occasion }: LinkProps) {
+function Request({ member, treasury, coins, occasion, listed }: LinkProps & Listed) {
   const { genesis, status } = useChain();
   const amount = parseCoins(coins, genesis.params.decimals);
   const name = ["cash-out", amount, occasion];
@@ -179,7 +182,7 @@ function Request({ member, treasury, coins, occasion }: LinkProps) {
       >
         {(series) =>
           doneBy(series) ? (
-            <Accepted {...{ member, treasury }} number={`${doneBy(series)?.result}`} />
+            <Accepted listed={listed} number={`${doneBy(series)?.result}`} />
           ) : (
             <Notice tone="plain">You asked for this long ago.</Notice>
           )
@@ -232,8 +235,7 @@ function Cancel({ member, treasury, number, isLate }: Props & { number: string; 
   );
 }
 
-function Earlier({ member, treasury }: Props) {
-  const load = () => cashOutsOf({ member, treasury });
+function Earlier({ member, treasury, listed }: Props & Listed) {
   const line = ({ number, amount, stage, time_ms }: CashOut) => (
     <div key={number} class="stack">
       <div class="entry">
@@ -251,7 +253,7 @@ function Earlier({ member, treasury }: Props) {
     </div>
   );
   return (
-    <Loaded from={useLoad(load, [member.account], LIVE)}>
+    <Loaded from={listed}>
       {({ coming, final }) => (
         <>
           <ComingCashOuts amounts={coming} />
@@ -271,16 +273,17 @@ function Earlier({ member, treasury }: Props) {
 }
 
 export function CashOutPage(props: LinkProps) {
+  const listed = useLoad(() => cashOutsOf(props), [props.member.account], LIVE);
   return (
     <>
       <Heading title="Cash out" />
       <Card title="To your bank account">
-        {props.coins ? <Request {...props} /> : <AmountForm {...props} />}
+        {props.coins ? <Request {...props} listed={listed} /> : <AmountForm {...props} />}
         <a href={routes.member}>Back to your money</a>
       </Card>
       <Card title="Your cash-outs">
         <StrayCashOuts account={props.member.account} />
-        <Earlier {...props} />
+        <Earlier {...props} listed={listed} />
       </Card>
     </>
   );
