@@ -243,8 +243,8 @@ pub(super) async fn approval(
     Ok(on(Call { max_units, ..call }, basis))
 }
 
-/// Says so if `order` goes by another register than that of the present `revision`. Fails if the fund of
-/// 0.4.0 would give a lapsed proposal a second record date.
+/// Says so if `order` goes by another register than that of the present `revision`. Fails if a lapsed
+/// proposal would get a second record date, since the fund of 0.4.0 does not keep the first.
 async fn check_record_date(
     books: &Books,
     order: &Order,
@@ -262,12 +262,20 @@ async fn check_record_date(
         && (order.kind.terms().is_some() || order.kind == PaymentKind::Grant)
     {
         let (proposal, term) = books.reader.proposal_of(order).await?;
-        let was_proposed = books.reader.order_of(term, proposal).await?.is_some();
-        ensure!(
+        if books.reader.order_of(term, proposal).await?.is_none() {
+            return Ok(());
+        }
+        let why = match books.reader.fate(proposal).await?.0 {
+            Fate::Unknown => {
+                "Until the chain has moved to rules 5, it cannot keep its record date, and may lose it for good"
+            }
+            Fate::Lapsed => "It lost its record date before the chain moved to rules 5",
             // Another officer may have proposed it just now.
-            !was_proposed || books.reader.fate(proposal).await?.0 != Fate::Unknown,
-            "nothing was sent: this was proposed before, and has lapsed. Until the chain has moved to rules 5, it \
-             cannot keep its record date. To pay today's members, use a new --id"
+            _ => return Ok(()),
+        };
+        bail!(
+            "nothing was sent: this was proposed before, and has lapsed. {why}. To pay today's members, use a \
+             new --id"
         );
     }
     Ok(())
