@@ -44,6 +44,9 @@ pub struct Ahead {
     granted: BTreeMap<ProposalId, u64>,
 }
 
+/// In the fund's refusals of a record date. The fund of 0.4.0 has none, so only a trial can tell.
+const HAS_LATER_DATE: &str = "the register has changed since";
+
 /// A payout that has begun. It pays the addresses of its start, whatever has changed since.
 #[derive(Debug, Clone)]
 pub struct RunningPayout {
@@ -276,8 +279,8 @@ fn is_old(approval: &Call) -> bool {
     !without_basis(approval.clone()).1.is_some_and(Basis::is_current)
 }
 
-/// Whether `officer`'s `approval`, the call `id` that waits, is void by a revocation that has run or
-/// by a cancel, or is an old one that came after the move to rules 4.
+/// Whether `officer`'s `approval`, the call `id` that waits, is void by a revocation that has run, by a
+/// cancel or by a later record date than it was signed for, or is an old one that came after the move to rules 4.
 pub(crate) async fn is_void(
     client: &Client,
     (id, officer): (TxId, Address),
@@ -305,11 +308,13 @@ pub(crate) async fn is_void(
             other => return other,
         }
     }
-    if then.revocations >= now.revocations {
+    let may_be_too_early = order.kind.pays_members() && then.revision < now.revision;
+    if then.revocations >= now.revocations && !may_be_too_early {
         return Ok(false);
     }
     let failure = trial(client, officer, approval).await?.failure;
-    Ok(failure.is_some_and(|it| it.message.contains(IS_REVOKED)))
+    Ok(failure
+        .is_some_and(|it| [IS_REVOKED, HAS_LATER_DATE].iter().any(|why| it.message.contains(why))))
 }
 
 /// Whether the running call `id` only records an approval, and leaves its action to a later one.
