@@ -261,9 +261,12 @@ fn repeating_a_running_or_waiting_dividend_follows_it_so_that_a_cancel_stops_it_
         call
     });
     office.refuses("ann", &format!("treasury dividend {treasury} 11 --id q2"), "under way");
-    for call in [second, first] {
-        office.run("ann", &format!("cancel {call}"));
-    }
+    office.run("ann", &format!("cancel {first}"));
+    // The second outlasts that cancel, and its payout begins.
+    office.until(second, "running");
+    assert_eq!(["ann", "bob"].map(|key| office.start(key, &dividend("q2"))), [second; 2]);
+    assert_eq!(office.run("ann", &format!("status {second}"))["status"], "running");
+    office.run("ann", &format!("cancel {second}"));
     office.assert_nothing_is_paid(treasury);
 
     let again = office.start("ann", &dividend("q1"));
