@@ -157,7 +157,7 @@ impl Export {
                 );
             }
         }
-        Past::read(&desk.books, &self.details, &verdicts).await
+        Past::read(&desk.books, &self.details, &verdicts, |ids| self.accounts_of(ids)).await
     }
 
     fn headings(&self) -> [Option<&str>; 4] {

@@ -11,7 +11,7 @@ use super::bank_record::Marks;
 
 /// How far the number of a request without a stamp is thought to shift when it runs again. It shifts only for
 /// each one ahead of it that is cancelled, and for each officer's that passes it.
-const MOST_SHIFT: u64 = 32;
+pub(super) const MOST_SHIFT: u64 = 32;
 
 /// What is known of a request that a file has paid, apart from its number.
 #[derive(Clone, Copy)]
@@ -37,6 +37,11 @@ pub(super) enum Likeness {
 }
 
 impl Known {
+    /// Whether only the account that was paid shows whose request it was.
+    pub(super) fn lacks_member(self) -> bool {
+        matches!(self, Self::Amount { .. } | Self::Nothing)
+    }
+
     /// Whether `request` is the paid one, which had this `number`.
     pub(super) fn likeness(self, number: u64, request: &Request) -> Likeness {
         let (found, shift) = (Marks::of(request), number.abs_diff(request.cash_out.number));
@@ -55,9 +60,11 @@ impl Known {
                 shift == 0 && paid.time_ms == found.time_ms,
                 shift <= MOST_SHIFT && may_have_run_again(paid.time_ms),
             ),
-            Self::Amount { amount, .. } if shift > 0 || amount != found.amount => (false, false),
+            Self::Amount { amount, .. } if shift > MOST_SHIFT || amount != found.amount => {
+                (false, false)
+            }
             Self::Amount { closed_ms, .. } => {
-                (found.time_ms <= closed_ms, may_have_run_again(closed_ms))
+                (shift == 0 && found.time_ms <= closed_ms, may_have_run_again(closed_ms))
             }
             Self::Run => (shift == 0, false),
             Self::Nothing => (false, shift == 0),
@@ -100,6 +107,9 @@ mod tests {
             let found =
                 found.map(|(time_ms, held_ms)| paid.likeness(7, &request(7, time_ms, held_ms)));
             assert_eq!(found, [Same, Unsure, Unsure, Other]);
+            let shifted = [(8, 20), (8, 90), (8 + MOST_SHIFT, 90)]
+                .map(|(number, time_ms)| paid.likeness(7, &request(number, time_ms, None)));
+            assert_eq!(shifted, [Other, Unsure, Other]);
         }
     }
 }

@@ -30,7 +30,12 @@ impl Past {
             Found::Unsure(number) => Some((file, &self.request(number)?.cash_out)),
             _ => None,
         });
-        let unsure = Vec::from_iter(unsure);
+        let strays = self.strays.iter().filter_map(|(&number, &file)| {
+            Some((&self.files[file], &self.request(number)?.cash_out))
+        });
+        let unsure = Vec::from_iter(unsure.chain(strays));
+        let of_strays = "\n--paid counts only if your details give the cash-out the name and the IBAN that the run \
+            paid. If its member's have changed, add a row with its reference in place of the id, and the earlier ones";
         let shown = unsure.iter().take(NAMED_IN_ERRORS).map(|(file, it)| {
             format!(
                 "\n  {}: {} for {:?}, of {}, by {}",
@@ -48,9 +53,10 @@ impl Past {
             unsure.is_empty(),
             "nothing was sent: {} of the cash-outs that wait may have been paid, by a run that this chain lacks, \
              as after a restore:{}\nCheck each against the bank's statement, or ask its member whether it is a \
-             new request. Then name it after --paid or --unpaid{}",
+             new request. Then name it after --paid or --unpaid{}{}",
             unsure.len(),
             String::from_iter(shown),
+            if self.strays.is_empty() { "" } else { of_strays },
             if unsure.iter().all(|it| it.0.is_proven) { "" } else { of_old_records }
         );
         Ok(())

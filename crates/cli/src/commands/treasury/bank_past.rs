@@ -4,15 +4,17 @@
 //! nothing of that is stored. So it does not matter how often the chain is restored, when a request comes back,
 //! or where a command is interrupted.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use marrowgate_treasury::pain001::{BankAccount, Written};
-use marrowgate_treasury::{BankRun, CashOut, CashOutStage, Request, put_back_seal, run_of};
+use marrowgate_treasury::{
+    BankRun, CashOut, CashOutStage, Request, Treasury, likeness, put_back_seal, run_of,
+};
 
-use super::bank_likeness::{Known, Likeness};
+use super::bank_likeness::{Known, Likeness, MOST_SHIFT};
 use super::bank_record::{Record, folder_of, is_draft, name_parts};
 use super::books::Books;
 
@@ -22,6 +24,9 @@ pub(super) struct Past {
     pub(super) requests: Vec<Request>,
     /// In the order of their first numbers.
     pub(super) files: Vec<Filed>,
+    /// The waiting requests that a file of 0.4.0 may have paid, but to another account than the details
+    /// give them. Each number has the index of that file.
+    pub(super) strays: BTreeMap<u64, usize>,
 }
 
 /// A run as its record has it.
@@ -60,6 +65,7 @@ impl Past {
         books: &Books,
         details: &Path,
         verdicts: &HashMap<u64, bool>,
+        accounts_of: impl FnOnce(&HashSet<&str>) -> anyhow::Result<HashMap<String, BankAccount>>,
     ) -> anyhow::Result<Self> {
         // Listed first, so that a run which is closed meanwhile is not taken for lost.
         let folder = folder_of(details);
@@ -69,9 +75,33 @@ impl Past {
         paths.sort();
         let runs = books.reader.bank_runs().await?;
         let files = read_records(books, &paths, &runs)?;
-        let mut past = Self { requests: books.reader.requests(&runs).await?, runs, files };
-        past.compare(verdicts);
+        let requests = books.reader.requests(&runs).await?;
+        let mut past = Self { requests, runs, files, strays: BTreeMap::new() };
+        let accounts = past.accounts(books.reader.treasury(), accounts_of)?;
+        past.compare(verdicts, &accounts);
         Ok(past)
+    }
+
+    /// By its number, the account in the details of each request that a lost run of 0.4.0 may have paid.
+    fn accounts(
+        &self,
+        treasury: Treasury,
+        accounts_of: impl FnOnce(&HashSet<&str>) -> anyhow::Result<HashMap<String, BankAccount>>,
+    ) -> anyhow::Result<HashMap<u64, BankAccount>> {
+        let mut names = HashMap::new();
+        for (_, payment) in self.payments().filter(|it| it.1.known.lacks_member()) {
+            for CashOut { number, member, .. } in payment.may_be(&self.requests) {
+                names
+                    .entry(*number)
+                    .or_insert_with(|| [treasury.bank_reference(number), member.clone()]);
+            }
+        }
+        if names.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let rows = accounts_of(&names.values().flatten().map(String::as_str).collect())?;
+        let row = |names: &[String; 2]| names.iter().find_map(|it| rows.get(it)).cloned();
+        Ok(names.iter().filter_map(|(&number, names)| Some((number, row(names)?))).collect())
     }
 
     pub(super) fn request(&self, number: u64) -> Option<&Request> {
@@ -99,20 +129,21 @@ impl Past {
         self.files.iter().flat_map(|file| file.payments.iter().map(move |it| (file, it)))
     }
 
-    fn compare(&mut self, verdicts: &HashMap<u64, bool>) {
-        let Self { runs, requests, files } = self;
+    fn compare(&mut self, verdicts: &HashMap<u64, bool>, accounts: &HashMap<u64, BankAccount>) {
+        let Self { runs, requests, files, strays } = self;
         let mut alike = HashMap::<_, Vec<_>>::new();
         for it in &*requests {
             alike.entry((it.cash_out.address, it.cash_out.amount)).or_default().push(it);
         }
         let candidates = |payment: &Payment| match payment.known {
             Known::Marks(it) => alike.get(&(it.address, it.amount)).cloned().unwrap_or_default(),
-            _ => Vec::from_iter(numbered(requests, payment.number)),
+            Known::Run => Vec::from_iter(numbered(requests, payment.number)),
+            _ => Vec::from_iter(near(requests, payment.number)),
         };
         // A payment is the first request that it may be, of those that no other payment is known to be.
         let (mut taken, mut matched) = (HashSet::new(), HashSet::new());
         for likeness in [Likeness::Same, Likeness::Unsure] {
-            for (index, Filed { run, payments, .. }) in files.iter_mut().enumerate() {
+            for (index, Filed { run, payments, record, .. }) in files.iter_mut().enumerate() {
                 let own_seals =
                     [run.seal, put_back_seal(run.seal, false), put_back_seal(run.seal, true)];
                 for payment in payments {
@@ -122,6 +153,13 @@ impl Past {
                     let may_be = candidates(payment).into_iter().filter(|it| {
                         payment.known.likeness(payment.number, it) == likeness
                             && (likeness == Likeness::Same || !taken.contains(&it.cash_out.number))
+                            && (likeness == Likeness::Same
+                                || payment.is_of_member(
+                                    &it.cash_out,
+                                    (run, record),
+                                    runs,
+                                    accounts,
+                                ))
                     });
                     // An answer comes before a question, and that before a request which is ruled out.
                     let ranked = may_be.map(|Request { cash_out, .. }| {
@@ -155,7 +193,81 @@ impl Past {
                 }
             }
         }
+        // What is left may be of members whose details have changed. Nothing that waits is tied to it.
+        for (index, Filed { run, payments, .. }) in files.iter_mut().enumerate() {
+            let mut claims = BTreeMap::<_, Vec<_>>::new();
+            let is_left =
+                |it: &Payment| it.known.lacks_member() && !matched.contains(&(index, it.number));
+            let renumbered = put_back_seal(run.seal, true);
+            for (at, payment) in payments.iter().enumerate().filter(|it| is_left(it.1)) {
+                let mut put_back = Vec::new();
+                for it in payment.may_be(requests).filter(|it| !taken.contains(&it.number)) {
+                    if it.stage == CashOutStage::Asked {
+                        if verdicts.get(&it.number) != Some(&false) {
+                            strays.insert(it.number, index);
+                        }
+                    } else if it.stage != CashOutStage::Cancelled
+                        && run_of(runs, it.number).is_some_and(|it| it.seal == renumbered)
+                    {
+                        put_back.push(it.number);
+                    }
+                }
+                for &number in &put_back {
+                    claims.entry(number).or_default().push((at, put_back.len()));
+                }
+            }
+            // One that was put back before the change stays its payment's, if neither can be another's.
+            for (number, claims) in claims {
+                if let [(at, 1)] = claims[..] {
+                    payments[at].found = Found::Closed(number);
+                }
+            }
+        }
     }
+}
+
+impl Payment {
+    /// The requests that it is not sure to be or not to be, whoever's they are.
+    fn may_be<'a>(&self, requests: &'a [Request]) -> impl Iterator<Item = &'a CashOut> {
+        let is_unsure = |it: &&Request| self.known.likeness(self.number, it) == Likeness::Unsure;
+        near(requests, self.number).iter().filter(is_unsure).map(|it| &it.cash_out)
+    }
+
+    /// Whether a `request` that it may be is of the member whom it paid, by the `record` of its `run`.
+    fn is_of_member(
+        &self,
+        request: &CashOut,
+        (run, record): (&BankRun, &Record),
+        runs: &[BankRun],
+        accounts: &HashMap<u64, BankAccount>,
+    ) -> bool {
+        if !self.known.lacks_member() {
+            return true;
+        }
+        let is_renumbered = request.number != self.number;
+        if let Some(closed) = run_of(runs, request.number) {
+            if closed.seal == put_back_seal(run.seal, false) {
+                return !is_renumbered;
+            } else if closed.seal == put_back_seal(run.seal, true) && !is_renumbered {
+                return false;
+            }
+        }
+        accounts.get(&request.number).is_some_and(|account| {
+            let [name, iban, _] = account.parts();
+            record
+                .paid_to(self.number)
+                .is_some_and(|it| it[1] == iban && likeness(&it[0]) == likeness(name))
+        })
+    }
+}
+
+/// The requests that may have had this `number` before a restore.
+fn near(requests: &[Request], number: u64) -> &[Request] {
+    let first =
+        requests.partition_point(|it| it.cash_out.number < number.saturating_sub(MOST_SHIFT));
+    let end =
+        requests.partition_point(|it| it.cash_out.number <= number.saturating_add(MOST_SHIFT));
+    &requests[first..end]
 }
 
 fn numbered(requests: &[Request], number: u64) -> Option<&Request> {

@@ -210,9 +210,14 @@ impl Record {
         self.origin.as_ref()?.requests.get(&number).copied()
     }
 
+    /// The name, the IBAN and the BIC for this number, as they are written.
+    pub(super) fn paid_to(&self, number: u64) -> Option<&[String; 3]> {
+        self.payees.get(&number)
+    }
+
     pub(super) fn payee(&self, number: u64) -> anyhow::Result<BankAccount> {
         let lacking = || format!("the run's record has no payee for cash-out {number}");
-        let [name, iban, bic] = self.payees.get(&number).with_context(lacking)?;
+        let [name, iban, bic] = self.paid_to(number).with_context(lacking)?;
         Ok(BankAccount::new(name, iban, bic)?)
     }
 }
