@@ -1,9 +1,10 @@
 """A payment in a file of 0.4.0 is tied to another member's request, which a restore has given its number.
 
-During a payout Ada's and then Ben's requests of 600 wait in line, and the backup is made. Ada cancels her call,
-so release 0.4.0 pays Ben's as number 1. After a restore both calls run, and number 1 is Ada's. Ben has moved to
-another bank. The treasurer finds that reference and amount on the bank's statement, and names it as paid. Ada's
-request is then closed unpaid, and Ben's waits to be paid again. With --control Ada cancels nothing.
+During a payout Ada's and then Ben's requests of 600 wait in line, and the backup is made. Ada cancels her
+call, so release 0.4.0 pays Ben's as number 1. After a restore both calls run, and number 1 is Ada's. Ben
+has moved to another bank. The treasurer finds that reference and amount on the bank's statement, and names
+it as paid. Ada's request is then closed unpaid, and Ben's waits to be paid again. With --control Ada
+cancels nothing.
 """
 
 from harness.case import CONTROL, WORK, fourth_release, say, verdict
