@@ -35,7 +35,7 @@ impl ReadArgs {
 
 impl Books {
     pub(super) async fn open(client: Client, treasury: Address) -> anyhow::Result<Self> {
-        let params = client.params().await?;
+        let params = client.last_known_params().await?;
         Ok(Self { reader: Reader::open(&client, treasury).await?, client, params })
     }
 
