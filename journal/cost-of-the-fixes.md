@@ -19,3 +19,15 @@ the index, recovery, backups, approvals and payments. The method is `scenarios/c
 The restart is slower in every run, by about 0.8 s. Its cause has not been traced. The dividend took one more block of 300 ms in two runs. The other ranges overlap.
 
 Not timed: dividend day, a continuous backup's check of each state, the header that forbids caching, blocks with very large outcomes, and `pay` and `bank export` at 400,000 members.
+
+## With the fixes of keys, callees and bank runs
+
+`scenarios/compare BINARY members.csv quick` ran alternately, three times for each commit, on 32 cores. The figures that are not listed overlapped.
+
+| Seconds | e834ca3f | dd0fd099 |
+| --- | --- | --- |
+| A dividend's dry run | 2.17, 2.01, 2.04 | 2.55, 2.34, 2.32 |
+| A killed producer is ready again | 0.86, 0.81, 0.77 | 1.71, 1.58, 1.67 |
+| The whole run | 51.3, 51.2, 51.1 | 52.0, 52.5, 52.1 |
+
+Neither cause has been traced.
