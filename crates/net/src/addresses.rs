@@ -114,6 +114,12 @@ impl AddressBook {
         self.records.values().filter(has_seat).cloned().collect()
     }
 
+    /// Where the other producers listen.
+    pub(super) fn others(&self) -> Vec<String> {
+        let records = self.all().into_iter();
+        records.filter(|it| it.key != self.key.address()).map(|it| it.endpoint).collect()
+    }
+
     /// The records that have changed since the last call.
     pub(super) fn take_news(&mut self) -> Vec<Record> {
         std::mem::take(&mut self.news).iter().map(|key| self.records[key].clone()).collect()

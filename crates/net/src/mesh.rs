@@ -153,6 +153,8 @@ impl Transport {
             if news.is_empty() {
                 continue;
             }
+            let known = self.addresses.lock().others();
+            self.handler.addresses_changed(known);
             let frame = Bytes::from(encode(&news));
             let hearers: Vec<_> = (self.links.lock().iter())
                 .filter(|&(&peer, link)| self.tells_addresses(self.greeting.key, peer, link))

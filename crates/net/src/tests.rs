@@ -37,6 +37,8 @@ impl Handler for mpsc::UnboundedSender<Heard> {
         let _ = self.send(Heard::DialFailed);
     }
 
+    fn addresses_changed(&self, _: Vec<String>) {}
+
     fn disconnected(&self, _: Address) {
         let _ = self.send(Heard::Disconnected);
     }

@@ -28,7 +28,7 @@ pub struct Config {
     pub entropy: [u8; 32],
     /// Where a follower starts looking for an upstream. A producer's driver keeps up the mesh.
     pub seeds: Vec<Endpoint>,
-    /// Where the producers were when the node last ran. A follower tries them if its seeds give it nothing.
+    /// Where the producers were last known to be. A follower tries them if its seeds give it nothing.
     pub remembered: Vec<Endpoint>,
     /// Where others can dial this node. A follower without one serves no other follower.
     pub advertise: Option<Endpoint>,

@@ -21,6 +21,8 @@ pub enum Event {
         /// The endpoint that was dialled.
         endpoint: Endpoint,
     },
+    /// The driver has learnt that the other producers listen here.
+    Addresses(Vec<Endpoint>),
     /// A link is down.
     Disconnected {
         /// Who was at the other end.

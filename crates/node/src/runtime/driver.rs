@@ -142,6 +142,10 @@ impl Handler for Links {
         self.report(Event::DialFailed { endpoint });
     }
 
+    fn addresses_changed(&self, endpoints: Vec<String>) {
+        self.report(Event::Addresses(endpoints));
+    }
+
     fn disconnected(&self, key: Address) {
         self.report(Event::Disconnected { peer: self.peer(key) });
     }

@@ -40,7 +40,7 @@ const ANSWER_MS: u64 = 200;
 const MAX_PROPOSALS: u8 = 2;
 const NEAR_ROUNDS: u64 = 64;
 /// A follower that meets only full nodes for this long has no place.
-const PLACELESS_MS: u64 = 10_000;
+pub(super) const PLACELESS_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Follower {
@@ -155,7 +155,9 @@ impl Follower {
             self.ask(around, feed, spare, Place::Fed);
         } else if self.need != Need::Nothing && around.io.reached(self.until_ms) {
             if self.backoff.suspects_halt() && self.need == Need::Upstream {
-                self.leads.sweep(around).into_iter().for_each(|it| around.io.act(Action::Dial(it)));
+                let is_stranded = self.has_unkept && around.position().way_up().is_none();
+                let leads = self.leads.sweep(around, is_stranded);
+                leads.into_iter().for_each(|it| around.io.act(Action::Dial(it)));
                 return self.fail(around);
             }
             match self.leads.next(around) {
@@ -193,14 +195,18 @@ impl Follower {
         }
     }
 
-    /// A seed with blocks that was not the first to answer. A nearer one without must not take every turn.
+    /// A seed that was not the first to answer, and has blocks or the only way up. A nearer one with
+    /// neither must not take every turn.
     fn next_unasked(&mut self, around: &Around<'_>) -> Option<Peer> {
         let links = &around.peers.links;
         self.unasked.retain(|peer| {
             let unused = links.get(peer).is_some_and(|link| link.gets == Place::None);
             self.need == Need::Upstream && unused && !around.peers.shunned.contains_key(peer)
         });
-        let peer = *self.unasked.iter().find(|peer| around.position().can_feed(&links[peer]))?;
+        let position = around.position();
+        let is_of_use =
+            |link| position.can_feed(link) || position.way_up().is_none() && position.is_outlet(link);
+        let peer = *self.unasked.iter().find(|peer| is_of_use(&links[peer]))?;
         self.unasked.take(&peer)
     }
 

@@ -5,6 +5,7 @@
 
 use rand::seq::SliceRandom;
 
+use super::follow::PLACELESS_MS;
 use super::{Around, Position};
 use crate::limits::{MAX_DEPTH, MAX_REFERRALS};
 use crate::peers::Link;
@@ -23,6 +24,12 @@ const MAX_VISITORS: usize = 2;
 /// How many *guests* a node that gets no blocks takes beside its places. One producer may be the only way
 /// up for the followers of all.
 const MAX_GUESTS: usize = 64;
+/// Guests that cannot be dialled have no guests of their own, so they take turns of at least this length.
+const GUEST_TURN_MS: u64 = 5_000;
+/// The most followers whose refusal is remembered.
+const MAX_REFUSED: usize = 256;
+/// The vacancies of a node that feeds nobody by its settings.
+const CLOSED: i16 = i16::MIN;
 /// The most other producers that a referral names.
 const REFERRED_PRODUCERS: usize = 2;
 /// A follower that asks for a place more often than this in a heartbeat loses its link, since each
@@ -42,7 +49,13 @@ pub(crate) fn vacancies(settings: &Settings, position: Position<'_>) -> i16 {
     let is_fed = |link: &&Link| link.gives == Place::Fed && !position.is_quiet(link);
     let fed = position.peers.links.values().filter(is_fed).count();
     let most = fan_out(settings, position.me, position.producers);
-    (most as i64 - fed as i64).clamp(i16::MIN.into(), i16::MAX.into()) as i16
+    let vacancies = (most as i64 - fed as i64).clamp(i64::from(CLOSED) + 1, i16::MAX.into());
+    if most == 0 { CLOSED } else { vacancies as i16 }
+}
+
+/// Whether a follower says that it can feed nobody.
+fn is_leaf(link: &Link) -> bool {
+    link.status.endpoint.is_none() || link.status.vacancies == CLOSED
 }
 
 /// Answers a follower that asks for a place, and says whether to welcome it to the feed. One that
@@ -72,7 +85,7 @@ pub(crate) fn join(
         (Place::Fed, Place::Spare) => Place::Spare,
         // With no blocks to give, it still takes transactions and gives old blocks.
         (Place::Spare, Place::Fed | Place::Spare) if !status.outlet.is_empty() => Place::Spare,
-        (Place::Fed, _) if is_outlet_for(around, status, peer) => {
+        (Place::Fed, _) if make_room_for_guest(around, status, peer) => {
             is_guest = true;
             Place::Spare
         }
@@ -94,20 +107,35 @@ fn may_visit(around: &Around<'_>, status: &Status) -> bool {
     !status.path.is_empty() && visitors.len() < MAX_VISITORS
 }
 
-fn is_outlet_for(around: &Around<'_>, status: &Status, peer: Peer) -> bool {
-    let leads_up = (1..MAX_DEPTH).contains(&status.outlet.len()) && !status.outlet.contains(&peer);
-    leads_up && around.peers.matching(|_, link| link.is_guest).len() < MAX_GUESTS
+fn make_room_for_guest(around: &mut Around<'_>, status: &Status, peer: Peer) -> bool {
+    if !(1..MAX_DEPTH).contains(&status.outlet.len()) || status.outlet.contains(&peer) {
+        return false;
+    }
+    let (links, now_ms) = (&around.peers.links, around.io.uptime_ms);
+    let guests = links.iter().filter(|(&other, link)| link.is_guest && other != peer);
+    if guests.clone().count() < MAX_GUESTS {
+        return true;
+    }
+    let has_had_turn = |(_, link): &(_, &Link)| {
+        link.status.endpoint.is_none() && link.since_ms + GUEST_TURN_MS <= now_ms
+    };
+    let longest = guests.filter(has_had_turn).min_by_key(|(_, link)| link.since_ms);
+    let Some((&guest, _)) = longest.filter(|_| links[&peer].status.outlet.is_empty()) else {
+        return false;
+    };
+    dismiss(around, guest);
+    true
+}
+
+fn dismiss(around: &mut Around<'_>, guest: Peer) {
+    around.peers.links.entry(guest).and_modify(|it| (it.gives, it.is_guest) = (Place::None, false));
+    around.io.send(vec![guest], &Message::Placed { place: Place::None, referrals: Vec::new() });
 }
 
 /// Dismisses the guests that are fed elsewhere, and all of them if the halt `is_over`.
 pub(crate) fn dismiss_guests(around: &mut Around<'_>, is_over: bool) {
-    for (&peer, link) in &mut around.peers.links {
-        if link.is_guest && (is_over || !link.status.path.is_empty()) {
-            (link.gives, link.is_guest) = (Place::None, false);
-            let notice = Message::Placed { place: Place::None, referrals: Vec::new() };
-            around.io.send(vec![peer], &notice);
-        }
-    }
+    let may_go = |_, link: &Link| link.is_guest && (is_over || !link.status.path.is_empty());
+    around.peers.matching(may_go).into_iter().for_each(|guest| dismiss(around, guest));
 }
 
 fn placed(around: &Around<'_>) -> usize {
@@ -120,7 +148,7 @@ fn placed(around: &Around<'_>) -> usize {
 /// How many followers this node feeds, and how many it takes as spares, if the next is `peer`.
 fn capacity(around: &Around<'_>, peer: Peer) -> (usize, usize) {
     let (settings, producers) = (&around.config.settings, around.io.producers);
-    let is_leaf = around.peers.links[&peer].status.endpoint.is_none();
+    let is_leaf = is_leaf(&around.peers.links[&peer]);
     let for_leaves = LEAF_PLACES.div_ceil(producers).min(settings.max_followers.into());
     let most = fan_out(settings, around.io.me, producers).max(if is_leaf { for_leaves } else { 0 });
     let is_relay = around.io.me.producer().is_none() && most > 0;
@@ -139,19 +167,42 @@ fn make_room(
     if path.is_empty() || path.len() >= MAX_DEPTH || path.contains(&peer) {
         return false;
     }
-    let (fed, peers) = (around.peers.downstream(), &around.peers);
-    let can_feed = |peer| peers.links[&peer].status.endpoint.is_some();
+    let fed = around.peers.downstream();
     let ((most, spares), placed) = (capacity(around, peer), placed(around));
     let has_room = if asked == Place::Fed { fed.len() < most } else { placed - fed.len() < spares };
     if held != Place::None || has_room && placed < most + spares {
         return true;
     }
-    // Followers that cannot be dialled must not fill the tree's upper levels and stop its growth.
-    let leaf = fed.into_iter().find(|&other| !can_feed(other));
-    let Some(leaf) = leaf.filter(|_| asked == Place::Fed && can_feed(peer)) else { return false };
+    if asked != Place::Fed || is_leaf(&around.peers.links[&peer]) {
+        return false;
+    }
+    // Followers that feed nobody must not fill the tree's upper levels and stop its growth.
+    let (since_ms, links) = (note_refusal(around, peer), &around.peers.links);
+    let is_out_of_reach = |link: &Link| {
+        since_ms + PLACELESS_MS <= around.io.uptime_ms
+            && link.since_ms <= since_ms
+            && !link.status.path.is_empty()
+            && usize::try_from(link.status.vacancies).is_ok_and(|it| it >= LEAST_FAN_OUT)
+    };
+    let leaf = fed.iter().find(|other| is_leaf(&links[other]));
+    let leaf = leaf.or_else(|| fed.iter().find(|other| is_out_of_reach(&links[other])));
+    let Some(&leaf) = leaf else { return false };
+    around.peers.refused.remove(&peer);
     around.peers.links.entry(leaf).and_modify(|link| link.gives = Place::None);
     tell_place(around, status, leaf, Place::Fed, Place::None);
     true
+}
+
+/// Gives the time since which `peer` has kept asking in vain. It has been referred to every follower
+/// that is fed here, so one that still has room probably cannot be dialled at its address.
+fn note_refusal(around: &mut Around<'_>, peer: Peer) -> u64 {
+    let (refused, now_ms) = (&mut around.peers.refused, around.io.uptime_ms);
+    refused.retain(|_, &mut (_, last_ms)| now_ms < last_ms + PLACELESS_MS);
+    let since_ms = refused.remove(&peer).map_or(now_ms, |(first_ms, _)| first_ms);
+    if refused.len() < MAX_REFUSED {
+        refused.insert(peer, (since_ms, now_ms));
+    }
+    since_ms
 }
 
 fn tell_place(around: &mut Around<'_>, status: &Status, peer: Peer, asked: Place, place: Place) {
@@ -161,7 +212,8 @@ fn tell_place(around: &mut Around<'_>, status: &Status, peer: Peer, asked: Place
     // A spare is as good at any depth, so the search for one should not linger at the top.
     let for_spare = usize::from(around.io.me.producer().is_some());
     producers.truncate(if asked == Place::Fed { REFERRED_PRODUCERS } else { for_spare });
-    let mut referrals = peers.endpoints(|other, link| other != peer && link.gives == Place::Fed);
+    let may_have_room = |link: &Link| link.gives == Place::Fed || link.is_guest && place == Place::None;
+    let mut referrals = peers.endpoints(|other, link| other != peer && may_have_room(link));
     referrals.append(&mut producers);
     referrals.shuffle(around.random);
     if place == Place::Fed {

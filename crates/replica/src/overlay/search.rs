@@ -102,9 +102,16 @@ impl Leads {
 
     /// The next lead and every seed. Producers that are being restored wait only two turns for a
     /// follower's chain, and any one of the seeds may be the only one that asks for it.
-    pub(super) fn sweep(&mut self, around: &mut Around<'_>) -> BTreeSet<Endpoint> {
+    ///
+    /// One that `is_stranded` with transactions tries every producer too, since any may be the last.
+    pub(super) fn sweep(&mut self, around: &mut Around<'_>, is_stranded: bool) -> BTreeSet<Endpoint> {
         let next = self.next(around);
-        self.unlinked_seeds(around).into_iter().chain(next).collect()
+        let mut leads = self.unlinked_seeds(around);
+        if is_stranded {
+            let linked = around.peers.endpoints(|_, _| true);
+            leads.extend(around.config.remembered.iter().filter(|it| !linked.contains(it)).cloned());
+        }
+        leads.into_iter().chain(next).collect()
     }
 
     /// The seeds that it has no link to. A few remembered producers count too, since all the others may be down.

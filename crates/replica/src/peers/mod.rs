@@ -125,6 +125,8 @@ pub(crate) struct Peers {
     pub(crate) links: BTreeMap<Peer, Link>,
     /// Peers that sent bad data or did not deliver, with the uptime at which they may try again.
     pub(crate) shunned: BTreeMap<Peer, u64>,
+    /// The followers that this node has lately had no room to feed, with when it first and last said so.
+    pub(crate) refused: BTreeMap<Peer, (u64, u64)>,
     /// The peers whose links have ended since the other parts were last told.
     closed: Vec<Peer>,
 }

@@ -1,5 +1,7 @@
 //! Where the links meet the rest of the node.
 
+use marrowgate_types::MAX_PRODUCERS;
+
 use super::Replica;
 use crate::{Endpoint, Message, Peer};
 
@@ -18,6 +20,14 @@ impl Replica {
             self.with_producer(|producer, _| producer.note_reached(&endpoint));
             self.dial_ended(&endpoint, Some(peer));
         }
+    }
+
+    /// Earlier addresses stay for a while, since a node on an old disk knows only old producers.
+    pub(super) fn remember(&mut self, endpoints: Vec<Endpoint>) {
+        let remembered = &mut self.config.remembered;
+        remembered.retain(|it| !endpoints.contains(it));
+        remembered.splice(..0, endpoints);
+        remembered.truncate(2 * MAX_PRODUCERS);
     }
 
     /// Tells the parts of the links that have ended.

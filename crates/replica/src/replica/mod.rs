@@ -175,6 +175,7 @@ impl Replica {
             Event::Tick => {}
             Event::Connected { peer, dialled } => self.connected(peer, dialled),
             Event::DialFailed { endpoint } => self.dial_ended(&endpoint, None),
+            Event::Addresses(endpoints) => self.remember(endpoints),
             Event::Disconnected { peer } => {
                 self.peers.close(peer);
                 self.forget_closed();

@@ -479,3 +479,23 @@ fn a_follower_repeats_nothing_that_is_queued_for_its_upstream_s_checks() {
     net.run_slots(40);
     assert_eq!(forwarded.get(), 80);
 }
+
+#[test]
+fn followers_that_feed_nobody_make_room_for_one_that_can() {
+    for is_closed in [true, false] {
+        let mut net = Net::with(4, 5, |_, settings| settings.max_followers = 3);
+        (4..9).for_each(|at| net.kill(at));
+        for at in 4..8 {
+            match is_closed {
+                true => net.nodes[at].config.settings.max_followers = 0,
+                false => net.nodes[at].config.advertise = Some("99".into()),
+            }
+            net.start(at);
+            net.until("it is ready", 30_000, |net| net.view(at).ready);
+        }
+        net.start(8);
+        net.until("all are fed", 30_000, |net| {
+            (4..9).all(|at| !related(net, at, Relation::Upstream).is_empty())
+        });
+    }
+}

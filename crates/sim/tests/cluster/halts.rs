@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use marrowgate_replica::{HeldBatch, Lane, Message, Relation, Settings};
+use marrowgate_replica::{Event, HeldBatch, Lane, Message, Relation, Settings};
 use marrowgate_types::{Action, Batch, BatchKind, Nonce, ProducerId, Units};
 
 use crate::ALICE;
@@ -281,5 +281,48 @@ fn nobody_passes_on_the_cancels_of_an_author_that_the_asker_hears() {
         net.deliver(2, 1, Message::Flush { asked_ms: 0, unheard });
         net.run_slots(4);
         assert_eq!(passed_on.load(Relaxed), expected);
+    }
+}
+
+/// Has each of `followers` accept a cancel, and waits until producer 0 has them all.
+fn cancel_through(net: &mut Net, followers: std::ops::Range<usize>, limit_ms: u64) {
+    let ids = Vec::from_iter(followers.map(|at| {
+        let cancel = net.sign(Action::Cancel { nonce: Nonce(1_000 + at as u64) });
+        assert_eq!(net.submit(at, vec![cancel.clone()]), [Ok(())]);
+        cancel.id()
+    }));
+    net.until("the producer has them", limit_ms, |net| {
+        ids.iter().all(|&id| net.replica(0).pool().contains(id))
+    });
+}
+
+#[test]
+fn in_a_halt_a_follower_finds_the_last_producer_by_the_addresses_that_it_has_learnt() {
+    let mut net = Net::new(20, 1);
+    net.kill(20);
+    net.nodes[20].config.seeds = vec!["1".into()];
+    net.start(20);
+    net.until("it is ready", 10_000, |net| net.view(20).ready);
+    net.kill(0);
+    (1..20).for_each(|at| net.kill(at));
+    net.run_ms(10_000);
+    net.start(0);
+    net.hand(20, Event::Addresses((0..20).map(|at| at.to_string()).collect()));
+    cancel_through(&mut net, 20..21, 3_000);
+}
+
+#[test]
+fn in_a_halt_more_followers_than_a_producer_has_room_for_all_get_their_cancels_through() {
+    for can_be_dialled in [true, false] {
+        let mut net = Net::new(4, 70);
+        (0..74).for_each(|at| net.kill(at));
+        for at in 4..74 {
+            net.nodes[at].config.advertise.take_if(|_| !can_be_dialled);
+            net.nodes[at].config.trust_disk = true;
+            net.start(at);
+        }
+        net.start(0);
+        net.run_ms(5_000);
+        cancel_through(&mut net, 4..74, 15_000);
     }
 }
