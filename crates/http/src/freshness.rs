@@ -36,6 +36,8 @@ const UNFINAL_BLOCKS: u64 = 3;
 pub(super) const AWAITS_WORD: &str = "the node may be behind: it awaits word of the latest blocks";
 const REBUILDING: &str =
     "this producer is getting its share of history back, so replace no other producer's disk yet";
+const DAMAGED: &str = "part of this node's state is damaged, and reads of it fail. It stops by itself \
+    once the chain can do without it, and its next start fetches that part from any other node";
 
 /// What the node knew when its view or its index last changed.
 #[derive(Debug, Clone, Copy)]
@@ -46,6 +48,7 @@ pub(super) struct Freshness {
     activity: Activity,
     hindrance: Option<Hindrance>,
     lacks_place: bool,
+    is_damaged: bool,
     is_rebuilding: bool,
     /// Whether the index has a snapshot to answer from.
     serves: bool,
@@ -80,6 +83,7 @@ impl Freshness {
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
+            is_damaged: view.is_damaged,
             is_rebuilding: view.history.is_rebuilding,
             serves: false,
             height: view.confirmed.block.height,
@@ -110,9 +114,9 @@ impl Freshness {
         self.serves && self.activity == Activity::Current && is_fresh
     }
 
-    /// Whether it is current and, if it is a producer, has its share of history.
+    /// Whether it is current and sound and, if it is a producer, has its share of history.
     pub(super) fn is_ready(&self) -> bool {
-        self.is_current(moment()) && !self.is_rebuilding
+        self.is_current(moment()) && !self.is_rebuilding && !self.is_damaged
     }
 
     /// Whether the snapshot has all that was confirmed by `then`.
@@ -194,6 +198,7 @@ impl Freshness {
         let is_overdue = still_ms > self.overdue_ms;
         self.doubt()
             .or_else(|| is_overdue.then(|| self.with_hindrance(stopped())))
+            .or_else(|| self.is_damaged.then(|| DAMAGED.into()))
             .or_else(|| self.is_rebuilding.then(|| REBUILDING.into()))
     }
 
@@ -272,6 +277,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
+            is_damaged: view.is_damaged,
             is_rebuilding: view.history.is_rebuilding,
             serves: snapshot.is_some(),
             height: confirmed.block.height,
@@ -459,6 +465,7 @@ mod tests {
             activity: Activity::Current,
             hindrance: None,
             lacks_place: false,
+            is_damaged: false,
             is_rebuilding: false,
             serves: true,
             height: Height(20),

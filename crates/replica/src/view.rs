@@ -43,6 +43,8 @@ pub struct View {
     pub doubts_time: bool,
     /// Whether it is a follower that has for a while met only nodes that are full.
     pub lacks_place: bool,
+    /// Whether it has met damaged state, and has put off the stop after which it mends that.
+    pub is_damaged: bool,
     /// How many links lie between a producer and it. That is 0 unless it is a follower that is fed and ready.
     pub depth: usize,
     /// What it holds and lacks of the chain's history.

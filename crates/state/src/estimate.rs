@@ -78,7 +78,7 @@ impl Store {
     }
 
     fn sample(&self, hash: Hash, parts: u64, paths: usize, nesting: u32) -> Result<Sample> {
-        let bytes = self.chunk(hash)?.unwrap_or_default();
+        let bytes = self.0.packs.for_peer(hash)?.map(|found| found.bytes).unwrap_or_default();
         let node = Node::decode(&bytes).filter(|node| node.kind() != Kind::Blob);
         let weight = node.map_or(0, |node| totals(&node).weight);
         Ok(Sample { hash, bytes, weight, parts, paths, nesting })

@@ -50,7 +50,7 @@ impl Store {
         while bytes < room_bytes
             && let Some(hash) = asked.next().or_else(|| below.pop().map(|(_, hash)| hash))
         {
-            let Some(found) = self.0.packs.get(hash)? else { continue };
+            let Some(found) = self.0.packs.for_peer(hash)? else { continue };
             if descends {
                 let chunk = Chunk::split(&found.bytes).ok_or(StateError::Malformed(hash))?;
                 for child in chunk.children().filter(|&child| seen.insert(child)) {

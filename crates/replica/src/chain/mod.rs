@@ -206,17 +206,18 @@ impl Chain {
     }
 
     /// Starts again from a final state that has been fetched and saved, with `manifest` and a log
-    /// that is unbroken from `log_start`.
+    /// that is unbroken from `log_start`. It `is_logged` if that log leads to it.
     pub(crate) fn jump(
         &mut self,
         around: &mut Around<'_>,
         tip: Tip,
         manifest: CheckpointList,
         log_start: Height,
+        is_logged: bool,
     ) {
         self.checkpoints.saved(manifest, log_start);
         around.batches.skip_to(tip.block.height);
-        self.tree.restart(Trunk::new(tip));
+        self.tree.restart(Trunk::new(tip), is_logged);
     }
 
     /// Stops work on the candidates that are no longer needed.

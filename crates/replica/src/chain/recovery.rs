@@ -2,7 +2,8 @@
 //!
 //! Recovery takes the latest state that opens and replays the blocks that the log says were
 //! confirmed after it, checking each root. It stops at the first that it cannot read. Whatever is
-//! lost that way is fetched from peers, as by any node that is behind.
+//! lost that way is fetched from peers, as by any node that is behind. If that includes its last final
+//! checkpoint, it first tries to [mend](crate::sync::mend) that.
 //!
 //! What cannot be read may be intact, so it stays on the disk for the next start. A node that
 //! cannot count on peers to make up for it does not start.
@@ -33,6 +34,8 @@ pub(crate) struct Recovered {
     pub(crate) tree: Tree,
     /// The height up to which the log's blocks are known to be final, whatever state is held.
     pub(crate) log_final: Height,
+    /// The last final checkpoint, if it is damaged and the replay has not made up for it.
+    pub(crate) lost: Option<Checkpoint>,
     /// What was replayed, as [`replay_bytes`] counts it.
     pub(crate) replayed_bytes: u64,
 }
@@ -105,12 +108,20 @@ pub(crate) fn recover(
     let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;
     let log_final = manifest.final_height().max(log.finalized());
     blocks.doubt_above(log_final)?;
+    let last_saved = manifest.finals.last().cloned();
     let mut chain = open_chain(&mut manifest, ledger, &log)?;
     // Damage that has been met so far is in states that are passed over.
     ledger.store().take_damage();
     reads.follow(&chain, config);
     reads.check()?;
-    let small_size = if archive.me.is_some() { SELF_MENDING_PRODUCERS } else { 1 };
+    // A replay that ends at a gap is of no use, and would prune what is left of the checkpoint.
+    let mut between = chain.confirmed().block.height.0 + 1
+        ..=last_saved.as_ref().map_or(0, |it| it.block.height.0);
+    let small_size = match archive.me {
+        _ if !between.all(|height| blocks.holds(Height(height))) => 0,
+        Some(_) => SELF_MENDING_PRODUCERS,
+        None => 1,
+    };
     let replayed_bytes = replay(&mut chain, ledger, &blocks, &manifest, settings, small_size)?;
     reads.follow(&chain, config);
     restore_finality(&mut chain, ledger, &log)?;
@@ -141,7 +152,16 @@ pub(crate) fn recover(
     for certificate in last_final.into_iter().chain(last_certificate.flatten().flatten()) {
         tree.certify(&certificate)?;
     }
-    Ok(Recovered { ledger: ledger.clone(), blocks, manifest, tree, log_final, replayed_bytes })
+    let lost = last_saved.filter(|it| it.block.height > head);
+    Ok(Recovered {
+        ledger: ledger.clone(),
+        blocks,
+        manifest,
+        tree,
+        log_final,
+        lost,
+        replayed_bytes,
+    })
 }
 
 /// The store's states stay as they are, in case an earlier manifest named them and was lost.
@@ -296,6 +316,17 @@ fn restore_finality(chain: &mut Trunk, ledger: &Ledger, log: &BlockLog) -> Resul
         }
     }
     Ok(())
+}
+
+/// The log's last final block, recomputed from the final `base`. It is `base` itself where the log does
+/// not lead there.
+pub(crate) fn last_final_from(ledger: &Ledger, log: &BlockLog, base: Tip) -> Result<Tip, Halt> {
+    let last = last_final_certificate(log)?.filter(|it| it.block.height > base.block.height);
+    let Some(certificate) = last else { return Ok(base) };
+    let block = certificate.block;
+    let state = restore(ledger, log, base.state.clone(), base.block, block.height)?;
+    let is_reached = state.height() == block.height;
+    Ok(if is_reached { Tip { block, state, certificate: Some(certificate) } } else { base })
 }
 
 /// So many logged bytes count as one changed byte. By default a restart then reads 4 million

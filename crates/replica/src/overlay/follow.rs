@@ -204,8 +204,9 @@ impl Follower {
             self.need == Need::Upstream && unused && !around.peers.shunned.contains_key(peer)
         });
         let position = around.position();
-        let is_of_use =
-            |link| position.can_feed(link) || position.way_up().is_none() && position.is_outlet(link);
+        let is_of_use = |link| {
+            position.can_feed(link) || position.way_up().is_none() && position.is_outlet(link)
+        };
         let peer = *self.unasked.iter().find(|peer| is_of_use(&links[peer]))?;
         self.unasked.take(&peer)
     }

@@ -112,7 +112,7 @@ fn make_room_for_guest(around: &mut Around<'_>, status: &Status, peer: Peer) -> 
         return false;
     }
     let (links, now_ms) = (&around.peers.links, around.io.uptime_ms);
-    let guests = links.iter().filter(|(&other, link)| link.is_guest && other != peer);
+    let guests = links.iter().filter(|(other, link)| link.is_guest && **other != peer);
     if guests.clone().count() < MAX_GUESTS {
         return true;
     }
@@ -212,7 +212,8 @@ fn tell_place(around: &mut Around<'_>, status: &Status, peer: Peer, asked: Place
     // A spare is as good at any depth, so the search for one should not linger at the top.
     let for_spare = usize::from(around.io.me.producer().is_some());
     producers.truncate(if asked == Place::Fed { REFERRED_PRODUCERS } else { for_spare });
-    let may_have_room = |link: &Link| link.gives == Place::Fed || link.is_guest && place == Place::None;
+    let may_have_room =
+        |link: &Link| link.gives == Place::Fed || link.is_guest && place == Place::None;
     let mut referrals = peers.endpoints(|other, link| other != peer && may_have_room(link));
     referrals.append(&mut producers);
     referrals.shuffle(around.random);

@@ -104,12 +104,17 @@ impl Leads {
     /// follower's chain, and any one of the seeds may be the only one that asks for it.
     ///
     /// One that `is_stranded` with transactions tries every producer too, since any may be the last.
-    pub(super) fn sweep(&mut self, around: &mut Around<'_>, is_stranded: bool) -> BTreeSet<Endpoint> {
+    pub(super) fn sweep(
+        &mut self,
+        around: &mut Around<'_>,
+        is_stranded: bool,
+    ) -> BTreeSet<Endpoint> {
         let next = self.next(around);
         let mut leads = self.unlinked_seeds(around);
         if is_stranded {
             let linked = around.peers.endpoints(|_, _| true);
-            leads.extend(around.config.remembered.iter().filter(|it| !linked.contains(it)).cloned());
+            leads
+                .extend(around.config.remembered.iter().filter(|it| !linked.contains(it)).cloned());
         }
         leads.into_iter().chain(next).collect()
     }

@@ -76,8 +76,8 @@ pub struct Replica {
     heartbeat: Heartbeat,
     /// A conflict of final blocks that has been found, and the uptime at which to stop for it.
     conflict: Option<(Halt, u64)>,
-    /// Damage to the state that a restart could not mend yet.
-    damage: Option<Halt>,
+    /// Damage to the state for which the node has not stopped yet.
+    damage: Option<stop::Damage>,
 }
 
 impl Replica {
@@ -86,7 +86,7 @@ impl Replica {
     pub fn open(config: Config, disk: Arc<dyn Disk>, clocks: Now) -> Result<Self, Halt> {
         let now = clocks.wall;
         let mut reads = Reads::watch(&disk, &config);
-        let Recovered { ledger, blocks, manifest, tree, log_final, replayed_bytes } =
+        let Recovered { ledger, blocks, manifest, tree, log_final, lost, replayed_bytes } =
             recover(&disk, &config, &mut reads)?;
         let succession = Succession::open(&config, &*disk, &tree)?;
         let committees = succession.committees().clone();
@@ -104,6 +104,10 @@ impl Replica {
         let height = tree.trunk.confirmed().block.height;
         let mempool = Mempool::open(&config, &epoch, me, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(epoch.clone(), me.producer(), height);
+        let health = Health::new(committees.latest(), tree.trunk.confirmed().block, now);
+        let final_height = tree.trunk.finalized().block.height;
+        let (settings, mends_state) = (&config.settings, lost.is_some());
+        let chain = Chain::new(tree, ledger, log, manifest, log_final, replayed_bytes, settings);
         let mut replica = Self {
             role: match producer {
                 Some(producer) => Role::Producer(Box::new(producer)),
@@ -114,12 +118,13 @@ impl Replica {
             offer: Offer::open(&disk)?,
             conflict: None,
             damage: None,
-            syncer: Syncer::open(&*disk)?,
-            health: Health::new(committees.latest(), tree.trunk.confirmed().block, now),
+            syncer: Syncer::open(&*disk, &chain, lost)?,
+            health,
             verifier: Verifier {
                 epochs,
                 key: config.key.address(),
                 asks_followers: asks_followers || config.trust_disk,
+                mends_state,
                 segment_blocks: config.segment_blocks,
                 pool: mempool.pool(),
                 checked: batches.checked(),
@@ -127,17 +132,9 @@ impl Replica {
                 proven: crate::pool::Proven::default(),
             },
             mempool,
-            archive: archive::open(&config, blocks, tree.trunk.finalized().block.height)?,
+            archive: archive::open(&config, blocks, final_height)?,
             batches,
-            chain: Chain::new(
-                tree,
-                ledger,
-                log,
-                manifest,
-                log_final,
-                replayed_bytes,
-                &config.settings,
-            ),
+            chain,
             random: ChaCha8Rng::from_seed(config.entropy),
             config,
             timekeeper: Timekeeper::new(committees.latest(), me),

@@ -18,6 +18,7 @@ impl Replica {
             final_as_of: self.pulses.final_as_of,
             doubts_time: self.timekeeper.is_in_doubt(),
             lacks_place: matches!(&self.role, Role::Follower(it) if it.lacks_place(self.port.uptime_ms)),
+            is_damaged: self.damage.is_some(),
             depth: self.position().path().len().saturating_sub(1),
             history: self.archive.report(self.readiness.is_ready()),
             producer: self.port.me.producer(),
@@ -59,7 +60,7 @@ impl Replica {
                 || !self.peers.toward_archives().is_empty(),
             is_rebuilding: self.archive.is_rebuilding(),
             holdings: self.archive.holdings(&self.peers.toward_archives()).into(),
-            seeks_chain: self.wants_offers(),
+            seeks_chain: self.wants_offers() || self.role.is_producer() && self.syncer.is_mending(),
             way_ms: self
                 .peers
                 .upstream()

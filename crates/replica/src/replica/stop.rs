@@ -6,10 +6,18 @@ use marrowgate_types::Height;
 
 use super::Replica;
 use crate::chain::recovery::SELF_MENDING_PRODUCERS;
+use crate::limits::heartbeat_ms;
 use crate::{Halt, Message, Peer, Update};
 
 /// How long a producer that has found a conflict still serves its side of it to the others.
 const LINGER_MS: u64 = 3_000;
+
+/// Damaged state that a running node has met.
+pub(super) struct Damage {
+    halt: Halt,
+    /// Since when the chain could have done without this node.
+    spared_ms: Option<u64>,
+}
 
 impl Replica {
     /// Stops the node if a part has failed.
@@ -23,19 +31,29 @@ impl Replica {
         }
     }
 
-    /// Fails if anyone, even a client, has met damaged state, so that the next start mends it. Until
-    /// that start could do so, the node goes on for as long as it can.
+    /// Fails if anyone, even a client, has met damaged state, so that the next start mends it. While
+    /// the chain needs it, the node goes on for as long as it can, and only calls itself unhealthy.
     pub(super) fn check_state(&mut self) -> Result<(), Halt> {
-        let met = || self.chain.ledger.store().take_damage().map(Halt::from);
-        let Some(damage) = self.damage.take().or_else(met) else { return Ok(()) };
-        if self.can_mend_state() {
-            return Err(damage);
+        let met = self.chain.ledger.store().take_damage().filter(|_| !self.syncer.is_mending());
+        let met = met.map(|error| Damage { halt: error.into(), spared_ms: None });
+        let is_new = self.damage.is_none();
+        let Some(Damage { halt, spared_ms }) = self.damage.take().or(met) else { return Ok(()) };
+        let spared_ms = self.can_mend_state().then(|| spared_ms.unwrap_or(self.port.uptime_ms));
+        // Producers go in turn, so that each sees whether the others have gone.
+        let turn =
+            self.port.me.producer().and_then(|it| self.port.committees.latest().position(it));
+        let wait_ms = turn.unwrap_or(0) as u64 * heartbeat_ms(&self.port.epoch.params);
+        if spared_ms.is_some_and(|since_ms| self.port.io().reached(since_ms + wait_ms)) {
+            return Err(halt);
         }
-        self.damage = Some(damage);
+        if is_new {
+            tracing::error!("{halt}");
+        }
+        self.damage = Some(Damage { halt, spared_ms });
         Ok(())
     }
 
-    /// A producer needs every block, or else a majority that keeps the state while it is away.
+    /// A producer needs every block, or else a majority that has caught up, and keeps the state while it is away.
     fn can_mend_state(&self) -> bool {
         let committee = self.port.committees.latest();
         let held = self.archive.holdings(&[]).blocks;
@@ -44,6 +62,7 @@ impl Replica {
             peer.producer().is_some()
                 && link.is_heard(&self.port.epoch.params, self.port.uptime_ms)
                 && link.status.checkpoint > Height::ZERO
+                && !link.status.path.is_empty()
         });
         !self.role.is_producer()
             || has_all && committee.size() <= SELF_MENDING_PRODUCERS

@@ -34,8 +34,10 @@ impl Replica {
         let Around { halts, jumped, .. } = around;
         halts.into_iter().for_each(|halt| self.check(Err(halt)));
         self.forget_closed();
-        if let Some(Jumped { tip, manifest, log_start, stands }) = jumped {
-            self.with_chain(|chain, around| chain.jump(around, tip.clone(), manifest, log_start));
+        if let Some(Jumped { tip, manifest, log_start, stands, is_logged }) = jumped {
+            self.with_chain(|chain, around| {
+                chain.jump(around, tip.clone(), manifest, log_start, is_logged)
+            });
             self.publish(Update::Synced(tip));
             self.settle(Some(stands), Vec::new());
             self.with_chain(Chain::prune);

@@ -33,6 +33,8 @@ struct Doubt {
     is_disputed: bool,
     /// The complete segments up to here are a peer's too.
     shared: Height,
+    /// The last final block that had been heard of at the last offer.
+    known: Height,
 }
 
 #[derive(Default)]
@@ -158,13 +160,23 @@ impl Syncer {
         same_table: Option<bool>,
     ) {
         let (height, hash, due_ms) = (ours.height, ours.hash, around.io.uptime_ms + DOUBT_MS);
+        let known = around.chain.tree.best_final.as_ref().map_or(height, |it| it.block.height);
         self.conflict.doubt.take_if(|doubt| doubt.hash != hash);
-        let fresh = Doubt { hash, due_ms, offers: 0, is_disputed: false, shared: Height::ZERO };
+        let fresh =
+            Doubt { hash, due_ms, offers: 0, is_disputed: false, shared: Height::ZERO, known };
         let doubt = self.conflict.doubt.get_or_insert(fresh);
         doubt.offers += 1;
         doubt.is_disputed |= differs || same_table == Some(false);
         if same_table == Some(true) {
             doubt.shared = height;
+        }
+        // Nodes further up can show a block only once its segment is complete. An archive has its whole
+        // history at stake, and no chain waits for it, so it waits for that while blocks come.
+        let segment_end = height.next().0.next_multiple_of(around.config.segment_blocks);
+        let is_nearer = std::mem::replace(&mut doubt.known, known) < known.min(Height(segment_end));
+        let can_wait = !around.io.is_producer() && around.archive.store().is_archive();
+        if is_nearer && can_wait && !doubt.is_disputed {
+            doubt.due_ms = due_ms;
         }
         if around.io.uptime_ms < doubt.due_ms || doubt.offers < DOUBTED_OFFERS {
             return;

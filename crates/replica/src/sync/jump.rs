@@ -8,6 +8,7 @@ use marrowgate_types::{BlockRef, Height};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Around, Syncer};
+use crate::chain::recovery::last_final_from;
 use crate::peers::Link;
 use crate::sync::{Download, Imported, Target};
 use crate::{Branch, JobKind, Peer, Request, Response, Settings, Status, Tip};
@@ -49,6 +50,8 @@ pub(crate) struct Jumped {
     pub(crate) log_start: Height,
     /// The last block of the old chain that stays.
     pub(crate) stands: Height,
+    /// Whether the log leads there, so that a start will still find the blocks that it has beyond.
+    pub(crate) is_logged: bool,
 }
 
 impl Progress {
@@ -78,6 +81,7 @@ impl Syncer {
         {
             self.progress = Progress::Idle;
         }
+        self.tend_mending(around);
         self.ask_for_target(around);
         self.ask_for_chunks(around);
         self.import_chunks(around)
@@ -145,7 +149,10 @@ impl Syncer {
         match self.progress.download() {
             Some(sync) => {
                 let is_later = block.height > around.chain.finalized().block.height;
-                self.is_stalled(around, sync) && sync.block() != block && is_later
+                self.is_stalled(around, sync)
+                    && sync.block() != block
+                    && is_later
+                    && !self.is_step_back(around, block.height)
             }
             None => {
                 around.chain.tree.trunk.find(block.hash).is_none()
@@ -155,7 +162,16 @@ impl Syncer {
     }
 
     fn is_stalled(&self, around: &Around<'_>, sync: &Download) -> bool {
-        sync.is_stalled(&self.state_sources(around, sync.block().height), around.io.uptime_ms)
+        sync.is_stalled(&self.chunk_sources(around, sync), around.io.uptime_ms)
+    }
+
+    /// Any peer may have the few chunks that a checkpoint has lost.
+    fn chunk_sources(&self, around: &Around<'_>, sync: &Download) -> Vec<Peer> {
+        let height = sync.block().height;
+        self.state_sources(
+            around,
+            if self.mended_height() == Some(height) { Height::ZERO } else { height },
+        )
     }
 
     /// Asks for the certificate of a checkpoint. The more peers have one, the likelier it is chosen.
@@ -247,7 +263,7 @@ impl Syncer {
         let mut state = std::mem::take(&mut self.progress);
         if let Some(sync) = state.download_mut() {
             sync.expire(around.io.uptime_ms, |peer| around.peers.links.contains_key(&peer));
-            let mut sources = self.state_sources(around, sync.block().height);
+            let mut sources = self.chunk_sources(around, sync);
             sources.shuffle(around.random);
             for peer in sources {
                 sync.ask(peer, around.io.uptime_ms, |request| self.ask(around, peer, request));
@@ -301,19 +317,29 @@ impl Syncer {
             (around.disk.clone(), around.chain.ledger.clone(), around.chain.log.clone());
         let mut manifest = around.chain.manifest().clone();
         let (blocks, unproven) = (around.archive.store().clone(), self.conflict.take_unproven());
-        let mut branch = self.branch;
+        let (mut branch, own_segment) = (self.branch, self.own_segment(around, certificate.block));
         let work = move || {
             let (block, certificate) = (certificate.block, Some(certificate));
             state.finish()?;
             let tip = Tip { block, state: ledger.open_state(block.state_root)?, certificate };
             log.require(Version::of(tip.state.epoch().rules))?;
-            if let Some(shared) = unproven {
-                branch = Branch::begin(&*disk, block.hash)?;
-                log.set_aside()?;
-                blocks.doubt_above(shared)?;
-            }
-            log.skip(log_final, block.height)?;
-            let (certificate, segment) = (tip.certificate.clone(), log.last_segment());
+            let certificate = tip.certificate.clone();
+            let (tip, segment) = match own_segment {
+                Some(segment) => {
+                    let tip = last_final_from(&ledger, &log, tip)?;
+                    log.continue_after(tip.block, tip.block.height);
+                    (tip, segment)
+                }
+                None => {
+                    if let Some(shared) = unproven {
+                        branch = Branch::begin(&*disk, block.hash)?;
+                        log.set_aside()?;
+                        blocks.doubt_above(shared)?;
+                    }
+                    log.skip(log_final, block.height)?;
+                    (tip, log.last_segment())
+                }
+            };
             (manifest.finals, manifest.confirmed) =
                 (vec![Checkpoint { block, certificate, segment }], None);
             manifest.save(&*disk, ledger.store())?;
@@ -326,10 +352,12 @@ impl Syncer {
                 tracing::info!(height = %tip.block.height, "fetched a final state");
                 let behind_blocks =
                     around.chain.target_height().0.saturating_sub(tip.block.height.0);
-                syncer.progress = Progress::Jumped { behind_blocks };
+                let is_logged = own_segment.is_some();
+                syncer.progress =
+                    if is_logged { Progress::Idle } else { Progress::Jumped { behind_blocks } };
                 syncer.branch = branch;
                 around.counters.state_syncs += 1;
-                around.jumped = Some(Jumped { tip, manifest, log_start, stands });
+                around.jumped = Some(Jumped { tip, manifest, log_start, stands, is_logged });
             },
         );
     }

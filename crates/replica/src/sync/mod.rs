@@ -9,6 +9,7 @@
 //! | --- | --- |
 //! | `fetch`, `pipes` | asks for the blocks and batches that the tree lacks |
 //! | `jump`, `target`, `download` | fetches a final state, and goes on from there |
+//! | `mend` | does the same for its own damaged checkpoint |
 //! | `conflict` | notices that what peers show conflicts with this node's final blocks |
 //! | `serve`, `leases` | answers requests, and keeps states for those who fetch them |
 
@@ -17,6 +18,7 @@ mod download;
 mod fetch;
 mod jump;
 mod leases;
+pub(crate) mod mend;
 mod pipes;
 mod serve;
 mod target;
@@ -25,6 +27,7 @@ use std::sync::Arc;
 
 use marrowgate_archive::Archive;
 use marrowgate_disk::Disk;
+use marrowgate_store::Checkpoint;
 use marrowgate_types::Height;
 use rand_chacha::ChaCha8Rng;
 
@@ -45,6 +48,8 @@ pub(crate) struct Syncer {
     conflict: conflict::Conflict,
     service: serve::Service,
     branch: Branch,
+    /// The checkpoint that is being mended.
+    mended: Option<Checkpoint>,
 }
 
 /// The rest of the node, as far as this part may see it.
@@ -89,9 +94,16 @@ impl Around<'_> {
 }
 
 impl Syncer {
-    pub(crate) fn open(disk: &dyn Disk) -> Result<Self, Halt> {
+    pub(crate) fn open(
+        disk: &dyn Disk,
+        chain: &Chain,
+        lost: Option<Checkpoint>,
+    ) -> Result<Self, Halt> {
         let (fetcher, progress, conflict, service) = Default::default();
-        Ok(Self { fetcher, progress, conflict, service, branch: Branch::load(disk)? })
+        let branch = Branch::load(disk)?;
+        let mut syncer = Self { fetcher, progress, conflict, service, branch, mended: None };
+        lost.into_iter().for_each(|lost| syncer.begin_mending(chain, lost));
+        Ok(syncer)
     }
 
     pub(crate) fn branch(&self) -> Branch {

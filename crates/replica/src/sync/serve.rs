@@ -1,7 +1,7 @@
 //! Answering the requests of peers that lack something.
 //!
-//! A reply is one message, so a request costs a bounded read. Blocks that cannot be read are left out,
-//! and the peer asks another. Damaged state stops the node, whose next start repairs it.
+//! A reply is one message, so a request costs a bounded read. Blocks and chunks that cannot be read are
+//! left out, and the peer asks another.
 //!
 //! Blocks and state are read on threads of their own, so no one's blocks wait for anyone's state.
 //! Followers take turns at each, one read at a time and within a rate that they share. So however many
@@ -204,6 +204,7 @@ impl Syncer {
             Request::Chunks { root, hashes, bytes, below } => {
                 let store = around.chain.ledger.store().clone();
                 let held = self.lease(around, peer, root).is_some()
+                    || self.is_mending()
                     || store.open(root).is_some()
                     || self.lease_stand_in(around, peer, root);
                 self.reply_with(around, Matter::State, peer, id, move || match held {

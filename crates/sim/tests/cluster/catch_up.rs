@@ -15,7 +15,7 @@ use crate::ALICE;
 use crate::net::Net;
 
 /// Gives the state enough accounts to take many requests.
-fn open_accounts(net: &mut Net, range: std::ops::Range<u64>) {
+pub(crate) fn open_accounts(net: &mut Net, range: std::ops::Range<u64>) {
     let to = |index: u64| Address(Hash::of(&encode(&index)).0);
     let transfers =
         range.map(|it| net.sign(Action::Transfer { to: to(it), amount: Amount(1) })).collect();

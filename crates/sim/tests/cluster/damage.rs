@@ -1,9 +1,11 @@
 //! Damage costs only what it touches.
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_types::Height;
+use marrowgate_types::{Address, Hash, Height, encode};
 
 use crate::ALICE;
+use crate::archive::frugal;
+use crate::catch_up::open_accounts;
 use crate::net::Net;
 
 fn size(disk: &MemDisk, name: &str) -> u64 {
@@ -121,4 +123,58 @@ fn a_copy_that_took_its_files_at_different_times_starts_and_keeps_its_blocks() {
         net.until_paid(ALICE, 18);
         assert!(readable(&net, 3).starts_with(&before), "{late}");
     }
+}
+
+/// A chain whose logs no longer reach back to the genesis, with 2,000 dormant accounts.
+fn aged(producers: usize, followers: usize) -> Net {
+    let mut net = frugal(producers, followers);
+    open_accounts(&mut net, 0..2_000);
+    net.run_slots(60);
+    net
+}
+
+fn account(number: u64) -> Address {
+    Address(Hash::of(&encode(&number)).0)
+}
+
+/// Spoils every copy of an account on the node's disk.
+fn spoil_account(net: &mut Net, at: usize, number: u64) {
+    let disk = net.nodes[at].disk.clone();
+    for pack in net.files(at, "state-0").iter().filter(|it| it.ends_with(".pack")) {
+        let bytes = disk.read(pack).unwrap().unwrap();
+        let copies = bytes.windows(32).enumerate().filter(|(_, it)| *it == account(number).0);
+        copies.for_each(|(offset, _)| disk.spoil(pack, offset as u64));
+    }
+    disk.replace("state-suspect", &[]).unwrap();
+    net.audit.damaged(at);
+}
+
+#[test]
+fn a_chain_comes_back_though_every_producer_has_lost_another_part_of_its_state() {
+    for (producers, late_ms) in [(4, 0), (4, 150), (4, 300), (7, 0)] {
+        let mut net = aged(producers, 0);
+        net.run_ms(late_ms);
+        let finalized = net.final_height(0);
+        (0..producers).for_each(|at| net.kill(at));
+        (0..producers).for_each(|at| spoil_account(&mut net, at, at as u64));
+        (0..producers).for_each(|at| net.start(at));
+        assert!((0..producers).all(|at| net.final_height(at) == 0));
+        net.until("all go on", 30_000, |net| {
+            (0..producers).all(|at| net.view(at).ready && net.final_height(at) > finalized + 5)
+        });
+        (0..producers).for_each(|at| net.until_paid(account(at as u64), 1));
+    }
+}
+
+#[test]
+fn a_lone_producer_that_lacks_old_blocks_mends_its_state_from_a_follower() {
+    let mut net = aged(1, 1);
+    let finalized = net.final_height(0);
+    net.kill(0);
+    let lost = net.files(0, "whole-").remove(1);
+    net.nodes[0].disk.remove(&lost).unwrap();
+    spoil_account(&mut net, 0, 77);
+    net.start(0);
+    net.until("it goes on", 30_000, |net| net.final_height(0) > finalized + 5);
+    net.until_paid(account(77), 1);
 }

@@ -299,12 +299,12 @@ fn cancel_through(net: &mut Net, followers: std::ops::Range<usize>, limit_ms: u6
 #[test]
 fn in_a_halt_a_follower_finds_the_last_producer_by_the_addresses_that_it_has_learnt() {
     let mut net = Net::new(20, 1);
+    net.run_slots(10);
     net.kill(20);
     net.nodes[20].config.seeds = vec!["1".into()];
     net.start(20);
     net.until("it is ready", 10_000, |net| net.view(20).ready);
-    net.kill(0);
-    (1..20).for_each(|at| net.kill(at));
+    (0..20).for_each(|at| net.kill(at));
     net.run_ms(10_000);
     net.start(0);
     net.hand(20, Event::Addresses((0..20).map(|at| at.to_string()).collect()));
@@ -315,6 +315,7 @@ fn in_a_halt_a_follower_finds_the_last_producer_by_the_addresses_that_it_has_lea
 fn in_a_halt_more_followers_than_a_producer_has_room_for_all_get_their_cancels_through() {
     for can_be_dialled in [true, false] {
         let mut net = Net::new(4, 70);
+        net.run_slots(10);
         (0..74).for_each(|at| net.kill(at));
         for at in 4..74 {
             net.nodes[at].config.advertise.take_if(|_| !can_be_dialled);

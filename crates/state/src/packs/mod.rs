@@ -99,6 +99,17 @@ impl Packs {
         found
     }
 
+    /// The chunk `hash` for a peer, which can ask another. A loss is only noted.
+    pub(crate) fn for_peer(&self, hash: Hash) -> Result<Option<Found>> {
+        let found = self.get(hash);
+        if found.is_err() {
+            unless_damaged(found)?;
+            *self.lost.write() = Some(hash);
+            return Ok(None);
+        }
+        found
+    }
+
     /// The chunk that has the tag of `hash`, without hashing it, if there is just one and it is intact.
     /// `hash` must name a chunk that is here, since anyone can make another with any tag.
     pub(crate) fn only_candidate(&self, hash: Hash) -> Option<Vec<u8>> {

@@ -88,10 +88,13 @@ impl Tree {
     }
 
     /// Starts again from a chain that state sync has fetched. The candidates that descend from it
-    /// are logged anew, after the place in the log from which recovery now starts.
-    pub(crate) fn restart(&mut self, trunk: Trunk) {
-        self.candidates.retain(|_, candidate| candidate.stored == Stored::No);
-        self.candidates.values_mut().for_each(|candidate| candidate.stage = Stage::Wanted);
+    /// are logged anew, after the place in the log from which recovery now starts. If the chain
+    /// `is_logged`, that place has not moved, and this node may be the only one to have them.
+    pub(crate) fn restart(&mut self, trunk: Trunk, is_logged: bool) {
+        if !is_logged {
+            self.candidates.retain(|_, candidate| candidate.stored == Stored::No);
+            self.candidates.values_mut().for_each(|candidate| candidate.stage = Stage::Wanted);
+        }
         (self.trunk, self.changed) = (trunk, true);
     }
 
