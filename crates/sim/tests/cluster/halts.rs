@@ -1,5 +1,6 @@
 //! What still gets through while a node gets no blocks, or just after.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -284,13 +285,14 @@ fn nobody_passes_on_the_cancels_of_an_author_that_the_asker_hears() {
     }
 }
 
-/// Has each of `followers` accept a cancel, and waits until producer 0 has them all.
-fn cancel_through(net: &mut Net, followers: std::ops::Range<usize>, limit_ms: u64) {
+/// Has each of `followers` accept a cancel, and waits until producer 0 has them all after `then`.
+fn cancel_through(net: &mut Net, followers: Range<usize>, limit_ms: u64, then: impl Fn(&mut Net)) {
     let ids = Vec::from_iter(followers.map(|at| {
         let cancel = net.sign(Action::Cancel { nonce: Nonce(1_000 + at as u64) });
         assert_eq!(net.submit(at, vec![cancel.clone()]), [Ok(())]);
         cancel.id()
     }));
+    then(net);
     net.until("the producer has them", limit_ms, |net| {
         ids.iter().all(|&id| net.replica(0).pool().contains(id))
     });
@@ -308,7 +310,7 @@ fn in_a_halt_a_follower_finds_the_last_producer_by_the_addresses_that_it_has_lea
     net.run_ms(10_000);
     net.start(0);
     net.hand(20, Event::Addresses((0..20).map(|at| at.to_string()).collect()));
-    cancel_through(&mut net, 20..21, 3_000);
+    cancel_through(&mut net, 20..21, 3_000, |_| {});
 }
 
 #[test]
@@ -316,14 +318,15 @@ fn in_a_halt_more_followers_than_a_producer_has_room_for_all_get_their_cancels_t
     for can_be_dialled in [true, false] {
         let mut net = Net::new(4, 70);
         net.run_slots(10);
-        (0..74).for_each(|at| net.kill(at));
-        for at in 4..74 {
-            net.nodes[at].config.advertise.take_if(|_| !can_be_dialled);
-            net.nodes[at].config.trust_disk = true;
-            net.start(at);
-        }
-        net.start(0);
+        (0..4).for_each(|at| net.kill(at));
         net.run_ms(5_000);
-        cancel_through(&mut net, 4..74, 15_000);
+        cancel_through(&mut net, 4..74, 20_000, |net| {
+            (4..74).for_each(|at| net.kill(at));
+            net.start(0);
+            for at in 4..74 {
+                net.nodes[at].config.advertise.take_if(|_| !can_be_dialled);
+                net.start(at);
+            }
+        });
     }
 }
