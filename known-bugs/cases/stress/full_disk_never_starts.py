@@ -7,13 +7,15 @@ freed by hand first.
 
 import os
 
-from harness.case import CONTROL, say, verdict, wait_for
 from harness.addresses import someone
+from harness.case import CONTROL, say, verdict, wait_for
 from harness.disks import move_to_small_disk
 from harness.net import Net
 from harness.signing import Account, transfer
 
-net = Net(4, block_time="50ms", settings=["chain.keep_blocks=100000", "chain.checkpoint_blocks=32"], start=False)
+net = Net(
+    4, block_time="50ms", settings=["chain.keep_blocks=100000", "chain.checkpoint_blocks=32"], start=False
+)
 net.set(3, "archive", "false")
 data = net.home(3) / "data"
 move_to_small_disk(data, "size=64m")
