@@ -16,6 +16,7 @@ RELEASES = {
     "format-3": ("MARROWGATE_FORMAT_3", "9a1b8d2"),
     "format-4": ("MARROWGATE_FORMAT_4", "e834ca3f"),
 }
+QUICK_BUILD = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "16"}
 
 
 def build(commit: str, binary: Path) -> None:
@@ -25,7 +26,7 @@ def build(commit: str, binary: Path) -> None:
         archive = subprocess.check_output(["git", "-C", ROOT, "archive", commit])
         subprocess.run(["tar", "-xC", source], input=archive, check=True)
         command = ["cargo", "build", "--release", "--locked", "-p", "marrowgate", "--target-dir", "target"]
-        subprocess.run(command, cwd=source, check=True)
+        subprocess.run(command, cwd=source, env=os.environ | QUICK_BUILD, check=True)
         os.replace(Path(source) / "target/release/marrowgate", binary)
 
 

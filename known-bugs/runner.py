@@ -62,6 +62,10 @@ class Case:
         return HERE / "cases" / f"{self.name.split()[0]}.py"
 
     @property
+    def log_name(self) -> str:
+        return re.sub(r"[/ ]", "-", self.name) + ".log"
+
+    @property
     def is_quick(self) -> bool:
         return not self.seconds and RELEASES.keys().isdisjoint(self.needs.split())
 
@@ -138,7 +142,7 @@ def run(case: Case, logs: Path) -> End:
     if lacks := "; ".join(filter(None, map(lack, case.needs.split()))):
         print(f"{End.SKIPPED:19} {case.bug:5} {case.name}: {lacks}", flush=True)
         return End.SKIPPED
-    log, began = logs / (re.sub(r"[/ ]", "-", case.name) + ".log"), time.time()
+    log, began = logs / case.log_name, time.time()
     status, busy_s = execute(case, log)
     output = log.read_text(errors="replace")
     end = judge(case, status, output)
@@ -148,11 +152,24 @@ def run(case: Case, logs: Path) -> End:
     return end
 
 
-def run_all(cases: list[Case], at_once: int, run_one: Callable[[Case], End]) -> Counter[End]:
+def run_all(cases: list[Case], at_once: int, run_one: Callable[[Case], End]) -> dict[Case, End]:
     """Those that must be alone come last, in turn."""
+    together = [it for it in cases if not it.alone]
     with ThreadPoolExecutor(at_once) as pool:
-        ends = Counter(pool.map(run_one, [it for it in cases if not it.alone]))
-    return ends + Counter(run_one(it) for it in cases if it.alone)
+        ends = dict(zip(together, pool.map(run_one, together), strict=True))
+    return ends | {it: run_one(it) for it in cases if it.alone}
+
+
+def summary(ends: dict[Case, End], logs: Path) -> str:
+    """Names each bad end again, since a viewer may keep only the end of a long output."""
+    lines = []
+    for case, end in ends.items():
+        if end not in GOOD:
+            last = (logs / case.log_name).read_text(errors="replace").splitlines()[-3:]
+            lines += [f"{end} {case.bug} {case.name}:", *(f"    {it[:300]}" for it in last)]
+    counts = Counter(ends.values())
+    totals = ", ".join(f"{counts[end]} {end}" for end in End if counts[end])
+    return "\n".join([*lines, f"{totals} (outputs are in {logs})"])
 
 
 def main() -> bool:
@@ -191,9 +208,8 @@ def main() -> bool:
     for need in {need for it in cases for need in it.needs.split()}:
         lack(need)
     ends = run_all(cases, given.j, lambda it: run(it, given.logs))
-    counts = ", ".join(f"{ends[end]} {end}" for end in End if ends[end])
-    print(f"{counts} (outputs are in {given.logs})")
-    return ends.keys() <= GOOD
+    print(summary(ends, given.logs))
+    return set(ends.values()) <= GOOD
 
 
 if __name__ == "__main__":

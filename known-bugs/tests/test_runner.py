@@ -2,11 +2,12 @@
 
 import re
 import time
+from pathlib import Path
 
 import pytest
 
 from releases import RELEASES
-from runner import HERE, Case, End, judge, run_all, table
+from runner import HERE, Case, End, judge, run_all, summary, table
 
 
 @pytest.mark.parametrize(
@@ -52,5 +53,15 @@ def test_a_case_that_must_be_alone_overlaps_no_other() -> None:
         return End.PASSED
 
     cases = [Case(name, "F0", "fixed", "", alone=name in "ab") for name in "abcd"]
-    assert run_all(cases, 4, note) == {End.PASSED: 4}
+    assert run_all(cases, 4, note) == dict.fromkeys(cases, End.PASSED)
     assert "".join(events[4:]) == "aabb"
+
+
+def test_the_summary_names_each_bad_end(tmp_path: Path) -> None:
+    good, bad = Case("a/good", "F1", "fixed", ""), Case("a/bad --twice", "F2", "fixed", "")
+    (tmp_path / bad.log_name).write_text("BUG: paid twice\n")
+    assert summary({good: End.PASSED, bad: End.FAILED}, tmp_path).splitlines() == [
+        "FAILED F2 a/bad --twice:",
+        "    BUG: paid twice",
+        f"1 passed, 1 FAILED (outputs are in {tmp_path})",
+    ]
