@@ -10,13 +10,14 @@ from harness.net import Net
 
 PRELUDE = """
   const { launch, launchWithProfile } = await import(given.tools);
-  const opened = [];
+  const opened = [], pages = [];
   const keep = async (it) => (opened.push(await it), opened.at(-1));
   const privateWindow = async () => (await keep(launch())).newContext();
   const ordinaryWindow = (name = "own") => keep(launchWithProfile(`${given.work}/${name}`));
   /** A tab. `passkeys` are those that its device has already. */
   async function tab(window, { hasPrf = false, passkeys = [] } = {}) {
     const page = await window.newPage();
+    pages.push(page);
     page.setDefaultTimeout(20_000);
     const tools = await window.newCDPSession(page);
     await tools.send("WebAuthn.enable");
@@ -44,6 +45,9 @@ def as_member(net: Net, steps: str, **given: object) -> Any:
     script = f"""const given = {json.dumps(given)}; {PRELUDE}
       try {{
         console.log(JSON.stringify(await (async () => {{ {steps} }})()));
+      }} catch (error) {{
+        for (const it of pages) console.error(it.url(), await it.innerText("body").catch(String));
+        throw error;
       }} finally {{
         for (const it of opened) await it.close();
       }}"""

@@ -28,10 +28,16 @@ STEPS = """
   await laptop.see("From the cooperative");
 
   await type(phone);
-  await phone.page.route("**/v1/transactions?*", (it) => it.abort());
+  // The browser lets an intercepted retry go when its page reloads, so the loss is made in the page.
+  await phone.page.evaluate(() => {
+    const real = fetch;
+    window.fetch = async (url, options) => {
+      if (`${url}`.includes("/v1/transactions?")) throw new TypeError("Failed to fetch");
+      return real(url, options);
+    };
+  });
   if (!given.control) await phone.press("Pay").then(() => phone.see("This may have been paid"));
   await phone.page.reload();
-  await phone.page.unroute("**/v1/transactions?*");
 
   await type(laptop);
   await laptop.press("Pay");
