@@ -18,12 +18,12 @@ class Delayed:
     due: int
     dropped_by: str | None
     """None if the board is making the key the only one."""
+    is_extended: bool = False
 
 
 @dataclass
 class Account:
-    has_disputes: bool
-    """It has from rules 5 on."""
+    has_fifth_rules: bool
     keys: frozenset[str] = frozenset()
     former: frozenset[str] = frozenset()
     waiting: list[Delayed] = field(default_factory=list)
@@ -41,11 +41,11 @@ class Account:
         self.waiting = [it for it in self.waiting if not it.dropped_by or (it.key in keys and len(keys) > 1)]
 
     def is_leaving(self, key: str | None) -> bool:
-        return self.has_disputes and any(each.dropped_by and each.key == key for each in self.waiting)
+        return self.has_fifth_rules and any(each.dropped_by and each.key == key for each in self.waiting)
 
     def is_defended_by(self, signer: str | None, change: Json) -> bool:
         """Such a change is free, and a frozen account allows no other."""
-        if not self.has_disputes:
+        if not self.has_fifth_rules:
             return change["type"] == "object" and any(not each.dropped_by for each in self.waiting)
         if change["type"] == "object":
             others = any(each.dropped_by != signer for each in self.waiting)
@@ -59,8 +59,8 @@ class Account:
 
 
 class Accounts:
-    def __init__(self, has_disputes: bool = False) -> None:
-        self.of: dict[str, Account] = defaultdict(partial(Account, has_disputes))
+    def __init__(self, has_fifth_rules: bool = False) -> None:
+        self.of: dict[str, Account] = defaultdict(partial(Account, has_fifth_rules))
         self.sponsor, self.allowance = "", 0
         self.approvals: dict[str, set[str]] = defaultdict(set)
         self.time = 0
@@ -70,8 +70,9 @@ class Accounts:
         self.time, count = time, 0
         for account in self.of.values():
             for change in list(account.waiting):
-                if halted_since is not None and halted_since <= change.due < time:
-                    change.due += time - halted_since
+                may_extend = account.has_fifth_rules or not change.is_extended
+                if halted_since is not None and halted_since <= change.due < time and may_extend:
+                    change.due, change.is_extended = change.due + time - halted_since, True
                 if change.due <= time and change in account.waiting:
                     account.waiting.remove(change)
                     account.keep(
@@ -109,7 +110,7 @@ class Accounts:
                 account.waiting.append(Delayed(key, self.time + account.delay_ms, transaction.key))
             case "object" if account.parties and transaction.key:
                 account.parties.add(transaction.key)
-            case "object" if not account.has_disputes:
+            case "object" if not account.has_fifth_rules:
                 account.has_objected |= account.is_defended_by(transaction.key, change)
                 account.waiting.clear()
             case "object" if transaction.key:
@@ -147,7 +148,9 @@ class Accounts:
             case "invite":
                 for number in (n for first, last in order["members"] for n in range(first, last + 1)):
                     account = self.of[member_account(guardian, number)]
-                    account.invitations = {order["inviter"]: order}
+                    if account.has_fifth_rules:
+                        account.invitations.clear()
+                    account.invitations[order["inviter"]] = order
                     account.invited_until = max(account.invited_until, order["expires"])
             case "void_invitations":
                 for number in order["members"]:

@@ -116,8 +116,8 @@ class Model:
         self.denied: dict[str, Life] = {}
         self.accounts = Accounts(self.has_fifth_rules())
         self.keys = History(frozenset[str]())
-        self.signers = History(frozenset[str]())
-        """The same, except that a frozen account has none."""
+        self.parties = History(frozenset[str]())
+        """The keys whose dispute keeps an account frozen."""
         self.codes: dict[str, str] = {}
         """The present code of each wide probe. The order in their lines is not modelled."""
         self.events: dict[str, list[api.LandedEvent]] = defaultdict(list)
@@ -229,9 +229,8 @@ class Model:
         for address, account in self.accounts.of.items():
             if account.keys != self.keys.at(address, self.height):
                 self.keys.set(address, self.height, account.keys)
-            signers = frozenset() if account.parties else account.keys
-            if signers != self.signers.at(address, self.height):
-                self.signers.set(address, self.height, signers)
+            if account.parties != self.parties.at(address, self.height):
+                self.parties.set(address, self.height, frozenset(account.parties))
         if asked := self.asked_while_waiting.get(self.height):
             for contract in (it for address, it in self.contracts.items() if address not in self.codes):
                 for place, id in enumerate(contract.in_order(), 1):
@@ -411,6 +410,13 @@ class Model:
             names = None if ahead is None else frozenset((it.sender, int(it.nonce)) for it in sent)
             books = replace(books, cancelled={**books.cancelled, books.cancels: Cancel(action, names)})
         self.books.set(call.contract, self.height, books)
+
+    def may_sign(self, transaction: api.Transaction, height: int) -> bool:
+        """A frozen account allows only the objection of a key that is no party yet."""
+        action, parties = transaction.action, self.parties.at(transaction.sender, height)
+        objects = isinstance(action, api.Keys) and action.change["type"] == "object"
+        is_allowed = not parties or (objects and transaction.key not in parties)
+        return is_allowed and transaction.key in self.keys.at(transaction.sender, height)
 
     def has_fifth_rules(self) -> bool:
         return (self.setup.genesis.rules or 0) >= 5

@@ -73,9 +73,9 @@ def nothing_is_denied_from_an_old_state(model: Model) -> Evidence:
             if verdict.code == "expired" and model.statuses.at(verdict.id, model.height) == "succeeded":
                 yield f"node {read.node} at {read.asked:.2f} s called {verdict.id} expired, but it landed"
             if verdict.code == "denied":
-                key, since = record.signed[verdict.id].transaction.key, confirmed.before(read.asked - window)
+                since = confirmed.before(read.asked - window)
                 heights = range(since, confirmed.before(read.answered + window) + 2)
-                if all(key in model.signers.at(sender, height) for height in heights):
+                if all(model.may_sign(record.signed[verdict.id].transaction, height) for height in heights):
                     yield f"node {read.node} at {read.asked:.2f} s denied a key that block {since} has"
             if verdict.code == "cannot_pay" and sender != model.setup.poor:
                 height = confirmed.before(read.asked)

@@ -50,9 +50,7 @@ def nodes_remember_what_they_acknowledged(model: Model) -> Evidence:
 def could_be_denied(model: Model, transaction: api.Transaction, first: int, last: int) -> bool:
     """A claim's one-time key is never the account's, so its refusal is not judged."""
     heights = range(first, last + UNFINAL_BLOCKS)
-    return bool(transaction.key) and any(
-        transaction.key not in model.signers.at(transaction.sender, it) for it in heights
-    )
+    return bool(transaction.key) and not all(model.may_sign(transaction, it) for it in heights)
 
 
 @check
