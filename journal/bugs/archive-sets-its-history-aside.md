@@ -13,6 +13,8 @@ With --control the follower keeps its disk.
 
 **Cause,** from reading the code. The upstream cannot confirm the archive's branch before the doubt's time runs out.
 
-**Fix.** None has been tried yet.
+**Fix.** An archive without a seat keeps its doubt open while the chain comes nearer to the end of that block's segment. The seal then lets nodes further up show the block.
 
-**Test.** [`peers/archive_sets_its_history_aside`](../../known-bugs/cases/peers/archive_sets_its_history_aside.py), which is expected to fail.
+**Cost.** It is out of service for up to 64 blocks in place of 20 s. If the chain stands still meanwhile, it sets its blocks aside after 20 s as before.
+
+**Test.** [`peers/archive_sets_its_history_aside`](../../known-bugs/cases/peers/archive_sets_its_history_aside.py).

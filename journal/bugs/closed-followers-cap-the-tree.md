@@ -13,6 +13,8 @@ The control leaves `max_followers` at its default.
 
 **Cause,** from reading the code. Having an address is taken for being able to feed.
 
-**Fix.** None has been tried yet.
+**Fix.** A follower that feeds nobody by its settings says so in its vacancies, and counts as one without an address. Nothing shows a firewall, so a node also gives away the place of a follower that has room for two, once one newcomer has asked in vain for 10 s.
 
-**Test.** [`peers/closed_followers_cap_the_tree`](../../known-bugs/cases/peers/closed_followers_cap_the_tree.py), which is expected to fail.
+**Cost.** A newcomer that cannot reach a sound follower can take its place. Two firewalled followers may take one place from each other every 10 s. A closed follower of 0.4.0 is not recognised.
+
+**Test.** [`peers/closed_followers_cap_the_tree`](../../known-bugs/cases/peers/closed_followers_cap_the_tree.py).

@@ -11,6 +11,6 @@ up.
 
 **Cause,** from reading the code. Since the fix of F1276 it runs on, and its damage never reaches the verdict on health. Stopping, as before that fix, could end the chain.
 
-**Fix.** None has been tried yet.
+**Fix.** The view carries the damage, so `/v1/health` answers 503 with the cause, and `marrowgate_ready` is 0. The node still votes and answers what it can. Withdrawing its readiness was weighed, but one bad sector would then close a lone producer to all clients.
 
-**Test.** [`mends/damaged_producer_looks_healthy`](../../known-bugs/cases/mends/damaged_producer_looks_healthy.py), which is expected to fail.
+**Test.** [`mends/damaged_producer_looks_healthy`](../../known-bugs/cases/mends/damaged_producer_looks_healthy.py).

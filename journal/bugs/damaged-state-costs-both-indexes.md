@@ -11,6 +11,6 @@ anything, and then holds each entry twice. --control leaves the sector alone.
 
 **Cause,** from reading the code. Both compare themselves with the state's height, and not with the log's.
 
-**Fix.** None has been tried yet.
+**Fix.** Neither index starts until the node's final state has reached the last final block of its log.
 
-**Test.** [`stress/damaged_state_costs_both_indexes`](../../known-bugs/cases/stress/damaged_state_costs_both_indexes.py), which is expected to fail.
+**Test.** [`stress/damaged_state_costs_both_indexes`](../../known-bugs/cases/stress/damaged_state_costs_both_indexes.py).

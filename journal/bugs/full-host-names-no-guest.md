@@ -13,6 +13,8 @@ With --control there are sixty followers.
 
 **Cause,** from reading the code. A full node names none of its guests to further followers.
 
-**Fix.** None has been tried yet.
+**Fix.** A node that refuses a follower names its guests too. That cannot help where the guests have no addresses, so such a guest yields after 5 s to a follower with no way up. A follower also asks a node that answered second, if that is its only way up.
 
-**Test.** [`branches/full_host_names_no_guest`](../../known-bugs/cases/branches/full_host_names_no_guest.py), which is expected to fail.
+**Cost.** Beyond 64 followers without addresses at one node, links come and go throughout the halt, and a cancel may wait several turns.
+
+**Test.** [`branches/full_host_names_no_guest`](../../known-bugs/cases/branches/full_host_names_no_guest.py).

@@ -12,6 +12,6 @@ lost.
 
 **Cause,** from reading the code. The replay ends at the gap, and by reading a producer takes a follower's state only while it seeks the chain.
 
-**Fix.** None has been tried yet.
+**Fix.** It [mends](../mending.md) its own checkpoint with the follower's chunks. It no longer replays towards a gap, and its log names `restore` for the case that no node has them.
 
-**Test.** [`stress/lone_producer_ignores_followers_state`](../../known-bugs/cases/stress/lone_producer_ignores_followers_state.py), which is expected to fail.
+**Test.** [`stress/lone_producer_ignores_followers_state`](../../known-bugs/cases/stress/lone_producer_ignores_followers_state.py).

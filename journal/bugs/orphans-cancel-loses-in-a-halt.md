@@ -10,7 +10,9 @@
 
 **Test.** `known-bugs/run peers/orphans_cancel_loses_in_a_halt`, and `crates/sim/tests/cluster/halts.rs`.
 
-**Cost, and what is left.** In a halt a node reads from up to 64 more followers at the pace of one that has a place. Any beyond those must find another node.
+**Cost, and what is left.** In a halt a node reads from up to 64 more followers at the pace of one that has a place. For those beyond, see [F1631](full-host-names-no-guest.md).
 
-**Still open.** The case still fails in some runs. A producer names only two others to its followers, so some never hear of the survivor. Naming them all, and keeping 16 addresses for a halt,
-made it pass in 4 of 4 runs (commit c68f6d22). That is reverted: with it a simulated follower of 60 producers, 40 of them faulty, took 2.6 s for an old block, where 2 s are allowed. Why is not traced.
+**That was not enough.** A producer names only two others to its followers, so some never heard of the survivor. Naming them all, and keeping 16 addresses (commit c68f6d22), was reverted:
+it changed the walk, and a simulated follower of 60 producers took 2.6 s for an old block, where 2 s are allowed. It would also have missed the survivor among more than 16.
+
+**Second fix.** Every follower's transport already had all the producers' signed addresses, but the replica read them only at a start. It now hears of each change. A follower that has transactions and no way up dials them all in each turn.

@@ -9,8 +9,8 @@ the same. When the fourth is back, its sync runs each into its sector. All three
 Restarted as their logs say, they take the old state of the fourth and stay there. With --control only the
 first has a bad sector.
 
-**Cause,** from reading the code. Serving a sync probably bypasses `can_mend_state`, which also counts peers whose state is old or damaged.
+**Cause.** Damage that a peer's read met failed its job, which stopped the node at once. A start then dropped every state that was not whole, and could only fetch a whole one.
 
-**Fix.** None has been tried yet.
+**Fix.** See [mending](../mending.md). A peer's read only notes the damage, and a producer stops only beside a majority that has caught up, and in its turn. If all stop even so, each fetches its lost chunks from the others.
 
-**Test.** [`mends/returning_producer_stops_the_rest`](../../known-bugs/cases/mends/returning_producer_stops_the_rest.py), which is expected to fail.
+**Test.** [`mends/returning_producer_stops_the_rest`](../../known-bugs/cases/mends/returning_producer_stops_the_rest.py).

@@ -5,6 +5,7 @@ Something else fills what is left of a producer's disk, and the node stops. Its 
 freed by hand first.
 """
 
+import contextlib
 import os
 
 from harness.addresses import someone
@@ -33,10 +34,8 @@ def fill() -> None:
 
 
 def has_stopped() -> bool:
-    try:
+    with contextlib.suppress(OSError):
         fill()
-    except OSError:
-        pass
     return not net.alive(3)
 
 
