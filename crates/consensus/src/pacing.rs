@@ -36,8 +36,8 @@ const MAX_TIMEOUT_DOUBLINGS: u64 = 6;
 const MAX_FUTILE_DOUBLINGS: u64 = 3;
 /// While finality lags by this many blocks, one block in this many waits for it.
 pub(crate) const FINALITY_LAG_BLOCKS: u64 = 4;
-/// The same once such waits have long brought nothing, and a voter that finality needs is far behind.
-/// It may have a hung disk or hours to catch up on, and then the wait only costs blocks.
+/// The same once such waits have long brought nothing, and a voter that finality needs is far behind
+/// and stands still. It may have a hung disk, and then the wait only costs blocks.
 pub(crate) const FUTILE_LAG_BLOCKS: u64 = 128;
 /// Long is as many blocks as fill this time, within these bounds. The lower lets the wait grow to its longest.
 const HOPEFUL_MS: Ms = 40_000;
@@ -175,6 +175,8 @@ pub(crate) struct Pacing {
     /// The round whose block should be final before the next is proposed, and how long to wait.
     awaited: Option<(Round, Ms)>,
     wait_doublings: u32,
+    /// Whether a final quorum is running blocks, so that those of it who lag gain by each wait.
+    pub(crate) is_quorum_moving: bool,
     /// What the round was waiting for at the last poll.
     pub(crate) waits_for: Awaited,
     proposals: Measure,
@@ -199,6 +201,7 @@ impl Pacing {
             futile: 0,
             awaited: None,
             wait_doublings: 0,
+            is_quorum_moving: false,
             waits_for: Awaited::Leader,
             proposals: Measure::default(),
             steps: Measure::default(),

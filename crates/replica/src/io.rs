@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use marrowgate_types::{Committee, Committees, Epoch, Params, Slots, Timestamp};
 
-use crate::{Action, Halt, Job, JobKind, Message, Now, Peer};
+use crate::limits::fill;
+use crate::{Action, Halt, HeldBatch, Job, JobKind, Message, Now, Peer};
 
 /// The replica's side of its driver: the time that came in, and the actions that wait to go out.
 pub(crate) struct Port {
@@ -72,6 +73,9 @@ impl Port {
     }
 }
 
+/// The size of a message of several batches.
+pub(crate) const BUNDLE_BYTES: usize = 32 << 10;
+
 pub(crate) struct Io<'a> {
     /// The parameters and the slots of the current epoch.
     pub(crate) params: &'a Params,
@@ -124,6 +128,15 @@ impl Io<'_> {
     pub(crate) fn send(&mut self, to: Vec<Peer>, message: &Message) {
         if !to.is_empty() {
             self.act(Action::Send { to, packet: message.packet() });
+        }
+    }
+
+    /// Sends batches in few messages, since each message costs its receiver more than a tiny batch does.
+    pub(crate) fn send_in_bundles(&mut self, to: &[Peer], mut batches: &[HeldBatch]) {
+        while !batches.is_empty() && !to.is_empty() {
+            let bundle = fill(BUNDLE_BYTES, batches.iter().cloned(), HeldBatch::size_bytes);
+            batches = &batches[bundle.len()..];
+            self.send(to.to_vec(), &Message::Batches(bundle));
         }
     }
 

@@ -212,13 +212,19 @@ impl Consensus {
             && !self.reached(self.voted_at + self.timing.linger_ms())
     }
 
+    /// Reports whether a final quorum has lately run blocks, however old. It only affects how long rounds wait.
+    pub fn set_quorum_moving(&mut self, is_moving: bool) {
+        self.pacing.is_quorum_moving = is_moving;
+    }
+
     /// A fast majority that prepares each block before the slower producers have confirmed the last
     /// would never make an anchor, so now and then it lets them catch up.
     pub(super) fn consider_waiting_for_finality(&mut self) {
         let confirmed = self.certified.block(&self.certified.confirmed);
         let finalized = self.certified.block(&self.certified.finalized);
         let is_in_reach = confirmed.height.0 <= finalized.height.0 + self.timing.hopeful_blocks()
-            || self.quorum_is_within(2 * FINALITY_LAG_BLOCKS);
+            || self.quorum_is_within(2 * FINALITY_LAG_BLOCKS)
+            || self.pacing.is_quorum_moving;
         let period = if is_in_reach { FINALITY_LAG_BLOCKS } else { FUTILE_LAG_BLOCKS };
         if confirmed.height.0 >= finalized.height.0 + FINALITY_LAG_BLOCKS
             && confirmed.height.0.is_multiple_of(period)

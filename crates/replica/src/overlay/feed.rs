@@ -12,15 +12,14 @@ use marrowgate_types::{Block, BlockHash, Certificate, Params, Phase, Round};
 
 use super::Tending;
 use crate::chain::tree::Tree;
-use crate::io::Io;
-use crate::limits::{MAX_HOLDS, batch_interval_ms, fill};
+use crate::io::{BUNDLE_BYTES, Io};
+use crate::limits::{MAX_HOLDS, batch_interval_ms};
 use crate::peers::{Link, Peers};
 use crate::wire::pace::forwarded_bytes_per_s;
 use crate::{Action, Allowance, HeldBatch, Message, PassedOn, Peer, Place, Update};
 
-/// A producer gathers batches for this long, or up to this size. A follower passes them on at once.
+/// A producer gathers batches for this long, or up to a bundle. A follower passes them on at once.
 const GATHER_MS: u64 = 20;
-const BUNDLE_BYTES: usize = 32 << 10;
 /// The most that is kept for new followers.
 const RECENT_BYTES: usize = 32 << 20;
 const BEAT_MS: u64 = 150;
@@ -57,14 +56,6 @@ fn short_name(batch: &HeldBatch) -> u64 {
     u64::from_le_bytes(*batch.hash().0.first_chunk().expect("a hash is longer"))
 }
 
-fn send_in_bundles(io: &mut Io<'_>, to: &[Peer], mut batches: &[HeldBatch]) {
-    while !batches.is_empty() && !to.is_empty() {
-        let bundle = fill(BUNDLE_BYTES, batches.iter().cloned(), HeldBatch::size_bytes);
-        batches = &batches[bundle.len()..];
-        io.send(to.to_vec(), &Message::Batches(bundle));
-    }
-}
-
 impl Feed {
     pub(crate) fn relay(&mut self, batch: HeldBatch, uptime_ms: u64) {
         if self.bundle.is_empty() {
@@ -94,7 +85,7 @@ impl Feed {
             let lacking: Vec<_> = lacking.map(|(_, batch)| batch.clone()).collect();
             let bytes = HeldBatch::total_bytes(&lacking);
             self.resent.spend(io.uptime_ms, bytes, forwarded_bytes_per_s(io.params));
-            send_in_bundles(io, &[peer], &lacking);
+            io.send_in_bundles(&[peer], &lacking);
         }
         self.show_latest(io, tree, peer);
         io.send(vec![peer], &Message::UpToDate);
@@ -182,7 +173,7 @@ impl Feed {
         let mut passed = Vec::new();
         if !self.bundle.is_empty() && (flush || io.reached(due_ms)) {
             (passed, self.bundle_bytes) = (std::mem::take(&mut self.bundle), 0);
-            send_in_bundles(io, &downstream, &passed);
+            io.send_in_bundles(&downstream, &passed);
             let has_place = |link: &Link| link.gives != Place::None || link.gets != Place::None;
             if !peers.links.values().any(has_place) {
                 passed.clear();

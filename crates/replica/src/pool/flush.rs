@@ -20,6 +20,14 @@ use crate::{HeldBatch, Message, Peer};
 const HALT_SLOTS: u64 = 2;
 /// All who are asked pass on the same cancels, so each sends no more than an equal share of this.
 const PASSED_ON_BYTES: usize = 32 << 20;
+/// The time that an asker is given to read an answer before it gets another. The longest is well within
+/// the time for which it awaits one.
+const READING_MS_PER_BATCH: u64 = 1;
+const LONGEST_READING_MS: u64 = 2_000;
+
+fn same_author(one: &HeldBatch, other: &HeldBatch) -> bool {
+    one.author() == other.author()
+}
 
 impl Mempool {
     pub(crate) fn ask_for_flushes(&mut self, around: &mut Around<'_>) {
@@ -54,17 +62,22 @@ impl Mempool {
         if !self.knows_its_inbox() {
             return;
         }
-        let Some(Link { flushes, .. }) = around.peers.links.get_mut(&to) else { return };
-        // A liar must not make this node send them without end.
-        if flushes.answer_ms > around.io.uptime_ms {
+        let now_ms = around.io.uptime_ms;
+        if around.peers.links.get(&to).is_none_or(|link| link.flushes.answer_ms > now_ms) {
             return;
         }
-        flushes.answer_ms = around.io.uptime_ms + heartbeat_ms(around.io.params) / 2;
         // A cancel may still wait in the outbox.
         self.outbox.seal_for_block(around);
         let urgent: Vec<_> = around.batches.own(0).filter(|it| it.kind().is_pressing()).collect();
-        for batch in urgent.into_iter().chain(around.cancels_to_pass_on(to, unheard)) {
-            around.io.send(vec![to], &Message::Batches(vec![batch]));
+        let passed_on = around.cancels_to_pass_on(to, unheard);
+        // The asker asks again until it has read the answer, and a liar never stops. Further copies
+        // would only bury one that is slow.
+        let reading_ms = READING_MS_PER_BATCH * (urgent.len() + passed_on.len()) as u64;
+        let pause_ms = heartbeat_ms(around.io.params) / 2 + reading_ms.min(LONGEST_READING_MS);
+        around.peers.links.entry(to).and_modify(|it| it.flushes.answer_ms = now_ms + pause_ms);
+        // A message is passed over whole if the asker has yet to hear of one of its authors.
+        for batches in urgent.chunk_by(same_author).chain(passed_on.chunk_by(same_author)) {
+            around.io.send_in_bundles(&[to], batches);
         }
         around.io.send(vec![to], &Message::Flushed(asked_ms));
     }

@@ -224,6 +224,8 @@ impl Spreader {
             return;
         }
         let (mut room, mut finished) = (window.room_bytes(), true);
+        // A long halt leaves thousands of tiny batches of cancels.
+        let mut tiny = BTreeMap::<Vec<Peer>, Vec<HeldBatch>>::new();
         for batch in around.batches.own(0).collect::<Vec<_>>() {
             let sent = self.sent.get(&batch.hash()).copied().unwrap_or(0);
             let lacking = self.recipients.iter().filter(|(_, it)| it.joining > sent);
@@ -234,10 +236,19 @@ impl Spreader {
             }
             if room == 0 || window.in_flight().any(|name| name == batch.hash().0) {
                 finished = false;
+            } else if batch.size_bytes() <= SMALL_BYTES && batch.kind().is_pressing() {
+                self.sent.insert(batch.hash(), self.joinings);
+                room = room.saturating_sub(batch.size_bytes() * lacking.len());
+                tiny.entry(lacking).or_default().push(batch);
             } else {
+                // Nothing may overtake a cancel.
+                std::mem::take(&mut tiny)
+                    .iter()
+                    .for_each(|(to, it)| around.io.send_in_bundles(to, it));
                 room = room.saturating_sub(self.send(around, window, &batch, lacking, false));
             }
         }
+        tiny.iter().for_each(|(to, batches)| around.io.send_in_bundles(to, batches));
         let next_ms = around.io.uptime_ms + batch_interval_ms(around.io.params);
         self.repair_ms = Some(next_ms).filter(|_| !finished && !around.io.reached(next_ms));
     }

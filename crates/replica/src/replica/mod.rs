@@ -8,6 +8,7 @@
 mod archive;
 mod chain;
 mod freshness;
+mod laggards;
 mod links;
 mod mempool;
 mod offers;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use marrowgate_archive::Archive;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
-use marrowgate_types::{Committees, SharedEpochs};
+use marrowgate_types::{Committees, Height, SharedEpochs};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -74,6 +75,7 @@ pub struct Replica {
     pulses: Pulses,
     timekeeper: Timekeeper,
     heartbeat: Heartbeat,
+    laggards: laggards::Laggards,
     /// A conflict of final blocks that has been found, and the uptime at which to stop for it.
     conflict: Option<(Halt, u64)>,
     /// Damage to the state for which the node has not stopped yet.
@@ -145,6 +147,7 @@ impl Replica {
             feed: Feed::default(),
             pulses: Pulses::default(),
             heartbeat: Heartbeat::default(),
+            laggards: laggards::Laggards::default(),
         };
         replica.settle(None, Vec::new());
         Ok(replica)
@@ -317,7 +320,12 @@ impl Replica {
             Message::Status(status) => {
                 let met = status.endpoint.clone().filter(|_| from.producer().is_some());
                 self.succession.met.extend(met.map(|endpoint| (from, endpoint)));
+                let before = link.status.confirmed;
+                let has_risen = before > Height::ZERO && before < status.confirmed;
                 (link.status, link.wants_handovers) = (status, true);
+                if let Some(id) = from.producer().filter(|_| has_risen) {
+                    self.note_headway(id);
+                }
                 self.note_holdings(from);
                 self.help_seekers(from);
             }

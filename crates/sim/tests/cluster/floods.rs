@@ -205,3 +205,26 @@ fn a_slow_producer_that_takes_most_transactions_is_not_left_behind_by_extensions
         "the flood has lasted"
     );
 }
+
+#[test]
+fn the_chain_waits_for_voters_that_return_from_a_long_stall_and_hardly_outrun_it() {
+    let mut net = Net::with(5, 0, |_, settings| settings.sync_gap_blocks = 10_000);
+    net.run_slots(4);
+    (3..5).for_each(|at| net.kill(at));
+    let make_block = |net: &mut Net| {
+        let height = net.confirmed_height(0);
+        net.pay(0, ALICE, 10);
+        net.until("there is a block", 30_000, |net| net.confirmed_height(0) > height);
+    };
+    (0..100).for_each(|_| make_block(&mut net));
+    for at in 3..5 {
+        // Ten transfers take it nine tenths of a slot.
+        net.nodes[at].processor = Processor { unit_ns: 840_000, ..Processor::SMALL };
+        net.start(at);
+    }
+    let returned = net.confirmed_height(0);
+    while net.final_height(0) < returned {
+        assert!(net.confirmed_height(0) < returned + 150, "nothing has become final");
+        make_block(&mut net);
+    }
+}

@@ -1,6 +1,8 @@
 //! What still gets through while a node gets no blocks, or just after.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +13,7 @@ use marrowgate_types::{Action, Batch, BatchKind, Nonce, ProducerId, Units};
 use crate::ALICE;
 use crate::archive::{frugal, recall_all};
 use crate::followers::{depth, related};
-use crate::net::Net;
+use crate::net::{Net, SLOT_MS};
 
 fn root(net: &Net, follower: usize) -> usize {
     let upstream = |&node: &usize| related(net, node, Relation::Upstream).pop();
@@ -329,4 +331,28 @@ fn in_a_halt_more_followers_than_a_producer_has_room_for_all_get_their_cancels_t
             }
         });
     }
+}
+
+#[test]
+fn a_producer_that_is_slow_to_read_a_flush_is_not_buried_in_further_ones() {
+    let mut net = Net::new(4, 0);
+    net.run_slots(4);
+    (2..4).for_each(|at| net.kill(at));
+    for number in 0..1_000 {
+        let cancel = net.sign(Action::Cancel { nonce: Nonce((1 << 40) + number) });
+        assert_eq!(net.submit(0, vec![cancel]), [Ok(())]);
+        net.run_ms(SLOT_MS);
+    }
+    let sent = Rc::new(Cell::new((0, 0)));
+    let count = sent.clone();
+    net.tamper = Some(Box::new(move |from, to, message| {
+        if let (0, 2, Message::Batches(batches)) = (from, to, &message) {
+            count.set((count.get().0 + 1, count.get().1 + batches.len()));
+        }
+        (!matches!(message, Message::Flushed(_))).then_some(message)
+    }));
+    net.start(2);
+    net.run_ms(10_000);
+    let (messages, batches) = sent.get();
+    assert!(messages < 200 && batches < 15_000, "{messages} messages, {batches} batches");
 }

@@ -409,7 +409,10 @@ impl<'a> Choice<'a> {
         let mut backlogs: Vec<_> =
             self.batches.backlogs_of(kind).map(|(_, backlog)| backlog.hashes.values()).collect();
         let count = backlogs.len().max(1);
-        backlogs.rotate_left(self.turn as usize % count);
+        // Where a block has room for only a few authors, the next begins with those that it has left out.
+        let is_crowded = kind == BatchKind::Waiting && count as u64 > 2 * WAITING_BATCHES;
+        let stride = if is_crowded { WAITING_BATCHES - 1 } else { 1 };
+        backlogs.rotate_left((self.turn % count as u64 * stride) as usize % count);
         let mut turns: BinaryHeap<_> =
             (0..backlogs.len()).map(|at| Reverse((Units::ZERO, at))).collect();
         let mut first = true;

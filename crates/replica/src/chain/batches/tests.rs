@@ -38,7 +38,11 @@ impl Leader {
     /// Receives a waiting call whose size is 80 units, a 125th of an eighth of a block, and whose
     /// weight is 144.
     fn receive_call(&mut self, author: u16) {
-        let call = self.sized(80, |input| {
+        self.receive_call_of(author, 80);
+    }
+
+    fn receive_call_of(&mut self, author: u16, units: u64) {
+        let call = self.sized(units, |input| {
             let (contract, method, max_units) = (Address([1; 32]), String::new(), Units(250));
             let (value, tip) = Default::default();
             Action::Call(Call { contract, method, input, value, max_units, tip })
@@ -328,4 +332,20 @@ fn a_batch_that_has_outgrown_the_blocks_by_a_change_is_still_chosen() {
     let smaller = Params { ordinary_units: Units(BLOCK.0 / 6), ..Params::default() };
     leader.batches.set_epoch(crate::testing::epochs(4, smaller).current().clone());
     assert_eq!(leader.choose(0).iter().map(|it| it.hash()).collect::<Vec<_>>(), [batch.hash()]);
+}
+
+#[test]
+fn among_sixty_authors_of_waiting_calls_each_is_served_within_nine_blocks() {
+    let params = Params { ordinary_units: BLOCK, ..Params::default() };
+    let epoch = crate::testing::epochs(60, params.clone()).current().clone();
+    let mut leader = Leader { batches: Batches::new(epoch, None, Height(0)), made: 0 };
+    let units = waiting_batch_bytes(&params) / BYTES_PER_UNIT as u64;
+    let mut unserved = BTreeSet::from_iter(0..60);
+    (0..60).for_each(|author| leader.receive_call_of(author, units / 2));
+    for turn in 0..9 {
+        for batch in leader.choose(turn) {
+            unserved.remove(&batch.author().0);
+        }
+    }
+    assert_eq!(unserved, BTreeSet::new());
 }
