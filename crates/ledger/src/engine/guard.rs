@@ -8,13 +8,23 @@ use marrowgate_types::{Address, Amount, Motion, Order};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
+use crate::world::World;
 use crate::world::boards::signed_at;
-use crate::world::guardians::invited::Invited;
+use crate::world::guardians::invited::{Invited, Proposed};
 use crate::world::guardians::motions::{Basis, OrderId, Pending};
 use crate::world::guardians::{Batch, Decision, FeeAllowance};
 use crate::{BadKeyChange, Cause, Fault, GuardReceipt, Result};
 
 type Moved = Vec<(Address, Address, Amount)>;
+
+impl World {
+    /// Whether a replacement of keys has been carried out that was signed later than this one.
+    pub(crate) fn is_overtaken(&mut self, motion: &Motion) -> Result<bool> {
+        let Order::ReplaceKeys { member, .. } = motion.order else { return Ok(false) };
+        let ring = self.keyrings.get(Address::of_member(motion.guardian, member).0)?;
+        Ok(ring.is_some_and(|it| it.is_replaced_since(signed_at(motion.until))))
+    }
+}
 
 impl Block {
     /// Records an officer's approval, or else their revocation.
@@ -58,7 +68,7 @@ impl Block {
             if let Some(why) = fault.or(self.obstacle(motion)?) {
                 return Ok(Err(Cause::Keys(why)));
             }
-            if self.is_late(motion)? {
+            if self.world.is_overtaken(motion)? {
                 return Ok(Err(Cause::Overtaken));
             }
             pending.approvals.retain(|(officer, _)| *officer != sender);
@@ -66,7 +76,7 @@ impl Block {
             // Its links exist from now on, so they can go astray and be voided.
             if let Order::Invite { inviter, .. } = motion.order {
                 let sponsor = Address::of_member(motion.guardian, 0);
-                self.world.guardians.date_batch(sponsor, inviter, self.world.height)?;
+                self.world.guardians.date_batch(sponsor, inviter, self.date_of(motion))?;
             }
         }
         let approvals = self.world.guardians.approvers(&pending)?.len();
@@ -80,32 +90,8 @@ impl Block {
         Ok(Ok(GuardReceipt { is_done, approvals, threshold, moved }))
     }
 
-    /// Whether a motion first arrives after one that was signed later, and would take that one's place.
-    fn is_late(&mut self, motion: &Motion) -> Result<bool> {
-        let (sponsor, signed) = (Address::of_member(motion.guardian, 0), signed_at(motion.until));
-        let world = &mut self.world;
-        if world.guardians.motion(motion)?.is_some() {
-            return Ok(false);
-        }
-        match motion.order {
-            Order::ReplaceKeys { member, .. } => {
-                let ring = world.keyrings.get(sponsor.with_number(member).0)?;
-                Ok(ring.is_some_and(|it| it.is_replaced_since(signed)))
-            }
-            Order::Invite { inviter, ref members, .. }
-                if !world.guardians.is_proposed(sponsor, inviter)? =>
-            {
-                // Looking only at the ends of its ranges bounds the work.
-                for number in members.iter().flat_map(|&(first, last)| [first, last]) {
-                    let latest = world.guardians.invited(sponsor.with_number(number))?;
-                    if latest.is_some_and(|it| signed < it.signed) {
-                        return Ok(true);
-                    }
-                }
-                Ok(false)
-            }
-            _ => Ok(false),
-        }
+    fn date_of(&self, motion: &Motion) -> Proposed {
+        Proposed { height: self.world.height, signed: signed_at(motion.until).min(self.world.time) }
     }
 
     /// What has voided an officer's approval since they signed it, if anything has.
@@ -187,6 +173,7 @@ impl Block {
 
     pub(crate) fn carry_out(&mut self, motion: &Motion) -> Result<Moved> {
         let (sponsor, mut moved) = (Address::of_member(motion.guardian, 0), Vec::new());
+        let date = self.date_of(motion);
         let (now, height, world) = (self.world.time, self.world.height, &mut self.world);
         match motion.order {
             Order::Invite { inviter, ref members, expires, delay_ms } => {
@@ -196,9 +183,10 @@ impl Block {
                     let mut batch =
                         Batch { inviter, members, expires, delay_ms, since, is_void: false };
                     if world.rulebook.has_terms {
-                        batch.since = world.guardians.date_batch(sponsor, inviter, height)?;
-                        let signed = signed_at(motion.until).min(now);
-                        let invited = Invited { since: batch.since, expires, signed };
+                        let Proposed { height, signed } =
+                            world.guardians.date_batch(sponsor, inviter, date)?;
+                        batch.since = height;
+                        let invited = Invited { rank: Some((signed, inviter)), expires };
                         world.guardians.note_invited(sponsor, &batch.members, invited)?;
                     }
                     world.guardians.set_batch(sponsor, batch);
@@ -218,10 +206,14 @@ impl Block {
                 let has_terms = world.rulebook.has_terms;
                 let ring = world.keyring_mut(sponsor.with_number(member))?;
                 if has_terms {
-                    ring.note_replacement(signed_at(motion.until).min(now));
+                    ring.note_replacement(date.signed);
                 }
                 // Nobody could object for an account that has no key.
-                if ring.keys.is_empty() { ring.keys.push(key) } else { ring.begin(None, key, now) }
+                if ring.keys.is_empty() {
+                    ring.keys.push(key);
+                } else if !(has_terms && ring.has_only(key)) {
+                    ring.begin(None, key, now);
+                }
             }
             Order::TakeBack { ref members, to, .. } => {
                 for account in members.iter().map(|&number| sponsor.with_number(number)) {

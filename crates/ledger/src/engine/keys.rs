@@ -49,7 +49,7 @@ impl World {
         now: Timestamp,
     ) -> Result<Option<Denial>> {
         let Some((_, number)) = account.as_member() else { return Ok(Some(Denial::NotInvited)) };
-        let latest = self.guardians.invited(account)?.map(|it| it.since);
+        let is_superseded = self.guardians.is_superseded(account, inviter)?;
         let ring = self.keyrings.get(account.0)?;
         Ok(match self.guardians.batch(account, inviter)?.filter(|batch| batch.covers(number)) {
             None => Some(Denial::NotInvited),
@@ -57,7 +57,7 @@ impl World {
             Some(batch) if batch.is_void || ring.is_some_and(|it| it.voided_at >= batch.since) => {
                 Some(Denial::Void)
             }
-            Some(batch) if latest > Some(batch.since) => Some(Denial::Superseded),
+            Some(_) if is_superseded => Some(Denial::Superseded),
             Some(batch) => (now > batch.expires).then_some(Denial::Expired),
         })
     }

@@ -107,7 +107,7 @@ impl Block {
                 let now = (self.world.height, self.world.time);
                 let prepaid = Prepaid::new(transaction, call, bill.units, now);
                 let flags = Flags::default().with(Flags::SPONSORED, sponsored);
-                let with_code = Change::of(&body.action).map(|it| encode(&it));
+                let with_code = Change::of(body, self.world.rulebook).map(|it| encode(&it));
                 let input = with_code.as_ref().unwrap_or(&call.input);
                 return (self.procedures.hold)(self, prepaid, flags, input);
             }

@@ -6,14 +6,17 @@
 //! It lands only in the term in which it began.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{APPROVAL_MS, Action, Address, Body, Call, Hash};
+use marrowgate_types::{APPROVAL_MS, Action, Address, Body, Call, Hash, Timestamp};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
 use crate::engine::procedures::Declared;
 use crate::failure::BadUpgrade;
+use crate::rules::Rulebook;
+use crate::world::boards::signed_at;
 use crate::world::contracts::Code;
 use crate::world::prepaid::Prepaid;
+use crate::world::table::Tail;
 use crate::world::terms::{Board, declared_types};
 use crate::world::upgrades::Approval;
 use crate::{Cause, Entry, Fault, Result};
@@ -25,12 +28,15 @@ pub(super) struct Change {
     code: Vec<u8>,
     /// The migration's.
     pub(super) input: Vec<u8>,
+    /// Its date, if it has one and the rules have terms.
+    signed: Tail<Timestamp>,
 }
 
 impl Change {
-    pub(super) fn of(action: &Action) -> Option<Self> {
-        let Action::Upgrade { call, replaces, code, .. } = action else { return None };
-        Some(Self { replaces: *replaces, code: code.clone(), input: call.input.clone() })
+    pub(super) fn of(body: &Body, rulebook: &Rulebook) -> Option<Self> {
+        let Action::Upgrade { call, replaces, code, .. } = &body.action else { return None };
+        let signed = Tail(body.expires.filter(|_| rulebook.has_terms).map(signed_at));
+        Some(Self { replaces: *replaces, code: code.clone(), input: call.input.clone(), signed })
     }
 }
 
@@ -83,16 +89,16 @@ impl Block {
     pub(super) fn judge_upgrade(
         &mut self,
         call: &Prepaid,
-        Change { replaces, code, input }: &Change,
+        Change { replaces, code, input, signed: Tail(dated) }: &Change,
     ) -> Result<Verdict<Code>> {
         let &Prepaid { sender, contract, value, max_units, tip, .. } = call;
         let Board { members, threshold, .. } = match self.upgraders(sender, contract)? {
             Ok(board) => board,
             Err(cause) => return Ok(Err(cause)),
         };
-        let is_in_term =
-            self.world.term(contract)?.is_none_or(|it| it.includes(call.held_at, threshold));
-        if !is_in_term || self.has_withdrawn(sender, contract, call.held_at)? {
+        let signed = dated.map_or(call.held_at, |it| it.min(call.held_at));
+        let is_in_term = self.world.term(contract)?.is_none_or(|it| it.includes(signed, threshold));
+        if !is_in_term || self.has_withdrawn(sender, contract, signed)? {
             return Ok(Err(Cause::Overtaken));
         }
         let (now, rulebook) = (self.world.time, self.world.rulebook);
@@ -103,7 +109,10 @@ impl Block {
         let (method, input) = (call.method.clone(), input.to_vec());
         let digest = Call { contract, method, input, value, max_units, tip }
             .upgrade_digest(row.code.hash, new.hash);
-        if rulebook.has_terms && self.prefers_another(sender, contract, digest, call.held_at)? {
+        // One with no date may be meant to follow another that was ahead of it in line.
+        if rulebook.has_terms && self.prefers_another(sender, contract, digest, signed)?
+            || dated.is_some() && self.has_settled(contract, signed)?
+        {
             return Ok(Err(Cause::Overtaken));
         }
         let row = self.world.contract(contract)?;
@@ -155,7 +164,7 @@ impl Block {
             false => self.outcome.receipts.len() as u32,
         };
         let place = (self.world.height, position);
-        self.note_upgrade(call.contract, code.hash)?;
+        self.settle_upgrade(call.contract)?;
         let (now, row) = (self.world.time, self.world.contract_mut(call.contract)?);
         let replaced = std::mem::replace(&mut row.code, code);
         row.past.add(place, (call.id, entry == Entry::Updated), &replaced)?;
@@ -167,7 +176,6 @@ impl Block {
         row.standing.get_or_insert_default().board = board;
         // The upgrade had the lock, so no frozen call needs the code that a move replaced.
         row.former.clear();
-        row.traits.approvals.clear();
         row.list_types(types)
     }
 }

@@ -93,7 +93,9 @@ impl Present {
             _ => return Ok(None),
         };
         open.revocations.retain(|&(_, number)| number > 0);
-        Ok((self.world.time <= open.motion.until).then_some(open))
+        let has_lapsed =
+            self.world.time > open.motion.until || self.world.is_overtaken(&open.motion)?;
+        Ok((!has_lapsed).then_some(open))
     }
 }
 

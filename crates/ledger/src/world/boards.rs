@@ -81,8 +81,8 @@ pub(crate) struct BoardLog {
     lent: Vec<(BoardPlace, Changes)>,
     /// When each member last withdrew an approval to upgrade it, or replaced one.
     pub(crate) withdrawals: Vec<(Address, Timestamp)>,
-    /// The code that its latest upgrades replaced, and when, oldest first.
-    pub(crate) replaced: Vec<(Hash, Timestamp)>,
+    /// When an upgrade of it last landed, or was stopped.
+    pub(crate) settled: Timestamp,
     /// The term of the approvals to upgrade it, and to stop its computation.
     pub(crate) approved_in: Option<Term>,
     /// The term in which its last upgrade began.

@@ -12,7 +12,7 @@ use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount, Hash, Height, Params, Timestamp, Units};
 
 use self::catch_up::Move;
-use self::invited::Slots;
+use self::invited::{Proposed, Slots};
 use self::motions::{Pending, Termless};
 use crate::world::prepaid::plain_fee;
 use crate::world::table::{Table, plain_row};
@@ -65,7 +65,7 @@ pub(crate) enum Decision {
     Pending(Pending),
     /// A number of an officer's revocations, or of the times that an order was carried out.
     Count(u32),
-    Proposed(Height),
+    Proposed(Proposed),
     Invited(Slots),
     /// The row at which catching up goes on.
     Unread(Key),
@@ -152,23 +152,31 @@ impl Guardians {
         self.0.set(key(member, Subject::Batch, batch.inviter.0), Some(Decision::Batch(batch)));
     }
 
-    pub(crate) fn is_proposed(&mut self, member: Address, inviter: Address) -> Result<bool> {
-        Ok(self.0.get(key(member, Subject::Inviter, inviter.0))?.is_some())
+    fn proposed(&mut self, member: Address, inviter: Address) -> Result<Option<Proposed>> {
+        Ok(match self.0.get(key(member, Subject::Inviter, inviter.0))? {
+            Some(&Decision::Proposed(it)) => Some(it),
+            _ => None,
+        })
     }
 
-    /// The block in which a batch was first proposed, which is `now` unless it has been before.
+    /// When a batch was first proposed, which is `now` unless it has been before.
     pub(crate) fn date_batch(
         &mut self,
         member: Address,
         inviter: Address,
-        now: Height,
-    ) -> Result<Height> {
-        let key = key(member, Subject::Inviter, inviter.0);
-        if let Some(&Decision::Proposed(height)) = self.0.get(key)? {
-            return Ok(height);
+        now: Proposed,
+    ) -> Result<Proposed> {
+        if let Some(first) = self.proposed(member, inviter)? {
+            return Ok(first);
         }
-        self.0.set(key, Some(Decision::Proposed(now)));
+        self.0.set(key(member, Subject::Inviter, inviter.0), Some(Decision::Proposed(now)));
         Ok(now)
+    }
+
+    /// Whether an account has been invited by a later batch than that of `inviter`.
+    pub(crate) fn is_superseded(&mut self, account: Address, inviter: Address) -> Result<bool> {
+        let own = self.proposed(account, inviter)?.map(|it| (it.signed, inviter));
+        Ok(self.invited(account)?.is_some_and(|latest| latest.rank > own))
     }
 
     /// The batches whose keys are `from` or later, as of the last commit.

@@ -3,7 +3,8 @@
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{BadUpgrade, Cause, Status};
 use marrowgate_types::{
-    Action, Address, Call, Fuel, Hash, MAX_EXTENSIONS, Params, Rules, TxId, encode,
+    APPROVAL_MS, Action, Address, Body, Call, Fuel, Hash, MAX_EXTENSIONS, Params, Rules, Signature,
+    Transaction, TxId, encode,
 };
 
 use crate::puppet::*;
@@ -160,7 +161,12 @@ fn a_board_must_approve_the_very_upgrade_and_its_approvals_lapse() {
 
     let (call, boardless) = (script().on(contract), version(3, false));
     let digest = call.upgrade_digest(code_hash(&chain, contract), Hash::of(&boardless));
-    chain.call(bob(), approval(Some(digest)));
+    // One with no date could be from before the upgrade.
+    assert_eq!(*cause(&chain.call(bob(), approval(Some(digest)))), Cause::Overtaken);
+    let body = chain.transaction(bob(), approval(Some(digest))).body().clone();
+    let expires = Some(chain.state().time().after_ms(APPROVAL_MS));
+    chain.submit(Transaction::new(Body { expires, ..body }, Signature::ZERO).unwrap());
+    chain.block();
     let action = upgrade(&chain, call, boardless);
     assert_refused(&mut chain, alice(), &action, BadUpgrade::DropsBoard);
 }

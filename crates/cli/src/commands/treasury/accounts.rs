@@ -233,6 +233,7 @@ pub(super) async fn replace_key(args: ReplaceKey, global: &Global) -> anyhow::Re
         await_what_was_read(&board.session, before.height).await?;
         notes.add("action", in_words(&board.books, &order).await?);
         notes.add_decision(Decision::AlreadyDone(()), args.board.treasury);
+        board.overtake(order).await?;
     } else {
         notes = board.propose(order).await?;
     }

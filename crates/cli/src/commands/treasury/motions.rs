@@ -95,6 +95,16 @@ impl<'a> Board<'a> {
         self.say(&motion, Some(self.basis(&agenda, &motion).await?)).await
     }
 
+    /// Ends any replacement of keys that is still on its way to the chain, and would need no other
+    /// officer, by repeating `order`, which has been carried out.
+    pub(super) async fn overtake(&self, order: Order) -> anyhow::Result<()> {
+        let is_alone = self.books.reader.officers().await?.threshold <= 1;
+        if is_alone && !Agenda::read(&self.books).await?.is_under_rules_4() {
+            self.propose(order).await?;
+        }
+        Ok(())
+    }
+
     /// The number for this officer's approval. Under rules 4, only an approval that follows a revocation
     /// of its own motion can be told from a copy of one that was revoked in another.
     async fn basis(&self, agenda: &Agenda, motion: &Motion) -> anyhow::Result<u32> {
@@ -216,14 +226,22 @@ pub(super) async fn revoke(
     open: &OpenMotion,
 ) -> anyhow::Result<()> {
     let board = Board::open(desk.session, desk.treasury.fund).await?;
+    let officer = board.session.signer.address();
     if agenda.is_under_rules_4() {
-        let officer = board.session.signer.address();
         let twins = agenda.with(&open.motion.order).filter(|it| it.id != open.id);
         for twin in twins.filter(|it| it.approvers.contains(&officer)) {
             board.say(&twin.motion, None).await?;
         }
     }
-    board.say(&open.motion, None).await?.print(desk.global)
+    // It is sent in any case, since an approval may be on its way.
+    let notes = board.say(&open.motion, None).await?;
+    let has_approved = agenda.with(&open.motion.order).any(|it| it.approvers.contains(&officer));
+    ensure!(
+        has_approved || open.approvers.is_empty(),
+        "this proposal still stands, because its approvals are not yours: only {} can revoke those",
+        Vec::from_iter(open.approvers.iter().map(Address::to_string)).join(" and ")
+    );
+    notes.print(desk.global)
 }
 
 /// Whether `id`, which was not on the agenda, is that of a motion that has been carried out. It fails if

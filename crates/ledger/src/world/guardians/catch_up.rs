@@ -6,10 +6,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Amount, Height, Order, Timestamp};
 
-use super::invited::Invited;
+use super::invited::{Invited, Proposed};
 use super::motions::{OrderId, Termless};
 use super::{Decision, Guardians, Key, Subject, key};
 use crate::Result;
+use crate::world::boards::signed_at;
 
 /// The rows that catching up may read and write in one block.
 const BLOCK_ROWS: u32 = 16_384;
@@ -82,11 +83,7 @@ impl Guardians {
         match decision {
             // Its board was told that it would void no earlier link, and members may hold only those.
             Decision::Batch(batch) if now <= batch.expires => {
-                let invited = Invited {
-                    since: Height::ZERO,
-                    expires: batch.expires,
-                    signed: Timestamp::ZERO,
-                };
+                let invited = Invited { rank: None, expires: batch.expires };
                 self.note_invited(sponsor, &batch.members, invited)?;
             }
             Decision::Termless(Termless { motion, words }) => {
@@ -95,7 +92,11 @@ impl Guardians {
                 }
                 // Nothing says when its links were made, so every voiding counts against them.
                 if let Order::Invite { inviter, .. } = motion.order {
-                    self.date_batch(sponsor, inviter, Height(1))?;
+                    self.date_batch(
+                        sponsor,
+                        inviter,
+                        Proposed { height: Height(1), signed: signed_at(motion.until) },
+                    )?;
                 }
             }
             _ => {}

@@ -13,24 +13,29 @@ use crate::Result;
 /// A slot of the root holds `2^24` numbers, and one of each level below `2^8` times fewer.
 const ROOT_BITS: u32 = 24;
 
+/// When a batch was first proposed.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Proposed {
+    pub(crate) height: Height,
+    /// When that motion was signed.
+    pub(crate) signed: Timestamp,
+}
+
+/// Orders batches by when they were signed, and then by their keys. Those of rules 4 have none.
+pub(crate) type Rank = Option<(Timestamp, Address)>;
+
 /// The latest dates of the batches that cover an account, void ones included.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Invited {
-    /// The links of every batch from before this block are void.
-    pub(crate) since: Height,
+    /// The links of every batch of a lower rank are void.
+    pub(crate) rank: Rank,
     pub(crate) expires: Timestamp,
-    /// When its motion was signed.
-    pub(crate) signed: Timestamp,
 }
 
 impl Invited {
     fn and(self, other: Option<Self>) -> Self {
         let other = other.unwrap_or(self);
-        Self {
-            since: self.since.max(other.since),
-            expires: self.expires.max(other.expires),
-            signed: self.signed.max(other.signed),
-        }
+        Self { rank: self.rank.max(other.rank), expires: self.expires.max(other.expires) }
     }
 }
 
@@ -136,7 +141,7 @@ mod tests {
             let mut guardians = Guardians::new(Store::in_memory().tree());
             let sponsor = Address::of_member(Address([1; 32]), 0);
             for &(first, last, since, expires) in &batches {
-                let invited = Invited { since: Height(since), expires: Timestamp(expires), signed: Timestamp::ZERO };
+                let invited = Invited { rank: Some((Timestamp(since), sponsor)), expires: Timestamp(expires) };
                 guardians.note_invited(sponsor, &[(first, last)], invited).unwrap();
                 prop_assert!(guardians.cached_rows() <= 7);
                 guardians.commit().unwrap();
@@ -146,7 +151,7 @@ mod tests {
                 let covering = || batches.iter().filter(|it| (it.0..=it.1).contains(&number));
                 let expected = covering().map(|it| it.2).max().zip(covering().map(|it| it.3).max());
                 let found = guardians.invited(sponsor.with_number(number)).unwrap();
-                prop_assert_eq!(found.map(|it| (it.since.0, it.expires.0)), expected);
+                prop_assert_eq!(found.map(|it| (it.rank.unwrap().0.0, it.expires.0)), expected);
             }
         }
     }

@@ -72,6 +72,11 @@ impl Keyring {
         }
     }
 
+    /// Whether making `key` the only one would change nothing.
+    pub(crate) fn has_only(&self, key: Address) -> bool {
+        self.keys == [key] && self.waiting.is_empty() && !self.is_frozen()
+    }
+
     fn is_asked(&self, dropped_by: Option<Address>, key: Address) -> bool {
         self.waiting.iter().any(|it| it.dropped_by == dropped_by && it.key == key)
     }

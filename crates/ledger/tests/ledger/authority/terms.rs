@@ -2,6 +2,7 @@
 //!
 //! Each story is told under rules 4 too, which must keep their fault so that old blocks replay.
 
+mod late;
 mod model;
 
 use marrowgate_ledger::sandbox::Sandbox;

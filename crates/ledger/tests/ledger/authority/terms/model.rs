@@ -62,11 +62,12 @@ struct Model {
     made: BTreeMap<Address, usize>,
     /// The approved batches, each with its one account and its expiry.
     batches: Vec<(Address, u32, Timestamp)>,
-    /// The latest `until` of the motions that have invited each account.
-    invited_until: BTreeMap<u32, Timestamp>,
+    /// The `until` of the first motion that proposed each batch.
+    dates: BTreeMap<Address, Timestamp>,
     voided: BTreeMap<u32, usize>,
     words_on_their_way: Vec<(u64, usize, Transaction)>,
     withdrawn: BTreeMap<u64, usize>,
+    upgraded: usize,
     upgraders: BTreeSet<u64>,
     stoppers: BTreeSet<u64>,
     computation: Option<marrowgate_types::TxId>,
@@ -88,9 +89,11 @@ impl Model {
         &mut self,
         coop: &mut Coop,
         (officer, signed, transaction): (u64, usize, Transaction),
+        moment: usize,
     ) -> Result<(), TestCaseError> {
         let is_in_term = BOARDS[self.board].contains(&officer) && signed > self.seated;
-        let holds = is_in_term && Some(&signed) > self.withdrawn.get(&officer);
+        let holds =
+            is_in_term && signed > self.upgraded && Some(&signed) > self.withdrawn.get(&officer);
         let is_second = |first: &BTreeSet<u64>| first.iter().any(|&it| it != officer);
         let has_succeeded = coop.succeeds(transaction.clone());
         match transaction.body().action {
@@ -104,7 +107,9 @@ impl Model {
             }
             Action::Upgrade { .. } => {
                 prop_assert_eq!(has_succeeded, holds && is_second(&self.upgraders));
-                self.upgraders.retain(|_| !has_succeeded);
+                if has_succeeded {
+                    (self.upgraded, self.upgraders) = (moment, BTreeSet::new());
+                }
             }
             Action::ApproveUpgrade { .. } => {
                 prop_assert_eq!(has_succeeded, holds);
@@ -124,10 +129,7 @@ impl Model {
     ) -> bool {
         let mut approvals = self.approvals.get(&motion.id()).cloned().unwrap_or_default();
         let is_possible = match order {
-            Order::Invite { inviter, members, expires, .. } => {
-                let is_latest = self.invited_until.get(&members[0].0) <= Some(&motion.until);
-                now <= *expires && (is_latest || self.made.contains_key(inviter))
-            }
+            Order::Invite { expires, .. } => now <= *expires,
             Order::TakeBack { members, .. } => {
                 self.batches.iter().all(|&(_, number, end)| number != members[0] || end < now)
             }
@@ -146,13 +148,12 @@ impl Model {
         self.approvals.insert(motion.id(), approvals);
         if let Order::Invite { inviter, .. } = order {
             self.made.entry(*inviter).or_insert(moment);
+            self.dates.entry(*inviter).or_insert(motion.until);
         }
         match order {
             _ if count < 2 => return false,
             Order::Invite { inviter, members, expires, .. } => {
                 self.batches.push((*inviter, members[0].0, *expires));
-                let until = self.invited_until.entry(members[0].0).or_default();
-                *until = motion.until.max(*until);
             }
             Order::VoidInvitations { members } => _ = self.voided.insert(members[0], moment),
             _ => {}
@@ -261,7 +262,7 @@ fn tell(rules: Rules, story: Vec<(u64, Step)>) -> Result<(), TestCaseError> {
                 model.withdrawn.insert(officer, moment);
             }
         }
-        said.map_or(Ok(()), |word| model.hear(&mut coop, word))?;
+        said.map_or(Ok(()), |word| model.hear(&mut coop, word, moment))?;
         if let Some((officer, signed, ref word @ Action::Guard { ref motion, .. })) = arriving {
             let is_done = coop.say(officer, word.clone()) == Ok(true);
             prop_assert_eq!(
@@ -273,10 +274,9 @@ fn tell(rules: Rules, story: Vec<(u64, Step)>) -> Result<(), TestCaseError> {
         for &(inviter, number, expires) in &model.batches {
             let account = Address::of_member(coop.keeper, number);
             let denial = coop.chain.state().invitation_denial(account, inviter).unwrap();
-            let of_its_batches =
-                model.batches.iter().filter(|it| it.1 == number).map(|it| &model.made[&it.0]);
-            let is_void =
-                of_its_batches.chain(model.voided.get(&number)).max() > model.made.get(&inviter);
+            let rank = |inviter| (model.dates[&inviter], inviter);
+            let is_void = model.voided.get(&number) > model.made.get(&inviter)
+                || model.batches.iter().any(|it| it.1 == number && rank(it.0) > rank(inviter));
             prop_assert_eq!(denial.is_some(), is_void || expires < coop.later(0));
         }
     }
