@@ -1,8 +1,8 @@
-"""An officer who revokes another's order about a member's account is told "revoked", and it is then carried out.
+"""An officer who revokes another's order about an account is told "revoked", and it is then carried out.
 
 Ann proposes to give a member's account to a wrong key. Bob sees that in `proposals`, and runs `revoke`. For a
-payment that fails with "you have not approved this proposal". Here it prints "revoked: make … the only key", and
-exits with 0, although Ann's approval stands. Cy's then carries it out. With --control Ann herself revokes.
+payment that fails with "you have not approved this proposal". Here it prints "revoked", and exits with 0,
+although Ann's approval stands. Cy's then carries it out. With --control Ann herself revokes.
 """
 
 from harness.case import CONTROL, verdict
