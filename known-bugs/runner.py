@@ -24,7 +24,9 @@ from releases import RELEASES, TARGET, provide
 
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 1800
-NAMESPACES = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+# A killed process leaves its files of `faketime` in /dev/shm, where they stop a later one with its id.
+ENTER = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && exec "$@"'
+NAMESPACES = ["unshare", "--net", "--mount", "sh", "-c", ENTER, "sh"]
 
 
 class End(StrEnum):

@@ -230,7 +230,7 @@ class Net:
         return json.loads(done.stdout)
 
     def begin(self, state: str, *words: object, **options: Any) -> str:
-        """Sends a call, and waits until a final block has it in that state."""
+        """Sends a call, and waits until a block has it in that state. That block may not be final yet."""
         sent = json.dumps(self.json(*words, "--wait", "none", **options))
         id = capture(r'"(?:transaction|id)": "([0-9a-f]{64})"', sent)
         wait_for(lambda: self.status(id) == state, 20, f"{words[:3]} being {state}")

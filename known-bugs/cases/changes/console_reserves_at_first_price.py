@@ -17,6 +17,7 @@ assert CONTROL or net.change("--set", "unit_price=10")
 net.begin(
     "running", "contract", "call", contract, "main", "--input", "", "--max-units", 10**8, "--tip", 0, key=key
 )
+assert net.reach(net.get("/v1/status")["confirmed"]["height"])
 set_aside = round(2000 - net.balance(address) / COIN)
 steps = f"""await open("account/{address}");
   await page.getByText("Calls that have not ended").waitFor();
