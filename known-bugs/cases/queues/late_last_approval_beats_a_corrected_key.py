@@ -12,7 +12,7 @@ from harness.laggard import Laggard
 
 link = Laggard()
 net, coop = link.net, Coop(net=link.net)
-(lost, _), (_, wrong), (_, right) = map(coop.new_key, ("lost", "wrong", "right"))
+lost, wrong, right = coop.new_key("lost")[0], coop.new_key("wrong")[1], coop.new_key("right")[1]
 net.json("claim", coop.invite(1001, "--delay", "12s")["links"][0]["link"], key=lost)
 route = f"/v1/accounts/{coop.account(1001)}/keys"
 (ann, _), (bob, _) = net.board(coop.at, 2, 2)
