@@ -39,6 +39,8 @@ pub struct Accounts {
     rows: BTreeMap<Height, Vec<(usize, i128, Vec<String>)>>,
     /// The first line whose balance does not follow from the line before.
     miscounted: Option<usize>,
+    /// The first line that is of an earlier block than the line before.
+    misplaced: Option<usize>,
     /// Whether the first and the last line hold nothing but their times and balances, the treasury and the height.
     has_plain_edges: bool,
     /// The line, account and name of each take-back whose name the register has not confirmed. The
@@ -102,6 +104,25 @@ fn is_row_of(line: &Line, row: &[String], decimals: u8) -> bool {
     cells.all(|(heading, right)| is_apart(heading) || cell(row, heading) == right.to_text(decimals))
 }
 
+/// The first of a block's rows that should have come earlier. They follow the order of their receipts, with
+/// a call's value before its payments. The fees come after those, and last the payments that moved nothing.
+fn out_of_order(rows: &[(usize, i128, Vec<String>)], outcome: &Outcome) -> Option<usize> {
+    let ended = outcome.receipts.iter().enumerate().filter(|it| it.1.ended());
+    let ended = ended.take_while(|_| rows.len() > 1);
+    let ordinals = BTreeMap::from_iter(ended.map(|(ordinal, it)| (it.id, (ordinal, it.sender))));
+    let rank = |(_, amount, row): &(usize, i128, Vec<String>)| {
+        let own = cell(row, "transaction").parse().ok().and_then(|id| ordinals.get(&id));
+        let is_value =
+            |sender: Address| *amount > 0 && cell(row, "counterparty") == sender.to_string();
+        match own {
+            _ if *amount == 0 => (usize::MAX, true),
+            None => (usize::MAX, false),
+            Some(&(ordinal, sender)) => (ordinal, !is_value(sender)),
+        }
+    };
+    rows.windows(2).find(|it| rank(&it[0]) > rank(&it[1])).map(|it| it[1].0)
+}
+
 impl Accounts {
     /// Reads the two files, unless the first is not what `treasury books` prints.
     pub fn parse(books: &str, totals: Option<String>, decimals: u8) -> Option<Self> {
@@ -124,6 +145,7 @@ impl Accounts {
         let stated = [coins(cell(opening, "balance"))?, coins(cell(closing, "balance"))?];
         let (mut rows, mut miscounted, mut balance) =
             (BTreeMap::<_, Vec<_>>::new(), None, stated[0]);
+        let misplaced = (4..).zip(lines.windows(2)).find(|(_, it)| height(&it[0]) > height(&it[1]));
         for (line, row) in (3..).zip(lines.iter().chain([closing])) {
             let amount = cell(row, "amount");
             let amount = signed(match amount.strip_prefix('-') {
@@ -154,6 +176,7 @@ impl Accounts {
             replayed: [Amount::ZERO; 2],
             rows,
             miscounted,
+            misplaced: misplaced.map(|it| it.0),
             totals,
             payments: None,
             cut_at: None,
@@ -218,6 +241,7 @@ impl Accounts {
         self.replayed[1] = balance;
         let mut unexplained = balance.0.wrapping_sub(before.balance(self.fund)?.0).cast_signed();
         let mut rows = self.rows.remove(&after.height()).unwrap_or_default();
+        self.misplaced = self.misplaced.or_else(|| out_of_order(&rows, outcome));
         let to_fund =
             |it: &&&Transaction| it.body().action.payment().is_some_and(|it| it.0 == self.fund);
         let deposits = transactions.iter().filter(to_fund).map(|it| (it.id(), &it.body().action));
@@ -388,6 +412,9 @@ impl Accounts {
         }
         for (line, ..) in self.rows.values().flatten() {
             found.add(Check::Books, format_args!("line {line} is in no block of the period"));
+        }
+        if let Some(line) = self.misplaced {
+            found.add(Check::Books, format_args!("line {line} happened before the line above it"));
         }
         if let Some(line) = self.miscounted {
             found.add(
