@@ -18,7 +18,7 @@ pub struct AccountHistory {
     /// The account.
     #[schema(value_type = schema::Address)]
     pub address: Address,
-    /// The changes. A transaction's are all on one page.
+    /// The changes, at most 4,096. A transaction's are all on one page, unless it alone has more.
     pub entries: Vec<AccountEntry>,
     /// The `cursor` with which to go on, now or at any later time, at any archive.
     pub cursor: String,

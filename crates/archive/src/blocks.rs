@@ -136,7 +136,7 @@ impl BlockStore {
     }
 
     /// The heights of the blocks that are on this node's own disk in full.
-    pub(crate) fn held(&self) -> Ranges {
+    pub fn held(&self) -> Ranges {
         self.segment_store.heights_in(&self.segment_store.wholes()).with(&self.log.held())
     }
 

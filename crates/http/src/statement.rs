@@ -8,7 +8,8 @@ use marrowgate_api::{
     AccountHistory, Bytes, ContractEvents, ErrorCode, LandedEvent, Level, schema,
 };
 use marrowgate_index::{
-    Cursor, CursorError, EventQuery, IndexError, ListedEvent, Position, Statements,
+    Cursor, CursorError, EntryPosition, EventQuery, IndexError, ListedEvent, Position, Side,
+    Statements,
 };
 use marrowgate_types::{Address, Height, Timestamp};
 use serde::Deserialize;
@@ -59,18 +60,18 @@ pub(super) async fn history(
     let before = before.map_err(|_| Refused::bad_request("`before` must be a cursor, or `now`"))?;
     let statements = final_index(&api).await?;
     api.read_in(&api.lanes.old_blocks, api.snapshot()?, move |api, _| {
-        let (blocks, height) = (api.node.blocks(), statements.height);
         let start = position(api, &statements, cursor)?;
-        let end = before.map_or(Ok(u64::MAX), |it| position(api, &statements, it))?;
+        let end = before.map_or(Ok(EntryPosition::END), |it| position(api, &statements, it))?;
         let read = || {
-            let (from, has_earlier) = match from_time {
-                Some(time) => (statements.position_at(blocks, Timestamp(time))?, false),
-                None if is_latest => statements.start_of_latest(address, end, limit)?,
-                None => (start, false),
+            let side = match from_time {
+                Some(time) => Side::From(statements.position_at(Timestamp(time))?),
+                None if is_latest => Side::Before(end),
+                None => Side::From(start),
             };
-            let (entries, next, more) = statements.page(blocks, address, from..end, limit)?;
-            let text = |position| statements.cursor(blocks, position).map(|it| it.to_string());
-            let (cursor, earlier) = (text(next)?, has_earlier.then(|| text(from)).transpose()?);
+            let page = statements.page(api.node.blocks(), address, side, limit)?;
+            let text = |position| statements.cursor(position).map(|it| it.to_string());
+            let (cursor, earlier) = (text(page.next)?, page.earlier.map(text).transpose()?);
+            let (height, entries, more) = (statements.height, page.entries, page.more);
             Ok(json(&AccountHistory { height, address, entries, cursor, more, earlier }))
         };
         read().map_err(|error| refusal(api, error))
@@ -85,7 +86,7 @@ fn parsed<P: Position + Default>(cursor: Option<String>) -> Reply<Cursor<P>> {
 
 fn position<P: Position>(api: &Api, statements: &Statements, cursor: Cursor<P>) -> Reply<P> {
     const REMEDY: &str = "read again without a cursor, and compare that with what you have kept";
-    statements.position(api.node.blocks(), cursor).map_err(|error| match error {
+    statements.position(cursor).map_err(|error| match error {
         CursorError::Ahead(height) => freshness::not_ready(&format!(
             "the cursor is of block {height}, and this node's list ends at {}. If the chain has \
              been restored from a backup, {REMEDY}. If not, the node is behind",
@@ -96,6 +97,12 @@ fn position<P: Position>(api: &Api, statements: &Statements, cursor: Cursor<P>) 
             "the cursor is of a block {height} that this chain does not have, as after a restore \
              from a backup. What was read up to it may be undone: {REMEDY}"
         )),
+        CursorError::Unknown(height) => Refused::new(
+            ErrorCode::HistoryUnavailable,
+            format!(
+                "the cursor is of block {height}, which this archive never indexed: ask another"
+            ),
+        ),
         CursorError::Index(error) => refusal(api, error),
     })
 }
@@ -114,11 +121,15 @@ async fn final_index(api: &Api) -> Reply<Arc<Statements>> {
 }
 
 fn refusal(api: &Api, error: IndexError) -> Refused {
+    if let IndexError::Unlisted { .. } = error {
+        return Refused::new(ErrorCode::HistoryUnavailable, error.to_string());
+    }
     if !error.is_damage() {
         return error.into();
     }
     api.accounts.rebuild();
-    freshness::not_ready("the index by account is being made again").into()
+    let cause = "the index by account is damaged, and is made again if the archive has every block";
+    freshness::not_ready(cause).into()
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -174,7 +185,7 @@ pub(super) async fn events(
                 events.push(LandedEvent { height, transaction, number, name, data, value });
             }
         }
-        let cursor = statements.cursor(api.node.blocks(), next).map_err(|it| refusal(api, it))?;
+        let cursor = statements.cursor(next).map_err(|it| refusal(api, it))?;
         Ok(json(&ContractEvents {
             height: statements.height,
             events,

@@ -111,6 +111,24 @@ impl Store {
         sync
     }
 
+    /// Makes the tree `root`, which is on the disk of `other`, whole and kept here. Only the chunks that
+    /// this store lacks are copied.
+    pub fn copy_from(&self, other: &Self, root: Hash) -> Result<()> {
+        const CHUNKS_AT_A_TIME: usize = 256;
+        let mut sync = self.sync(root);
+        while !sync.is_done() {
+            let wanted = sync.wanted(CHUNKS_AT_A_TIME)?;
+            let mut chunks = Vec::new();
+            for &hash in &wanted {
+                chunks.extend(other.chunk(hash)?.map(|chunk| (hash, chunk)));
+            }
+            if sync.accept(&chunks)?.stored < wanted.len() {
+                return Err(StateError::Unfinished(root));
+            }
+        }
+        sync.finish().map(drop)
+    }
+
     /// Those of `roots` that a sync would need nothing for.
     pub fn whole_among(&self, roots: &[Hash]) -> Result<Vec<Hash>> {
         let mut sync = self.sync(Hash::ZERO);

@@ -12,8 +12,6 @@ use super::{Flaw, Setup};
 
 /// A replay writes its state out when this much of it has changed.
 const DIRTY_BYTES: u64 = 96 << 20;
-/// How many chunks of a state are copied at a time.
-const COPIED_CHUNKS: usize = 256;
 
 pub(super) struct Replay {
     ledger: Ledger,
@@ -67,20 +65,4 @@ impl Replay {
         }
         Ok(())
     }
-}
-
-/// Makes the state `root` whole and durable in `to`. Only the chunks that it lacks are copied.
-pub(super) fn copy_state(root: Hash, from: &Store, to: &Store) -> Result<(), StateError> {
-    let mut sync = to.sync(root);
-    while !sync.is_done() {
-        let wanted = sync.wanted(COPIED_CHUNKS)?;
-        let mut chunks = Vec::new();
-        for &hash in &wanted {
-            chunks.extend(from.chunk(hash)?.map(|chunk| (hash, chunk)));
-        }
-        if sync.accept(&chunks)?.stored < wanted.len() {
-            return Err(StateError::Unfinished(root));
-        }
-    }
-    sync.finish().map(drop)
 }

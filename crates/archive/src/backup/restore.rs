@@ -16,7 +16,7 @@ use marrowgate_store::{BlockLog, Checkpoint, CheckpointList, LoggedBlock, Window
 use marrowgate_types::{Certificate, Committee, Hash, Height, Phase, Ranges};
 
 use super::merge::{Found, Inventory, Merged};
-use super::replay::{Replay, copy_state};
+use super::replay::Replay;
 use super::{Flaw, Setup, Source};
 use crate::Options;
 use crate::blocks::{Packed, TIGHT_BYTES};
@@ -476,7 +476,7 @@ impl Writer<'_> {
         let Some(start) = self.starts.remove(&height) else { return Ok(()) };
         if let Some((source, checkpoint)) = &start {
             let root = checkpoint.block.state_root;
-            copy_state(root, &self.plan.merged.sources[*source].states()?, &self.states)?;
+            self.states.copy_from(&self.plan.merged.sources[*source].states()?, root)?;
             self.kept_roots.push(root);
         }
         let checkpoint = start.as_ref().map(|(_, checkpoint)| checkpoint);

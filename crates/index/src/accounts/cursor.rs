@@ -10,8 +10,8 @@ use std::str::FromStr;
 use marrowgate_types::Height;
 
 use super::entries::Statements;
-use crate::index::Location;
-use crate::{BlockReader, IndexError};
+use super::stamps;
+use crate::IndexError;
 
 /// Where a listing goes on.
 pub trait Position: Copy + fmt::Display + FromStr<Err = ParseIntError> {
@@ -19,19 +19,12 @@ pub trait Position: Copy + fmt::Display + FromStr<Err = ParseIntError> {
     fn last_height(self) -> Height;
 }
 
-/// A packed place in the chain.
-impl Position for u64 {
-    fn last_height(self) -> Height {
-        Location::unpack(self.saturating_sub(1)).height
-    }
-}
-
 /// A position in one history of the chain.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Cursor<P> {
     position: P,
     /// The start of its last block's hash. The genesis needs none, and releases up to 0.4.0 gave none.
-    /// Nor is one known for a given-up block that 0.4.0 indexed.
+    /// Nor is one known for a block that was gone before it got its [stamp](stamps).
     block: Option<u64>,
 }
 
@@ -61,44 +54,32 @@ pub enum CursorError {
     Ahead(Height),
     /// The final block at its height is another.
     Undone(Height),
-    /// That block cannot be read.
+    /// The block at its height was gone before the index could note its hash.
+    Unknown(Height),
+    /// The index cannot be read.
     Index(IndexError),
 }
 
 impl Statements {
     /// The cursor for a position that this index covers.
-    pub fn cursor<P: Position>(
-        &self,
-        reader: &BlockReader,
-        position: P,
-    ) -> Result<Cursor<P>, IndexError> {
-        let height = position.last_height();
-        if height == Height::ZERO {
-            return Ok(Cursor { position, block: None });
-        }
-        let block = match self.stamp(reader, height) {
-            Err(IndexError::Fetching(_)) if reader.store.given_up()?.contains(height.0) => None,
-            stamp => Some(stamp?.hash),
-        };
-        Ok(Cursor { position, block })
+    pub fn cursor<P: Position>(&self, position: P) -> Result<Cursor<P>, IndexError> {
+        Ok(Cursor { position, block: stamps::hash_at(&self.payments, position.last_height())? })
     }
 
     /// The position of a cursor, if what was read up to it is part of this chain.
     pub fn position<P: Position>(
         &self,
-        reader: &BlockReader,
         Cursor { position, block }: Cursor<P>,
     ) -> Result<P, CursorError> {
         let height = position.last_height();
         if height > self.height {
             return Err(CursorError::Ahead(height));
         }
-        if let Some(block) = block
-            && (height == Height::ZERO
-                || block != self.stamp(reader, height).map_err(CursorError::Index)?.hash)
-        {
-            return Err(CursorError::Undone(height));
+        let Some(block) = block else { return Ok(position) };
+        match stamps::hash_at(&self.payments, height).map_err(CursorError::Index)? {
+            Some(own) if own == block => Ok(position),
+            None if height > Height::ZERO => Err(CursorError::Unknown(height)),
+            _ => Err(CursorError::Undone(height)),
         }
-        Ok(position)
     }
 }

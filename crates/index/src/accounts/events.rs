@@ -13,6 +13,7 @@ use marrowgate_types::{Address, Height, TxId, encode};
 
 use super::cursor::Position;
 use super::entries::Statements;
+use super::flaws::holes;
 use super::keys::{Rows, place_of};
 use crate::IndexError;
 use crate::index::Location;
@@ -60,7 +61,7 @@ impl EventPosition {
 
 impl Position for EventPosition {
     fn last_height(self) -> Height {
-        if self.1 == 0 { self.0.last_height() } else { Location::unpack(self.0).height }
+        Location::unpack(self.0.saturating_sub((self.1 == 0).into())).height
     }
 }
 
@@ -119,6 +120,8 @@ impl Statements {
         let &EventQuery { contract, ref name, heights: (first, last), position, limit } = query;
         let start = position.max(EventPosition::at(first.min(self.height.next())));
         let (end, rows) = (EventPosition::at(last.min(self.height).next()), Rows::Events(contract));
+        let hole = holes(&self.flaws.events, start.0..end.0).next();
+        let end = hole.as_ref().map_or(end, |it| EventPosition(it.start, 0));
         let (mut page, mut reads, mut bytes, mut next) = (Vec::new(), 0, 0, start);
         for row in self.payments.range(&rows.prefix(), &rows.key(Location::unpack(start.0))) {
             let (key, value) = row?;
@@ -155,6 +158,9 @@ impl Statements {
                 }
             }
         }
-        Ok((page, next, false))
+        match hole {
+            Some(hole) if next == start => Err(self.unlisted(&hole)),
+            _ => Ok((page, next, hole.is_some())),
+        }
     }
 }

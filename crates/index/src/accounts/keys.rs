@@ -3,14 +3,17 @@
 //! Each begins with its kind. Anyone can pay any address and ask about it, so nothing else keeps
 //! one kind of row from being read as another.
 
-use marrowgate_types::Address;
+use borsh::BorshDeserialize;
+use marrowgate_state::Value;
+use marrowgate_types::{Address, Height};
 
+use crate::IndexError;
 use crate::index::Location;
 
 /// A kind of row, and what its keys have before their place in the chain.
 #[derive(Clone, Copy)]
 pub(super) enum Rows {
-    /// What each call moved to or from an account.
+    /// What calls moved to or from an account, with [one row](payment_key) for each entry.
     Payments(Address),
     /// The events that a contract made in each call.
     Events(Address),
@@ -24,9 +27,9 @@ pub(super) enum Rows {
     Stamps,
 }
 
-/// The key of the last block that was saved. It changes with what the tree holds, and each change needs a
+/// The key of the last block that was saved, and of the index's flaws. It changes with what the tree holds, and each change needs a
 /// [migration](super::migrate), since an archive that has given up blocks cannot make its index again.
-pub(super) const TIP: &[u8] = b"\0tip 6";
+pub(super) const TIP: &[u8] = b"\0tip 7";
 
 impl Rows {
     /// What all their keys begin with, and no others.
@@ -44,6 +47,25 @@ impl Rows {
     pub(super) fn key(self, place: Location) -> Vec<u8> {
         [&self.prefix()[..], &place.pack().to_be_bytes()].concat()
     }
+}
+
+/// The key of one among all that a call moved to or from an account.
+pub(super) fn payment_key(account: Address, place: Location, number: u32) -> Vec<u8> {
+    [&Rows::Payments(account).key(place)[..], &number.to_be_bytes()].concat()
+}
+
+/// The block that any row but the tip is of.
+pub(super) fn height_of(key: &[u8]) -> Option<Height> {
+    let prefix = match key.first()? {
+        0 => return None,
+        1 | 2 => 1 + size_of::<Address>(),
+        _ => 1,
+    };
+    place_of(key.get(..prefix + size_of::<u64>())?).map(|it| it.height)
+}
+
+pub(super) fn decoded<T: BorshDeserialize>(row: &Value) -> Result<T, IndexError> {
+    borsh::from_slice(&row.bytes).map_err(|_| IndexError::Unreadable)
 }
 
 /// The place with which a key ends.

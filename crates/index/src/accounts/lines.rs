@@ -2,8 +2,8 @@
 //!
 //! A block has one *line* for each receipt, and a last one for the fee account's income. Lines are
 //! appended in the order of the chain, in small groups, so indexing a transfer costs no scattered
-//! write. The tree of payments says where each group lies. A file holds the groups between two saves
-//! of that tree, and is synced before it, so the saved tree never names a group that is lost.
+//! write. The tree of payments says where each group lies. A file is synced before that tree
+//! is saved, so the saved tree never names a group that is lost.
 //!
 //! Lines are as large as the blocks themselves, so only the latest files are kept. Older lines are
 //! made again from their blocks when a page needs them.
@@ -23,7 +23,7 @@ use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Action, Address, Amount, Height, Timestamp, TxId, encode};
 
 use super::entries::Moved;
-use super::keys::Rows;
+use super::keys::{Rows, decoded};
 use crate::IndexError;
 use crate::index::Location;
 
@@ -33,6 +33,10 @@ const GROUP_LINES: usize = 64;
 
 /// This holds the lines of about 120 million transfers.
 const KEPT_BYTES: u64 = 12 << 30;
+
+/// A file ends at the first save after so many blocks or bytes.
+const FILE_BLOCKS: u64 = 1_024;
+const FILE_BYTES: u64 = 256 << 20;
 
 /// Some consecutive lines of a block, and its time.
 pub(super) type Lines = (Timestamp, Vec<Line>);
@@ -188,15 +192,16 @@ fn file_name(first: Height) -> String {
 
 pub(super) struct LineWriter {
     pub(super) disk: Arc<dyn Disk>,
-    /// The file of the blocks since the last save, once one of them has had a line.
+    /// The file of the latest blocks, once one of them has had a line.
     file: Option<(Height, RecordWriter)>,
     /// The sizes of the other files, by their first blocks.
     saved: BTreeMap<Height, u64>,
     pub(super) kept_bytes: u64,
+    pub(super) file_blocks: u64,
 }
 
 impl LineWriter {
-    /// Drops the lines of the blocks after `tip`, which will be written again.
+    /// Drops the files that begin after `tip`, whose lines will be written again.
     pub(super) fn open(disk: Arc<dyn Disk>, tip: Height) -> Result<Self, DiskError> {
         let mut saved = BTreeMap::new();
         for name in disk.list().map_err(DiskError::io("lines"))? {
@@ -207,12 +212,12 @@ impl LineWriter {
                 _ => disk.remove(&name).map_err(DiskError::io(&name))?,
             }
         }
-        Ok(Self { disk, file: None, saved, kept_bytes: KEPT_BYTES })
+        Ok(Self { disk, file: None, saved, kept_bytes: KEPT_BYTES, file_blocks: FILE_BLOCKS })
     }
 
-    /// The first block whose lines are kept.
-    pub(super) fn kept_from(&self) -> Height {
-        self.saved.keys().next().copied().unwrap_or(Height::ZERO)
+    /// The first block whose lines are kept, if any are.
+    pub(super) fn kept_from(&self) -> Option<Height> {
+        self.saved.keys().next().copied().or(self.file.as_ref().map(|it| it.0))
     }
 
     /// Appends a block's lines, and notes in `payments` where they are.
@@ -243,10 +248,13 @@ impl LineWriter {
         Ok(if is_due { file.sync() } else { file.flush() }?)
     }
 
-    /// Makes every line durable, and deletes the oldest files that do not fit.
-    pub(super) fn save(&mut self) -> Result<(), DiskError> {
-        let Some((first, mut file)) = self.file.take() else { return Ok(()) };
-        file.sync()?;
+    /// Makes every line up to `tip` durable, and deletes the oldest files that do not fit.
+    pub(super) fn save(&mut self, tip: Height) -> Result<(), DiskError> {
+        self.file.iter_mut().try_for_each(|it| it.1.sync())?;
+        let is_full = |(first, file): &mut (Height, RecordWriter)| {
+            tip.next().0 >= first.0 + self.file_blocks || file.size() >= FILE_BYTES
+        };
+        let Some((first, file)) = self.file.take_if(is_full) else { return Ok(()) };
         while self.saved.values().sum::<u64>() + file.size() > self.kept_bytes
             && let Some((oldest, _)) = self.saved.pop_first()
         {
@@ -275,7 +283,7 @@ impl<'a> LineReader<'a> {
     /// The line at `place` and its block's time. A hint may name a place that has none.
     pub(super) fn at(&mut self, place: Location) -> Result<Option<(Timestamp, &Line)>, IndexError> {
         if self.among_last(place).is_none() {
-            self.last = Some(match self.group(place)? {
+            self.last = Some(match group(self.disk, self.payments, place)? {
                 Some(group) => (
                     Location { ordinal: place.ordinal / GROUP_LINES * GROUP_LINES, ..place },
                     group,
@@ -290,15 +298,25 @@ impl<'a> LineReader<'a> {
         let (first, (time, lines)) = self.last.as_ref().filter(|it| it.0.height == place.height)?;
         Some((*time, lines.get(place.ordinal.checked_sub(first.ordinal)?)?))
     }
+}
 
-    /// The group that holds `place`, if it is kept.
-    fn group(&self, place: Location) -> Result<Option<Lines>, IndexError> {
-        let Some(row) = self.payments.get(&group_key(place))? else { return Ok(None) };
-        let broken = |_| IndexError::Unreadable;
-        let (first, at): (_, Position) = borsh::from_slice(&row.bytes).map_err(broken)?;
-        let Some(file) = RecordReader::find(self.disk, &file_name(first), FORMAT)? else {
-            return Ok(None);
-        };
-        borsh::from_slice(&file.read(at)?).map(Some).map_err(broken)
+/// The time of a block, if its lines are kept.
+pub(super) fn time_of(
+    disk: &dyn Disk,
+    payments: &Tree,
+    height: Height,
+) -> Result<Option<Timestamp>, IndexError> {
+    Ok(group(disk, payments, Location { height, ordinal: 0 })?.map(|it| it.0))
+}
+
+/// The group that holds `place`, if it is kept and sound. Its block gives the same lines.
+fn group(disk: &dyn Disk, payments: &Tree, place: Location) -> Result<Option<Lines>, IndexError> {
+    let Some(row) = payments.get(&group_key(place))? else { return Ok(None) };
+    let (first, at): (_, Position) = decoded(&row)?;
+    let file = RecordReader::find(disk, &file_name(first), FORMAT);
+    match file.and_then(|file| file.map(|it| it.read(at)).transpose()) {
+        Ok(Some(bytes)) => borsh::from_slice(&bytes).map(Some).map_err(|_| IndexError::Unreadable),
+        Err(error @ DiskError::Io { .. }) => Err(error.into()),
+        Ok(None) | Err(_) => Ok(None),
     }
 }

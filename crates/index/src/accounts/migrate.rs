@@ -1,172 +1,249 @@
-//! Taking over the index of release 0.4.0.
+//! Taking over the index of release 0.3.0 or 0.4.0, on an archive that cannot make it again.
 //!
-//! It lacks the memos of callees, which only running the chain gives exactly. So it is left to be made
-//! again, but only once each of its blocks has been read. Otherwise its rows are copied to a new tree,
-//! and its state, hints and lines stay as they are. That tree gets its tip last, so a restart begins anew.
+//! Its rows are copied to a new tree, and its state, hints and lines stay as they are. That tree gets its
+//! tip last, so a restart begins anew. Only running the chain says which of a callee's memos belongs
+//! to which payment, so those are left out.
 
 #[cfg(test)]
 mod tests;
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::time::Instant;
 
-use borsh::BorshDeserialize;
-use itertools::Itertools;
 use marrowgate_api::{Change, Reason};
+use marrowgate_disk::Disk;
 use marrowgate_ledger::{EventLog, Ledger};
+use marrowgate_replica::Summary;
 use marrowgate_state::{Store, Tree, Value};
-use marrowgate_types::{Address, BlockRef, Genesis, Hash, Height, encode};
+use marrowgate_types::{Address, BlockRef, Genesis, Hash, Height, Timestamp, encode};
 
-use super::entries::{Moved, Noted};
-use super::events::Row;
-use super::keys::{Rows, TIP};
+use super::entries::Moved;
+use super::events::{self, Row};
+use super::flaws::Flaws;
+use super::keys::{Rows, TIP, decoded, payment_key, place_of};
 use super::replay::{DIRTY_BYTES, MAX_ADVANCE_TIME};
+use super::{lines, payouts, stamps};
 use crate::IndexError;
+use crate::index::Location;
 
-const OLD_TIP: &[u8] = b"tip 5";
+/// The index of 0.3.0 has only the rows of payments.
+const THIRD_TIP: &[u8] = b"tip 2";
+const FOURTH_TIP: &[u8] = b"tip 5";
 /// A row of events may take 16 KiB.
 const SLICE_ROWS: usize = 2_048;
 
+type NewRows = Vec<(Vec<u8>, Option<Value>)>;
+type OldRows = Vec<(Vec<u8>, Value)>;
+
 pub(super) struct Migration {
     old: Tree,
-    tip: BlockRef,
-    /// The blocks up to this one have been read.
-    read: Height,
+    pub(super) tip: BlockRef,
+    tip_time: Timestamp,
+    has_events: bool,
+    lines: Arc<dyn Disk>,
     /// Every contract, by what the old keys of its events begin with.
     contracts: HashMap<[u8; 32], Address>,
+    /// The calls whose receipts had no room for their memo: by packed place, the contract and that memo.
+    late_memos: HashMap<u64, (Address, String)>,
     new: Tree,
-    /// The rows before this old key are in the new tree.
-    next_key: Vec<u8>,
+    flaws: Flaws,
+    stage: Stage,
+}
+
+/// Each stage has done all that comes before its key or height.
+enum Stage {
+    Memos(Vec<u8>),
+    Rows(Vec<u8>),
+    Blocks(Height),
 }
 
 fn events_prefix(contract: Address) -> [u8; 32] {
     Hash::of(&encode(&("events", contract))).0
 }
 
-fn decoded<T: BorshDeserialize>(value: &Value) -> Result<T, IndexError> {
-    borsh::from_slice(&value.bytes).map_err(|_| IndexError::Unreadable)
-}
-
 impl Migration {
-    /// Nothing, unless the last index that was saved in `store` is of 0.4.0.
-    pub(super) fn begin(store: Store, genesis: &Genesis) -> Result<Option<Self>, IndexError> {
+    /// Nothing, unless the last index that was saved in `store` is of one of those releases.
+    pub(super) fn begin(
+        store: Store,
+        lines: Arc<dyn Disk>,
+        genesis: &Genesis,
+    ) -> Result<Option<Self>, IndexError> {
         for old in store.roots().into_iter().rev().filter_map(|root| store.open(root)) {
             if old.get(TIP)?.is_some() {
                 break;
             }
-            let Some(tip) = old.get(OLD_TIP)? else { continue };
+            let Some(tip) = old.get(FOURTH_TIP)?.or(old.get(THIRD_TIP)?) else { continue };
             let tip: BlockRef = decoded(&tip)?;
             store.retain(&[tip.state_root, old.root()]);
             let state = Ledger::new(genesis, store.clone()).open_state(tip.state_root)?;
             let contracts = state.contracts(None, usize::MAX)?;
-            let contracts = contracts.into_iter().map(|it| (events_prefix(it), it)).collect();
-            let (read, new, next_key) = (Height::ZERO, store.tree(), Vec::new());
-            return Ok(Some(Self { old, tip, read, contracts, new, next_key }));
+            return Self::of(old, (tip, state.time()), &contracts, lines).map(Some);
         }
         Ok(None)
     }
 
-    /// Does a little of the work, and gives what is left.
+    fn of(
+        old: Tree,
+        (tip, tip_time): (BlockRef, Timestamp),
+        contracts: &[Address],
+        lines: Arc<dyn Disk>,
+    ) -> Result<Self, IndexError> {
+        Ok(Self {
+            has_events: old.get(FOURTH_TIP)?.is_some(),
+            contracts: contracts.iter().map(|&it| (events_prefix(it), it)).collect(),
+            late_memos: HashMap::new(),
+            new: old.store().tree(),
+            flaws: Flaws { is_converted: true, ..Flaws::default() },
+            stage: Stage::Memos(Vec::new()),
+            old,
+            tip,
+            tip_time,
+            lines,
+        })
+    }
+
+    /// Does a little of the work, and gives what is left. `read` gives a final block if it is here.
     pub(super) fn advance(
         mut self,
-        can_read: impl Fn(Height) -> Result<bool, IndexError>,
+        read: impl Fn(Height) -> Result<Option<Summary>, IndexError>,
     ) -> Result<Option<Self>, IndexError> {
-        let start = Instant::now();
-        while self.read < self.tip.height {
-            if !self.next_key.is_empty() || !can_read(self.read.next())? {
-                return self.copy_slice();
+        let mut rows = NewRows::new();
+        self.stage = match &self.stage {
+            Stage::Memos(from) => {
+                let (slice, next) = self.slice(from)?;
+                slice.iter().try_for_each(|(key, value)| self.note_late_memo(key, value))?;
+                next.map_or(Stage::Rows(Vec::new()), Stage::Memos)
             }
-            self.read = self.read.next();
-            if start.elapsed() >= MAX_ADVANCE_TIME {
-                return Ok(Some(self));
+            Stage::Rows(from) => {
+                let (slice, next) = self.slice(from)?;
+                for (key, value) in slice {
+                    self.convert(&key, value, &mut rows)?;
+                    // One old row may give thousands.
+                    if rows.len() >= SLICE_ROWS {
+                        self.write(std::mem::take(&mut rows))?;
+                    }
+                }
+                next.map_or(Stage::Blocks(Height(1)), Stage::Rows)
             }
-        }
-        Ok(None)
-    }
-
-    fn copy_slice(mut self) -> Result<Option<Self>, IndexError> {
-        let (store, mut memos, mut rows) = (self.old.store().clone(), HashMap::new(), Vec::new());
-        for row in self.old.range(&[], &self.next_key).take(SLICE_ROWS) {
-            let (key, value) = row?;
-            if key != OLD_TIP {
-                rows.push(self.converted(&key, value, &mut memos)?);
+            &Stage::Blocks(mut height) if height <= self.tip.height => {
+                let start = Instant::now();
+                while height <= self.tip.height
+                    && rows.len() < SLICE_ROWS
+                    && start.elapsed() < MAX_ADVANCE_TIME
+                {
+                    self.note_block(height, read(height)?, &mut rows)?;
+                    height = height.next();
+                }
+                Stage::Blocks(height)
             }
-            self.next_key = [&key[..], &[0]].concat();
-        }
-        if rows.is_empty() {
-            self.new.insert(TIP, encode(&self.tip))?;
-            store.checkpoint(&[&self.new])?;
-            let lacking = self.read.next();
-            tracing::info!(%lacking, "converted the index by account, since a block is not here");
-            return Ok(None);
-        }
-        self.new.update(rows.into_iter().map(|(key, value)| (key, Some(value))))?;
-        if store.dirty_bytes() >= DIRTY_BYTES {
-            store.checkpoint(&[&self.new])?;
-        }
+            Stage::Blocks(_) => {
+                self.new.insert(TIP, encode(&(self.tip, &self.flaws)))?;
+                self.new.store().checkpoint(&[&self.new])?;
+                tracing::info!("converted the index by account, since a block is not here");
+                return Ok(None);
+            }
+        };
+        self.write(rows)?;
         Ok(Some(self))
     }
 
-    /// An old key's length tells its kind, except that payments and events share one.
-    fn converted(
-        &self,
-        key: &[u8],
-        value: Value,
-        memos: &mut HashMap<Vec<u8>, Option<String>>,
-    ) -> Result<(Vec<u8>, Value), IndexError> {
-        let under = |rows: Rows, old_prefix: usize| [&rows.prefix(), &key[old_prefix..]].concat();
-        let Some((address, place)) = key.split_first_chunk().filter(|it| it.1.len() == 8) else {
-            let kinds: [(&[u8], _); 3] = [
-                (b"lines", Rows::Lines),
-                (b"payouts", Rows::Payouts),
-                (&[0xff; 33], Rows::Credits),
-            ];
-            let kind = kinds.into_iter().find(|it| key.starts_with(it.0));
-            let (prefix, rows) = kind.ok_or(IndexError::Unreadable)?;
-            return Ok((under(rows, prefix.len()), value));
-        };
-        if let Some(&contract) = self.contracts.get::<[u8; 32]>(address)
-            && self.events_in(&value).is_some()
+    /// Some old rows, and the key at which to go on.
+    fn slice(&self, from: &[u8]) -> Result<(OldRows, Option<Vec<u8>>), IndexError> {
+        let slice: Vec<_> = self.old.range(&[], from).take(SLICE_ROWS).collect::<Result<_, _>>()?;
+        let next = slice.last().map(|(key, _)| [&key[..], &[0]].concat());
+        Ok((slice, next))
+    }
+
+    fn write(&mut self, rows: NewRows) -> Result<(), IndexError> {
+        self.new.update(rows)?;
+        if self.new.store().dirty_bytes() >= DIRTY_BYTES {
+            self.new.store().checkpoint(&[&self.new])?;
+        }
+        Ok(())
+    }
+
+    fn note_late_memo(&mut self, key: &[u8], value: &Value) -> Result<(), IndexError> {
+        if value.link_count() > 0
+            && let Some((contract, (_, called, ..))) = self.events_in(key, value)
+            && contract == called
+            && let Some((place, memo)) = place_of(key).zip(EventLog(value.tree(0)?).memo()?)
         {
-            return Ok((under(Rows::Events(contract), address.len()), value));
+            self.late_memos.insert(place.pack(), (called, memo));
         }
-        let (account, mut noted) = (Address(*address), Vec::<Noted>::new());
-        for moved @ (reason, change, other) in decoded::<Vec<Moved>>(&value)? {
-            let payer = if matches!(change, Change::Out(_)) { Some(account) } else { other };
-            let Some(payer) = payer.filter(|_| reason == Reason::Payment) else {
-                noted.push((moved, None));
-                continue;
-            };
-            let memo = match memos.entry([&events_prefix(payer), place].concat()) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(unknown) => {
-                    let memo = self.only_memo(payer, unknown.key())?;
-                    unknown.insert(memo)
-                }
-            };
-            noted.push((moved, memo.clone()));
-        }
-        Ok((under(Rows::Payments(account), address.len()), Value::new(encode(&noted))))
+        Ok(())
     }
 
-    /// Nothing if the row is a payment, which anyone could make to the address of a contract's events.
-    fn events_in(&self, value: &Value) -> Option<Row> {
-        decoded::<Row>(value).ok().filter(|it| self.contracts.contains_key(&events_prefix(it.1)))
-    }
-
-    /// The memo among a callee's events under `key`. If it gave several, nothing says which payment had which.
-    fn only_memo(&self, callee: Address, key: &[u8]) -> Result<Option<String>, IndexError> {
-        let Some(value) = self.old.get(key)? else { return Ok(None) };
-        let Some((.., own)) = self.events_in(&value).filter(|it| it.1 != callee) else {
-            return Ok(None);
+    /// Stamps a block, and lists its events if the old index has none.
+    fn note_block(
+        &mut self,
+        height: Height,
+        block: Option<Summary>,
+        rows: &mut NewRows,
+    ) -> Result<(), IndexError> {
+        let is_tip = height == self.tip.height;
+        let hash = block.as_ref().map(|it| it.reference.hash);
+        if is_tip && hash.is_some_and(|it| it != self.tip.hash) {
+            return Err(IndexError::OtherChain(height));
+        }
+        let time = match &block {
+            Some(block) => Some(block.block.time),
+            None if is_tip => Some(self.tip_time),
+            None => lines::time_of(&*self.lines, &self.new, height)?,
         };
-        let mut memos = Vec::from_iter(own.iter().filter_map(|it| it.1.memo().map(str::to_owned)));
-        let log = (value.link_count() > 0).then(|| value.tree(0)).transpose()?.map(EventLog);
-        for event in log.iter().flat_map(|log| log.from(0)) {
-            let event = event?;
-            memos.extend(event.memo().filter(|_| event.callee() == Some(callee)).map(Into::into));
+        let hash = hash.or(is_tip.then_some(self.tip.hash));
+        rows.extend(time.map(|time| stamps::row(height, hash, time)));
+        match block.filter(|it| !it.is_unverified) {
+            _ if self.has_events => {}
+            Some(block) => {
+                let receipts = block.outcome.receipts.iter().enumerate();
+                for (ordinal, receipt) in receipts.filter(|it| it.1.ended()) {
+                    rows.extend(events::rows(receipt, Location { height, ordinal }, None));
+                }
+            }
+            None => self.flaws.events.set(height.0, true),
         }
-        Ok(memos.into_iter().all_equal_value().ok())
+        Ok(())
+    }
+
+    /// An old key's length tells its kind, except that payments and events share one.
+    fn convert(&self, key: &[u8], value: Value, rows: &mut NewRows) -> Result<(), IndexError> {
+        if [THIRD_TIP, FOURTH_TIP].contains(&key) {
+            return Ok(());
+        }
+        let under = |rows: Rows, old_prefix: usize| [&rows.prefix(), &key[old_prefix..]].concat();
+        let place = place_of(key).ok_or(IndexError::Unreadable)?;
+        let late = self.late_memos.get(&place.pack());
+        let Some((address, _)) = key.split_first_chunk().filter(|it| it.1.len() == 8) else {
+            let listing = || payouts::listing(late.map(|it| &*it.1));
+            let (kind, prefix, value) = match key {
+                _ if key.starts_with(b"lines") => (Rows::Lines, 5, value),
+                _ if key.starts_with(b"payouts") => (Rows::Payouts, 7, listing()),
+                _ if key.starts_with(&[0xff; 33]) => (Rows::Credits, 33, value),
+                _ => return Err(IndexError::Unreadable),
+            };
+            rows.push((under(kind, prefix), Some(value)));
+            return Ok(());
+        };
+        if let Some((contract, _)) = self.events_in(key, &value) {
+            rows.push((Rows::Events(contract).key(place), Some(value)));
+            return Ok(());
+        }
+        let account = Address(*address);
+        for (number, moved @ (reason, change, other)) in (0..).zip(decoded::<Vec<Moved>>(&value)?) {
+            let payer = if matches!(change, Change::Out(_)) { Some(account) } else { other };
+            let is_own = |called| reason != Reason::Payment || payer.is_none_or(|it| it == called);
+            let memo = late.filter(|it| is_own(it.0)).map(|it| &it.1);
+            let row = Value::new(encode(&(moved, memo)));
+            rows.push((payment_key(account, place, number), Some(row)));
+        }
+        Ok(())
+    }
+
+    /// A row of events and whose they are. Anyone could pay the address that their keys began with.
+    fn events_in(&self, key: &[u8], value: &Value) -> Option<(Address, Row)> {
+        let &contract = self.contracts.get(key.first_chunk::<32>().filter(|_| key.len() == 40)?)?;
+        let is_of_a_call = |it: &Row| self.contracts.contains_key(&events_prefix(it.1));
+        Some((contract, decoded(value).ok().filter(is_of_a_call)?))
     }
 }

@@ -2,42 +2,53 @@
 //!
 //! No block says whom a contract paid, so the archive runs the final chain a second time, from the
 //! genesis, on a state of its own. That gives the same index whether it saw a block being made or
-//! fetched it later, and no block waits for it. All of it can be made again from the blocks, unless
-//! some have been given up.
+//! fetched it later, and no block waits for it.
+//!
+//! An archive that lacks blocks cannot make it again. So an index is deleted only after a [survey] has read
+//! every block. Otherwise it is converted, taken back to an earlier block or set aside.
 
 mod cursor;
 mod entries;
 mod events;
+mod flaws;
+mod folder;
 mod keys;
 mod lines;
 mod migrate;
+mod page;
 mod payouts;
 mod replay;
 mod stamps;
+mod survey;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
-use marrowgate_disk::{Disk, DiskError, FsDisk, if_found};
+use marrowgate_disk::{Disk, FsDisk};
 use marrowgate_ledger::Fault;
-use marrowgate_replica::Branch;
-use marrowgate_state::{Options, StateError, Store};
+use marrowgate_replica::{BlockStore, Branch, Lookup, Summary, View};
+use marrowgate_state::StateError;
 use marrowgate_types::{Genesis, Height};
 use tokio::sync::{Notify, watch};
 
 pub use self::cursor::{Cursor, CursorError, Position};
 pub use self::entries::Statements;
 pub use self::events::{EventPosition, EventQuery, ListedEvent};
+use self::flaws::Flaws;
+use self::folder::Folder;
 use self::migrate::Migration;
-use self::replay::{Replayer, can_read};
+pub use self::page::{EntryPosition, Page, Side};
+use self::replay::{Replayer, rewind};
+use self::survey::{Survey, Verdict};
+use super::permit::ReadPermit;
 use super::{BlockReader, IndexError, blocking};
 
 /// The wait after a failure that starting afresh would not cure.
 const RETRY: Duration = Duration::from_secs(60);
 /// The index waits while less room than this is free, since it can be made later and the chain cannot.
 const LEAST_FREE_BYTES: u64 = 256 << 20;
-const CACHE_BYTES: u64 = 64 << 20;
 
 impl From<StateError> for IndexError {
     fn from(error: StateError) -> Self {
@@ -47,9 +58,11 @@ impl From<StateError> for IndexError {
 
 /// The index by account, which publishes its [`Statements`] as it advances.
 pub struct AccountIndex {
-    folder: PathBuf,
+    folder: Folder,
     latest: watch::Sender<Option<(Branch, Arc<Statements>)>>,
     wanted: Notify,
+    /// Whether a read has met damage in it.
+    is_damaged: AtomicBool,
     damaged: Notify,
 }
 
@@ -57,9 +70,10 @@ impl AccountIndex {
     /// Running the chain twice has a cost. Unless the index is `wanted` now, or was begun earlier, it
     /// is begun when a client first asks.
     pub fn new(folder: PathBuf, wanted: bool) -> Self {
-        let (latest, damaged) = Default::default();
-        let accounts = Self { folder, latest, wanted: Notify::new(), damaged };
-        if wanted || accounts.folder.try_exists().unwrap_or(true) {
+        let (latest, is_damaged, damaged) = Default::default();
+        let accounts =
+            Self { folder: Folder(folder), latest, wanted: Notify::new(), is_damaged, damaged };
+        if wanted || accounts.folder.0.try_exists().unwrap_or(true) {
             accounts.wanted.notify_one();
         }
         accounts
@@ -83,9 +97,10 @@ impl AccountIndex {
         }
     }
 
-    /// Asks for a new index, because a read met damage.
+    /// Asks for a new index, because a read met damage. Until one can be made, this one serves what it can.
     pub fn rebuild(&self) {
-        self.damaged.notify_waiters();
+        self.is_damaged.store(true, Ordering::Relaxed);
+        self.damaged.notify_one();
     }
 
     /// Follows the final chain for ever. No failure here stops the node.
@@ -94,83 +109,162 @@ impl AccountIndex {
         if !reader.store.is_archive() {
             return std::future::pending().await;
         }
-        let mut afresh = false;
+        let mut failed_at = None::<Instant>;
         loop {
-            let branch = reader.views.borrow().branch;
-            let failure = self.index(genesis, reader, branch, afresh).await.err();
+            let ended = self.index(genesis, reader).await;
             self.latest.send_replace(None);
-            let had_begun_afresh = std::mem::replace(&mut afresh, false);
-            if reader.views.borrow().branch != branch {
-                afresh = true;
-                continue;
-            }
-            afresh = failure.as_ref().is_none_or(IndexError::invalidates_accounts);
-            let error = failure.map(|error| error.to_string());
-            tracing::warn!(error, afresh, "the index by account has failed, and will start again");
-            if had_begun_afresh || !afresh {
+            let Err(error) = ended else { continue };
+            let afresh = error.invalidates_accounts();
+            tracing::warn!(%error, afresh, "the index by account has failed, and will start again");
+            let is_repeated =
+                failed_at.replace(Instant::now()).is_some_and(|it| it.elapsed() < RETRY);
+            if is_repeated || !afresh {
                 tokio::time::sleep(RETRY).await;
+            }
+            if afresh && let Err(error) = self.retire(reader, error).await {
+                tracing::warn!(%error, "the index by account could not be replaced");
             }
         }
     }
 
-    /// Ends without an error if the index is found to be damaged, or the node has left `branch`.
-    async fn index(
-        &self,
-        genesis: &Genesis,
-        reader: &BlockReader,
-        branch: Branch,
-        afresh: bool,
-    ) -> Result<(), IndexError> {
+    /// Ends without an error if the node has left its branch, or the index has been deleted for a better one.
+    async fn index(&self, genesis: &Genesis, reader: &BlockReader) -> Result<(), IndexError> {
         let (folder, genesis, mut views) =
             (self.folder.clone(), genesis.clone(), reader.views.clone());
-        let disk = FsDisk::new(&folder).map_err(DiskError::io(&folder.display().to_string()))?;
+        let (disk, branch) = (folder.disk("")?, views.borrow().branch);
         await_room(&disk).await;
-        if !afresh {
-            migrate(folder.clone(), genesis.clone(), reader, &disk).await?;
-        }
-        let mut replayer = blocking(move || open(&folder, &genesis, afresh)).await?;
-        let mut damaged = std::pin::pin!(self.damaged.notified());
+        self.migrate(genesis.clone(), reader, &disk).await?;
+        let mut replayer = blocking(move || Replayer::open(&folder, &genesis)).await?;
+        let (mut survey, mut has_caught_up) = (Survey::default(), false);
         loop {
             await_room(&disk).await;
-            let (view, reader) = (views.borrow_and_update().clone(), reader.clone());
+            let (view, blocks) = (views.borrow_and_update().clone(), reader.store.clone());
             if view.branch != branch {
                 return Ok(());
             }
-            let target = view.finalized.block.height;
+            let last = view.finalized.clone();
             drop(view);
-            let moved;
-            (replayer, moved) = blocking(move || {
-                let moved = replayer.advance(&reader.store, target);
-                (replayer, moved)
+            let is_flawed =
+                replayer.flaws != Flaws::default() || self.is_damaged.load(Ordering::Relaxed);
+            let target = last.block.height;
+            let progress;
+            (replayer, survey, progress) = blocking(move || {
+                let progress = replayer.advance(&blocks, &last).and_then(|moved| {
+                    let verdict = is_flawed.then(|| survey.advance(&blocks, replayer.tip.height));
+                    Ok((moved, verdict.transpose()?))
+                });
+                (replayer, survey, progress)
             })
             .await;
-            let moved = moved?;
-            if moved || self.latest.borrow().is_none() {
+            let (moved, verdict) = progress?;
+            if verdict == Some(Verdict::Whole) {
+                self.latest.send_replace(None);
+                drop(replayer);
+                return self.delete().await;
+            }
+            if moved {
                 self.latest.send_replace(replayer.statements().map(|it| (branch, Arc::new(it))));
+            }
+            let is_whole = !is_flawed && replayer.tip.height == target && views.borrow().ready;
+            if is_whole && !std::mem::replace(&mut has_caught_up, true) {
+                let folder = self.folder.clone();
+                blocking(move || folder.delete_those_aside()).await?;
             }
             tokio::select! {
                 biased;
-                () = &mut damaged => return Ok(()),
-                () = std::future::ready(()), if moved => {}
+                () = self.damaged.notified() => {}
+                () = std::future::ready(()), if moved || verdict == Some(Verdict::Open) => {}
                 changed = views.changed() => if changed.is_err() { std::future::pending().await },
             }
         }
     }
+
+    /// Deletes or converts an earlier release's index, if the folder has one.
+    async fn migrate(
+        &self,
+        genesis: Genesis,
+        reader: &BlockReader,
+        disk: &FsDisk,
+    ) -> Result<(), IndexError> {
+        let folder = self.folder.clone();
+        let begin = move || Migration::begin(folder.store()?, folder.lines()?, &genesis);
+        let Some(migration) = blocking(begin).await? else { return Ok(()) };
+        let tip = migration.tip.height;
+        let has_reached = |view: &View| view.finalized.block.height >= tip;
+        // A node that is ready at an earlier block has been restored.
+        let view = await_view(reader, |it| it.ready || has_reached(it)).await;
+        let last = view.finalized.block.height.min(tip);
+        drop(view);
+        if has_every_block(reader, last).await? {
+            drop(migration);
+            return self.delete().await;
+        }
+        await_view(reader, has_reached).await;
+        let mut left = Some(migration);
+        while let Some(migration) = left {
+            await_room(disk).await;
+            let blocks = reader.store.clone();
+            left = blocking(move || migration.advance(|height| summary(&blocks, height))).await?;
+        }
+        Ok(())
+    }
+
+    /// Does away with an index that cannot go on after `failure`, or mends it if it cannot be made again.
+    async fn retire(&self, reader: &BlockReader, failure: IndexError) -> Result<(), IndexError> {
+        let last = await_view(reader, |it| it.ready).await.finalized.clone();
+        if has_every_block(reader, last.block.height).await? {
+            return self.delete().await;
+        }
+        self.is_damaged.store(false, Ordering::Relaxed);
+        let (folder, blocks) = (self.folder.clone(), reader.store.clone());
+        blocking(move || {
+            if matches!(failure, IndexError::OtherChain(_) | IndexError::State(_)) {
+                match rewind(&folder, &blocks, &last) {
+                    Ok(true) => return Ok(()),
+                    Err(error) if !error.invalidates_accounts() => return Err(error),
+                    _ => {}
+                }
+            }
+            let aside = folder.set_aside()?;
+            tracing::error!(
+                "the index by account cannot go on, and this archive lacks blocks to make it again. \
+                 It is kept in {}, and a new one is begun. If another archive has a sound one, stop \
+                 both nodes and copy its folder `data/accounts`",
+                aside.display()
+            );
+            Ok(())
+        })
+        .await
+    }
+
+    async fn delete(&self) -> Result<(), IndexError> {
+        tracing::info!("the archive has every block, so it makes the index by account again");
+        self.is_damaged.store(false, Ordering::Relaxed);
+        let folder = self.folder.clone();
+        Ok(blocking(move || folder.delete()).await?)
+    }
 }
 
-async fn migrate(
-    folder: PathBuf,
-    genesis: Genesis,
-    reader: &BlockReader,
-    disk: &FsDisk,
-) -> Result<(), IndexError> {
-    let mut left = blocking(move || Migration::begin(open_store(&folder)?, &genesis)).await?;
-    while let Some(migration) = left {
-        await_room(disk).await;
+async fn await_view(reader: &BlockReader, is_it: impl Fn(&View) -> bool) -> Arc<View> {
+    let view = reader.views.clone().wait_for(|it| is_it(it)).await.map(|it| it.clone());
+    let Ok(view) = view else { return std::future::pending().await };
+    view
+}
+
+async fn has_every_block(reader: &BlockReader, last: Height) -> Result<bool, IndexError> {
+    let (mut survey, mut verdict) = (Survey::default(), Ok(Verdict::Open));
+    while matches!(verdict, Ok(Verdict::Open)) {
         let blocks = reader.store.clone();
-        left = blocking(move || migration.advance(|height| can_read(&blocks, height))).await?;
+        (verdict, survey) = blocking(move || (survey.advance(&blocks, last), survey)).await;
     }
-    Ok(())
+    Ok(verdict? == Verdict::Whole)
+}
+
+/// A block without its transactions, if it is on this node's disk.
+fn summary(blocks: &BlockStore, height: Height) -> Result<Option<Summary>, IndexError> {
+    let _permit = ReadPermit::wait(height)?;
+    let Lookup::Found(found) = blocks.summary(height)? else { return Ok(None) };
+    Ok(Some(found))
 }
 
 async fn await_room(disk: &FsDisk) {
@@ -181,23 +275,4 @@ async fn await_room(disk: &FsDisk) {
         );
         tokio::time::sleep(RETRY).await;
     }
-}
-
-fn open(folder: &Path, genesis: &Genesis, afresh: bool) -> Result<Replayer, IndexError> {
-    let name = folder.display().to_string();
-    if afresh {
-        if_found(std::fs::remove_dir_all(folder)).map_err(DiskError::io(&name))?;
-    }
-    Replayer::open(open_store(folder)?, part(folder, "index")?, part(folder, "lines")?, genesis)
-}
-
-fn open_store(folder: &Path) -> Result<Store, IndexError> {
-    let options = Options { cache_bytes: CACHE_BYTES, ..Options::default() };
-    Ok(Store::new(part(folder, "state")?, options)?)
-}
-
-fn part(folder: &Path, name: &str) -> Result<Arc<FsDisk>, DiskError> {
-    FsDisk::new(folder.join(name))
-        .map(Arc::new)
-        .map_err(DiskError::io(&folder.display().to_string()))
 }

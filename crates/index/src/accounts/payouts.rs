@@ -24,7 +24,7 @@ type Group = (Vec<u8>, Vec<u8>, Vec<Short>);
 pub(super) fn rows(
     place: Location,
     credits: &[(Address, Amount)],
-    late_memo: Option<String>,
+    late_memo: Option<&str>,
 ) -> impl Iterator<Item = (Vec<u8>, Option<Value>)> {
     let groups = credits.chunks(GROUP_CREDITS).map(move |credits| {
         let (first, last) = (credits[0].0.0, credits[credits.len() - 1].0.0);
@@ -36,8 +36,11 @@ pub(super) fn rows(
         );
         ([&Rows::Credits.key(place)[..], &last].concat(), Some(Value::new(encode(&group))))
     });
-    let listing = late_memo.map_or(vec![LISTED], |memo| encode(&(LISTED, memo)));
-    groups.chain(credits.first().map(|_| (Rows::Payouts.key(place), Some(Value::new(listing)))))
+    groups.chain(credits.first().map(|_| (Rows::Payouts.key(place), Some(listing(late_memo)))))
+}
+
+pub(super) fn listing(late_memo: Option<&str>) -> Value {
+    Value::new(late_memo.map_or(vec![LISTED], |memo| encode(&(LISTED, memo))))
 }
 
 /// What the large payouts from a place on have paid to `address`, in order, and with which late memo.

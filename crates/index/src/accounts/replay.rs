@@ -4,6 +4,7 @@
 //! them has a hint of the place. What a call moved besides is kept in the tree of *payments*. The lines
 //! and hints are made durable before the state and that tree, so a restart may repeat but never skips.
 
+mod resume;
 #[cfg(test)]
 mod tests;
 
@@ -13,24 +14,28 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use marrowgate_disk::Disk;
 use marrowgate_ledger::{Landing, Ledger, Outcome, State};
-use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
+use marrowgate_replica::{BlockStore, LoggedBlock, Lookup, Tip};
 use marrowgate_state::{Store, Tree, Value};
 use marrowgate_types::{BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode};
 use parking_lot::Mutex;
 
+use self::resume::reference;
+pub(super) use self::resume::rewind;
 use super::entries::{Statements, landed};
 use super::events;
-use super::keys::{Rows, TIP};
+use super::flaws::Flaws;
+use super::folder::Folder;
+use super::keys::{TIP, decoded, payment_key};
 use super::lines::{Line, LineWriter, lines_of};
 use super::payouts::{self, LARGE_CREDITS};
-use super::stamps::Stamp;
+use super::stamps::{self, short};
 use crate::IndexError;
 use crate::index::{Index, Key, Location};
 use crate::permit::ReadPermit;
 
-/// The books are saved when this much has changed, or after this many blocks.
+/// The books are saved when this much has changed, or after this many blocks. Once they have caught up, they
+/// are saved after each segment too, since the archive could lose that before a restart.
 pub(super) const DIRTY_BYTES: u64 = 96 << 20;
 const SAVE_BLOCKS: u64 = 1_024;
 /// How long one call works, so that the node can stop during a long rebuild.
@@ -61,11 +66,6 @@ fn prepare(blocks: &BlockStore, height: Height) -> Result<Option<Prepared>, Inde
     Ok(Some(Prepared { logged, digest, keys: keys_of(&lines), lines }))
 }
 
-pub(super) fn can_read(blocks: &BlockStore, height: Height) -> Result<bool, IndexError> {
-    let _permit = ReadPermit::wait(height)?;
-    Ok(matches!(blocks.block(height)?, Lookup::Found(_)))
-}
-
 fn digest_of(Outcome { receipts, repeats }: &Outcome) -> Hash {
     let receipts = Vec::from_iter(receipts.iter().map(|it| Hash::of(&encode(it))));
     Hash::of(&encode(&(receipts, repeats)))
@@ -81,13 +81,28 @@ fn keys_of(lines: &[Line]) -> Vec<(Key, usize)> {
     lines.iter().enumerate().flat_map(of_line).collect()
 }
 
+/// The last tree of payments that was saved in this release's form, with its tip and its flaws.
+fn saved(store: &Store) -> Result<Option<(Tree, BlockRef, Flaws)>, IndexError> {
+    for payments in store.roots().into_iter().rev().filter_map(|root| store.open(root)) {
+        if let Some(row) = payments.get(TIP)? {
+            let (tip, flaws) = decoded(&row)?;
+            return Ok(Some((payments, tip, flaws)));
+        }
+    }
+    Ok(None)
+}
+
 pub(super) struct Replayer {
     ledger: Ledger,
     /// The calls that have landed in the block that is running.
     landings: Arc<Mutex<Vec<Landing>>>,
-    tip: BlockRef,
-    /// Whether the tip has been seen to be on the final chain. Saved books may be of a lost one.
-    is_checked: bool,
+    pub(super) tip: BlockRef,
+    /// The height up to which it has been seen to be of the final chain. Saved books may be of a lost
+    /// one, or ahead of a node that is mending its state.
+    checked: Option<Height>,
+    pub(super) flaws: Flaws,
+    /// Whether a segment has ended since the last save.
+    is_save_due: bool,
     state: State,
     payments: Tree,
     index: Index,
@@ -95,49 +110,65 @@ pub(super) struct Replayer {
 }
 
 impl Replayer {
-    pub(super) fn open(
-        store: Store,
-        hints: Arc<dyn Disk>,
-        lines: Arc<dyn Disk>,
-        genesis: &Genesis,
-    ) -> Result<Self, IndexError> {
+    /// Opens the saved index, or begins one if the folder has none.
+    pub(super) fn open(folder: &Folder, genesis: &Genesis) -> Result<Self, IndexError> {
+        let (store, hints) = (folder.store()?, folder.hints()?);
         let (ledger, landings) =
             (Ledger::new(genesis, store.clone()), Arc::<Mutex<Vec<_>>>::default());
         let watched = landings.clone();
         ledger.watch_landings(move |landing| watched.lock().push(landing));
-        let saved = store.roots().last().and_then(|&root| store.open(root));
-        let tip = saved.as_ref().map(|payments| payments.get(TIP)).transpose()?.flatten();
-        let tip = tip.and_then(|value| borsh::from_slice::<BlockRef>(&value.bytes).ok());
-        if tip.is_none() {
-            Index::discard(&*hints)?;
-        }
-        let (index, hinted, _) = Index::open(hints, genesis.chain())?;
-        let (tip, state, payments) = match tip.filter(|tip| tip.height <= hinted).zip(saved) {
-            Some((tip, payments)) => (tip, ledger.open_state(tip.state_root)?, payments),
+        let (payments, tip, flaws, state) = match saved(&store)? {
+            Some((payments, tip, flaws)) => {
+                (payments, tip, flaws, ledger.open_state(tip.state_root)?)
+            }
+            None if store.stats().chunks > 0 => return Err(IndexError::Unusable),
             None => {
+                Index::discard(&*hints)?;
                 let state = ledger.genesis_state()?;
-                (genesis.reference(state.root()), state, store.tree())
+                (store.tree(), genesis.reference(state.root()), Flaws::default(), state)
             }
         };
+        let (index, hinted, _) = Index::open(hints, genesis.chain())?;
+        if hinted < tip.height {
+            return Err(IndexError::Unusable);
+        }
         Ok(Self {
             ledger,
             landings,
             tip,
-            is_checked: tip.height == Height::ZERO,
+            checked: None,
+            flaws,
+            is_save_due: false,
             state,
             payments,
             index,
-            lines: LineWriter::open(lines, tip.height)?,
+            lines: LineWriter::open(folder.lines()?, tip.height)?,
         })
     }
 
-    /// Runs some of the blocks up to `target` that are here, and says whether there were any.
-    pub(super) fn advance(
-        &mut self,
-        blocks: &BlockStore,
-        target: Height,
-    ) -> Result<bool, IndexError> {
-        self.check(blocks, target)?;
+    /// Moves towards the `last` final block, and says whether it has got any nearer.
+    pub(super) fn advance(&mut self, blocks: &BlockStore, last: &Tip) -> Result<bool, IndexError> {
+        let (before, target) = (self.checked, last.block.height);
+        let shared = self.tip.height.min(target);
+        if self.checked != Some(shared) {
+            self.checked = self.is_borne_out(blocks, last, shared)?.then_some(shared);
+        }
+        let from = self.tip.height;
+        self.run(blocks, target)?;
+        self.is_save_due |=
+            (from.0 + 1..=self.tip.height.0).any(|it| blocks.ends_segment(Height(it)));
+        if self.tip.height == target && self.is_save_due {
+            self.save()?;
+        }
+        if self.tip.height == from && from < target && blocks.given_up()?.contains(from.0 + 1) {
+            let is_lacking = reference(blocks, from.next())?.is_none();
+            is_lacking.then(|| self.skip(blocks, last)).transpose()?;
+        }
+        Ok(self.checked != before)
+    }
+
+    /// Runs some of the blocks up to `target` that are here.
+    fn run(&mut self, blocks: &BlockStore, target: Height) -> Result<(), IndexError> {
         let (start, from) = (Instant::now(), self.tip);
         let heights =
             (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < MAX_ADVANCE_TIME);
@@ -153,31 +184,40 @@ impl Replayer {
                 ready.into_iter().try_for_each(|it| self.enter(it?))
             })?;
         }
-        Ok(self.tip != from)
-    }
-
-    /// Holds the tip against the chain that is final up to `target`.
-    fn check(&mut self, blocks: &BlockStore, target: Height) -> Result<(), IndexError> {
-        if self.tip.height > target {
-            return Err(IndexError::Diverged(self.tip.height));
-        }
-        if !self.is_checked
-            && let Lookup::Found(found) = blocks.summary(self.tip.height)?
-        {
-            if found.reference != self.tip {
-                return Err(IndexError::Diverged(self.tip.height));
-            }
-            self.is_checked = true;
-        }
         Ok(())
     }
 
-    /// What clients may be told, once the index is known to be of the final chain.
+    /// Whether a block that is here shows that the index is of the final chain up to `height`.
+    fn is_borne_out(
+        &self,
+        blocks: &BlockStore,
+        last: &Tip,
+        height: Height,
+    ) -> Result<bool, IndexError> {
+        if height == Height::ZERO {
+            return Ok(true);
+        }
+        let final_hash = match height == last.block.height {
+            true => Some(last.block.hash),
+            false => reference(blocks, height)?.map(|it| it.hash),
+        };
+        match final_hash.zip(stamps::hash_at(&self.payments, height)?) {
+            Some((hash, own)) if short(hash) != own => Err(IndexError::OtherChain(height)),
+            both => Ok(both.is_some()),
+        }
+    }
+
+    /// What clients may be told: as much as is known to be of the final chain.
     pub(super) fn statements(&self) -> Option<Statements> {
-        let (payments, hints) = (self.payments.clone(), self.index.snapshot());
-        let (height, state) = (self.tip.height, self.state.clone());
-        let (lines, lines_from) = (self.lines.disk.clone(), self.lines.kept_from());
-        self.is_checked.then_some(Statements { height, state, payments, hints, lines, lines_from })
+        Some(Statements {
+            height: self.checked?,
+            state: self.state.clone(),
+            payments: self.payments.clone(),
+            hints: self.index.snapshot(),
+            lines: self.lines.disk.clone(),
+            lines_from: self.lines.kept_from().unwrap_or(self.tip.height.next()),
+            flaws: self.flaws.clone(),
+        })
     }
 
     fn enter(&mut self, prepared: Prepared) -> Result<(), IndexError> {
@@ -185,23 +225,27 @@ impl Replayer {
         let _permit = prepared.digest.map(|_| ReadPermit::wait(height)).transpose()?;
         let Prepared { mut logged, digest, mut lines, mut keys } = prepared;
         if logged.block.parent != self.tip.hash {
-            return Err(IndexError::Diverged(height));
+            return Err(IndexError::OtherChain(self.tip.height));
         }
         let (state, outcome) =
             self.ledger.run_block(&self.state, &logged.block, logged.transactions())?;
         let is_same =
             digest.map_or_else(|| outcome == *logged.outcome, |it| it == digest_of(&outcome));
-        if state.root() != logged.reference.state_root || !is_same {
+        if state.root() != logged.reference.state_root || !is_same && !logged.is_unverified {
             return Err(IndexError::Diverged(height));
         }
         self.note_payments(height, &outcome)?;
         logged.outcome = Arc::new(outcome);
+        if !is_same {
+            lines = lines_of(&logged);
+            keys = keys_of(&lines);
+        }
         // An earlier state, such as one from before the block was prepared, may not know its price.
         if let Some(line) = Line::income(&logged, &state) {
             keys.push((Key::Account(self.ledger.genesis().fee_account), lines.len()));
             lines.push(line);
         }
-        (self.tip, self.state, self.is_checked) = (logged.reference, state, true);
+        (self.tip, self.state, self.checked) = (logged.reference, state, Some(height));
         self.note_lines(logged.block.time, &lines, keys)
     }
 
@@ -214,7 +258,7 @@ impl Replayer {
     ) -> Result<(), IndexError> {
         let height = self.tip.height;
         self.lines.append((height, time), lines, &mut self.payments)?;
-        self.payments.insert(&Stamp::key(height), encode(&Stamp::new(self.tip, time)))?;
+        self.payments.update([stamps::row(height, Some(self.tip.hash), time)])?;
         self.index.add_block(height, keys);
         self.index.maintain(height, &Ranges::default(), Height(1))?;
         if self.ledger.store().dirty_bytes() >= DIRTY_BYTES || height.0.is_multiple_of(SAVE_BLOCKS)
@@ -236,27 +280,26 @@ impl Replayer {
         let ended = outcome.receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
         let rows = ended.flat_map(|(ordinal, receipt)| {
             let place = Location { height, ordinal };
-            let memo = late_memos.get(&receipt.id);
-            let rows = landings
-                .get(&receipt.id)
-                .into_iter()
-                .flat_map(move |it| landed(it, receipt, memo.cloned()));
+            let memo = late_memos.get(&receipt.id).map(String::as_str);
+            let rows =
+                landings.get(&receipt.id).into_iter().flat_map(move |it| landed(it, receipt, memo));
             let log = landings.get(&receipt.id).and_then(|it| it.more_events.as_ref());
             let credits = landings.get(&receipt.id).map(|it| &it.credits[..]);
             let large = credits.filter(|it| it.len() >= LARGE_CREDITS).unwrap_or_default();
-            rows.map(move |(address, moved)| {
-                (Rows::Payments(address).key(place), Some(Value::new(encode(&moved))))
+            rows.map(move |(address, number, noted)| {
+                (payment_key(address, place, number), Some(Value::new(encode(&noted))))
             })
-            .chain(payouts::rows(place, large, memo.cloned()))
+            .chain(payouts::rows(place, large, memo))
             .chain(events::rows(receipt, place, log))
         });
         Ok(rows.chunks(SLICE_ROWS).into_iter().try_for_each(|it| self.payments.update(it))?)
     }
 
     fn save(&mut self) -> Result<(), IndexError> {
-        self.lines.save()?;
+        self.is_save_due = false;
+        self.lines.save(self.tip.height)?;
         self.index.flush(self.tip.height)?;
-        self.payments.insert(TIP, encode(&self.tip))?;
+        self.payments.insert(TIP, encode(&(self.tip, &self.flaws)))?;
         let store = self.ledger.store();
         store.checkpoint(&[self.state.tree(), &self.payments])?;
         store.retain(&[self.state.root(), self.payments.root()]);

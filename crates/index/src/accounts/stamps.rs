@@ -1,37 +1,49 @@
 //! What the index keeps of every block, so that a listing needs none that has been given up.
+//!
+//! Only a block that was gone before the index could stamp it has no stamp. The last one always has.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{BlockRef, Height, Timestamp};
+use marrowgate_state::{Tree, Value};
+use marrowgate_types::{BlockHash, Height, Timestamp, encode};
 
 use super::entries::Statements;
-use super::keys::Rows;
+use super::keys::{Rows, decoded};
+use crate::IndexError;
 use crate::index::Location;
-use crate::{BlockReader, IndexError};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Stamp {
-    /// The start of the block's hash.
-    pub(super) hash: u64,
+    /// The start of the block's hash, unless only its time is known.
+    pub(super) hash: Option<u64>,
     pub(super) time: Timestamp,
 }
 
-impl Stamp {
-    pub(super) fn new(block: BlockRef, time: Timestamp) -> Self {
-        Self { hash: u64::from_be_bytes(block.hash.0.as_chunks().0[0]), time }
-    }
+pub(super) fn short(hash: BlockHash) -> u64 {
+    u64::from_be_bytes(hash.0.as_chunks().0[0])
+}
 
-    pub(super) fn key(height: Height) -> Vec<u8> {
-        Rows::Stamps.key(Location { height, ordinal: 0 })
-    }
+fn key(height: Height) -> Vec<u8> {
+    Rows::Stamps.key(Location { height, ordinal: 0 })
+}
+
+pub(super) fn row(
+    height: Height,
+    hash: Option<BlockHash>,
+    time: Timestamp,
+) -> (Vec<u8>, Option<Value>) {
+    (key(height), Some(Value::new(encode(&Stamp { hash: hash.map(short), time }))))
+}
+
+/// The start of the hash of the block that was indexed at `height`, if that is known.
+pub(super) fn hash_at(payments: &Tree, height: Height) -> Result<Option<u64>, IndexError> {
+    let stamp = payments.get(&key(height))?.map(|row| decoded::<Stamp>(&row)).transpose()?;
+    Ok(stamp.and_then(|it| it.hash))
 }
 
 impl Statements {
-    /// The rows that were [converted](super::migrate) include no stamps, so their blocks are read.
-    pub(super) fn stamp(&self, reader: &BlockReader, height: Height) -> Result<Stamp, IndexError> {
-        if let Some(row) = self.payments.get(&Stamp::key(height))? {
-            return borsh::from_slice(&row.bytes).map_err(|_| IndexError::Unreadable);
-        }
-        let (block, time) = reader.reference(height)?.ok_or(IndexError::Fetching(height))?;
-        Ok(Stamp::new(block, time))
+    /// The stamp of the first block from `height` on that has one.
+    pub(super) fn stamp_from(&self, height: Height) -> Result<Stamp, IndexError> {
+        let row = self.payments.range(&Rows::Stamps.prefix(), &key(height)).next();
+        decoded(&row.ok_or(IndexError::Unreadable)??.1)
     }
 }

@@ -23,6 +23,8 @@ const FORMAT: Format = Format { magic: *b"mgic", version: 4 };
 const FAN_IN: usize = 8;
 /// Runs of this level hold about a billion entries, and merging them would take too much room.
 const TOP_LEVEL: u8 = 4;
+/// An index that is saved often has far smaller ones. They are merged while none has more pages than this.
+const SMALL_PAGES: u64 = 1 << 18;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Listing {
@@ -169,7 +171,8 @@ impl Catalog {
     pub(super) fn due_for_merge(&self) -> Option<Vec<Run>> {
         let runs = self.runs();
         let levels = runs.chunk_by(|left, right| left.label.level == right.label.level);
-        let mut open_levels = levels.rev().filter(|level| level[0].label.level < TOP_LEVEL);
+        let is_open = |run: &Run| run.label.level < TOP_LEVEL || run.label.pages <= SMALL_PAGES;
+        let mut open_levels = levels.rev().filter(|level| level.iter().all(is_open));
         let fan_in = |level: u8| match runs.iter().any(|run| run.label.level > level) {
             true => FAN_IN,
             false => 2 + usize::from(self.salt[usize::from(level)]) % (FAN_IN - 1),

@@ -51,7 +51,7 @@ pub(super) struct Label {
     /// No entry is of a lower block.
     pub(super) lowest_height: u64,
     pub(super) highest_value: u64,
-    pages: u64,
+    pub(super) pages: u64,
 }
 
 impl Label {

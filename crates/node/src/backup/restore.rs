@@ -45,9 +45,11 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
 
     let mark = home.data().join(RESTORE_MARK);
     replace_file(&mark, &[]).map_err(at(&mark))?;
-    // These may tell of blocks that the home had lost, and are made again from those that it gets.
-    for index in [home.history_data(), home.accounts_data()].iter().filter(|_| plan.advances()) {
-        if_found(fs::remove_dir_all(index)).map_err(at(index))?;
+    // It may tell of blocks that the home had lost, and is made again from those that it gets. The index
+    // by account stays, since it may be all that is left of some blocks. It checks itself against the chain.
+    if plan.advances() {
+        let index = home.history_data();
+        if_found(fs::remove_dir_all(&index)).map_err(at(&index))?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
     take_addresses(home, &places)?;

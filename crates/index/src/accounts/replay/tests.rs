@@ -3,17 +3,19 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 
-use marrowgate_api::{Change, Reason};
-use marrowgate_disk::FsDisk;
-use marrowgate_ledger::{Entry, Kind, Receipt, Status};
+use marrowgate_api::{AccountEntry, Change, Reason};
+use marrowgate_disk::{Disk, FsDisk};
+use marrowgate_ledger::{Entry, Kind, Payments, Receipt, Status};
 use marrowgate_types::{Address, Amount, Nonce, Params, Rules, TxId, Units};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::accounts::lines::{Effect, Lines, Short};
+use crate::accounts::page::{EntryPosition, MOST_ENTRIES, Page, Side};
 
 const ACCOUNTS: f64 = 400_000.0;
+const SENDER: u32 = 7;
 
 struct Rig {
     folder: tempfile::TempDir,
@@ -37,7 +39,7 @@ fn open(folder: &tempfile::TempDir) -> Replayer {
         allocations: Vec::new(),
         rules: Some(Rules::CURRENT),
     };
-    crate::accounts::open(folder.path(), &genesis, false).unwrap()
+    Replayer::open(&Folder(folder.path().into()), &genesis).unwrap()
 }
 
 type Transfer = (TxId, u32, u32, Amount);
@@ -80,26 +82,52 @@ impl Rig {
             }
         }
         let (time, lines) = lines(transfers);
-        self.replayer.note_lines(time, &lines, keys_of(&lines)).unwrap();
+        self.note(time, &lines);
+    }
+
+    fn note(&mut self, time: Timestamp, lines: &[Line]) {
+        self.replayer.note_lines(time, lines, keys_of(lines)).unwrap();
+        self.replayer.checked = Some(self.replayer.tip.height);
+    }
+
+    /// Enters a block with one call of `SENDER`, which lands so.
+    fn land(&mut self, landing: Landing) {
+        let (id, effect) = (landing.call, Effect::Call { contract: landing.contract });
+        self.replayer.landings.lock().push(landing);
+        let receipt = Receipt {
+            id,
+            sender: account(SENDER),
+            nonce: Nonce(0),
+            entry: Entry::Included,
+            status: Status::Succeeded,
+            units: Units(0),
+            fee: Amount::ZERO,
+            sponsored: false,
+            kind: Kind::Transfer,
+        };
+        let (payer, fee, height) = (receipt.sender, Short(receipt.fee), self.replayer.tip.height);
+        self.replayer.tip.height = height.next();
+        let outcome = Outcome { receipts: vec![receipt], repeats: Vec::new() };
+        self.replayer.note_payments(height.next(), &outcome).unwrap();
+        self.note(Timestamp(1), &[Line::Ended { id, payer, fee, effect, memo: None }]);
     }
 
     /// An account's latest 100 transfers, and how many pages they took.
     fn latest(&self, rank: u32) -> (Vec<(TxId, Change)>, usize) {
         let (statements, address) = (self.replayer.statements().unwrap(), account(rank));
-        let (mut found, mut before, mut pages) = (Vec::new(), Some(u64::MAX), 0);
+        let (mut found, mut before, mut pages) = (Vec::new(), Some(EntryPosition::END), 0);
         while let Some(end) = before.filter(|_| found.len() < 100) {
             let (limit, read) = (100 - found.len(), Cell::new(0));
             let recall = |height| {
                 assert!(height < statements.lines_from && read.replace(read.get() + 1) < 64);
                 Ok(lines(transfers(height, self.block_size)))
             };
-            let (from, has_earlier) = statements.start_of_latest(address, end, limit).unwrap();
-            let (entries, _, more) =
-                statements.page_with(&recall, address, from..end, limit).unwrap();
+            let Page { entries, more, earlier, .. } =
+                statements.page_with(&recall, address, Side::Before(end), limit).unwrap();
             assert!(!more);
             let entries = entries.iter().filter(|it| it.reason == Reason::Transfer);
             found.splice(..0, entries.map(|it| (it.transaction.unwrap(), it.amount)));
-            (before, pages) = (has_earlier.then_some(from), pages + 1);
+            (before, pages) = (earlier, pages + 1);
         }
         (found, pages)
     }
@@ -132,7 +160,7 @@ fn one_page_has_the_latest_100_however_many_blocks_they_are_in_and_a_restart_kee
 
     drop(rig.replayer);
     let mut rig = Rig { replayer: open(&rig.folder), expected, ..rig };
-    rig.replayer.is_checked = true;
+    rig.replayer.checked = Some(rig.replayer.tip.height);
     rig.check();
     (0..30).for_each(|_| rig.block());
     rig.check();
@@ -142,7 +170,7 @@ fn one_page_has_the_latest_100_however_many_blocks_they_are_in_and_a_restart_kee
 #[test]
 fn lines_that_no_longer_fit_are_deleted_and_then_come_from_a_bounded_number_of_blocks() {
     let mut rig = Rig::new(150);
-    rig.replayer.lines.kept_bytes = 2 << 20;
+    (rig.replayer.lines.kept_bytes, rig.replayer.lines.file_blocks) = (2 << 20, 50);
     for _ in 0..16 {
         (0..50).for_each(|_| rig.block());
         rig.replayer.save().unwrap();
@@ -159,7 +187,7 @@ fn time_the_latest_100_entries() {
     let (mut rig, start) = (Rig::new(4_000), Instant::now());
     (0..millions * 250).for_each(|_| rig.block());
     println!("made and indexed in {:?}", start.elapsed());
-    rig.replayer.lines.save().unwrap();
+    rig.replayer.lines.save(rig.replayer.tip.height).unwrap();
     for is_cold in [true, false, true, false, true, false] {
         for part in ["lines", "index", "state"].into_iter().filter(|_| is_cold) {
             let (disk, mut bytes) = (rig.disk(part), 0);
@@ -176,46 +204,106 @@ fn time_the_latest_100_entries() {
 
 /// Enters a call that pays `count` accounts, among them its own sender, and checks some of their rows.
 fn pay_out(count: u32) {
-    let (mut rig, height, id) = (Rig::new(0), Height(1), TxId([1; 32]));
-    let (sender, contract, value) = (account(7), account(u32::MAX), Amount(5));
+    let (mut rig, call) = (Rig::new(0), TxId([1; 32]));
+    let (sender, contract, value) = (account(SENDER), account(u32::MAX), Amount(5));
     let credits = (1..=count).map(|rank| (account(rank), Amount(rank.into()))).sorted().collect();
     let (payments, more_events) = Default::default();
-    let landing = Landing { call: id, contract, value, credits, payments, more_events };
-    rig.replayer.landings.lock().push(landing);
-    let receipt = Receipt {
-        id,
-        sender,
-        nonce: Nonce(0),
-        entry: Entry::Included,
-        status: Status::Succeeded,
-        units: Units(0),
-        fee: Amount::ZERO,
-        sponsored: false,
-        kind: Kind::Transfer,
-    };
-    let outcome = Outcome { receipts: vec![receipt], repeats: Vec::new() };
-    rig.replayer.note_payments(height, &outcome).unwrap();
+    rig.land(Landing { call, contract, value, credits, payments, more_events });
 
-    rig.replayer.tip.height = height;
     let statements = rig.replayer.statements().unwrap();
-    let [place, later, end] = [0, 1, 2].map(|ordinal| Location { height, ordinal });
-    let since = |from, address| statements.places(address, from..end, 9).unwrap().1;
-    let row = |address| Vec::from_iter(since(place, address)[&place].iter().map(|it| it.0));
+    let first = |address| page(&statements, address, Side::From(EntryPosition::default())).unwrap();
+    let row = |address| {
+        Vec::from_iter(
+            first(address).entries.iter().map(|it| (it.reason, it.amount, it.counterparty)),
+        )
+    };
     for stranger in [account(count + 1), Address([0; 32]), Address([0xff; 32])] {
-        assert!(since(place, stranger).is_empty());
+        assert!(row(stranger).is_empty());
     }
-    assert!(since(later, sender).is_empty());
-    let paid = |rank: u32| (Reason::Payment, Change::In(Amount(rank.into())), None);
+    assert!(page(&statements, sender, Side::From(first(sender).next)).unwrap().entries.is_empty());
+    let paid = |rank: u32| (Reason::Payment, Change::In(Amount(rank.into())), Some(contract));
     for rank in 8..=count.min(200_000) {
         assert_eq!(row(account(rank)), [paid(rank)]);
     }
-    assert_eq!(row(sender), [(Reason::Value, Change::Out(value), None), paid(7)]);
+    assert_eq!(row(sender), [(Reason::Value, Change::Out(value), Some(contract)), paid(SENDER)]);
     let total = Amount((1..=u128::from(count)).sum());
     let own = [
         (Reason::Value, Change::In(value), Some(sender)),
         (Reason::Payment, Change::Out(total), None),
     ];
     assert_eq!(row(contract), own);
+}
+
+fn page(statements: &Statements, address: Address, side: Side) -> Result<Page, IndexError> {
+    statements.page_with(&|_| panic!("its lines are kept"), address, side, 1_000)
+}
+
+/// The pages from `side` on, until the last or until one is refused.
+fn pages(statements: &Statements, address: Address, side: Side) -> Vec<Result<Page, IndexError>> {
+    let follow = |last: &Result<Page, _>| {
+        let last = last.as_ref().ok()?;
+        let (next, earlier) = (last.more.then_some(last.next), last.earlier);
+        let as_a_client = |it: EntryPosition| it.to_string().parse().unwrap();
+        let side =
+            next.map(as_a_client).map(Side::From).or(earlier.map(as_a_client).map(Side::Before));
+        Some(page(statements, address, side?))
+    };
+    std::iter::successors(Some(page(statements, address, side)), follow).collect()
+}
+
+/// Enters a call in which the account of rank 0 is a callee, and pays these amounts.
+fn pay_as_callee(rig: &mut Rig, amounts: std::ops::Range<u32>) {
+    let (call, contract) = (TxId(account(amounts.start).0), account(u32::MAX));
+    let credits = amounts.map(|it| (account(it), Amount(it.into()))).collect();
+    let payments = vec![Payments { payer: account(0), credits, memo: Some("m".repeat(32)) }];
+    let (value, credits, more_events) = Default::default();
+    rig.land(Landing { call, contract, value, credits, payments, more_events });
+}
+
+fn amounts<'a>(pages: impl Iterator<Item = &'a Page>) -> Vec<u128> {
+    pages.flat_map(|it| &it.entries).map(|it| it.amount.size().0).collect()
+}
+
+#[test]
+fn pages_are_bounded_both_ways_and_split_only_a_transaction_that_fills_more_than_one() {
+    let (mut rig, most) = (Rig::new(0), MOST_ENTRIES as u32);
+    let counts = [3, most - 3, 1, most, 5 * most + 7, 2, most - 1, most + 1, 2 * most];
+    let end = counts.into_iter().fold(1, |first, count| {
+        pay_as_callee(&mut rig, first..first + count);
+        first + count
+    });
+    let statements = rig.replayer.statements().unwrap();
+    for side in [Side::From(EntryPosition::default()), Side::Before(EntryPosition::END)] {
+        let mut pages = Vec::from_iter(pages(&statements, account(0), side).into_iter().flatten());
+        pages.sort_by_key(|it| it.next);
+        assert_eq!(amounts(pages.iter()), Vec::from_iter(1..end.into()));
+        assert!(pages.iter().all(|it| (1..=MOST_ENTRIES).contains(&it.entries.len())));
+        for (height, count) in (1..).map(Height).zip(counts) {
+            let is_of_it = |entry: &AccountEntry| entry.height == height;
+            let spread = pages.iter().filter(|it| it.entries.iter().any(is_of_it)).count();
+            assert_eq!(spread > 1, count > most);
+        }
+    }
+}
+
+#[test]
+fn no_history_passes_over_unknown_blocks_from_either_side() {
+    let mut rig = Rig::new(0);
+    (1..=9).for_each(|amount| pay_as_callee(&mut rig, amount..amount + 1));
+    rig.replayer.flaws.entries.insert(4..=6);
+    let statements = rig.replayer.statements().unwrap();
+    let listed = |side| {
+        let pages = pages(&statements, account(0), side);
+        let is_refused = matches!(pages.last(), Some(Err(IndexError::Unlisted { .. })));
+        (amounts(pages.iter().flatten()), is_refused)
+    };
+    let at = |height| EntryPosition(crate::accounts::flaws::start_of(height), 0);
+    assert_eq!(listed(Side::From(EntryPosition::default())), (vec![1, 2, 3], true));
+    assert_eq!(listed(Side::From(at(6))), (vec![], true));
+    assert_eq!(listed(Side::From(at(7))), (vec![7, 8, 9], false));
+    assert_eq!(listed(Side::Before(EntryPosition::END)), (vec![7, 8, 9], true));
+    assert_eq!(listed(Side::Before(at(5))), (vec![], true));
+    assert_eq!(listed(Side::Before(at(4))), (vec![1, 2, 3], false));
 }
 
 #[test]

@@ -1,0 +1,76 @@
+//! The index's folder: its three parts, and earlier indexes that have been set aside.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use marrowgate_disk::{DiskError, FsDisk, if_found};
+use marrowgate_state::{Options, Store};
+
+use crate::IndexError;
+
+const STATE: &str = "state";
+const HINTS: &str = "index";
+const LINES: &str = "lines";
+/// The state says what the others are to hold, so it comes first.
+const PARTS: [&str; 3] = [STATE, HINTS, LINES];
+const ASIDE: &str = "aside";
+const CACHE_BYTES: u64 = 64 << 20;
+
+#[derive(Clone)]
+pub(super) struct Folder(pub(super) PathBuf);
+
+fn at<T>(path: &Path, result: std::io::Result<T>) -> Result<T, DiskError> {
+    result.map_err(DiskError::io(&path.display().to_string()))
+}
+
+impl Folder {
+    pub(super) fn disk(&self, part: &str) -> Result<Arc<FsDisk>, DiskError> {
+        let path = self.0.join(part);
+        at(&path, FsDisk::new(&path).map(Arc::new))
+    }
+
+    pub(super) fn store(&self) -> Result<Store, IndexError> {
+        let options = Options { cache_bytes: CACHE_BYTES, ..Options::default() };
+        Ok(Store::new(self.disk(STATE)?, options)?)
+    }
+
+    pub(super) fn hints(&self) -> Result<Arc<FsDisk>, DiskError> {
+        self.disk(HINTS)
+    }
+
+    pub(super) fn lines(&self) -> Result<Arc<FsDisk>, DiskError> {
+        self.disk(LINES)
+    }
+
+    fn remove(&self, name: &str) -> Result<(), DiskError> {
+        let path = self.0.join(name);
+        at(&path, if_found(fs::remove_dir_all(&path)).map(drop))
+    }
+
+    pub(super) fn delete(&self) -> Result<(), DiskError> {
+        PARTS.iter().try_for_each(|part| self.remove(part))
+    }
+
+    /// Moves the index to a new folder, and names that.
+    pub(super) fn set_aside(&self) -> Result<PathBuf, DiskError> {
+        let all = self.0.join(ASIDE);
+        at(&all, fs::create_dir_all(&all))?;
+        let mut own = all.join("1");
+        for number in 2u64.. {
+            if !at(&own, own.try_exists())? {
+                break;
+            }
+            own = all.join(number.to_string());
+        }
+        at(&own, fs::create_dir(&own))?;
+        for part in PARTS {
+            at(&own, if_found(fs::rename(self.0.join(part), own.join(part))))?;
+        }
+        Ok(own)
+    }
+
+    pub(super) fn delete_those_aside(&self) -> Result<(), DiskError> {
+        self.remove(ASIDE)
+    }
+}
