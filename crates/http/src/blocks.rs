@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use axum::response::IntoResponse;
 use marrowgate_api::{
-    BlockInfo, BlockOutcomes, BlockSummary, BriefOutcomes, ErrorCode, Level, Outcome, RawBlock,
+    BlockInfo, BlockOutcomes, BlockSummary, BriefOutcomes, ErrorCode, Level, RawBlock,
 };
 use marrowgate_index::{BlockGuard, Snapshot, summarize};
-use marrowgate_ledger::{Kind, Receipt};
+use marrowgate_ledger::Kind;
 use marrowgate_replica::Summary;
 use marrowgate_types::{BlockHash, Height, ProducerId, Round};
 
@@ -110,8 +110,7 @@ pub(super) async fn brief_outcomes(
         let rest = BlockOutcomes { repeats, ..some_outcomes(&logged, is_final, 0..0) };
         let mut brief = BriefOutcomes::new(rest);
         for receipt in logged.outcome.receipts.iter().filter(|it| describe::is_change(it)) {
-            let unverified = logged.is_unverified;
-            let outcome = Outcome { unverified, ..describe::outcome(receipt, is_final) };
+            let outcome = describe::outcome(receipt, is_final);
             brief.push(outcome, matches!(receipt.kind, Kind::Transfer));
         }
         Ok(binary(&brief))
@@ -216,17 +215,6 @@ pub(super) fn records(block: &Summary) -> usize {
     block.outcome.receipts.len() + block.outcome.repeats.len()
 }
 
-/// The changes of status among some of `block`'s receipts, each marked if those are unverified.
-pub(super) fn marked_changes(
-    block: &Summary,
-    receipts: &[Receipt],
-    is_final: bool,
-) -> Vec<Outcome> {
-    let mut changes = describe::changes(receipts, is_final);
-    changes.iter_mut().for_each(|change| change.unverified = block.is_unverified);
-    changes
-}
-
 /// A `range` of a block's receipts, which come first, and its repeats.
 ///
 /// Telling a nonce's loser from a copy takes earlier blocks, which not every node has. So a repeat
@@ -243,7 +231,7 @@ pub(super) fn some_outcomes(
         block: summarize(block),
         producer: block.block.producer,
         continuations: if start == 0 { block.block.continuations.clone() } else { Vec::new() },
-        outcomes: marked_changes(block, receipts, is_final),
+        outcomes: describe::changes(receipts, is_final),
         repeats: repeats.iter().map(|repeat| repeat.id).collect(),
     }
 }

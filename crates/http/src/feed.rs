@@ -220,7 +220,7 @@ impl Chosen {
         let all = &block.outcome;
         for position in positions {
             match all.receipts.get(position..=position) {
-                Some(receipt) => outcomes.extend(blocks::marked_changes(block, receipt, true)),
+                Some(receipt) => outcomes.extend(super::describe::changes(receipt, true)),
                 None => repeats.push(all.repeats[position - all.receipts.len()].id),
             }
         }

@@ -88,6 +88,11 @@ impl Handle {
         &self.blocks
     }
 
+    /// The task that computes unverified receipts again when requests need them, in `folder`. It never ends.
+    pub fn reruns(&self, folder: std::path::PathBuf) -> impl Future<Output = ()> + use<> {
+        self.blocks.clone().rerun(self.genesis.clone(), folder)
+    }
+
     pub(crate) fn pool(&self) -> &Pool {
         &self.pool
     }

@@ -109,6 +109,9 @@ impl From<IndexError> for Refused {
         match error {
             IndexError::Fetching(height) => Self::Fetching(height),
             IndexError::OnDisk(height) => Self::OnDisk(height),
+            IndexError::Unlisted { .. } | IndexError::Unproven { .. } => {
+                Self::new(ErrorCode::HistoryUnavailable, error.to_string())
+            }
             _ if error.invalidates_receipts() => Self::DamagedIndex,
             IndexError::State(fault) => fault.into(),
             _ => Self::internal(error),

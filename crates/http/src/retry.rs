@@ -44,6 +44,13 @@ impl Retries {
 }
 
 fn give_up(api: &Api, height: Height) -> Refused {
+    if let Some(reached) = api.node.blocks().rerun_for(height) {
+        let cause = format!(
+            "nothing vouches for the node's receipts of block {height}, so it is running the chain \
+             again, and has reached block {reached}"
+        );
+        return freshness::not_ready(&cause).into();
+    }
     if api.node.blocks().store.is_held_back(height) {
         let cause = format!(
             "the node's copy of block {height} had to be corrected, and it is waiting for a peer's"

@@ -121,9 +121,6 @@ async fn final_index(api: &Api) -> Reply<Arc<Statements>> {
 }
 
 fn refusal(api: &Api, error: IndexError) -> Refused {
-    if let IndexError::Unlisted { .. } = error {
-        return Refused::new(ErrorCode::HistoryUnavailable, error.to_string());
-    }
     if !error.is_damage() {
         return error.into();
     }

@@ -155,8 +155,8 @@ fn find(snapshot: &Snapshot, id: TxId, pooled: Option<Pooled>) -> Reply<Found> {
 fn outcome(snapshot: &Snapshot, id: TxId, pooled: Option<Pooled>) -> Reply<Option<Outcome>> {
     Ok(match find(snapshot, id, pooled)? {
         Found::Open(receipt) => Some(describe::outcome(&receipt, false)),
-        Found::Ended { receipt, height, is_unverified: unverified } => {
-            Some(Outcome { unverified, ..describe::outcome(&receipt, snapshot.is_final(height)) })
+        Found::Ended { receipt, height } => {
+            Some(describe::outcome(&receipt, snapshot.is_final(height)))
         }
         Found::Lost { height, .. } => {
             Some(Outcome::unpaid(id, TxStatus::Failed, snapshot.is_final(height)))
@@ -186,9 +186,7 @@ fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
 fn describe(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
     Ok(json(&match found {
         Found::Open(receipt) => open(api, snapshot, &receipt)?,
-        Found::Ended { receipt, height, is_unverified } => {
-            return ended(api, snapshot, &receipt, height, is_unverified);
-        }
+        Found::Ended { receipt, height } => return ended(api, snapshot, &receipt, height),
         Found::Lost { repeat, height, winner } => {
             let message = format!("transaction {winner} used its nonce first, so it had no effect");
             let (code, winner, stack) = ("nonce_used".into(), Some(winner), Vec::new());
@@ -240,14 +238,8 @@ fn open(api: &Api, snapshot: &Snapshot, receipt: &Receipt) -> Reply<TransactionI
     Ok(info)
 }
 
-fn ended(
-    api: &Api,
-    snapshot: &Snapshot,
-    receipt: &Receipt,
-    height: Height,
-    unverified: bool,
-) -> Reply {
-    let outcome = Outcome { unverified, ..describe::outcome(receipt, snapshot.is_final(height)) };
+fn ended(api: &Api, snapshot: &Snapshot, receipt: &Receipt, height: Height) -> Reply {
+    let outcome = describe::outcome(receipt, snapshot.is_final(height));
     let step = receipt.call().and_then(|call| call.started.map(|_| call.steps));
     let mut info = TransactionInfo {
         refund: receipt.refund(),

@@ -240,7 +240,9 @@ impl Indexer {
             }
         }
         self.recent.push(summary);
-        self.shared.cache.insert((self.top, Some(summary.hash)), Arc::new(block));
+        if !block.is_unverified {
+            self.shared.cache.insert((self.top, Some(summary.hash)), Arc::new(block));
+        }
     }
 
     fn settle(&mut self, height: Height) {

@@ -6,12 +6,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use marrowgate_ledger::Receipt;
+use marrowgate_ledger::{Outcome, Receipt};
 use marrowgate_replica::{BlockStore, LogError, LoggedBlock, Lookup, Need, Seal, Summary, View};
 use marrowgate_types::{BlockHash, BlockRef, Height, Timestamp};
 use tokio::sync::watch;
 
 use super::permit::{BlockGuard, ReadPermit};
+use super::rerun::Reruns;
 use super::{Blocks, IndexError};
 
 /// Reads blocks by height, wherever they are kept. Clones are cheap.
@@ -21,6 +22,7 @@ pub struct BlockReader {
     pub store: BlockStore,
     pub(crate) views: watch::Receiver<Arc<View>>,
     fetch: Arc<dyn Fn(Vec<Need>) + Send + Sync>,
+    pub(crate) reruns: Arc<Reruns>,
 }
 
 impl BlockReader {
@@ -30,7 +32,7 @@ impl BlockReader {
         views: watch::Receiver<Arc<View>>,
         fetch: impl Fn(Vec<Need>) + Send + Sync + 'static,
     ) -> Self {
-        Self { store, views, fetch: Arc::new(fetch) }
+        Self { store, views, fetch: Arc::new(fetch), reruns: Arc::default() }
     }
 
     /// The log's unbroken range, which ends at the confirmed block.
@@ -38,19 +40,30 @@ impl BlockReader {
         self.store.log().heights()
     }
 
-    /// The confirmed block at `height`. One that is not final may have been undone.
+    /// The confirmed block at `height`. One that is not final may have been undone, and its outcome may be
+    /// unverified.
     pub fn block(&self, height: Height) -> Result<Option<BlockGuard<LoggedBlock>>, IndexError> {
         let permit = ReadPermit::wait(height)?;
         let block = self.fetched(height, self.store.block(height)?)?;
         Ok(block.map(|block| permit.hold(block.outcome.heap_bytes(), block)))
     }
 
-    /// The same block's hash, root and time.
+    /// What a block did, which is computed again if nothing vouches for it.
+    pub(crate) fn true_outcome(&self, block: &LoggedBlock) -> Result<Arc<Outcome>, IndexError> {
+        if block.is_unverified {
+            self.reruns.outcome(block.reference)
+        } else {
+            Ok(block.outcome.clone())
+        }
+    }
+
+    /// A block's hash, root and time.
     pub fn reference(&self, height: Height) -> Result<Option<(BlockRef, Timestamp)>, IndexError> {
         match self.store.log().reference(height)? {
             None => {
                 let _permit = ReadPermit::wait(height)?;
-                Ok(self.recall(height)?.map(|it| (it.reference, it.block.time)))
+                let summary = self.fetched(height, self.store.summary(height)?)?;
+                Ok(summary.map(|it| (it.reference, it.block.time)))
             }
             found => Ok(found),
         }
@@ -105,6 +118,12 @@ impl Blocks for BlockReader {
     }
 
     fn recall(&self, height: Height) -> Result<Option<Summary>, IndexError> {
-        self.fetched(height, self.store.summary(height)?)
+        match self.fetched(height, self.store.summary(height)?)? {
+            Some(stored) if stored.is_unverified => {
+                let outcome = self.reruns.outcome(stored.reference)?;
+                Ok(Some(Summary { outcome, is_unverified: false, ..stored }))
+            }
+            found => Ok(found),
+        }
     }
 }

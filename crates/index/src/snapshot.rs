@@ -42,8 +42,8 @@ impl Shared {
 pub enum Found {
     /// It waits or runs.
     Open(Receipt),
-    /// It ended in the block at `height`, whose receipts may be [unverified](Summary::is_unverified).
-    Ended { receipt: Receipt, height: Height, is_unverified: bool },
+    /// It ended in the block at `height`.
+    Ended { receipt: Receipt, height: Height },
     /// The block at `height` was the first to hold it, after `winner` had used its nonce.
     Lost { repeat: Repeat, height: Height, winner: TxId },
     /// A block holds it, but its outcome lies in one that this node lacks.
@@ -56,7 +56,6 @@ pub enum Found {
 struct Located {
     receipt: Receipt,
     height: Height,
-    is_unverified: bool,
 }
 
 /// The chain and its index at one moment. Every answer from one snapshot agrees with the others.
@@ -126,7 +125,11 @@ impl Snapshot {
         self.shared.cache.make_room();
         // The log may have switched forks since this snapshot was taken.
         let is_ours = |block: &Summary| hash.is_none_or(|hash| hash == block.reference.hash);
-        let block = self.shared.blocks.summary(height)?.filter(is_ours).map(Arc::new);
+        let block = match self.shared.blocks.summary(height)? {
+            Some(stored) if stored.is_unverified => self.shared.blocks.recall(height)?,
+            stored => stored,
+        };
+        let block = block.filter(is_ours).map(Arc::new);
         // To pass over a block that has been damaged would deny what it did.
         let is_kept = || height >= self.shared.blocks.oldest() && !self.gaps.contains(height.0);
         if block.is_none() && self.is_final(height) && is_kept() {
@@ -220,9 +223,9 @@ impl Snapshot {
     }
 
     /// A receipt of an open call is only as new as its block, so the state has the last word.
-    fn resolve(&self, Located { receipt, height, is_unverified }: Located) -> Result<Found> {
+    fn resolve(&self, Located { receipt, height }: Located) -> Result<Found> {
         if receipt.ended() {
-            return Ok(Found::Ended { receipt, height, is_unverified });
+            return Ok(Found::Ended { receipt, height });
         }
         let open = self.confirmed.state.open_receipt(receipt.sender, receipt.nonce)?;
         Ok(open.map_or(Found::Forgotten, Found::Open))
@@ -259,7 +262,7 @@ impl Snapshot {
         }
         let pick = |block: &Summary| {
             let receipt = block.outcome.receipts.get(ordinal)?.clone();
-            Some(Located { receipt, height, is_unverified: block.is_unverified })
+            Some(Located { receipt, height })
         };
         let ours = self.recent(height).map(|block| block.hash);
         // However large it is, this holds the block only for a moment.
@@ -272,7 +275,7 @@ impl Snapshot {
             && let Some((hash, receipt)) = self.shared.blocks.receipt(height, ordinal)?
             && ours.is_none_or(|ours| ours == hash)
         {
-            return Ok(receipt.map(|receipt| Located { receipt, height, is_unverified: false }));
+            return Ok(receipt.map(|receipt| Located { receipt, height }));
         }
         Ok(self.block(height)?.and_then(|block| pick(&block)))
     }

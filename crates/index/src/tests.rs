@@ -230,10 +230,7 @@ impl World {
                 if let Some(call) = self.tip().state.open_call(FAUCET, receipt.nonce).unwrap() {
                     found.insert(receipt.id, Found::Open(call.receipt));
                 } else if is_held && receipt.ended() {
-                    found.insert(
-                        receipt.id,
-                        Found::Ended { receipt: receipt.clone(), height, is_unverified: false },
-                    );
+                    found.insert(receipt.id, Found::Ended { receipt: receipt.clone(), height });
                 } else if is_held {
                     found.insert(receipt.id, Found::Forgotten);
                 }

@@ -130,6 +130,10 @@ impl Home {
         self.data().join("accounts")
     }
 
+    pub(crate) fn rerun_data(&self) -> PathBuf {
+        self.data().join("rerun")
+    }
+
     /// Frees the room of the index that only an archive keeps up.
     pub(crate) fn remove_account_index(&self) -> Result<(), HomeError> {
         let folder = self.accounts_data();

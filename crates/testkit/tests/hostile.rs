@@ -1,10 +1,18 @@
-//! Generated contracts keep every block within its stated memory, bytes and effort, and pass the audit.
+//! Generated contracts keep every block within its stated memory, bytes and effort, pass the audit, and are
+//! indexed whole.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use marrowgate_client::api::{AccountEntry, Change};
+use marrowgate_index::{EntryPosition, EventPosition, EventQuery, Rehearsal, Side, Statements};
 use marrowgate_ledger::Outcome;
 use marrowgate_ledger::sandbox::{self, FAUCET, SUPPLY, Sandbox};
+use marrowgate_store::{HeldBatch, LoggedBlock};
 use marrowgate_testkit::audit::Promises;
 use marrowgate_types::{
-    Action, Address, Amount, Call, Hash, MAX_EXTENSIONS, Params, Rules, Units, encode,
+    Action, Address, Amount, Batch, BatchKind, Block, BlockRef, Call, Hash, Height, MAX_EXTENSIONS,
+    Params, ProducerId, Round, Rules, Transaction, Units, encode,
 };
 
 const MB: u64 = 1_000_000;
@@ -123,7 +131,97 @@ impl Worst {
     }
 }
 
+/// An archive's index by account, which runs each of the sandbox's blocks a second time.
+struct Archive {
+    _folder: tempfile::TempDir,
+    index: Rehearsal,
+    tip: BlockRef,
+    /// The accounts that receipts name, and how many events the contracts have made in all.
+    named: BTreeSet<Address>,
+    events: u64,
+}
+
+impl Archive {
+    fn new(chain: &Sandbox) -> Self {
+        let (folder, genesis) = (tempfile::tempdir().unwrap(), chain.state().ledger().genesis());
+        let index = Rehearsal::begin(folder.path().into(), genesis).unwrap();
+        let (tip, named) = (genesis.reference(chain.state().root()), [FAUCET, genesis.fee_account]);
+        Self { _folder: folder, index, tip, named: named.into(), events: 0 }
+    }
+
+    fn enter(&mut self, chain: &Sandbox, sent: Vec<Transaction>, outcome: Outcome) {
+        for call in outcome.receipts.iter().filter(|it| it.ended()).filter_map(|it| it.call()) {
+            self.named.extend(call.payees.iter().flatten().take(2));
+            self.events += call.events.len() as u64 + call.more_events;
+        }
+        let batch = HeldBatch::new(Batch::new(ProducerId::ZERO, BatchKind::Ordinary, sent));
+        let block = Arc::new(Block {
+            rules: chain.rules(),
+            round: Round(chain.state().height().0),
+            height: chain.state().height(),
+            parent: self.tip.hash,
+            time: chain.state().time(),
+            producer: ProducerId::ZERO,
+            continuations: chain.continuations().to_vec(),
+            extensions: chain.extensions,
+            batches: vec![batch.hash()],
+            handover: None,
+        });
+        self.tip = block.reference(chain.state().root());
+        let (reference, batches, outcome) = (self.tip, vec![batch], Arc::new(outcome));
+        let logged = LoggedBlock {
+            reference,
+            block,
+            batches,
+            outcome,
+            certificate: None,
+            is_unverified: false,
+        };
+        self.index.enter(logged).unwrap();
+    }
+
+    /// Every history must add up to its balance and be the same from both ends, and every event be listed.
+    fn check(mut self, chain: &Sandbox, contracts: &[Address]) {
+        let index = self.index.save().unwrap().unwrap();
+        for &account in self.named.iter().chain(contracts) {
+            let entries = history(&index, account, Side::From(EntryPosition::default()));
+            let sum = entries.iter().fold(Amount::ZERO, |sum, entry| match entry.amount {
+                Change::In(amount) => Amount(sum.0.wrapping_add(amount.0)),
+                Change::Out(amount) => Amount(sum.0.wrapping_sub(amount.0)),
+            });
+            assert_eq!(sum, chain.balance(account), "{account}");
+            assert!(entries == history(&index, account, Side::Before(EntryPosition::END)));
+        }
+        assert_eq!(contracts.iter().map(|&it| count_events(&index, it)).sum::<u64>(), self.events);
+    }
+}
+
+fn history(index: &Statements, account: Address, first: Side) -> Vec<AccountEntry> {
+    let (mut pages, mut side) = (BTreeMap::new(), Some(first));
+    while let Some(from) = side {
+        let page = Rehearsal::page(index, account, from, 1_000).unwrap();
+        assert!(page.entries.len() <= 4_096);
+        side = page.more.then_some(Side::From(page.next)).or(page.earlier.map(Side::Before));
+        pages.insert(page.next, page.entries);
+    }
+    pages.into_values().flatten().collect()
+}
+
+fn count_events(index: &Statements, contract: Address) -> u64 {
+    let (heights, position) = ((Height::ZERO, index.height), EventPosition::default());
+    let (mut query, mut count) =
+        (EventQuery { contract, name: None, heights, position, limit: 1_000 }, 0);
+    loop {
+        let (events, next, more) = index.events(&query).unwrap();
+        (query.position, count) = (next, count + events.len() as u64);
+        if !more {
+            return count;
+        }
+    }
+}
+
 struct Siege {
+    archive: Archive,
     chain: Sandbox,
     promises: Promises,
     dice: Dice,
@@ -144,11 +242,20 @@ impl Siege {
         chain.go_on_under(rules);
         chain.extensions = MAX_EXTENSIONS;
         let mut dice = Dice(Hash::of(&encode(&seed)));
+        let mut archive = Archive::new(&chain);
         let contracts = Vec::from_iter((0..24).map(|number| {
             let code = module(&mut dice, number < 12);
-            (chain.deploy_upgradable(FAUCET, &code, &[]), code)
+            let deploy = Action::DeployUpgradable { code: code.clone(), reads: Vec::new() };
+            let sent = chain.transaction(FAUCET, deploy);
+            chain.submit(sent.clone());
+            let (contract, outcome) =
+                (Address::of_contract(FAUCET, sent.body().nonce), chain.block().clone());
+            assert!(chain.state().contract(contract).unwrap().is_some());
+            archive.enter(&chain, vec![sent], outcome);
+            (contract, code)
         }));
-        Self { chain, promises: Promises::new(SUPPLY), dice, contracts, worst: Worst::default() }
+        let (promises, worst) = (Promises::new(SUPPLY), Worst::default());
+        Self { archive, chain, promises, dice, contracts, worst }
     }
 
     /// Many calls of one method, and a few upgrades and cancels.
@@ -180,7 +287,7 @@ impl Siege {
     }
 
     fn block(&mut self, actions: Vec<Action>) {
-        let Self { chain, promises, worst, .. } = self;
+        let Self { archive, chain, promises, worst, .. } = self;
         chain.forget_receipts();
         let sent = Vec::from_iter(actions.into_iter().map(|it| chain.transaction(FAUCET, it)));
         sent.iter().for_each(|it| _ = chain.submit(it.clone()));
@@ -201,6 +308,7 @@ impl Siege {
             promises.check(&before, &Vec::from_iter(&sent), &outcome, chain.state()).unwrap(),
             []
         );
+        archive.enter(chain, sent, outcome);
     }
 
     /// Sends the waves, and makes blocks until every call has ended.
@@ -216,6 +324,7 @@ impl Siege {
             self.block(Vec::new());
         }
         println!("{:?} in {} blocks", self.worst, self.chain.state().height());
+        self.archive.check(&self.chain, &Vec::from_iter(self.contracts.iter().map(|it| it.0)));
         self.worst
     }
 }

@@ -8,7 +8,6 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::old_data::{read_json, start_changed_copy};
-use crate::program::{Ran, command};
 use crate::support::{block_on, client, json, until};
 
 pub(crate) const FOLDER: &str =
@@ -47,10 +46,10 @@ fn chain_of(devnet: &Path, node: usize) -> PathBuf {
 }
 
 /// Flips these `bits` of a fee on the `damaged` nodes, and gives the first fee that node 0 then
-/// serves, and whether that is marked as unverified.
-fn served_after(bits: u128, damaged: &[usize]) -> (Amount, bool) {
+/// serves.
+fn served_after(bits: u128, damaged: &[usize]) -> Amount {
     let paid = Paid::first();
-    let (scratch, devnet) = start_changed_copy(FOLDER, |dir| {
+    let (_scratch, devnet) = start_changed_copy(FOLDER, |dir| {
         damaged.iter().for_each(|&node| paid.damage(&chain_of(dir, node), bits));
     });
     let client = client(devnet.node(0).api());
@@ -58,25 +57,25 @@ fn served_after(bits: u128, damaged: &[usize]) -> (Amount, bool) {
     assert!(devnet.node(0).log().contains("corrected a flipped bit"));
     let binary = block_on(client.outcomes(&[paid.id])).unwrap();
     assert_eq!(binary, [Some(served.outcome())]);
-    let status = format!("status {} --api {}", paid.id, devnet.node(0).api());
-    let shown = Ran::success(&mut command(scratch.path(), &status)).out;
-    assert_eq!(shown.contains("unverified"), served.unverified, "{shown}");
-    (served.fee, served.unverified)
+    assert!(!served.unverified);
+    let listed = block_on(client.block_outcomes(served.ended_height.unwrap())).unwrap();
+    assert!(listed.outcomes.contains(&served.outcome()));
+    served.fee
 }
 
 #[test]
 fn wide_damage_that_passes_for_one_bit_is_mended_from_the_peers() {
-    assert_eq!(served_after(LIKE_ONE_BIT, &[0]), (Paid::first().fee, false));
+    assert_eq!(served_after(LIKE_ONE_BIT, &[0]), Paid::first().fee);
 }
 
 #[test]
-fn a_flipped_bit_is_corrected_and_marked_where_no_peer_has_a_better_copy() {
-    assert_eq!(served_after(1, &[0, 1, 2, 3]), (Paid::first().fee, true));
+fn a_flipped_bit_is_corrected_where_no_peer_has_a_better_copy() {
+    assert_eq!(served_after(1, &[0, 1, 2, 3]), Paid::first().fee);
 }
 
 #[test]
-fn wide_damage_that_passes_for_one_bit_is_marked_where_no_peer_has_a_better_copy() {
-    assert!(served_after(LIKE_ONE_BIT, &[0, 1, 2, 3]).1);
+fn wide_damage_that_passes_for_one_bit_is_computed_again_where_no_peer_has_a_better_copy() {
+    assert_eq!(served_after(LIKE_ONE_BIT, &[0, 1, 2, 3]), Paid::first().fee);
 }
 
 #[test]
@@ -100,13 +99,15 @@ fn a_restore_computes_such_receipts_again_and_the_mark_goes() {
     until("its seal", || {
         chain_of(dir, 0).join("shared-000000000").try_exists().unwrap().then_some(())
     });
-    assert!(served().unverified && served().fee != paid.fee);
+    assert_eq!(served().fee, paid.fee);
     // The node's log still vouches for the rest of that segment.
     let damaged = served().ended_height;
     let marked = &json(dir, "backup --home node0 copy")["unverified"];
     assert_eq!(*marked, serde_json::json!([[damaged, damaged]]));
     node.kill().unwrap();
     assert_eq!(json(dir, "restore --home node0 copy")["unverified"], serde_json::json!([]));
+    let rerun = dir.join("node0/data/rerun");
+    fs::remove_dir_all(&rerun).unwrap();
     node.start().unwrap();
-    assert!(!served().unverified && served().fee == paid.fee);
+    assert!(served().fee == paid.fee && !rerun.exists());
 }

@@ -40,11 +40,14 @@ use self::flaws::Flaws;
 use self::folder::Folder;
 use self::migrate::Migration;
 pub use self::page::{EntryPosition, Page, Side};
+pub use self::replay::Rehearsal;
+pub(crate) use self::replay::{DIRTY_BYTES, MAX_ADVANCE_TIME, keep_only};
 use self::replay::{Replayer, rewind};
 use self::survey::{Survey, Verdict};
 use super::permit::ReadPermit;
 use super::{BlockReader, IndexError, blocking};
 
+const NAME: &str = "the index by account";
 /// The wait after a failure that starting afresh would not cure.
 const RETRY: Duration = Duration::from_secs(60);
 /// The index waits while less room than this is free, since it can be made later and the chain cannot.
@@ -132,12 +135,12 @@ impl AccountIndex {
         let (folder, genesis, mut views) =
             (self.folder.clone(), genesis.clone(), reader.views.clone());
         let (disk, branch) = (folder.disk("")?, views.borrow().branch);
-        await_room(&disk).await;
+        await_room(&disk, NAME).await;
         self.migrate(genesis.clone(), reader, &disk).await?;
         let mut replayer = blocking(move || Replayer::open(&folder, &genesis)).await?;
         let (mut survey, mut has_caught_up) = (Survey::default(), false);
         loop {
-            await_room(&disk).await;
+            await_room(&disk, NAME).await;
             let (view, blocks) = (views.borrow_and_update().clone(), reader.store.clone());
             if view.branch != branch {
                 return Ok(());
@@ -202,7 +205,7 @@ impl AccountIndex {
         await_view(reader, has_reached).await;
         let mut left = Some(migration);
         while let Some(migration) = left {
-            await_room(disk).await;
+            await_room(disk, NAME).await;
             let blocks = reader.store.clone();
             left = blocking(move || migration.advance(|height| summary(&blocks, height))).await?;
         }
@@ -267,12 +270,9 @@ fn summary(blocks: &BlockStore, height: Height) -> Result<Option<Summary>, Index
     Ok(Some(found))
 }
 
-async fn await_room(disk: &FsDisk) {
+pub(crate) async fn await_room(disk: &FsDisk, work: &str) {
     while disk.free_bytes().is_some_and(|free| free < LEAST_FREE_BYTES) {
-        tracing::warn!(
-            "the index by account waits for {} MiB of free room",
-            LEAST_FREE_BYTES >> 20
-        );
+        tracing::warn!("{work} waits for {} MiB of free room", LEAST_FREE_BYTES >> 20);
         tokio::time::sleep(RETRY).await;
     }
 }

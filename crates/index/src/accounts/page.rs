@@ -11,6 +11,7 @@ use std::str::FromStr;
 
 use itertools::Either;
 use marrowgate_api::{AccountEntry, Change, Reason};
+use marrowgate_replica::LoggedBlock;
 use marrowgate_types::{Address, Height};
 
 use super::cursor::Position;
@@ -119,7 +120,8 @@ impl Statements {
         limit: usize,
     ) -> Result<Page, IndexError> {
         let recall = |height| {
-            let block = reader.block(height)?.ok_or(IndexError::Fetching(height))?;
+            let logged = reader.block(height)?.ok_or(IndexError::Fetching(height))?;
+            let block = LoggedBlock { outcome: reader.true_outcome(&logged)?, ..logged.clone() };
             let mut lines = lines_of(&block);
             lines.extend(Line::income(&block, &self.state));
             Ok((block.block.time, lines))

@@ -4,6 +4,7 @@
 //! them has a hint of the place. What a call moved besides is kept in the tree of *payments*. The lines
 //! and hints are made durable before the state and that tree, so a restart may repeat but never skips.
 
+mod rehearsal;
 mod resume;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use marrowgate_state::{Store, Tree, Value};
 use marrowgate_types::{BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode};
 use parking_lot::Mutex;
 
+pub use self::rehearsal::Rehearsal;
 use self::resume::reference;
 pub(super) use self::resume::rewind;
 use super::entries::{Statements, landed};
@@ -36,10 +38,10 @@ use crate::permit::ReadPermit;
 
 /// The books are saved when this much has changed, or after this many blocks. Once they have caught up, they
 /// are saved after each segment too, since the archive could lose that before a restart.
-pub(super) const DIRTY_BYTES: u64 = 96 << 20;
+pub(crate) const DIRTY_BYTES: u64 = 96 << 20;
 const SAVE_BLOCKS: u64 = 1_024;
 /// How long one call works, so that the node can stop during a long rebuild.
-pub(super) const MAX_ADVANCE_TIME: Duration = Duration::from_millis(200);
+pub(crate) const MAX_ADVANCE_TIME: Duration = Duration::from_millis(200);
 /// Past this many blocks to run, another thread reads the next meanwhile.
 const FEW_BLOCKS: u64 = 4;
 /// A row takes more memory on its way into the tree than in it, so a payout goes in by slices.
@@ -57,13 +59,19 @@ struct Prepared {
     keys: Vec<(Key, usize)>,
 }
 
+impl Prepared {
+    fn of(mut logged: LoggedBlock) -> Self {
+        let (is_huge, lines) = (logged.outcome.heap_bytes() > HUGE_BYTES, lines_of(&logged));
+        let digest = is_huge.then(|| digest_of(std::mem::take(&mut logged.outcome).as_ref()));
+        Self { logged, digest, keys: keys_of(&lines), lines }
+    }
+}
+
 fn prepare(blocks: &BlockStore, height: Height) -> Result<Option<Prepared>, IndexError> {
     let permit = ReadPermit::wait(height)?;
-    let Lookup::Found(mut logged) = blocks.block(height)? else { return Ok(None) };
-    let permit = (logged.outcome.heap_bytes() > HUGE_BYTES).then_some(permit);
-    let lines = lines_of(&logged);
-    let digest = permit.is_some().then(|| digest_of(std::mem::take(&mut logged.outcome).as_ref()));
-    Ok(Some(Prepared { logged, digest, keys: keys_of(&lines), lines }))
+    let Lookup::Found(logged) = blocks.block(height)? else { return Ok(None) };
+    let _permit = (logged.outcome.heap_bytes() > HUGE_BYTES).then_some(permit);
+    Ok(Some(Prepared::of(logged)))
 }
 
 fn digest_of(Outcome { receipts, repeats }: &Outcome) -> Hash {
@@ -300,12 +308,17 @@ impl Replayer {
         self.lines.save(self.tip.height)?;
         self.index.flush(self.tip.height)?;
         self.payments.insert(TIP, encode(&(self.tip, &self.flaws)))?;
-        let store = self.ledger.store();
-        store.checkpoint(&[self.state.tree(), &self.payments])?;
-        store.retain(&[self.state.root(), self.payments.root()]);
-        if store.prune_is_due() {
-            store.prune()?;
-        }
-        Ok(())
+        keep_only(&self.state, &self.payments)
     }
+}
+
+/// Makes a state and a tree of the same store durable, and frees all else there.
+pub(crate) fn keep_only(state: &State, tree: &Tree) -> Result<(), IndexError> {
+    let store = tree.store();
+    store.checkpoint(&[state.tree(), tree])?;
+    store.retain(&[state.root(), tree.root()]);
+    if store.prune_is_due() {
+        store.prune()?;
+    }
+    Ok(())
 }

@@ -251,6 +251,7 @@ async fn serve(
     let history = (home.history_data(), accounts);
     let checker = Checker::start("client-checks", threads, Priority::Background, CLIENT_GATHER)?;
     let upkeep = pool("api-upkeep", task_threads(threads), Priority::Dispatch)?;
+    upkeep.spawn(handle.reruns(home.rerun_data()));
     let api = upkeep.spawn(marrowgate_http::serve(
         handle,
         checker,

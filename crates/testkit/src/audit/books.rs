@@ -109,15 +109,18 @@ fn is_row_of(line: &Line, row: &[String], decimals: u8) -> bool {
 fn out_of_order(rows: &[(usize, i128, Vec<String>)], outcome: &Outcome) -> Option<usize> {
     let ended = outcome.receipts.iter().enumerate().filter(|it| it.1.ended());
     let ended = ended.take_while(|_| rows.len() > 1);
-    let ordinals = BTreeMap::from_iter(ended.map(|(ordinal, it)| (it.id, (ordinal, it.sender))));
+    let ordinals = BTreeMap::from_iter(ended.map(|(ordinal, it)| (it.id, (ordinal, it))));
     let rank = |(_, amount, row): &(usize, i128, Vec<String>)| {
         let own = cell(row, "transaction").parse().ok().and_then(|id| ordinals.get(&id));
-        let is_value =
-            |sender: Address| *amount > 0 && cell(row, "counterparty") == sender.to_string();
+        let is_value = |receipt: &Receipt| {
+            *amount > 0
+                && receipt.call().is_some()
+                && cell(row, "counterparty") == receipt.sender.to_string()
+        };
         match own {
             _ if *amount == 0 => (usize::MAX, true),
             None => (usize::MAX, false),
-            Some(&(ordinal, sender)) => (ordinal, !is_value(sender)),
+            Some(&(ordinal, receipt)) => (ordinal, !is_value(receipt)),
         }
     };
     rows.windows(2).find(|it| rank(&it[0]) > rank(&it[1])).map(|it| it[1].0)

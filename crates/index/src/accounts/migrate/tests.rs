@@ -3,6 +3,7 @@
 use marrowgate_ledger::Event;
 use marrowgate_types::{Amount, TxId};
 
+use borsh::BorshDeserialize;
 use itertools::Itertools;
 
 use super::*;
