@@ -109,5 +109,5 @@ fn a_restore_computes_such_receipts_again_and_the_mark_goes() {
     let rerun = dir.join("node0/data/rerun");
     fs::remove_dir_all(&rerun).unwrap();
     node.start().unwrap();
-    assert!(served().fee == paid.fee && !rerun.exists());
+    assert!(served().fee == paid.fee && !rerun.try_exists().unwrap());
 }
