@@ -72,8 +72,8 @@ pub struct Outcome {
     /// The fee paid so far.
     #[schema(value_type = schema::Amount)]
     pub fee: Amount,
-    /// Present and true if this comes from an old receipt that nothing but a checksum, or too few
-    /// producers, vouch for.
+    /// Present and true if a node of release 0.4.0 gives a receipt that nothing but a checksum, or too
+    /// few producers, vouch for. Later releases give no such receipt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unverified: bool,
 }
@@ -160,8 +160,8 @@ pub struct TransactionInfo {
     /// The fee paid so far.
     #[schema(value_type = schema::Amount)]
     pub fee: Amount,
-    /// Present and true if this comes from an old receipt that nothing but a checksum, or too few
-    /// producers, vouch for. The transaction itself is proved by its block.
+    /// Present and true if a node of release 0.4.0 gives a receipt that nothing but a checksum, or too
+    /// few producers, vouch for. Later releases give no such receipt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unverified: bool,
     /// The part of the prepaid fee that was returned when it ended.

@@ -97,6 +97,11 @@ fn position<P: Position>(api: &Api, statements: &Statements, cursor: Cursor<P>) 
             "the cursor is of a block {height} that this chain does not have, as after a restore \
              from a backup. What was read up to it may be undone: {REMEDY}"
         )),
+        CursorError::Unnamed => Refused::bad_request(format!(
+            "the cursor is of release 0.4.0 or earlier, and names no block. This archive is new or \
+             has been restored, so it cannot tell what the cursor has read: use it once at an archive \
+             that was only upgraded, or {REMEDY}"
+        )),
         CursorError::Unknown(height) => Refused::new(
             ErrorCode::HistoryUnavailable,
             format!(

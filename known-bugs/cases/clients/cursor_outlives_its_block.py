@@ -1,8 +1,8 @@
 """After a restore, the cursors of a history and of events skip what is new, and hide what was undone.
 
 The first pair of cursors is taken when only empty blocks have followed the backup, and must go on with
-exactly what is new. The second has read a dividend that the restore undoes, and must be refused. A cursor
-without its block, as 0.4.0 gave them out, must work too. With --control the node only restarts.
+exactly what is new. The second has read a dividend that the restore undoes, and must be refused. So must one
+without its block, as 0.4.0 gave them out. With --control the node only restarts.
 """
 
 import shutil
@@ -41,9 +41,10 @@ for height in (0, reached + 5):
     for field, path in LISTS.items():
         new = net.get(path)[field][len(kept[field][field]) :]
         assert new
-        for cursor in (kept[field]["cursor"], kept[field]["cursor"].split(".")[0]):
-            if net.get(f"{path}?cursor={cursor}").get(field) != new:
-                wrong.add(f"a cursor skips new {field}")
+        if net.get(f"{path}?cursor={kept[field]['cursor']}").get(field) != new:
+            wrong.add(f"a cursor skips new {field}")
+        if http(f"{net.api(0)}{path}?cursor={lost[field]['cursor'].split('.')[0]}")[0] not in (400, 503):
+            wrong.add(f"a cursor of {field} that names no block is believed")
         status = http(f"{net.api(0)}{path}?cursor={lost[field]['cursor']}")[0]
         if status not in ((200,) if CONTROL else (400,) if height else (400, 503)):
             wrong.add(f"the cursor after the summer's {field} gets {status}")

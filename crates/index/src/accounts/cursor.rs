@@ -56,6 +56,8 @@ pub enum CursorError {
     Undone(Height),
     /// The block at its height was gone before the index could note its hash.
     Unknown(Height),
+    /// It names no block, and this archive cannot rule out that the chain has gone back since.
+    Unnamed,
     /// The index cannot be read.
     Index(IndexError),
 }
@@ -75,10 +77,11 @@ impl Statements {
         if height > self.height {
             return Err(CursorError::Ahead(height));
         }
-        let Some(block) = block else { return Ok(position) };
-        match stamps::hash_at(&self.payments, height).map_err(CursorError::Index)? {
-            Some(own) if own == block => Ok(position),
-            None if height > Height::ZERO => Err(CursorError::Unknown(height)),
+        match (block, stamps::hash_at(&self.payments, height).map_err(CursorError::Index)?) {
+            (block, own) if block == own => Ok(position),
+            (None, _) if self.takes_old_cursors => Ok(position),
+            (None, _) => Err(CursorError::Unnamed),
+            (_, None) if height > Height::ZERO => Err(CursorError::Unknown(height)),
             _ => Err(CursorError::Undone(height)),
         }
     }

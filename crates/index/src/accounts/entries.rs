@@ -96,6 +96,8 @@ pub struct Statements {
     /// The first block whose lines are kept there.
     pub(super) lines_from: Height,
     pub(super) flaws: Flaws,
+    /// Whether this archive knows that the chain has not gone back since it ran release 0.4.0.
+    pub(super) takes_old_cursors: bool,
 }
 
 impl Statements {

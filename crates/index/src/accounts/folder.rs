@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use marrowgate_disk::{DiskError, FsDisk, if_found};
+use marrowgate_disk::{DiskError, FsDisk, if_found, replace_file};
 use marrowgate_state::{Options, Store};
 
 use crate::IndexError;
@@ -15,6 +15,8 @@ const LINES: &str = "lines";
 /// The state says what the others are to hold, so it comes first.
 const PARTS: [&str; 3] = [STATE, HINTS, LINES];
 const ASIDE: &str = "aside";
+/// This empty file is there unless the archive has followed one chain without a break since release 0.4.0.
+const NO_OLD_CURSORS: &str = "no-old-cursors";
 const CACHE_BYTES: u64 = 64 << 20;
 
 #[derive(Clone)]
@@ -43,13 +45,33 @@ impl Folder {
         self.disk(LINES)
     }
 
+    /// Call this before a part is opened.
+    pub(super) fn note_if_new(&self) -> Result<(), DiskError> {
+        if self.has(STATE)? { Ok(()) } else { self.refuse_old_cursors() }
+    }
+
+    /// Whether a cursor that names no block can be taken to be of this chain.
+    pub(super) fn takes_old_cursors(&self) -> Result<bool, DiskError> {
+        Ok(!self.has(NO_OLD_CURSORS)?)
+    }
+
+    fn has(&self, name: &str) -> Result<bool, DiskError> {
+        at(&self.0, self.0.join(name).try_exists())
+    }
+
+    pub(super) fn refuse_old_cursors(&self) -> Result<(), DiskError> {
+        at(&self.0, if_found(replace_file(&self.0.join(NO_OLD_CURSORS), &[])).map(drop))
+    }
+
     fn remove(&self, name: &str) -> Result<(), DiskError> {
         let path = self.0.join(name);
         at(&path, if_found(fs::remove_dir_all(&path)).map(drop))
     }
 
     pub(super) fn delete(&self) -> Result<(), DiskError> {
-        PARTS.iter().try_for_each(|part| self.remove(part))
+        PARTS.iter().try_for_each(|part| self.remove(part))?;
+        // A folder without this part would pass for that of a new archive.
+        self.disk(STATE).map(drop)
     }
 
     /// Moves the index to a new folder, and names that.

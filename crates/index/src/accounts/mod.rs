@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use marrowgate_disk::{Disk, FsDisk};
+use marrowgate_disk::{Disk, DiskError, FsDisk};
 use marrowgate_ledger::Fault;
 use marrowgate_replica::{BlockStore, Branch, Lookup, Summary, View};
 use marrowgate_state::StateError;
@@ -80,6 +80,11 @@ impl AccountIndex {
             accounts.wanted.notify_one();
         }
         accounts
+    }
+
+    /// Tells the index in `folder`, if there is one, that its stopped node's chain may go on differently.
+    pub fn note_restore(folder: PathBuf) -> Result<(), DiskError> {
+        Folder(folder).refuse_old_cursors()
     }
 
     /// The index once it has reached `height` on `branch`, or how far it is when `patience` has passed.
@@ -136,14 +141,16 @@ impl AccountIndex {
             (self.folder.clone(), genesis.clone(), reader.views.clone());
         let (disk, branch) = (folder.disk("")?, views.borrow().branch);
         await_room(&disk, NAME).await;
+        folder.note_if_new()?;
         self.migrate(genesis.clone(), reader, &disk).await?;
+        let takes_old_cursors = folder.takes_old_cursors()?;
         let mut replayer = blocking(move || Replayer::open(&folder, &genesis)).await?;
         let (mut survey, mut has_caught_up) = (Survey::default(), false);
         loop {
             await_room(&disk, NAME).await;
             let (view, blocks) = (views.borrow_and_update().clone(), reader.store.clone());
             if view.branch != branch {
-                return Ok(());
+                return Ok(self.folder.refuse_old_cursors()?);
             }
             let last = view.finalized.clone();
             drop(view);
@@ -166,7 +173,9 @@ impl AccountIndex {
                 return self.delete().await;
             }
             if moved {
-                self.latest.send_replace(replayer.statements().map(|it| (branch, Arc::new(it))));
+                let statements =
+                    replayer.statements().map(|it| Statements { takes_old_cursors, ..it });
+                self.latest.send_replace(statements.map(|it| (branch, Arc::new(it))));
             }
             let is_whole = !is_flawed && replayer.tip.height == target && views.borrow().ready;
             if is_whole && !std::mem::replace(&mut has_caught_up, true) {
@@ -192,12 +201,16 @@ impl AccountIndex {
         let folder = self.folder.clone();
         let begin = move || Migration::begin(folder.store()?, folder.lines()?, &genesis);
         let Some(migration) = blocking(begin).await? else { return Ok(()) };
-        let tip = migration.tip.height;
-        let has_reached = |view: &View| view.finalized.block.height >= tip;
+        let tip = migration.tip;
+        let has_reached = |view: &View| view.finalized.block.height >= tip.height;
         // A node that is ready at an earlier block has been restored.
         let view = await_view(reader, |it| it.ready || has_reached(it)).await;
-        let last = view.finalized.block.height.min(tip);
+        let (last, blocks) = (view.finalized.block.height.min(tip.height), reader.store.clone());
         drop(view);
+        let own = blocking(move || summary(&blocks, tip.height)).await?;
+        if last < tip.height || own.is_some_and(|it| it.reference != tip) {
+            self.folder.refuse_old_cursors()?;
+        }
         if has_every_block(reader, last).await? {
             drop(migration);
             return self.delete().await;
@@ -214,6 +227,9 @@ impl AccountIndex {
 
     /// Does away with an index that cannot go on after `failure`, or mends it if it cannot be made again.
     async fn retire(&self, reader: &BlockReader, failure: IndexError) -> Result<(), IndexError> {
+        if matches!(failure, IndexError::OtherChain(_)) {
+            self.folder.refuse_old_cursors()?;
+        }
         let last = await_view(reader, |it| it.ready).await.finalized.clone();
         if has_every_block(reader, last.block.height).await? {
             return self.delete().await;

@@ -225,6 +225,7 @@ impl Replayer {
             lines: self.lines.disk.clone(),
             lines_from: self.lines.kept_from().unwrap_or(self.tip.height.next()),
             flaws: self.flaws.clone(),
+            takes_old_cursors: false,
         })
     }
 

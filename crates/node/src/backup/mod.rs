@@ -180,10 +180,13 @@ fn check_user(home: &Home) -> Result<()> {
     }
 }
 
-/// The user who wrote the node's data, or else the only one who can read its key, or else the home's owner.
+/// The user who last wrote the node's data, or else the only one who can read its key, or else the home's owner.
 fn node_user(home: &Home) -> Option<u32> {
     let key = || fs::metadata(home.key_file()).ok().filter(|it| it.mode() & 0o044 == 0);
-    let owned = fs::metadata(home.chain_data()).ok().or_else(key);
+    let files = fs::read_dir(home.chain_data()).into_iter().flatten();
+    let newest =
+        files.filter_map(|it| it.ok()?.metadata().ok()).max_by_key(|it| it.modified().ok());
+    let owned = newest.or_else(|| fs::metadata(home.chain_data()).ok()).or_else(key);
     owned.or_else(|| fs::metadata(home.path()).ok()).map(|it| it.uid())
 }
 

@@ -1,10 +1,11 @@
 //! Restoring a stopped node's home from backups.
 
-use std::fs;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
 use marrowgate_disk::{if_found, replace_file, sync_name};
+use marrowgate_index::AccountIndex;
 
 use super::continuous::catalog::{heights, number};
 use super::place::Place;
@@ -50,6 +51,8 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
     if plan.advances() {
         let index = home.history_data();
         if_found(fs::remove_dir_all(&index)).map_err(at(&index))?;
+        let index = home.accounts_data();
+        AccountIndex::note_restore(index.clone()).map_err(|it| at(&index)(io::Error::other(it)))?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
     take_addresses(home, &places)?;

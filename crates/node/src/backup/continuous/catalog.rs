@@ -14,11 +14,12 @@
 //! arrives late overwrites nothing, and an object that has left the backup can be deleted at leisure.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use marrowgate_archive::backup::Item;
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
-use marrowgate_types::{BlockRef, Height};
+use marrowgate_types::{BlockRef, Certificate, Height};
 
 use crate::backup::objects::{Listing, Objects};
 use crate::backup::{BackupError, Result};
@@ -176,6 +177,8 @@ pub(in crate::backup) fn latest(objects: &Objects) -> Result<Option<Latest>> {
 pub(super) struct Beyond {
     /// The last block that has a certificate.
     pub(super) certified: Option<BlockRef>,
+    /// That certificate.
+    pub(super) proof: Option<Arc<Certificate>>,
     /// The last height of a parcel that cannot be read, or else 0.
     pub(super) unread: Height,
 }
@@ -201,6 +204,7 @@ impl Beyond {
                     && (reached + 1..=last).contains(&proof.block.height.0)
                 {
                     (reached, beyond.certified) = (proof.block.height.0, Some(proof.block));
+                    beyond.proof = Some(proof);
                 }
             }
         }

@@ -7,12 +7,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use marrowgate_disk::{if_found, replace_file, sync_name};
-use marrowgate_store::{Contents, Manifest};
-use marrowgate_types::{Address, Hash, Height, Ranges};
+use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
+use marrowgate_types::{Address, Certificate, Hash, Height, Ranges};
 
 use super::Origin;
-use super::catalog::{self, Latest, Names, WRITER};
-use crate::backup::objects::{Objects, is_url};
+use super::catalog::{self, Beyond, Latest, MANIFESTS, Names, WRITER};
+use crate::backup::objects::{Objects, hash, is_url};
 use crate::backup::place::{GENESIS, check_outside, is_clutter};
 use crate::backup::{BackupError, Result, at};
 
@@ -48,7 +48,13 @@ pub(super) fn adopt(
     let folder = folder.map(|it| it.into_os_string().into_encoded_bytes());
     let is_recorded =
         folder.is_some() && if_found(fs::read(&record)).map_err(at(&record))? == folder;
-    let latest = match catalog::latest(objects)? {
+    let latest = match catalog::latest(objects) {
+        Err(damage @ BackupError::Manifest(_, BadManifest::Damaged)) => {
+            Some(stand_in(origin, objects)?.ok_or(damage)?)
+        }
+        found => found?,
+    };
+    let latest = match latest {
         Some(found) if found.manifest.genesis != origin.genesis.hash() => {
             Err(BackupError::OtherChain(place))
         }
@@ -60,6 +66,47 @@ pub(super) fn adopt(
         replace_file(&record, &folder).map_err(at(&record))?;
     }
     Ok(latest)
+}
+
+/// What takes the place of manifests that are all damaged. It promises every block up to the last that the
+/// parcels prove, and names none. So the node must be on their branch, and it sends them all again. Until
+/// it has, it promises nothing, and the old parcels stay.
+fn stand_in(origin: &Origin, objects: &Objects) -> Result<Option<Latest>> {
+    let last = objects.all_in(MANIFESTS)?.into_keys().rfind(|it| catalog::number(it).is_some());
+    let json = origin.genesis_json();
+    // A late listing names only deleted manifests, and then a sound one may follow.
+    let is_there = |name: &String| !matches!(objects.get(name), Ok(None));
+    let Some(name) = last.filter(is_there) else { return Ok(None) };
+    if objects.get_readable(GENESIS)?.is_none_or(|found| found != json) {
+        return Ok(None);
+    }
+    let genesis = FileHash { name: GENESIS.into(), bytes: json.len() as u64, hash: hash(&json) };
+    let empty = bare_manifest(origin, genesis.clone(), None);
+    let Some(proof) = Beyond::read(objects, &empty)?.proof else { return Ok(None) };
+    let mut manifest = bare_manifest(origin, genesis, Some(&proof));
+    if let Some(contents) = &mut manifest.contents {
+        contents.holes = origin.blocks.given_up()?.within(&(1..=contents.final_height.0).into());
+    }
+    Ok(Some(Latest { name, is_damaged: true, manifest }))
+}
+
+/// A manifest that names no block and no state.
+fn bare_manifest(origin: &Origin, genesis: FileHash, proof: Option<&Certificate>) -> Manifest {
+    let contents = Contents {
+        final_height: proof.map_or(Height::ZERO, |it| it.block.height),
+        certificate: proof.cloned(),
+        checkpoint_height: Height::ZERO,
+        checkpoint_root: Hash::ZERO,
+        holes: Ranges::default(),
+        unverified: Ranges::default(),
+        segments: Vec::new(),
+    };
+    Manifest {
+        version: origin.blocks.log().version(),
+        genesis: origin.genesis.hash(),
+        contents: Some(contents),
+        files: vec![genesis],
+    }
 }
 
 /// Makes the place this node's, unless it is another's. Of two that try at once, at most one finds
@@ -76,10 +123,9 @@ fn claim(origin: &Origin, objects: &Objects) -> Result<()> {
 }
 
 fn begin(origin: &Origin, objects: &Objects, names: &Names) -> Result<(String, Manifest)> {
-    let (place, genesis) = (objects.place.clone(), origin.genesis.hash());
-    let is_foreign = |name: &String| {
-        !["", GENESIS, catalog::MANIFESTS, WRITER].contains(&&**name) && !is_clutter(name)
-    };
+    let place = objects.place.clone();
+    let is_foreign =
+        |name: &String| !["", GENESIS, MANIFESTS, WRITER].contains(&&**name) && !is_clutter(name);
     let json = origin.genesis_json();
     if objects.top()?.iter().any(is_foreign)
         || objects.get(GENESIS)?.is_some_and(|found| found != json)
@@ -87,22 +133,7 @@ fn begin(origin: &Origin, objects: &Objects, names: &Names) -> Result<(String, M
         return Err(BackupError::Occupied(place));
     }
     claim(origin, objects)?;
-    let contents = Contents {
-        final_height: Height::ZERO,
-        certificate: None,
-        checkpoint_height: Height::ZERO,
-        checkpoint_root: Hash::ZERO,
-        holes: Ranges::default(),
-        unverified: Ranges::default(),
-        segments: Vec::new(),
-    };
-    let files = vec![objects.put(GENESIS, &json)?];
-    let manifest = Manifest {
-        version: origin.blocks.log().version(),
-        genesis,
-        contents: Some(contents),
-        files,
-    };
+    let manifest = bare_manifest(origin, objects.put(GENESIS, &json)?, None);
     let name = names.manifest(0);
     objects.put(&name, &manifest.to_json()).map(|_| (name, manifest))
 }

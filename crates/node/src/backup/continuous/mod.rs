@@ -66,7 +66,7 @@ pub(crate) fn check_not_ahead(place: &Path, genesis: &Genesis, own: Height) -> R
     let objects = Objects::open(place)?;
     let latest = catalog::latest(&objects)?;
     let manifest = latest.ok_or_else(|| BackupError::Empty(place.into()))?.manifest;
-    let Beyond { certified, unread } = Beyond::read(&objects, &manifest)?;
+    let Beyond { certified, unread, .. } = Beyond::read(&objects, &manifest)?;
     let promised = manifest.contents.map_or(Height::ZERO, |it| it.final_height);
     match certified.map_or(promised, |it| it.height).max(unread) {
         _ if manifest.genesis != genesis.hash() => Err(BackupError::OtherChain(place.into())),
