@@ -12,6 +12,6 @@ twice as large. With --control the callee pays 11,000.
 
 **Cause,** from reading the code. All those payments go into one row, which may have at most 1 MiB. Before the memos of F1104's fix it took 21,000.
 
-**Fix.** None has been tried yet.
+**Fix.** Each entry has a row of its own, so no row grows with a call. And a failure that does not lie in the index's files no longer deletes it. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`indexes/callees_payout_kills_the_index`](../../known-bugs/cases/indexes/callees_payout_kills_the_index.py), which is expected to fail.
+**Test.** [`indexes/callees_payout_kills_the_index`](../../known-bugs/cases/indexes/callees_payout_kills_the_index.py).

@@ -11,6 +11,6 @@ good, while another archive says that there was no memo. With --control no segme
 
 **Cause,** from reading the code. The old rows do not say which call made each payment, so the conversion gives them the callee's one memo in that transaction. It came with the fix of F1290, whose loss was worse.
 
-**Fix.** None has been tried yet.
+**Fix.** The conversion guesses no callee's memo, and a converted index is made again as soon as the archive has every block. While blocks stay lost, old payments of callees show no memo, which no earlier release kept. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`converts/conversion_invents_a_memo`](../../known-bugs/cases/converts/conversion_invents_a_memo.py), which is expected to fail.
+**Test.** [`converts/conversion_invents_a_memo`](../../known-bugs/cases/converts/conversion_invents_a_memo.py).

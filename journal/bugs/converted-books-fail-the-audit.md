@@ -10,6 +10,6 @@ deposit by Ann's memo, and fail the audit as they were printed. With --control n
 
 **Cause,** from reading the code. The audit's replay gives the true memo, and the converted index another.
 
-**Fix.** None has been tried yet.
+**Fix.** That of [F1646](conversion-invents-a-memo.md). The conversion also takes the outermost contract's late memo from the old log of events, which is exact.
 
-**Test.** [`converts/converted_books_fail_the_audit`](../../known-bugs/cases/converts/converted_books_fail_the_audit.py), which is expected to fail.
+**Test.** [`converts/converted_books_fail_the_audit`](../../known-bugs/cases/converts/converted_books_fail_the_audit.py).

@@ -10,6 +10,6 @@ never sees the next payment. With --control no segment is lost before the upgrad
 
 **Cause,** from reading the code. The conversion stores no hashes for old blocks.
 
-**Fix.** None has been tried yet.
+**Fix.** The conversion stamps every block that it can read, and no cursor needs a block any more.
 
-**Test.** [`converts/converted_index_refuses_a_cursor`](../../known-bugs/cases/converts/converted_index_refuses_a_cursor.py), which is expected to fail.
+**Test.** [`converts/converted_index_refuses_a_cursor`](../../known-bugs/cases/converts/converted_index_refuses_a_cursor.py).

@@ -10,6 +10,6 @@ the time that was asked for lies after the upgrade. With --control no segment is
 
 **Cause,** from reading the code. The conversion stores no times for old blocks.
 
-**Fix.** None has been tried yet.
+**Fix.** The conversion stamps every block that it can read, and takes a lost block's time from its lines. The search goes by the next stamp where there is none.
 
-**Test.** [`converts/converted_index_refuses_a_period`](../../known-bugs/cases/converts/converted_index_refuses_a_period.py), which is expected to fail.
+**Test.** [`converts/converted_index_refuses_a_period`](../../known-bugs/cases/converts/converted_index_refuses_a_period.py).

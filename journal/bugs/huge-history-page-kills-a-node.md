@@ -11,6 +11,6 @@ once. With --control the same contract is called directly, which gives it one en
 
 **Cause,** from reading the code. A page takes all of one transaction's payments, and is built outside the API's bound on memory. The memos of F1104's fix nearly doubled it.
 
-**Fix.** None has been tried yet.
+**Fix.** A page has at most 4,096 entries, which is about 2 MB, from whichever end it is read. A cursor can lie within a transaction, and only the rows of the page are read. The cost is that a transaction with more entries than that spans pages.
 
-**Test.** [`indexes/huge_history_page_kills_a_node`](../../known-bugs/cases/indexes/huge_history_page_kills_a_node.py), which is expected to fail.
+**Test.** [`indexes/huge_history_page_kills_a_node`](../../known-bugs/cases/indexes/huge_history_page_kills_a_node.py).

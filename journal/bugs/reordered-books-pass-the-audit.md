@@ -12,6 +12,6 @@ the same two balances but keeps the order.
 
 **Cause,** from reading the code. It files the lines by height, and holds each balance only against the line above.
 
-**Fix.** None has been tried yet.
+**Fix.** The lines must follow the order of their blocks, and within a block that of their receipts, with a call's value before its payments. The order of one transaction's other lines is not checked.
 
-**Test.** [`indexes/reordered_books_pass_the_audit`](../../known-bugs/cases/indexes/reordered_books_pass_the_audit.py), which is expected to fail.
+**Test.** [`indexes/reordered_books_pass_the_audit`](../../known-bugs/cases/indexes/reordered_books_pass_the_audit.py).

@@ -11,6 +11,6 @@ for new payments too. With --control the lost segment lies before block 1,024.
 
 **Cause,** from reading the code. It is saved only every 1,024 blocks, and not at a clean stop, and its replay cannot pass a gap.
 
-**Fix.** None has been tried yet.
+**Fix.** An index that has caught up is saved after each segment, which also covers a kill, where a save at a clean stop would not. One that still comes to a given-up block goes on from the node's next saved state. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`converts/restart_after_a_recent_gap_ends_the_index`](../../known-bugs/cases/converts/restart_after_a_recent_gap_ends_the_index.py), which is expected to fail.
+**Test.** [`converts/restart_after_a_recent_gap_ends_the_index`](../../known-bugs/cases/converts/restart_after_a_recent_gap_ends_the_index.py).

@@ -9,6 +9,6 @@ node's user, and the user whom it names cannot write the data. With --control ro
 
 **Cause,** from reading the code. The node's user is told by the owner of `data/chain`, and not by that of its files.
 
-**Fix.** None has been tried yet.
+**Fix.** The node's user is the owner of the newest file in `data/chain`.
 
-**Test.** [`mends/root_node_restores_only_once`](../../known-bugs/cases/mends/root_node_restores_only_once.py), which is expected to fail.
+**Test.** [`mends/root_node_restores_only_once`](../../known-bugs/cases/mends/root_node_restores_only_once.py).

@@ -9,6 +9,6 @@ one waits at the gap for ever. With --control no segment is lost.
 
 **Cause,** from reading the code. Only an index of 0.4.0 is converted. Any other is discarded before it is known that it can be made again.
 
-**Fix.** None has been tried yet.
+**Fix.** The index of 0.3.0 is converted too, and its events are read from the blocks that are here. One of 0.2.0 is set aside. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`converts/upgrade_from_third_release_destroys_an_index`](../../known-bugs/cases/converts/upgrade_from_third_release_destroys_an_index.py), which is expected to fail.
+**Test.** [`converts/upgrade_from_third_release_destroys_an_index`](../../known-bugs/cases/converts/upgrade_from_third_release_destroys_an_index.py).

@@ -26,4 +26,10 @@ The same goes for a chain that does not give its roots when run again. The tests
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).
 
-**Still open.** In 0.4.0 a case passed only because it accepted a lone producer's false fee if that was marked as unverified. Its strict check is back, and is expected to fail.
+**Third wrong guess.** Release 0.4.0 dropped the second run, and served such receipts with a mark. A case passed only because it accepted a marked false fee.
+
+**Last fix.** No unverified receipt is served. `crates/index/src/rerun.rs` runs the chain from the genesis when a request needs one, keeps the true outcomes by their blocks' hashes, and refuses with 410
+where an earlier block cannot be had. That covers receipts that too few producers vouch for as well. The index by account takes its own run's outcome for such a block, where it used to stop.
+
+**Its cost.** The first request waits for the whole chain up to that block, and the node keeps a second state. A node that lacks earlier blocks now refuses every corrected receipt, though nearly all are right.
+`/v1/blocks/{height}/packed` still hands the stored bytes to `backup`, which marks them.
