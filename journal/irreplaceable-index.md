@@ -9,6 +9,7 @@ Six ways led to that deletion or to a wait for ever: an upgrade, a restore, a ju
 - **Flaws are recorded.** A converted index, or one with unknown heights, says so beside its tip. It is made again once the survey passes, so a block that is missing for a moment costs nothing for good.
 - **The node's states are a second way forward.** The index copies one of the node's checkpoints to pass a gap, to go back after a restore, or to replace its own damaged state.
 - **An index that is ahead is not wrong.** It serves up to the final block while its stamp there is the chain's. That also keeps it while a node mends its state.
+- **A full backup holds it** once blocks have been given up, and `restore` gives it to a home that has none. Any copy from after the gap will do, since later blocks can be run.
 - **One row for each entry**, so no call makes a row too large, and a page reads only what it gives.
 
 ## What was not taken
@@ -24,7 +25,7 @@ Before an index is made again every block is read once more. A converted index i
 
 ## Left
 
-No backup holds the index. If an archive lacks blocks and then loses its index, or its rows are damaged, it lists nothing from the gap up to that moment, and `treasury books` fails there.
+A continuous backup does not hold the index. If an archive lacks blocks and then loses its index, or its rows are damaged, and it has no full backup since the gap, it lists nothing from the gap up to that moment, and `treasury books` fails there.
 The same goes for an index of 0.2.0, and for a restore after which none of the node's saved states is among those that the index has passed. Another archive's folder mends all three.
 
 ## Tests

@@ -24,6 +24,8 @@ const TIP: &[u8] = b"rerun tip";
 /// How long a block is waited for, which is less than a request is held, and the pause between attempts.
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(20);
+/// The pause after a failure, since any request can have the same tried again.
+const REST: Duration = Duration::from_secs(1);
 const CACHE_BYTES: u64 = 64 << 20;
 
 /// What requests and the task that runs the chain have in common.
@@ -60,7 +62,7 @@ impl Reruns {
         let mut progress = self.progress.lock();
         progress.wanted.insert(block.height, block.hash);
         self.asked.notify_one();
-        Err(match progress.is_stuck {
+        Err(match progress.is_stuck && block.height > progress.reached {
             true => IndexError::Unproven { height: block.height, lacking: progress.reached.next() },
             false => IndexError::Fetching(block.height),
         })
@@ -89,7 +91,7 @@ impl BlockReader {
                 // If this fails, so does the next attempt, which says why.
                 _ = if_found(std::fs::remove_dir_all(&folder));
             }
-            tokio::time::sleep(PATIENCE).await;
+            tokio::time::sleep(REST).await;
         }
     }
 
@@ -169,6 +171,7 @@ impl Rerun {
                 self.run_next(reader, target)?;
                 let mut progress = progress.lock();
                 (progress.reached, progress.is_stuck) = (self.tip.height, false);
+                progress.outcomes = Some(self.outcomes.clone());
             }
             self.save()?;
         }

@@ -2,10 +2,12 @@
 
 Its index is all that is left of those blocks. The chain's own data is lost, and is restored from a backup,
 which lacks the last payment. `restore` deletes the index, and the node would too, since its last blocks are
-not the chain's any more. It must go back to the backup's block instead. With --control no segment is lost.
+not the chain's any more. It must go back to the backup's block instead. With --wiped the index is lost
+too, and must come from the backup. With --control no segment is lost.
 """
 
 import shutil
+import sys
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict
@@ -29,10 +31,11 @@ net.up()
 if not CONTROL:
     net.forget_missing(0)
 net.json("backup", "--home", net.home(0), WORK / "backup")
+net.json("backup", "verify", WORK / "backup")
 undone = net.json("transfer", someone("ann"), 6)["height"]
 assert net.reach(undone + 140) and amounts() == [5, 6]
 net.stop(0)
-shutil.rmtree(net.home(0) / "data/chain")
+shutil.rmtree(net.home(0) / ("data" if "--wiped" in sys.argv else "data/chain"))
 net.restore(0, WORK / "backup")
 net.start(0, trust_disk=True)
 assert net.ready(0, 60) == "ready"

@@ -37,6 +37,11 @@ pub use self::restore::{Choices, Restore, Restored};
 pub use self::source::{Source, is_whole};
 use crate::{Options, forget};
 
+/// Whether the operator of the node on `disk` has given up any blocks.
+pub fn has_given_up(disk: &dyn Disk) -> Result<bool, Flaw> {
+    Ok(!forget::load(disk)?.is_empty())
+}
+
 /// The chain that backups belong to, and the node for which they are read.
 #[derive(Debug, Clone)]
 pub struct Setup {

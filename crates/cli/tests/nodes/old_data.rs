@@ -13,7 +13,7 @@ use std::path::Path;
 use std::process::Command;
 
 use marrowgate_client::Wait;
-use marrowgate_client::api::{CallRequest, TransactionInfo, TxStatus};
+use marrowgate_client::api::{CallRequest, ErrorCode, TransactionInfo, TxStatus};
 use marrowgate_testkit::devnet::Devnet;
 use marrowgate_treasury::{Member, Reader};
 use marrowgate_types::{Action, Address, Amount, Height, Transaction, TxId, Units};
@@ -90,12 +90,14 @@ pub(crate) fn open_copy(folder: &str) -> (TempDir, Devnet) {
 
 #[test]
 fn a_node_finishes_the_payout_and_the_line_in_a_folder_of_format_1() {
-    carries_on(start_copy(FOLDER));
+    assert_eq!(carries_on(start_copy(FOLDER)), None);
 }
 
+/// The folder is older than release 0.1.0, whose rules do not give its block 7. So corrected receipts can be
+/// computed again only before that.
 #[test]
-fn a_flipped_bit_in_every_record_of_format_1_costs_a_lone_producer_nothing() {
-    carries_on(start_changed_copy(FOLDER, |devnet| {
+fn a_flipped_bit_in_every_record_of_format_1_costs_only_receipts_that_cannot_be_computed_again() {
+    let first_refused = carries_on(start_changed_copy(FOLDER, |devnet| {
         for file in fs::read_dir(devnet.join("node0/data/chain")).unwrap() {
             let path = file.unwrap().path();
             let mut bytes = fs::read(&path).unwrap();
@@ -112,9 +114,11 @@ fn a_flipped_bit_in_every_record_of_format_1_costs_a_lone_producer_nothing() {
             fs::write(path, bytes).unwrap();
         }
     }));
+    assert_eq!(first_refused, Some(Height(7)));
 }
 
-fn carries_on((scratch, devnet): (TempDir, Devnet)) {
+/// Gives the first block whose receipts the node refuses.
+fn carries_on((scratch, devnet): (TempDir, Devnet)) -> Option<Height> {
     let story: Story = read_json(&scratch.path().join("story.json"));
     let node = devnet.node(0);
     let client = client(node.api());
@@ -143,18 +147,25 @@ fn carries_on((scratch, devnet): (TempDir, Devnet)) {
         expected.chain([(PAYEE, withdrawn), (story.treasury, left)]).unzip();
     block_on(async {
         assert_eq!(client.balances(&addresses).await.unwrap().balances, amounts);
-        for height in 1..=first.0 {
-            client.block_outcomes(Height(height)).await.unwrap();
-        }
-        let (mut steps, mut included) = (Vec::new(), Vec::new());
-        for height in first.0 + 1..=withdrawals[withdrawals.len() - 1].ended_height.unwrap().0 {
-            let block = client.block(Height(height)).await.unwrap();
-            steps.extend(block.continuations.iter().map(|it| it.step));
-            included.extend(block.transactions);
+        let (mut steps, mut included, mut first_refused) = (Vec::new(), Vec::new(), None);
+        for height in (1..=withdrawals[withdrawals.len() - 1].ended_height.unwrap().0).map(Height) {
+            let continuations = match client.block_outcomes(height).await {
+                Err(error) if error.code() == Some(ErrorCode::HistoryUnavailable) => {
+                    first_refused.get_or_insert(height);
+                    client.raw_block(height).await.unwrap().block.continuations
+                }
+                outcomes => {
+                    let block = outcomes.and(client.block(height).await).unwrap();
+                    included.extend(block.transactions.into_iter().filter(|_| height > first));
+                    block.continuations
+                }
+            };
+            steps.extend(continuations.iter().filter(|_| height > first).map(|it| it.step));
         }
         assert!(steps.into_iter().eq(1..=landed.0 - first.0));
         assert_eq!(included, story.waiting);
-    });
+        first_refused
+    })
 }
 
 #[test]

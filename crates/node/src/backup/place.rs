@@ -81,7 +81,7 @@ pub(super) fn describe(
 ) -> Result<Manifest> {
     write_genesis(&folder.join(GENESIS), genesis)?;
     let mut files = Vec::new();
-    for part in snapshot::PARTS {
+    for part in snapshot::PARTS.into_iter().chain(snapshot::INDEX_PARTS) {
         let path = folder.join(part);
         for entry in if_found(fs::read_dir(&path)).map_err(at(&path))?.into_iter().flatten() {
             let entry = entry.map_err(at(&path))?;

@@ -1,15 +1,14 @@
 //! Restoring a stopped node's home from backups.
 
-use std::path::PathBuf;
-use std::{fs, io};
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
 use marrowgate_disk::{if_found, replace_file, sync_name};
-use marrowgate_index::AccountIndex;
 
 use super::continuous::catalog::{heights, number};
 use super::place::Place;
-use super::{BackupError, Result, check_user};
+use super::{BackupError, Result, check_user, snapshot};
 use crate::home::at;
 use crate::{Home, raise_open_file_limit};
 
@@ -51,8 +50,10 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
     if plan.advances() {
         let index = home.history_data();
         if_found(fs::remove_dir_all(&index)).map_err(at(&index))?;
-        let index = home.accounts_data();
-        AccountIndex::note_restore(index.clone()).map_err(|it| at(&index)(io::Error::other(it)))?;
+        snapshot::note_restore(&home.data())?;
+    }
+    if !snapshot::has_index(&home.data())? {
+        newest_index(&places)?.map_or(Ok(()), |from| snapshot::copy_index(from, &home.data()))?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
     take_addresses(home, &places)?;
@@ -101,6 +102,18 @@ fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<(Source, bool)
         tracing::warn!("{path} has no manifest, so nothing shows whether it once had later blocks");
     }
     Ok((place.source(setup, manifest.as_ref())?, manifest.is_some()))
+}
+
+/// The data of the newest backup that has an index by account.
+fn newest_index(places: &[Place]) -> Result<Option<&Path>> {
+    let mut found = Vec::new();
+    for place in places {
+        if snapshot::has_index(&place.data)? {
+            let contents = place.manifest().ok().flatten().and_then(|it| it.contents);
+            found.push((contents.map(|it| it.final_height), &*place.data));
+        }
+    }
+    Ok(found.into_iter().max().map(|it| it.1))
 }
 
 /// Tells a home that has no address book where the producers last were. Each address is signed.

@@ -10,9 +10,12 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use marrowgate_archive::backup::has_given_up;
 use marrowgate_disk::{
-    COPY_MARK, PACED_SYNC_BYTES, create_folder, if_found, is_folder, replace_file, sync_name,
+    COPY_MARK, FsDisk, PACED_SYNC_BYTES, create_folder, if_found, is_folder, replace_file,
+    sync_name,
 };
+use marrowgate_index::AccountIndex;
 use marrowgate_store::Manifest;
 
 use super::{BackupError, Result, UNFINISHED_MARK, at};
@@ -27,9 +30,13 @@ const LISTED: [&str; 3] = ["state-", "run-", "inbox-"];
 const LOG: [&str; 2] = ["blocks-", "index-"];
 const LAST_LOG_FILES: usize = 256;
 const ATTEMPTS: usize = 1_000;
-/// The folders that are copied. The receipt index must not be ahead of the blocks, and the index by account
-/// is made again.
+/// The folders that are copied. The receipt index must not be ahead of the blocks.
 pub(super) const PARTS: [&str; 3] = ["", "history", "chain"];
+/// Those of the index by account, none of which may be ahead of a later one. They are copied only if blocks
+/// have been given up, since it can otherwise be made again.
+pub(super) const INDEX_PARTS: [&str; 4] =
+    [INDEX, "accounts/state", "accounts/index", "accounts/lines"];
+const INDEX: &str = "accounts";
 
 /// Copies `data` into `folder`, which is marked as unfinished and as a copy first.
 pub(super) fn copy(data: &Path, folder: &Path) -> Result<()> {
@@ -38,7 +45,39 @@ pub(super) fn copy(data: &Path, folder: &Path) -> Result<()> {
     for mark in [folder.join(UNFINISHED_MARK), chain.join(COPY_MARK)] {
         replace_file(&mark, &[]).map_err(at(&mark))?;
     }
+    let own = FsDisk::read_only(data.join("chain"));
+    if has_given_up(&own).map_err(BackupError::Incomplete)? {
+        copy_index(data, folder)?;
+    }
     PARTS.iter().try_for_each(|part| copy_folder(&data.join(part), &folder.join(part)))
+}
+
+/// Whether a node's `data`, or a backup, has a saved index by account.
+pub(super) fn has_index(data: &Path) -> Result<bool> {
+    let list = data.join(INDEX_PARTS[1]).join(LISTS[1]);
+    list.try_exists().map_err(at(&list))
+}
+
+/// Puts the index by account of one `data` in the place of another's. It appears there whole, or not at all.
+pub(super) fn copy_index(from: &Path, to: &Path) -> Result<()> {
+    if !has_index(from)? {
+        return Ok(());
+    }
+    let scratch = to.join("accounts.unfinished");
+    let remove = |path: &Path| if_found(fs::remove_dir_all(path)).map_err(at(path));
+    let (made, own) = (scratch.join(INDEX), to.join(INDEX));
+    remove(&scratch)?;
+    INDEX_PARTS.iter().try_for_each(|part| copy_folder(&from.join(part), &scratch.join(part)))?;
+    note_restore(&scratch)?;
+    remove(&own)?;
+    fs::rename(made, &own).and_then(|()| sync_name(&own)).map_err(at(&own))?;
+    remove(&scratch).map(drop)
+}
+
+/// Tells the index by account in `data` that the chain may go on differently.
+pub(super) fn note_restore(data: &Path) -> Result<()> {
+    let index = data.join(INDEX);
+    AccountIndex::note_restore(index.clone()).map_err(|it| at(&index)(io::Error::other(it)))
 }
 
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {
