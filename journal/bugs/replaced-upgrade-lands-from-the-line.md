@@ -6,6 +6,6 @@
 
 **Cause.** That of [F1862](replaced-upgrade-still-lands.md).
 
-**Still open.** An upgrade is now compared with its sender's present approval again when it begins, but the case still fails. The likely cause is a tie: an approval that is signed just after the upgrade's block bears that block's time, and does not count as later.
+**Fix.** An upgrade keeps its own date in line. Comparing with the time of its block had failed on a tie. See [late words](../late-words.md).
 
 **Test.** `known-bugs/cases/disputes/replaced_upgrade_lands_from_the_line.py`.

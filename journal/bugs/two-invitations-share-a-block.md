@@ -8,6 +8,6 @@ member's old links stop working, and both links work. With --control the second 
 
 **Cause.** crates/ledger/src/engine/keys.rs, `invitation_denial`: `latest > Some(batch.since)` compares heights, so a tie voids neither.
 
-**Fix.** None has been tried yet.
+**Fix.** Batches are ranked by their dates, and then by their keys. See [late words](../late-words.md).
 
-**Test.** [`disputes/two_invitations_share_a_block`](../../known-bugs/cases/disputes/two_invitations_share_a_block.py), which is expected to fail.
+**Test.** [`disputes/two_invitations_share_a_block`](../../known-bugs/cases/disputes/two_invitations_share_a_block.py).

@@ -40,7 +40,7 @@ if CONTROL:
     net.ended(undoing)
 net.start(1)
 wait_for(lambda: net.status(late) not in (None, "pending"))
-assert CONTROL or net.status(late) == "waiting", "the copy must come during the migration"
+assert CONTROL or net.status(undoing) == "running", "the copy must come during the migration"
 assert net.ended(undoing)["status"] == "succeeded"
 ended = net.ended(late)
 runs = int(net.json("contract", "view", contract, "count", "--input", "")["output"], 16)

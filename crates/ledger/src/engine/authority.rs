@@ -40,9 +40,13 @@ impl Block {
     /// The same, before approvals of an upgrade or a stop are counted. It forgets those of an earlier term.
     pub(super) fn convene(&mut self, sender: Address, contract: Address) -> Result<Verdict<Board>> {
         let board = self.deciders(sender, contract)?;
-        if board.is_ok() && !self.world.approvals_stand(contract)? {
+        if let Ok(Board { members, .. }) = &board
+            && !self.world.approvals_stand(contract)?
+        {
             let (term, row) = (self.world.term(contract)?, self.world.contract_mut(contract)?);
-            row.board_log_mut().approved_in = term;
+            let log = row.board_log_mut();
+            log.approved_in = term;
+            log.withdrawals.retain(|it| members.contains(&it.0));
             row.traits.approvals.clear();
             if self.world.lock(contract)?.is_some() {
                 self.world.schedule.live(contract)?.stoppers.clear();
@@ -68,8 +72,9 @@ impl Block {
         if live.is_none_or(|live| live.call.id != computation) {
             return Ok(Err(Cause::NotOpen));
         }
+        let has_terms = self.world.rulebook.has_terms;
         let live = self.world.schedule.live(contract)?;
-        live.stoppers.retain(|stopper| *stopper != sender && members.contains(stopper));
+        live.stoppers.retain(|it| *it != sender && (has_terms || members.contains(it)));
         live.stoppers.push(sender);
         let approvals = u8::try_from(live.stoppers.len()).expect("it ends at its threshold");
         if approvals >= threshold {

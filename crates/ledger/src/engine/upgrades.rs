@@ -54,7 +54,7 @@ impl Block {
         Ok(board)
     }
 
-    /// Replaces the sender's approval, and drops those of former members.
+    /// Replaces the sender's approval. Before there were terms, it drops those of former members too.
     pub(crate) fn approve_upgrade(
         &mut self,
         &Body { sender: member, expires, .. }: &Body,
@@ -75,12 +75,13 @@ impl Block {
             }
             if digest.is_none() || own.is_some_and(|it| Some(it.digest) != digest) {
                 let withdrawals = &mut row.board_log_mut().withdrawals;
-                withdrawals.retain(|it| it.0 != member && board.members.contains(&it.0));
+                withdrawals.retain(|it| it.0 != member);
                 withdrawals.push((member, now));
             }
         }
         let approvals = &mut row.traits.approvals;
-        approvals.retain(|it| it.member != member && board.members.contains(&it.member));
+        approvals
+            .retain(|it| it.member != member && (has_terms || board.members.contains(&it.member)));
         approvals.extend(digest.map(|digest| Approval { member, digest, until }));
         Ok(Ok(()))
     }
