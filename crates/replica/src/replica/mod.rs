@@ -125,7 +125,7 @@ impl Replica {
             verifier: Verifier {
                 epochs,
                 key: config.key.address(),
-                asks_followers: asks_followers || config.trust_disk,
+                asks_followers: asks_followers || config.trust_disk || mends_state,
                 mends_state,
                 segment_blocks: config.segment_blocks,
                 pool: mempool.pool(),
