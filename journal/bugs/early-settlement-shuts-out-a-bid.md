@@ -6,6 +6,6 @@
 
 **Cause.** A callee is told the present time, while the direct calls in its line keep their earlier ones.
 
-**Fix.** None yet. Telling the callee when its caller was held would let a relay choose a bid after the deadline and have it count as timely, which is worse. The relayed call would have to wait for the callee's earlier calls, which has the difficulty of [F1721](relayed-call-passes-a-line.md).
+**Fix.** A callee is told the time of [the first call that waits for it](../blocked-calls.md). Telling it when its caller was held would let any relay choose a bid after the deadline.
 
-**Test.** The case `lines/early_settlement_shuts_out_a_bid`, which is expected to fail.
+**Test.** `calls::order` in the ledger, and the case `lines/early_settlement_shuts_out_a_bid`.

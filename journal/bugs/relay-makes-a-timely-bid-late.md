@@ -6,6 +6,6 @@
 
 **Cause.** A relayed call [passes a line](relayed-call-passes-a-line.md), and every call that had waited for a callee took the time of the latest landing.
 
-**Fix.** None yet. Only a call that has left its line should take a later time, which needs a flag on the call.
+**Fix.** A relayed call [no longer passes](../blocked-calls.md), and only a call that has left its line takes a later time.
 
-**Test.** The case `lines/relay_makes_a_timely_bid_late`, which is expected to fail.
+**Test.** `calls::order` in the ledger, and the case `lines/relay_makes_a_timely_bid_late`.

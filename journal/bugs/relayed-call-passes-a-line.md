@@ -6,7 +6,6 @@
 
 **Cause.** A callee runs at once unless it is locked, whatever waits in its line.
 
-**Fix.** None yet. A caller could wait for its callee's earlier calls, as it [waits for an upgrade](../blocked-calls.md). But a stranger could then make every bid that pays in some token late, by filling that token's line.
-A contract whose calls must keep their order should not be callable.
+**Fix.** Under rules 5 a call waits for its callee's earlier calls, and keeps its place in both contracts meanwhile. See [Waiting for a callee](../blocked-calls.md), which has the cost.
 
-**Test.** `known-bugs/run F1721`, which is expected to fail.
+**Test.** `calls::order` in the ledger, and `known-bugs/run F1721`.

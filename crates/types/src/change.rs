@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::genesis::check_committee;
 use crate::hash::digest;
-use crate::{Address, BadGenesis, ChainId, Epoch, Hash, Params, Producer, ProducerId, Rules};
+use crate::{Address, Amount, BadGenesis, ChainId, Epoch, Genesis, Hash, Params, Producer, ProducerId, Rules};
 
 /// The longest name of a producer that joins, or of a release.
 pub const MAX_NAME_BYTES: usize = 64;
@@ -64,6 +64,11 @@ pub enum BadChange {
     NotTheNextRules(Rules),
     #[error("an emergency restart is signed off the chain, and cannot be proposed")]
     Restart,
+    #[error(
+        "at that price all the chain's money would not pay for one full block: `unit_price` is in base \
+         units, and may rise to {most}"
+    )]
+    Unpayable { most: Amount },
     #[error("afterwards {0}")]
     Unsound(#[from] BadGenesis),
 }
@@ -116,6 +121,15 @@ impl Change {
         }
         let next = committee.after(self);
         Ok(check_committee(next.size(), next.final_quorum())?)
+    }
+
+    /// Refuses a rise from the `present` price that would stop payments. This is no rule of the chain, so
+    /// commands and nodes ask it whatever the rules are.
+    pub fn check_price(&self, present: Amount, genesis: &Genesis) -> Result<(), BadChange> {
+        let Self::Params(new) = self else { return Ok(()) };
+        let money: Amount = genesis.allocations.iter().map(|it| it.balance).sum();
+        let most = Amount(money.0 / u128::from(new.ordinary_units.0.max(1))).max(present);
+        (new.unit_price <= most).then_some(()).ok_or(BadChange::Unpayable { most })
     }
 
     /// The key that gets a seat by it.

@@ -30,7 +30,7 @@ pub(crate) enum FirstRun {
     Ended,
     /// It has left no trace until [`Block::make_live`].
     Long(Box<Execution>),
-    /// It has left no trace, because it calls a contract which an upgrade has locked.
+    /// It has left no trace, because it must wait for a contract that it calls.
     Blocked(Blocker),
 }
 
@@ -64,7 +64,7 @@ impl Block {
         if !call.needs.is_upgrade {
             let mut request = call.request(input);
             // Later calls may have passed it, and its contract must not take it for one that came before them.
-            if call.needs.times_blocked > 0
+            if call.has_stepped_aside()
                 && let Some(latest) = self.world.facts.latest_held(call.contract)?
             {
                 (request.held, request.held_at) = latest.max((request.held, request.held_at));
@@ -117,7 +117,7 @@ impl Block {
         };
         let nested = if execution.calls_others() {
             let Self { world, code, effort, ledger, .. } = self;
-            Nest::new((world, ledger.modules()), (code, effort), request, max_units)
+            Nest::new((world, ledger.modules()), (code, effort), (request, Some(call.stamp())), max_units)
                 .first_run(&mut execution, for_size)?
         } else {
             let ending = execution.run_in_block(self.first_step, max_units, &mut self.effort)?;
@@ -127,7 +127,7 @@ impl Block {
         match nested {
             Nested::Long => Ok(FirstRun::Long(Box::new(execution))),
             Nested::Blocked(blocker)
-                if self.world.rulebook.calls.outwaits_upgrades
+                if self.world.rulebook.calls.orders_callees
                     || call.needs.times_blocked < MOST_PROMPT_TRIES =>
             {
                 Ok(FirstRun::Blocked(blocker))
@@ -299,10 +299,12 @@ impl Block {
         }
         let Staged { storages, payments } = staged;
         let callees = Vec::from_iter(storages.keys().copied());
-        if self.world.rulebook.calls.outwaits_upgrades {
-            let (now, facts) = ((self.world.height, self.world.time), &mut self.world.facts);
-            facts.note_landing(call.contract, (call.held, context.held_at))?;
-            callees.iter().try_for_each(|&callee| facts.note_landing(callee, now))?;
+        if self.world.rulebook.calls.orders_callees {
+            self.world.facts.note_landing(call.contract, (call.held, context.held_at))?;
+            for &callee in &callees {
+                let told = self.world.callee_time(callee)?;
+                self.world.facts.note_landing(callee, told)?;
+            }
         }
         for (callee, storage) in storages {
             self.write_storage(callee, |landed| {

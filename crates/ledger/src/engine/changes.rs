@@ -56,7 +56,14 @@ impl World {
     fn has_room_after(&self, change: &Change) -> bool {
         let Change::Params(params) = change else { return true };
         let reservations = self.charter.reservations.len() as u64;
-        self.schedule.fits(params) && reservations <= MAX_RESERVATIONS.min(params.max_live / 2)
+        self.schedule.fits(params)
+            && self.schedule.room(params) >= self.kept_room()
+            && reservations <= MAX_RESERVATIONS.min(params.max_live / 2)
+    }
+
+    /// The computations for which new parameters must leave room, beside those that are live.
+    fn kept_room(&self) -> u64 {
+        if self.rulebook.follows_new_params { self.charter.reservations.len() as u64 } else { 0 }
     }
 
     pub(crate) fn judge_step(
@@ -141,10 +148,12 @@ impl World {
             && self.has_room_after(change)
     }
 
-    /// Whether one more computation could be guaranteed its steps under parameters that are decided.
-    pub(crate) fn has_room_in_next_epoch(&self) -> Result<bool> {
+    /// Whether one more computation could be guaranteed its steps under parameters that are decided. Unless
+    /// it `is_reserved`, it must leave room for those that are.
+    pub(crate) fn has_room_in_next_epoch(&self, is_reserved: bool) -> Result<bool> {
+        let kept = if is_reserved { 0 } else { self.kept_room() };
         Ok(match self.decided()? {
-            Some(Decision { change: Change::Params(next), .. }) => self.schedule.has_room(&next),
+            Some(Decision { change: Change::Params(next), .. }) => self.schedule.room(&next) > kept,
             _ => true,
         })
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use marrowgate_types::{
-    Action, Address, Amount, BadChange, ChainId, MAX_CODE_BYTES, Nonce, Rules, Timestamp,
+    Action, Address, Amount, BadChange, ChainId, ChangeStep, MAX_CODE_BYTES, Nonce, Rules, Timestamp,
     Transaction, Units,
 };
 
@@ -202,6 +202,11 @@ impl Admission {
             return Ok(Err(Refusal::Expired { at }));
         }
         if let Action::Change(step) = &body.action {
+            if let ChangeStep::Propose { change, .. } = step
+                && let Err(why) = change.check_price(self.state.params().unit_price, ledger.genesis())
+            {
+                return Ok(Err(Refusal::BadChange(why)));
+            }
             return Ok(match self.world.judge_step(body.sender, step, now)? {
                 Err((_, Some(why))) => Err(Refusal::BadChange(why)),
                 Err((obstacle, None)) => Err(Refusal::CannotChange(obstacle)),

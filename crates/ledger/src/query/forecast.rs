@@ -8,6 +8,7 @@ use crate::engine::scheduler::estimates;
 use crate::engine::scheduler::places::{Priority, has_open_place, has_own_place, ranked};
 use crate::engine::scheduler::shares::Shares;
 use crate::world::World;
+use crate::world::lines::order::Sleep;
 use crate::world::lines::{Lane, Turn};
 use crate::world::prepaid::Prepaid;
 use crate::world::schedule::Live;
@@ -97,8 +98,8 @@ impl Forecast {
         ticket: Option<u64>,
     ) -> Result<(u64, u64)> {
         let locked = match self.world.lines.turn(contract)? {
-            Some(Turn::Asleep { locked, until, .. }) => {
-                self.until_unlocked(locked).max(Some(until.0.saturating_sub(self.world.height.0)))
+            Some(Turn::Asleep(Sleep { callee, until, .. })) => {
+                self.until_unlocked(callee).max(Some(until.0.saturating_sub(self.world.height.0)))
             }
             _ => self.until_unlocked(contract),
         };

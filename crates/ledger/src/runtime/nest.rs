@@ -21,6 +21,7 @@ use crate::runtime::host::{Host, Role};
 use crate::runtime::modules::{HeldCode, Modules};
 use crate::runtime::stores::Stores;
 use crate::world::World;
+use crate::world::prepaid::Stamp;
 use crate::world::request::Request;
 use crate::{Cause, Event, Failure, Limit, Result};
 
@@ -73,11 +74,11 @@ pub(crate) enum Nested {
     Ended(Ending, Fuel),
     /// It has called nobody, and goes on as a computation.
     Long,
-    /// It must wait for an upgrade. It has left no trace.
+    /// It must wait for a callee. It has left no trace.
     Blocked(Blocker),
 }
 
-/// A locked contract that a call needs.
+/// A contract that a call needs, and that is locked or has earlier calls waiting.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Blocker {
     pub(crate) contract: Address,
@@ -86,15 +87,18 @@ pub(crate) struct Blocker {
 }
 
 /// Whether two contracts have one deployer and the same deciders, so that those whom the callee's upgrade
-/// holds up can stop it. The deciders alone would not do, since anyone can hand an authority to anyone.
+/// holds up can stop it. Anyone can hand an authority to anyone, or to nobody. So the deciders alone would
+/// not do, and one of them must have sent any upgrade that is running.
 pub(crate) fn trusts(world: &mut World, caller: Address, callee: Address) -> Result<bool> {
+    let upgrader = world.schedule.rows.get(callee.0)?.map(|live| live.call.sender);
     let mut owners = |contract| -> Result<_> {
         let holder = world.authority(contract)?;
         let mut board = world.deciders(holder)?;
         board.members.sort();
         Ok((world.contract(contract)?.deployer, board.members, board.threshold))
     };
-    Ok(owners(caller)? == owners(callee)?)
+    let (own, others) = (owners(caller)?, owners(callee)?);
+    Ok(own == others && own.1.iter().any(|&member| upgrader.is_none_or(|it| it == member)))
 }
 
 /// The fuel that a contract and its callees may use.
@@ -113,8 +117,8 @@ pub(crate) struct Nest<'a> {
     /// That of the outermost call.
     request: &'a Request<'a>,
     max_units: Units,
-    /// A call that is only tried reads what has landed, and waits for no lock.
-    pub(crate) is_tried: bool,
+    /// A call that is only tried has none. It reads what has landed, and waits for nothing.
+    stamp: Option<Stamp>,
     staged: Staged,
     /// The contracts that wait for a callee.
     callers: Vec<Address>,
@@ -128,10 +132,10 @@ impl<'a> Nest<'a> {
     pub(crate) fn new(
         (world, modules): (&'a mut World, &'a Modules),
         (code, effort): (&'a mut HeldCode, &'a mut Effort),
-        request: &'a Request<'a>,
+        (request, stamp): (&'a Request<'a>, Option<Stamp>),
         max_units: Units,
     ) -> Self {
-        let (is_tried, staged, callers, is_in_view, code_bytes) = Default::default();
+        let (staged, callers, is_in_view, code_bytes) = Default::default();
         Self {
             world,
             modules,
@@ -139,7 +143,7 @@ impl<'a> Nest<'a> {
             effort,
             request,
             max_units,
-            is_tried,
+            stamp,
             staged,
             callers,
             is_in_view,
@@ -233,19 +237,22 @@ impl<'a> Nest<'a> {
             return Ok(Nested::Ended(Err(cause.into()), Fuel::ZERO));
         }
         let (was_in_view, is_in_view) = (self.is_in_view, self.is_in_view || is_view);
-        if !is_in_view && !self.is_tried && self.world.lock(contract)?.is_some() {
+        let stamp = self.stamp.filter(|_| !is_in_view);
+        if let Some(call) = stamp
+            && self.world.holds_up(contract, call)?
+        {
             let is_trusted =
-                self.world.rulebook.calls.outwaits_upgrades && self.all_trust(contract)?;
+                self.world.rulebook.calls.orders_callees && self.all_trust(contract)?;
             return Ok(Nested::Blocked(Blocker { contract, is_trusted }));
         }
         if value > Amount::ZERO {
             caller.pay(contract, value);
         }
         self.stage_payments(caller);
-        // The caller has chosen this input only now, however long it has waited itself.
-        let (held, held_at) = match is_isolated {
-            true => (self.world.height, self.world.time),
-            false => (self.request.held, self.request.held_at),
+        let (held, held_at) = match stamp {
+            _ if !is_isolated => (self.request.held, self.request.held_at),
+            Some(_) => self.world.callee_time(contract)?,
+            None => (self.world.height, self.world.time),
         };
         let request = Request {
             caller: caller.context.contract,

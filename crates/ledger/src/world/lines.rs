@@ -2,17 +2,19 @@
 //!
 //! A line exists only while it has calls. It has four lanes, and each keeps its calls in the order
 //! in which they joined. It is in the queues exactly as its turn and its claim on the pool say, so a block
-//! does no work for calls that cannot run. A call that finds its callee in an upgrade may wait in that
+//! does no work for calls that cannot run. A call that [waits for a callee](order) may do so in that
 //! contract's line, or in one that is named by the call's own id.
 
+pub(crate) mod order;
 mod records;
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Address, Amount, Height, TxId, encode};
+use marrowgate_types::{Address, Amount, TxId, encode};
 
+use self::order::Sleep;
 use crate::rules::Rulebook;
 use crate::world::parked::{Calls, Parked};
 use crate::world::prepaid::{Arrival, Prepaid};
@@ -65,6 +67,8 @@ pub(crate) enum Queue {
     HeldUpMemory,
     /// The lines that are asleep, by the height at which they wake.
     ByWaking,
+    /// Those of them that are waiters, by callee and age.
+    Waiters,
 }
 
 /// What the first call of a lane is ranked by.
@@ -149,13 +153,8 @@ pub(crate) enum Turn {
         ready: Option<(Rank, Share)>,
         claim: Claim,
     },
-    /// Its next call needs a contract that this computation has locked. It is looked at again at `until`.
-    Asleep {
-        locked: Address,
-        computation: TxId,
-        since: Height,
-        until: Height,
-    },
+    /// Its next call waits for a callee.
+    Asleep(Sleep),
 }
 
 impl Turn {
@@ -164,10 +163,10 @@ impl Turn {
 
     pub(crate) fn wait(self) -> Wait {
         match self {
-            Self::Locked { computation } | Self::Asleep { computation, .. } => {
+            Self::Locked { computation } | Self::Asleep(Sleep { upgrade: Some(computation), .. }) => {
                 Wait::Lock { computation }
             }
-            Self::Ready | Self::Open { ready: Some(_), .. } => Wait::Line,
+            Self::Ready | Self::Asleep(_) | Self::Open { ready: Some(_), .. } => Wait::Line,
             Self::Place { .. } | Self::Open { ready: None, .. } => Wait::Place,
         }
     }
@@ -176,9 +175,7 @@ impl Turn {
         let mut keys = Vec::new();
         match self {
             Self::Locked { .. } => {}
-            Self::Asleep { until, .. } => {
-                keys.push(encode(&(Queue::ByWaking as u8, until.0.to_be_bytes(), contract)));
-            }
+            Self::Asleep(sleep) => keys.extend(sleep.queue_keys(contract)),
             Self::Ready => keys.push(encode(&(Queue::ByAddress as u8, contract))),
             Self::Place { tip, claim } => {
                 let (highest_first, claim) = ((!tip.0).to_be_bytes(), claim.to_be_bytes());
@@ -454,7 +451,7 @@ impl Lines {
     }
 
     pub(crate) fn is_asleep(&mut self, contract: Address) -> Result<bool> {
-        Ok(matches!(self.turn(contract)?, Some(Turn::Asleep { .. })))
+        Ok(self.sleep(contract)?.is_some())
     }
 
     /// The lines of a queue, from the first whose key is not less than `from`.

@@ -63,6 +63,8 @@ impl Flags {
     pub(crate) const BEGAN_ON_BOARD: Self = Self(1);
     /// Its sender's sponsor has prepaid its units.
     pub(crate) const SPONSORED: Self = Self(2);
+    /// It has waited for a callee, and has never left its own contract's line for that.
+    pub(crate) const KEPT_PLACE: Self = Self(4);
 
     pub(crate) fn with(self, flag: Self, is_set: bool) -> Self {
         Self(if is_set { self.0 | flag.0 } else { self.0 & !flag.0 })
@@ -78,7 +80,7 @@ pub(crate) struct Needs {
     pub(crate) unpaid: Fuel,
     /// Whether it is an upgrade. While that waits, its input holds the new module too.
     pub(crate) is_upgrade: bool,
-    /// How often it has found a contract that it calls locked.
+    /// How often it has had to wait for a contract that it calls.
     pub(crate) times_blocked: u8,
 }
 
@@ -104,6 +106,13 @@ impl BorshDeserialize for Added {
 
 /// When a call came: its block, and its position there.
 pub(crate) type Arrival = (Height, u32);
+
+/// The same with that block's time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Stamp {
+    pub(crate) arrival: Arrival,
+    pub(crate) held_at: Timestamp,
+}
 
 /// A call, without its input, whose value and [`prepayment`] have been taken. Together they are its
 /// *reserve*.
@@ -190,6 +199,19 @@ impl Prepaid {
 
     pub(crate) fn has(&self, flag: Flags) -> bool {
         self.pins.is_some_and(|pins| pins.flags.0 & flag.0 != 0)
+    }
+
+    pub(crate) fn set(&mut self, flag: Flags, is_set: bool) {
+        self.pins.iter_mut().for_each(|pins| pins.flags = pins.flags.with(flag, is_set));
+    }
+
+    /// Whether it has left its contract's line to wait for a callee, so that later calls could pass it.
+    pub(crate) fn has_stepped_aside(&self) -> bool {
+        self.needs.times_blocked > 0 && !self.has(Flags::KEPT_PLACE)
+    }
+
+    pub(crate) fn stamp(&self) -> Stamp {
+        Stamp { arrival: self.arrival(), held_at: self.held_at }
     }
 
     pub(crate) fn arrival(&self) -> Arrival {

@@ -66,18 +66,17 @@ impl Schedule {
         self.rows.slot(contract.0)?.as_mut().ok_or(Fault::Corrupt("lock"))
     }
 
-    /// Whether a block could give a least step to one more member of the smallest group. It can
-    /// while fewer than `max_live` are live.
-    pub(crate) fn has_room(&self, params: &Params) -> bool {
-        self.group_sizes
-            .iter()
-            .any(|&size| u64::from(size) < params.block_units.0 / params.step_units.0)
-    }
-
     /// Whether a block under `params` could give a least step to every member of the fullest group.
     pub(crate) fn fits(&self, params: &Params) -> bool {
         let most = params.block_units.0 / params.step_units.0;
         self.group_sizes.iter().all(|&size| u64::from(size) <= most)
+    }
+
+    /// How many more computations a block under `params` could give their least steps to. There is room for
+    /// `max_live` in all.
+    pub(crate) fn room(&self, params: &Params) -> u64 {
+        let most = params.block_units.0 / params.step_units.0;
+        self.group_sizes.iter().map(|&size| most.saturating_sub(size.into())).sum()
     }
 
     /// Joins the smallest group, which must have room.

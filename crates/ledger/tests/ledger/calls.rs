@@ -2,6 +2,7 @@
 
 mod blocked;
 mod model;
+mod order;
 
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{BadCall, Cause, Limit, Trap};

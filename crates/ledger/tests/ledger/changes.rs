@@ -3,7 +3,7 @@
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{Cause, Obstacle, READY_MS, Refusal, Status};
 use marrowgate_types::{
-    Action, Address, Amount, Block, BlockHash, BlockRef, Certificate, Change, ChangeStep, Handover,
+    Action, Address, Amount, BadChange, Block, BlockHash, BlockRef, Certificate, Change, ChangeStep, Handover,
     Hash, Params, Phase, Producer, ProducerId, Round, SecretKey, TxId, Units,
 };
 
@@ -252,4 +252,39 @@ fn a_node_refuses_an_unsound_change_with_the_reason_and_takes_few_free_steps_at_
 fn an_emergency_restart_cannot_be_proposed() {
     let restart = Change::Restart(vec![ProducerId(3)]);
     assert_eq!(approve(&mut four(Params::default()), 0, &restart), Err(Obstacle::Unsound));
+}
+
+#[test]
+fn smaller_blocks_leave_room_for_a_reserved_computation() {
+    let wide =
+        Params { max_live: 4, step_gap_blocks: 2, block_units: Units(500), ..Params::default() };
+    let narrow = with(Params { max_live: 2, block_units: Units(250), ..wide.clone() });
+    let mut chain = four(wide);
+    let contracts = puppets(&mut chain, 3, 0);
+    chain.reserve(&contracts[2..]);
+    let start = |chain: &mut Sandbox, at: usize| {
+        let id = send(chain, alice(), script().forever().on(contracts[at]));
+        chain.block();
+        id
+    };
+    let [_, second] = [0, 1].map(|at| start(&mut chain, at));
+    assert_eq!(approve(&mut chain, 0, &narrow), Err(Obstacle::NoRoom));
+    cancel(&mut chain, second);
+    decide(&mut chain, &narrow);
+    start(&mut chain, 1);
+    hand_over(&mut chain);
+    let reserved = start(&mut chain, 2);
+    assert_eq!(chain.receipt(reserved).unwrap().status, Status::Running);
+}
+
+#[test]
+fn a_price_may_not_rise_until_all_the_money_would_not_fill_a_block() {
+    let params = Params { ordinary_units: Units(50_000_000), ..Params::default() };
+    let (mut genesis, most) = (four(params.clone()).state().ledger().genesis().clone(), Amount(7));
+    genesis.allocations.truncate(1);
+    genesis.allocations[0].balance = most.checked_times(params.ordinary_units).unwrap();
+    let priced = |price| with(Params { unit_price: Amount(price), ..params.clone() });
+    assert_eq!(priced(7).check_price(Amount(1), &genesis), Ok(()));
+    assert_eq!(priced(8).check_price(Amount(1), &genesis), Err(BadChange::Unpayable { most }));
+    assert_eq!(priced(8).check_price(Amount(9), &genesis), Ok(()));
 }

@@ -196,8 +196,11 @@ async fn propose(args: Propose, global: &Global) -> anyhow::Result<()> {
     // A change that is decided takes effect within a block or two, and this one must build on it.
     let chain = chain_when(&session, |it| it.changes.len() as u64 == it.epoch).await?;
     let change = args.change(&chain)?;
-    let epochs = epochs_of(session.client.genesis().await?, &chain)?;
-    change.check(epochs.current()).context("this change is refused, and nothing was sent")?;
+    let genesis = session.client.genesis().await?;
+    let epochs = epochs_of(genesis, &chain)?;
+    let present = epochs.current();
+    let checked = change.check(present).and(change.check_price(present.params.unit_price, genesis));
+    checked.context("this change is refused, and nothing was sent")?;
     eprintln!("proposing to {}", Words(&chain, &change));
     take(&session, global.sender()?, &chain, ChangeStep::Propose { epoch: chain.epoch, change })
         .await

@@ -1,27 +1,26 @@
-//! Where a call waits that has found a callee in an upgrade. Its run is undone, and is not paid for.
+//! Where a call waits that a callee [holds up](crate::world::lines::order). Its run is undone, and is not paid for.
 //!
-//! If the callee is [trusted](Blocker::is_trusted), the call keeps its place and its line *sleeps*. Any
-//! other callee may be a stranger's, whose upgrade never ends. So the call steps aside into the callee's
-//! line, where it goes before that contract's next upgrade.
+//! It keeps its place, and its line sleeps, if no stranger can make that last: the callee's line is moving, or
+//! the callee is [trusted](Blocker::is_trusted). Otherwise it *steps aside*, and later calls to its contract pass
+//! it. It then waits in the callee's line if that is locked, and else in a line of its own.
 //!
-//! Upgrades by turns could have it run unpaid for ever. So after [`MOST_PROMPT_TRIES`] it sleeps in a line of
-//! its own. A line sleeps for an eighth of the time that its call has waited, so its tries grow ever rarer.
+//! Callees that hold it up by turns could have it run unpaid for ever. So after [`MOST_PROMPT_TRIES`] it is no
+//! longer a waiter, and only sleeps, for an eighth of the time that it has waited. Its tries then grow ever rarer.
 
-use marrowgate_types::{Address, Height, TxId};
+use marrowgate_types::{Address, Height};
 
-use super::queues::{refile, reopen};
+use super::queues::refile;
 use crate::engine::block::Block;
 use crate::runtime::nest::{Blocker, trusts};
 use crate::world::World;
-use crate::world::lines::{Lane, Queue, Turn};
+use crate::world::lines::order::Sleep;
+use crate::world::lines::{Lane, Turn};
 use crate::world::parked::Parked;
-use crate::world::prepaid::Progress;
-use crate::{Entry, Fault, Result, Status, Wait};
+use crate::world::prepaid::{Flags, Progress, Stamp};
+use crate::{Entry, Result, Status, Wait};
 
 /// Under rules 4, a call that is blocked once more fails.
 pub(crate) const MOST_PROMPT_TRIES: u8 = 8;
-/// Looking at a line that is asleep, and putting it back in the queues.
-const WAKING: u64 = 30_000;
 
 /// Where a call was when it was tried.
 #[derive(Clone, Copy)]
@@ -41,42 +40,83 @@ pub(super) fn wait_for(
     mut parked: Parked,
     spot: Spot,
 ) -> Result<bool> {
-    let (locked, call) = (blocker.contract, &mut parked.call);
-    let computation = block.world.lock(locked)?.ok_or(Fault::Corrupt("lock"))?;
-    let (own, alone) = (call.contract, Address(call.id.0));
-    call.needs.times_blocked = call.needs.times_blocked.saturating_add(u8::from(locked != own));
-    let (line, entry) = match spot {
-        Spot::New(_) => (own, Entry::Parked),
-        Spot::Head { line, .. } => (line, Entry::Updated),
+    let (callee, call, world) = (blocker.contract, &mut parked.call, &mut block.world);
+    let (own, is_ordered) = (call.contract, world.rulebook.calls.orders_callees);
+    let (line, lane, entry) = match spot {
+        Spot::New(lane) => (own, lane, Entry::Parked),
+        Spot::Head { line, ticket } => (line, Lane::of(ticket), Entry::Updated),
     };
-    let mut sleeps_in = None;
-    if block.world.rulebook.calls.outwaits_upgrades {
-        block.world.facts.watch_order(own)?;
-        // A line of its own would give it no turn among the long calls of its contract.
-        let is_alone = locked != own && call.needs.times_blocked > MOST_PROMPT_TRIES;
-        sleeps_in =
-            (blocker.is_trusted && line == own).then_some(own).or(is_alone.then_some(alone));
+    // One that has stepped aside may be of any age, and its line would sleep in proportion.
+    let has_place = is_ordered && line == own && !call.has_stepped_aside();
+    call.needs.times_blocked = call.needs.times_blocked.saturating_add(u8::from(callee != own));
+    let is_prompt = call.needs.times_blocked <= MOST_PROMPT_TRIES;
+    let sleep = plan(world, call.stamp(), callee, is_prompt && !lane.needs_a_place())?;
+    let stays = has_place && may_stay(world, sleep, blocker.is_trusted)?;
+    if is_ordered {
+        call.set(Flags::KEPT_PLACE, stays);
+        if !stays {
+            world.facts.watch_order(own)?;
+        }
+        if callee != own {
+            // However long ago the call was held, it has reached this callee only now.
+            let reached = world.callee_time(callee)?;
+            world.facts.watch_order(callee)?;
+            world.facts.note_landing(callee, reached)?;
+        }
     }
-    let Some(sleeps_in) = sleeps_in else {
+    // A line of its own would give it no turn among the long calls of its contract.
+    let joins = !stays && (!is_ordered || is_prompt || callee == own);
+    if let Some(computation) = sleep.upgrade.filter(|_| joins) {
         block.report(call, entry, Status::Waiting(Wait::Lock { computation }), Progress::default());
-        block.park_in(locked, parked, Lane::Plain, Turn::UNFILED)?;
-        return refile(&mut block.world, locked, 0).map(|()| true);
-    };
-    let since = call.held;
+        block.park_in(callee, parked, Lane::Plain, Turn::UNFILED)?;
+        return refile(&mut block.world, callee, 0).map(|()| true);
+    }
+    let sleeps_in = if stays { own } else { Address(call.id.0) };
     let has_left = match spot {
-        Spot::Head { line, ticket } if line == sleeps_in => {
-            block.world.lines.calls(line, Lane::of(ticket))?.replace(ticket, call)?;
+        Spot::Head { ticket, .. } if line == sleeps_in => {
+            world.lines.calls(line, lane)?.replace(ticket, call)?;
             false
         }
         _ => {
-            // A receipt that named the lock would say that it waits in the locked contract's line.
-            block.report(call, entry, Status::Waiting(Wait::Line), Progress::default());
-            let lane = if let Spot::New(lane) = spot { lane } else { Lane::Plain };
+            // The first says that it has joined its contract's line, and the second that it has one to
+            // itself. A receipt that named the lock would say that it waits in the callee's.
+            let entries = [(Entry::Parked, entry == Entry::Parked), (Entry::Updated, !stays)];
+            for (entry, _) in entries.into_iter().filter(|it| it.1) {
+                block.report(call, entry, Status::Waiting(Wait::Line), Progress::default());
+            }
+            let lane = if stays { lane } else { Lane::Plain };
             block.park_in(sleeps_in, parked, lane, Turn::UNFILED)?;
             true
         }
     };
-    sleep(&mut block.world, sleeps_in, (locked, computation), since).map(|()| has_left)
+    block.world.lines.set_turn(sleeps_in, Turn::Asleep(sleep)).map(|()| has_left)
+}
+
+/// Lets a line sleep on whose call is still held up, unless that call must now step aside.
+pub(super) fn sleep_on(world: &mut World, line: Address, last: Sleep) -> Result<bool> {
+    let sleep = plan(world, last.call, last.callee, last.is_waiter)?;
+    if world.contracts.get(line.0)?.is_some() {
+        let is_trusted = trusts(world, line, sleep.callee)?;
+        if !may_stay(world, sleep, is_trusted)? {
+            return Ok(false);
+        }
+    }
+    world.lines.set_turn(line, Turn::Asleep(sleep)).map(|()| true)
+}
+
+/// A wait that is moving is looked at in every block, so that it cannot stall unseen.
+fn plan(world: &mut World, call: Stamp, callee: Address, is_waiter: bool) -> Result<Sleep> {
+    let is_moving = is_waiter && world.is_moving(callee, call)?;
+    let rest = if is_moving { 0 } else { (world.height.0 - call.arrival.0.0) / 8 };
+    let (upgrade, until) = (world.lock(callee)?, Height(world.height.0 + 1 + rest));
+    Ok(Sleep { call, callee, upgrade, is_waiter, is_moving, until })
+}
+
+/// Whether a call may sleep in its own contract's line. A callee that sleeps for a later call, which is
+/// its board's, may be waiting for this very line.
+fn may_stay(world: &mut World, sleep: Sleep, is_trusted: bool) -> Result<bool> {
+    Ok(sleep.is_moving
+        || is_trusted && world.lines.sleep(sleep.callee)?.is_none_or(|it| it.call < sleep.call))
 }
 
 /// In the move to rules 5, begins to note what passes the calls that have already waited for a callee.
@@ -84,39 +124,9 @@ pub(crate) fn watch_earlier_calls(world: &mut World) -> Result<()> {
     for line in world.lines.rows.rows(&[]) {
         for waiting in line?.1.iter() {
             let (_, Parked { call, .. }) = waiting?;
-            if call.needs.times_blocked > 0 {
+            if call.has_stepped_aside() {
                 world.facts.watch_order(call.contract)?;
             }
-        }
-    }
-    Ok(())
-}
-
-fn sleep(
-    world: &mut World,
-    line: Address,
-    (locked, computation): (Address, TxId),
-    since: Height,
-) -> Result<()> {
-    let until = Height(world.height.0 + 1 + (world.height.0 - since.0) / 8);
-    world.lines.set_turn(line, Turn::Asleep { locked, computation, since, until })
-}
-
-/// Looks at the lines whose sleep is over, as far as effort is on offer, and wakes those whose lock has lifted
-/// or is no longer trusted.
-pub(super) fn wake(block: &mut Block) -> Result<()> {
-    let Block { world, effort, .. } = block;
-    while effort.is_on_offer()
-        && let Some(line) = world.lines.first(Queue::ByWaking, &[])?
-        && let Some(Turn::Asleep { locked, computation, since, until }) = world.lines.turn(line)?
-        && until <= world.height
-    {
-        effort.spend(WAKING);
-        let is_alone = world.contracts.get(line.0)?.is_none();
-        match world.lock(locked)? == Some(computation) && (is_alone || trusts(world, line, locked)?)
-        {
-            true => sleep(world, line, (locked, computation), since)?,
-            false => reopen(world, line, true)?,
         }
     }
     Ok(())

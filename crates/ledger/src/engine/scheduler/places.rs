@@ -93,8 +93,8 @@ pub(crate) fn is_kept_free(world: &mut World, contract: Address) -> Result<bool>
     let params = &world.charter.params;
     let most = params.max_live + world.charter.reservations.len() as u64;
     Ok((!world.rulebook.bounds_reserved_places || world.schedule.count() < most)
-        && world.schedule.has_room(params)
-        && world.has_room_in_next_epoch()?
+        && world.schedule.room(params) > 0
+        && world.has_room_in_next_epoch(true)?
         && is_idle(world, position)?)
 }
 
@@ -105,7 +105,7 @@ pub(crate) fn has_own_place(world: &mut World, contract: Address, sender: Addres
 
 /// Whether a place is free that no reservation keeps.
 pub(crate) fn has_open_place(world: &mut World) -> Result<bool> {
-    if !world.has_room_in_next_epoch()? {
+    if !world.has_room_in_next_epoch(false)? {
         return Ok(false);
     }
     let free = world.charter.params.max_live.saturating_sub(world.schedule.count());

@@ -5,22 +5,34 @@ use marrowgate_types::{Address, Amount};
 use super::estimates;
 use crate::Result;
 use crate::world::World;
+use crate::world::lines::order::Sleep;
 use crate::world::lines::{Claim, Lane, PoolClaim, Rank, Share, Turn};
 use crate::world::parked::Parked;
 
-/// [`refile`], which also wakes the line if the call that it sleeps for may have left.
-pub(crate) fn reopen(world: &mut World, contract: Address, first_has_left: bool) -> Result<()> {
-    if first_has_left && world.lines.is_asleep(contract)? {
+/// [`refile`], which also wakes the line if the call that it sleeps for may no longer be its next.
+pub(crate) fn reopen(world: &mut World, contract: Address, has_new_head: bool) -> Result<()> {
+    if has_new_head && world.lines.is_asleep(contract)? {
         world.lines.set_turn(contract, Turn::UNFILED)?;
     }
     refile(world, contract, 0)
 }
 
+/// A contract with no line has no turn that would run its next waiter, so that one's sleep ends now.
+fn rouse_waiter(world: &mut World, contract: Address) -> Result<()> {
+    if let Some(line) = world.next_waiter(contract)?
+        && let Some(sleep) = world.lines.sleep(line)?
+    {
+        let until = sleep.until.min(world.height);
+        world.lines.set_turn(line, Turn::Asleep(Sleep { until, ..sleep }))?;
+    }
+    Ok(())
+}
+
 /// Gives a contract's line its turn anew unless it is asleep, after it has had `spent` more effort by its share.
 pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result<()> {
-    let Some(turn) = world.lines.turn(contract)? else { return Ok(()) };
+    let Some(turn) = world.lines.turn(contract)? else { return rouse_waiter(world, contract) };
     let closed = world.lock(contract)?.map(|computation| Turn::Locked { computation });
-    let closed = closed.or(matches!(turn, Turn::Asleep { .. }).then_some(turn));
+    let closed = closed.or(matches!(turn, Turn::Asleep(_)).then_some(turn));
     // The line of a single call has no contract.
     let code = world.contracts.get(contract.0)?.map(|row| (row.code.bytes, row.code.least_fuel()));
     let (code_bytes, least_fuel) = code.unwrap_or_default();

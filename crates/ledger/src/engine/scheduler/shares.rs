@@ -10,8 +10,7 @@
 
 use marrowgate_types::{Params, Transaction, Units};
 
-use super::blocked::wake;
-use super::release::{grant_places, release, serve_reserved};
+use super::release::{grant_places, release, serve_reserved, wake};
 use crate::Result;
 use crate::engine::block::Block;
 use crate::rules::Scale;

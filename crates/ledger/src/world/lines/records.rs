@@ -13,7 +13,7 @@ const LEADS: [u8; 1] = [10];
 const LATEST_HELD: u8 = 9;
 
 /// When a block first held a call.
-type Held = (Height, Timestamp);
+pub(super) type Held = (Height, Timestamp);
 
 impl Facts {
     /// The effort by which each order of release is ahead of the one that has had least.
@@ -26,7 +26,7 @@ impl Facts {
     }
 
     /// The latest time that a call which has landed in a contract was held at. It is kept only from
-    /// when one of the contract's calls first waits for a callee.
+    /// when a call first waits for it as a callee, or one of its own calls leaves its line.
     pub(crate) fn latest_held(&self, contract: Address) -> Result<Option<Held>> {
         self.0.get(&encode(&(LATEST_HELD, contract)))?.map(|row| decode(&row.bytes)).transpose()
     }

@@ -100,6 +100,35 @@ fn a_callee_whose_authority_has_gone_to_another_holds_up_nobody() {
     }
 }
 
+#[test]
+fn an_upgrade_that_nobody_can_stop_holds_up_nobody() {
+    for authority in [None, Some(member(1))] {
+        let (mut chain, contracts) = chain_of(1);
+        let [caller, callee] = contracts[..] else { unreachable!() };
+        endless_upgrade(&mut chain, callee);
+        for contract in [caller, callee] {
+            chain.send(alice(), Action::SetAuthority { contract, authority });
+        }
+        let first = send(&mut chain, bob(), script().invoke(callee, &script(), Some(0)).on(caller));
+        let second = send(&mut chain, bob(), script().on(caller));
+        (0..3).for_each(|_| _ = chain.block());
+        assert_eq!([first, second].map(|it| chain.receipt(it).unwrap().ended()), [false, true]);
+    }
+}
+
+#[test]
+fn a_line_wakes_when_its_callees_upgrade_ends_however_long_that_took() {
+    let (mut chain, contracts) = chain_of(1);
+    let upgrade = endless_upgrade(&mut chain, contracts[1]);
+    let callers = [(); 3].map(|()| chain.deploy(alice(), &LATER_CODE, &[]));
+    let asking = script().invoke(contracts[1], &script(), Some(0));
+    let calls = callers.map(|it| send(&mut chain, bob(), asking.on(it)));
+    (0..60).for_each(|_| _ = chain.block());
+    cancel(&mut chain, upgrade);
+    (0..2).for_each(|_| _ = chain.block());
+    assert!(calls.iter().all(|&it| chain.receipt(it).unwrap().status == Status::Succeeded));
+}
+
 fn endless_upgrade(chain: &mut Sandbox, contract: Address) -> TxId {
     let (call, code) = (script().forever().on(contract), callable(1));
     chain.send(

@@ -77,6 +77,8 @@ fn scripted(orders: &[Order], contracts: &[Address]) -> Script {
 /// What the orders do, worked out with none of the ledger's code.
 #[derive(Debug, Clone, PartialEq)]
 struct Model {
+    /// Under rules 4 a callee has its caller's time, and each call beneath a view is a view.
+    is_isolated: bool,
     balances: [u128; 5],
     stored: BTreeMap<usize, u8>,
     events: Vec<(usize, Vec<u8>)>,
@@ -120,8 +122,10 @@ impl Model {
                     pay(self, *to, value.unwrap_or(0))?;
                     let stack = [stack, &[*to]].concat();
                     let callee = match value {
-                        None => self.clone().obey(&stack, [0, now_ms], inner),
-                        Some(_) => self.obey(&stack, [now_ms; 2], inner),
+                        Some(_) if self.is_isolated => self.obey(&stack, [now_ms; 2], inner),
+                        // Only a view is told 0.
+                        Some(_) if held_ms > 0 => self.obey(&stack, [held_ms, now_ms], inner),
+                        _ => self.clone().obey(&stack, [0, now_ms], inner),
                     }?;
                     self.events
                         .extend([(own, vec![callee.recalled]), (own, encode(&callee.held_ms))]);
@@ -135,22 +139,24 @@ impl Model {
 
 /// Compares a call that was held at `held_ms`, and has ended in the last block, with the model.
 fn compare(
-    chain: &Sandbox,
+    (chain, is_isolated): (&Sandbox, bool),
     contracts: &[Address],
     orders: &[Order],
     (receipt, held_ms): (Receipt, u64),
 ) -> TestCaseResult {
-    let untouched = Model { balances: [START; 5], stored: BTreeMap::new(), events: Vec::new() };
+    let untouched = Model { is_isolated, balances: [START; 5], stored: BTreeMap::new(), events: Vec::new() };
     let mut model = untouched.clone();
     let succeeds = model.obey(&[0], [held_ms, chain.state().time().0], orders).is_some();
     prop_assert_eq!(receipt.failure().is_none(), succeeds, "{:?}", receipt.failure());
-    prop_assert!(receipt.call().unwrap().used.0 <= CAPS[0]);
+    let most_units = if is_isolated { CAPS[0] } else { CAPS[4] };
+    prop_assert!(receipt.call().unwrap().used.0 <= most_units);
 
     let number =
         |callee: Option<Address>| contracts.iter().position(|&it| Some(it) == callee).unwrap_or(0);
     let stored = |at: usize| Some((at, chain.state().storage(contracts[at], b"key").unwrap()?[0]));
     let events = receipt.call().unwrap().events.iter();
     let found = Model {
+        is_isolated,
         balances: std::array::from_fn(|at| chain.balance(contracts[at]).0),
         stored: (0..5).filter_map(stored).collect(),
         events: events.map(|it| (number(it.callee()), it.data.clone())).collect(),
@@ -162,9 +168,9 @@ fn compare(
     Ok(())
 }
 
-/// Runs the orders at once, cut, as a simulation, and after a wait for a lock.
-fn check(rules: Rules, orders: &[Order], cut: u64) -> TestCaseResult {
-    let mut chain = funded_under(rules, Params::default());
+/// Runs the orders at once, cut, as a simulation, and after a wait for a lock. The model is that of `expected`.
+fn check([rules, expected]: [Rules; 2], orders: &[Order], cut: u64) -> TestCaseResult {
+    let (mut chain, is_isolated) = (funded_under(rules, Params::default()), expected > Rules::FOURTH);
     let contracts: [Address; 5] = std::array::from_fn(|at| {
         let code = if at == 0 { LATER_CODE.clone() } else { callable(1) };
         let cap = with_section("marrowgate.caps", &encode(&(CAPS[at], 3u8, *b"run")));
@@ -181,13 +187,13 @@ fn check(rules: Rules, orders: &[Order], cut: u64) -> TestCaseResult {
         (receipt.failure(), receipt.fee),
         (simulated.result.as_ref().err(), simulated.fee)
     );
-    compare(&chain, &contracts, orders, (receipt, chain.state().time().0))?;
+    compare((&chain, is_isolated), &contracts, orders, (receipt, chain.state().time().0))?;
 
     send(&mut locked, alice(), script().idle(2_100).on(contracts[0]));
     let id = send(&mut locked, bob(), call);
     let receipt = locked.wait(id);
     prop_assert!(locked.state().time() > chain.state().time());
-    compare(&locked, &contracts, orders, (receipt, chain.state().time().0))
+    compare((&locked, is_isolated), &contracts, orders, (receipt, chain.state().time().0))
 }
 
 proptest! {
@@ -195,7 +201,12 @@ proptest! {
 
     #[test]
     fn any_tree_of_calls_does_what_a_model_says_or_nothing(orders in orders(), cut in 1..50_000u64) {
-        check(Rules::CURRENT, &orders, cut)?;
+        check([Rules::CURRENT; 2], &orders, cut)?;
+    }
+
+    #[test]
+    fn so_it_does_under_rules_4(orders in orders(), cut in 1..50_000u64) {
+        check([Rules::FOURTH; 2], &orders, cut)?;
     }
 }
 
@@ -208,8 +219,9 @@ fn rules_4_differ_from_the_model_in_a_callees_time_cap_and_writes() {
         Order::Invoke(3, None, asking_again(vec![call(4, &[Order::Set(7)])])),
     ] {
         let orders = [order];
-        check(Rules::CURRENT, &orders, 1).unwrap();
-        assert!(check(Rules::FOURTH, &orders, 1).is_err(), "{orders:?}");
+        check([Rules::CURRENT; 2], &orders, 1).unwrap();
+        check([Rules::FOURTH; 2], &orders, 1).unwrap();
+        assert!(check([Rules::FOURTH, Rules::CURRENT], &orders, 1).is_err(), "{orders:?}");
     }
-    check(Rules::FOURTH, &asking_again(vec![call(4, &[Order::Set(7), Order::Toil])]), 1).unwrap();
+    check([Rules::FOURTH, Rules::CURRENT], &asking_again(vec![call(4, &[Order::Set(7), Order::Toil])]), 1).unwrap();
 }
