@@ -10,6 +10,8 @@ guaranteed step, so the payout waits for as long as those calls last. With --con
 
 **Cause,** from reading the code. `has_room_after` checks computations and reservations apart, and never their sum.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5, new parameters must leave room for one computation of each reservation beside those that are live. Once they are decided, no other computation takes that room.
 
-**Test.** [`changes/change_leaves_reservation_no_room`](../../known-bugs/cases/changes/change_leaves_reservation_no_room.py), which is expected to fail.
+**Cost.** A reservation whose computation is live counts twice, so a change that would only just fit must wait.
+
+**Test.** `changes::smaller_blocks_leave_room_for_a_reserved_computation` in the ledger, and `known-bugs/run F1036`.

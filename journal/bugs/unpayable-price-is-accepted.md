@@ -6,6 +6,7 @@
 
 **Cause.** Nothing compares a new price with the old one, or with the money that exists.
 
-**Fix.** None yet.
+**Fix.** `chain propose` and every node refuse a rise after which all the chain's money would not pay for one full block. That is no rule of the ledger, so it holds under rules 4 too.
+A lower price can still be too high for some, which only the producers can judge.
 
-**Test.** `known-bugs/run F1529`, which is expected to fail.
+**Test.** `changes::a_price_may_not_rise_until_all_the_money_would_not_fill_a_block` in the ledger, and `known-bugs/run F1529`.

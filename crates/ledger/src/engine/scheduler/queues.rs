@@ -17,7 +17,7 @@ pub(crate) fn reopen(world: &mut World, contract: Address, has_new_head: bool) -
     refile(world, contract, 0)
 }
 
-/// A contract with no line has no turn that would run its next waiter, so that one's sleep ends now.
+/// Ends the sleep of a waiter that is next, since the contract may have no line whose turn would run it.
 fn rouse_waiter(world: &mut World, contract: Address) -> Result<()> {
     if let Some(line) = world.next_waiter(contract)?
         && let Some(sleep) = world.lines.sleep(line)?
@@ -30,7 +30,8 @@ fn rouse_waiter(world: &mut World, contract: Address) -> Result<()> {
 
 /// Gives a contract's line its turn anew unless it is asleep, after it has had `spent` more effort by its share.
 pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result<()> {
-    let Some(turn) = world.lines.turn(contract)? else { return rouse_waiter(world, contract) };
+    rouse_waiter(world, contract)?;
+    let Some(turn) = world.lines.turn(contract)? else { return Ok(()) };
     let closed = world.lock(contract)?.map(|computation| Turn::Locked { computation });
     let closed = closed.or(matches!(turn, Turn::Asleep(_)).then_some(turn));
     // The line of a single call has no contract.
