@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::genesis::check_committee;
 use crate::hash::digest;
-use crate::{Address, Amount, BadGenesis, ChainId, Epoch, Genesis, Hash, Params, Producer, ProducerId, Rules};
+use crate::{
+    Address, Amount, BadGenesis, ChainId, Epoch, Genesis, Hash, Params, Producer, ProducerId, Rules,
+};
 
 /// The longest name of a producer that joins, or of a release.
 pub const MAX_NAME_BYTES: usize = 64;

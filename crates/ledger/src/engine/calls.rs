@@ -117,8 +117,13 @@ impl Block {
         };
         let nested = if execution.calls_others() {
             let Self { world, code, effort, ledger, .. } = self;
-            Nest::new((world, ledger.modules()), (code, effort), (request, Some(call.stamp())), max_units)
-                .first_run(&mut execution, for_size)?
+            Nest::new(
+                (world, ledger.modules()),
+                (code, effort),
+                (request, Some(call.stamp())),
+                max_units,
+            )
+            .first_run(&mut execution, for_size)?
         } else {
             let ending = execution.run_in_block(self.first_step, max_units, &mut self.effort)?;
             execution.spend(&mut self.effort, for_size);

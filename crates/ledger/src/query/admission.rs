@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use marrowgate_types::{
-    Action, Address, Amount, BadChange, ChainId, ChangeStep, MAX_CODE_BYTES, Nonce, Rules, Timestamp,
-    Transaction, Units,
+    Action, Address, Amount, BadChange, ChainId, ChangeStep, MAX_CODE_BYTES, Nonce, Rules,
+    Timestamp, Transaction, Units,
 };
 
 use crate::engine::bill::Bill;
@@ -203,7 +203,8 @@ impl Admission {
         }
         if let Action::Change(step) = &body.action {
             if let ChangeStep::Propose { change, .. } = step
-                && let Err(why) = change.check_price(self.state.params().unit_price, ledger.genesis())
+                && let Err(why) =
+                    change.check_price(self.state.params().unit_price, ledger.genesis())
             {
                 return Ok(Err(Refusal::BadChange(why)));
             }

@@ -163,9 +163,8 @@ impl Turn {
 
     pub(crate) fn wait(self) -> Wait {
         match self {
-            Self::Locked { computation } | Self::Asleep(Sleep { upgrade: Some(computation), .. }) => {
-                Wait::Lock { computation }
-            }
+            Self::Locked { computation }
+            | Self::Asleep(Sleep { upgrade: Some(computation), .. }) => Wait::Lock { computation },
             Self::Ready | Self::Asleep(_) | Self::Open { ready: Some(_), .. } => Wait::Line,
             Self::Place { .. } | Self::Open { ready: None, .. } => Wait::Place,
         }

@@ -3,8 +3,8 @@
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{Cause, Obstacle, READY_MS, Refusal, Status};
 use marrowgate_types::{
-    Action, Address, Amount, BadChange, Block, BlockHash, BlockRef, Certificate, Change, ChangeStep, Handover,
-    Hash, Params, Phase, Producer, ProducerId, Round, SecretKey, TxId, Units,
+    Action, Address, Amount, BadChange, Block, BlockHash, BlockRef, Certificate, Change,
+    ChangeStep, Handover, Hash, Params, Phase, Producer, ProducerId, Round, SecretKey, TxId, Units,
 };
 
 use crate::puppet::*;

@@ -144,7 +144,8 @@ fn compare(
     orders: &[Order],
     (receipt, held_ms): (Receipt, u64),
 ) -> TestCaseResult {
-    let untouched = Model { is_isolated, balances: [START; 5], stored: BTreeMap::new(), events: Vec::new() };
+    let untouched =
+        Model { is_isolated, balances: [START; 5], stored: BTreeMap::new(), events: Vec::new() };
     let mut model = untouched.clone();
     let succeeds = model.obey(&[0], [held_ms, chain.state().time().0], orders).is_some();
     prop_assert_eq!(receipt.failure().is_none(), succeeds, "{:?}", receipt.failure());
@@ -170,7 +171,8 @@ fn compare(
 
 /// Runs the orders at once, cut, as a simulation, and after a wait for a lock. The model is that of `expected`.
 fn check([rules, expected]: [Rules; 2], orders: &[Order], cut: u64) -> TestCaseResult {
-    let (mut chain, is_isolated) = (funded_under(rules, Params::default()), expected > Rules::FOURTH);
+    let (mut chain, is_isolated) =
+        (funded_under(rules, Params::default()), expected > Rules::FOURTH);
     let contracts: [Address; 5] = std::array::from_fn(|at| {
         let code = if at == 0 { LATER_CODE.clone() } else { callable(1) };
         let cap = with_section("marrowgate.caps", &encode(&(CAPS[at], 3u8, *b"run")));
@@ -223,5 +225,10 @@ fn rules_4_differ_from_the_model_in_a_callees_time_cap_and_writes() {
         check([Rules::FOURTH; 2], &orders, 1).unwrap();
         assert!(check([Rules::FOURTH, Rules::CURRENT], &orders, 1).is_err(), "{orders:?}");
     }
-    check([Rules::FOURTH, Rules::CURRENT], &asking_again(vec![call(4, &[Order::Set(7), Order::Toil])]), 1).unwrap();
+    check(
+        [Rules::FOURTH, Rules::CURRENT],
+        &asking_again(vec![call(4, &[Order::Set(7), Order::Toil])]),
+        1,
+    )
+    .unwrap();
 }

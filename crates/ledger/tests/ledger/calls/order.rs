@@ -72,7 +72,8 @@ fn flood(chain: &mut Sandbox, contract: Address, count: usize) -> Vec<TxId> {
 fn check(moves: &[Move], deployers: [Address; CONTRACTS]) -> TestCaseResult {
     let (mut chain, contracts) = slow_chain(deployers);
     // Only a stranger's upgrade may let a call be passed.
-    let may_pass = deployers.contains(&bob()) && moves.iter().any(|it| matches!(it, Move::Upgrade(_)));
+    let may_pass =
+        deployers.contains(&bob()) && moves.iter().any(|it| matches!(it, Move::Upgrade(_)));
     let (mut sent, mut landed, mut held_ms) = (Vec::new(), Vec::new(), BTreeMap::new());
     let mut block = |chain: &mut Sandbox| {
         for receipt in chain.block().receipts.clone() {
@@ -113,7 +114,10 @@ fn check(moves: &[Move], deployers: [Address; CONTRACTS]) -> TestCaseResult {
             if !may_pass {
                 let mut earlier = sent[..position].iter().filter(|it| it.1 == contract);
                 prop_assert!(earlier.all(|it| ran.contains(&it.0)), "it passes a call");
-                prop_assert!(contract != sent[position].1 || time == held_ms[&receipt.id], "it is late");
+                prop_assert!(
+                    contract != sent[position].1 || time == held_ms[&receipt.id],
+                    "it is late"
+                );
             }
         }
         ran.push(receipt.id);
