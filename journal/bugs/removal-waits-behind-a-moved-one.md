@@ -9,6 +9,6 @@ only the stolen key.
 
 **Cause.** crates/ledger/src/world/keyrings.rs, `is_due`: it looks only at `waiting.first()`, but a halt can move that deadline past the next one.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 5 changes take effect in the order of their moved deadlines, and the API lists them so.
 
-**Test.** [`disputes/removal_waits_behind_a_moved_one`](../../known-bugs/cases/disputes/removal_waits_behind_a_moved_one.py), which is expected to fail.
+**Test.** `members::a_removal_is_due_on_its_own_date_though_a_halt_has_moved_an_earlier_one` in the ledger, and `known-bugs/run F1924`.

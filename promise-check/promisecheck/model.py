@@ -238,13 +238,17 @@ class Model:
                         self.places[id, self.height] = api.Waiting(place, contract.lock)
 
     def deny(self, outcome: api.Outcome) -> None:
-        """It uses no nonce, and the key's own account pays for its size."""
+        """It uses its nonce only if a freeze is the cause, and the key's own account pays for its size."""
         signed = self.record.signed[outcome.id]
         if signed.id in self.denied or signed.id in self.lives:
             self.depart("at_most_once", signed.id, "has a second outcome")
             return
         life = Life(signed, -(-signed.size // 4), self.height, self.price, payer=signed.transaction.key)
         self.denied[signed.id] = life
+        transaction = signed.transaction
+        is_claim = isinstance(transaction.action, api.Keys) and transaction.action.change["type"] == "claim"
+        if transaction.key in self.accounts.of[transaction.sender].keys and not is_claim:
+            self.nonces.setdefault((transaction.sender, transaction.nonce), (signed.id, self.height))
         self.charge_size(life)
         self.end(life, outcome, "failed", KEYS)
         self.statuses.set(signed.id, self.height, "failed")

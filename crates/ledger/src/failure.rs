@@ -207,13 +207,15 @@ pub enum Denial {
          cooperative to replace the keys, or end the dispute with each of those keys"
     )]
     Frozen,
+    #[error("the account is frozen, and another transaction has used this nonce")]
+    FrozenLoser,
 }
 
 impl Denial {
     /// A name for programs.
     pub fn code(self) -> &'static str {
         match self {
-            Self::NotAKey | Self::Frozen => "not_a_key",
+            Self::NotAKey | Self::Frozen | Self::FrozenLoser => "not_a_key",
             Self::NotInvited => "not_invited",
             Self::Claimed => "invitation_used",
             Self::Expired => "invitation_expired",

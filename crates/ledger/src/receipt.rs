@@ -7,7 +7,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Amount, Hash, Height, MAX_MEMO_BYTES, Nonce, TxId, Units};
 
-use crate::{Cause, Failure};
+use crate::{Cause, Denial, Failure};
 
 /// Everything that changed status in one block.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -156,9 +156,10 @@ impl Receipt {
 
     /// Whether it used its nonce. It did not if it lost it, or if its key was not its sender's.
     pub fn has_used_its_nonce(&self) -> bool {
-        !self
-            .failure()
-            .is_some_and(|it| matches!(it.cause, Cause::NonceUsed | Cause::Denied { .. }))
+        match self.failure().map(|it| &it.cause) {
+            Some(&Cause::Denied { why, .. }) => why == Denial::Frozen,
+            cause => cause != Some(&Cause::NonceUsed),
+        }
     }
 
     /// Why it failed, if it did.

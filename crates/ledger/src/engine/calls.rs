@@ -187,7 +187,7 @@ impl Block {
                     self.count_cancel(call.contract, |world| {
                         let lane = world.lines.calls(contract, Lane::of(ticket))?;
                         let (parked, ahead) = lane.with_those_ahead(ticket, MOST_AHEAD)?;
-                        Ok(Some(Cancelled::new(&call, &parked.input()?, Some(&ahead))))
+                        Ok(Some(Cancelled::new(&call, &parked.start_of_input()?, Some(&ahead))))
                     })?;
                 }
                 let was_first = self.world.lines.remove(contract, ticket)?;
@@ -207,7 +207,7 @@ impl Block {
                 })?;
                 // Otherwise one member could send again what the board has just stopped.
                 if live.call.needs.is_upgrade {
-                    self.world.contract_mut(contract)?.traits.approvals.clear();
+                    self.settle_upgrade(contract)?;
                 }
                 self.unlock(&live)?;
                 self.has_cancelled_a_lock = true;
@@ -388,7 +388,7 @@ impl Block {
         let refund = call.cost(genesis, call.max_units - used);
         self.world.accounts.credit(call.payer(), refund)?;
         if call.payer() != call.sender {
-            self.world.give_back(call.sender, refund, call.unit_price(genesis))?;
+            self.world.give_back(call, refund, call.unit_price(genesis))?;
         }
         Ok(self.report(call, entry, status, progress))
     }

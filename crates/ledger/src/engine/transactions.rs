@@ -2,7 +2,8 @@
 //!
 //! One whose nonce is used has no effect, though a large one pays once for its size. Any other uses
 //! up its nonce and pays for its size, as far as its payer can, whatever else becomes of it.
-//! The exception is one whose key may not act for its sender, which touches nothing of the sender's.
+//! The exception is one whose key may not act for its sender, which touches nothing of the sender's
+//! but, in a frozen account, its nonce.
 
 use marrowgate_types::{Action, Address, Amount, Body, Hash, Nonce, Transaction, Units, encode};
 
@@ -73,6 +74,10 @@ impl Block {
             return self.apply_with_used_nonce(transaction);
         };
         if let Some(why) = self.world.denial(body, now)? {
+            // The key may act again, and must then be able to tell that this attempt is over.
+            if why == Denial::Frozen {
+                self.world.accounts.use_nonce(sender, nonce)?;
+            }
             return self.deny(transaction, why);
         }
         if self.pays_win_or_lose(transaction) {
@@ -223,6 +228,7 @@ impl Block {
             return Ok(());
         }
         if let Some(why) = self.world.denial(body, self.world.time)? {
+            let why = if why == Denial::Frozen { Denial::FrozenLoser } else { why };
             return self.deny(transaction, why);
         }
         self.world.paid.record(id)?;
@@ -247,18 +253,21 @@ impl Block {
         }
         let shortfall = debits.take(&mut self.world.accounts)?;
         if shortfall.is_none() {
+            let topped_up = match body.action {
+                Action::TopUp { nonce, .. } if self.world.rulebook.follows_new_params => {
+                    self.world.open_call(body.sender, nonce)?
+                }
+                _ => None,
+            };
+            let Some(call) = topped_up else {
+                return self.world.spend_allowance(body.sender, needed).map(|()| None);
+            };
             // A top-up pays the price of its call.
-            let mut counted = needed;
-            if let Action::TopUp { nonce, .. } = body.action
-                && self.world.rulebook.follows_new_params
-                && let Some(call) = self.world.open_call(body.sender, nonce)?
-            {
-                let (from, to) =
-                    (call.unit_price(self.ledger.genesis()), self.world.charter.params.unit_price);
-                let added = self.world.restated(body.sender, needed - bill.fee, from, to)?;
-                counted = Amount(bill.fee.0.saturating_add(added.0));
-            }
-            self.world.spend_allowance(body.sender, counted)?;
+            let (from, to) =
+                (call.unit_price(self.ledger.genesis()), self.world.charter.params.unit_price);
+            let added = self.world.restated(body.sender, needed - bill.fee, from, to)?;
+            self.world.spend_allowance(body.sender, Amount(bill.fee.0.saturating_add(added.0)))?;
+            self.world.note_top_up(&call, needed - bill.fee)?;
         }
         Ok(shortfall)
     }

@@ -50,6 +50,7 @@ impl State {
         for change in ring.waiting.iter_mut().filter(|_| world.rulebook.has_disputes) {
             change.due = world.facts.moved_deadline(change.due)?;
         }
+        ring.waiting.sort_by_key(|it| it.due);
         Ok(Some(MemberAccount {
             guardian: contract.filter(|it| it.tag() == tag),
             number,

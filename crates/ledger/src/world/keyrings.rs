@@ -12,6 +12,7 @@ use marrowgate_types::{Address, Amount, Body, Height, Timestamp};
 use self::changes::Defences;
 use crate::Result;
 use crate::world::World;
+use crate::world::prepaid::Prepaid;
 use crate::world::table::{Tail, plain_row};
 
 /// The most keys that an account has at once.
@@ -40,7 +41,7 @@ pub(crate) struct Keyring {
     pub(crate) keys: Vec<Address>,
     /// The oldest first.
     pub(crate) former: Vec<Address>,
-    /// In the order in which they are due: at most one for each pair of keys, and one of the board's.
+    /// In the order in which they were asked for: at most one for each pair of keys, and one of the board's.
     pub(crate) waiting: Vec<WaitingChange>,
     /// Set by the claim, so that the board cannot shorten it afterwards.
     pub(crate) delay_ms: Option<u64>,
@@ -56,6 +57,8 @@ plain_row!(Keyring);
 struct Added {
     /// The price of a unit when the sponsor last paid.
     unit_price: Option<Amount>,
+    /// When the present period began, and what has been prepaid in it for calls of earlier ones.
+    period: Option<(Timestamp, Amount)>,
     defences: Defences,
     /// When the latest of the board's replacements was signed.
     replacement_signed: Timestamp,
@@ -100,8 +103,8 @@ impl Keyring {
         self.former.push(key);
     }
 
-    fn make_first_change(&mut self) {
-        let WaitingChange { dropped_by, key, .. } = self.waiting.remove(0);
+    fn make_change(&mut self, position: usize) {
+        let WaitingChange { dropped_by, key, .. } = self.waiting.remove(position);
         if dropped_by.is_some() {
             return self.remove(key);
         }
@@ -131,25 +134,34 @@ impl World {
         self.keyrings.prefetch(members.into_iter())
     }
 
-    /// Whether the first change that waits in an account has taken effect by `now`.
-    fn is_due(&mut self, account: Address, now: Timestamp) -> Result<bool> {
-        let first = self.keyrings.get(account.0)?.and_then(|it| it.waiting.first());
-        let Some(due) = first.map(|it| it.due).filter(|&due| due <= now) else { return Ok(false) };
+    /// The position of the earliest of an account's waiting changes that has taken effect by `now`.
+    fn next_due(&mut self, account: Address, now: Timestamp) -> Result<Option<usize>> {
+        let waiting = self.keyrings.get(account.0)?.map_or(&[][..], |it| &it.waiting);
+        let dues = Vec::from_iter(waiting.iter().map(|it| it.due).take_while(|&due| due <= now));
+        let Some(&first) = dues.first() else { return Ok(None) };
         let under_rules_4 = match self.rulebook.has_disputes {
             false => Some(now),
-            true if self.facts.moved_deadline(due)? <= now => return Ok(true),
             true => self.guardians.last_move()?.map(|it| it.time),
         };
-        // Rules 4 count one halt only, and what took effect under them stays so.
-        let Some(then) = under_rules_4.filter(|&it| due <= it) else { return Ok(false) };
-        let halted_ms = self.facts.halt_at(due)?.map_or(0, |halt| halt.until.ms_since(halt.from));
-        Ok(then.ms_since(due) >= halted_ms)
+        // Rules 4 count one halt only and keep the order, and what took effect under them stays so.
+        if let Some(then) = under_rules_4.filter(|&it| first <= it) {
+            let halted_ms = self.facts.halt_at(first)?.map_or(0, |it| it.until.ms_since(it.from));
+            if then.ms_since(first) >= halted_ms {
+                return Ok(Some(0));
+            }
+        }
+        // A halt can move one deadline past the next.
+        let mut moved = Vec::new();
+        for (position, due) in dues.into_iter().enumerate().filter(|_| self.rulebook.has_disputes) {
+            moved.push((self.facts.moved_deadline(due)?, position));
+        }
+        Ok(moved.into_iter().min().filter(|&(due, _)| due <= now).map(|(_, position)| position))
     }
 
     /// An account's keys as they are at `now`.
     pub(crate) fn keyring(&mut self, account: Address, now: Timestamp) -> Result<Option<&Keyring>> {
-        while self.is_due(account, now)? {
-            self.keyrings.slot(account.0)?.iter_mut().for_each(Keyring::make_first_change);
+        while let Some(position) = self.next_due(account, now)? {
+            self.keyrings.slot(account.0)?.iter_mut().for_each(|it| it.make_change(position));
         }
         self.keyrings.get(account.0)
     }
@@ -191,16 +203,36 @@ impl World {
         self.restated(account, spent, earlier.unwrap_or(price), price)
     }
 
-    /// A call has returned this much of what the sponsor prepaid at `price`.
+    /// What the present period has prepaid for earlier ones' calls, if this is such a call.
+    fn prepaid_for_earlier(&mut self, call: &Prepaid) -> Result<Option<&mut Amount>> {
+        let added = self.keyring_mut(call.sender)?.added.0.as_mut();
+        let period = added.and_then(|it| it.period.as_mut());
+        Ok(period.filter(|it| call.held_at < it.0).map(|it| &mut it.1))
+    }
+
+    /// Notes that the sponsor has prepaid this much more for a call, at that call's price.
+    pub(crate) fn note_top_up(&mut self, call: &Prepaid, added: Amount) -> Result<()> {
+        if let Some(prepaid) = self.prepaid_for_earlier(call)? {
+            *prepaid = Amount(prepaid.0.saturating_add(added.0));
+        }
+        Ok(())
+    }
+
+    /// A call has returned this much of what the sponsor prepaid at `price`. The present period gets back
+    /// no more than it gave.
     pub(crate) fn give_back(
         &mut self,
-        account: Address,
-        refund: Amount,
+        call: &Prepaid,
+        mut refund: Amount,
         price: Amount,
     ) -> Result<()> {
-        let noted = self.keyring_mut(account)?.unit_price();
-        let refund = self.restated(account, refund, price, noted.unwrap_or(price))?;
-        let ring = self.keyring_mut(account)?;
+        if let Some(prepaid) = self.prepaid_for_earlier(call)? {
+            refund = refund.min(*prepaid);
+            *prepaid -= refund;
+        }
+        let noted = self.keyring_mut(call.sender)?.unit_price();
+        let refund = self.restated(call.sender, refund, price, noted.unwrap_or(price))?;
+        let ring = self.keyring_mut(call.sender)?;
         ring.sponsored = ring.sponsored.saturating_sub(refund);
         Ok(())
     }
@@ -228,6 +260,9 @@ impl World {
         }
         if now >= ring.period_ends {
             ring.period_ends = Timestamp(now.0.saturating_add(period_ms));
+            if unit_price.is_some() {
+                ring.added().period = Some((now, Amount::ZERO));
+            }
         }
         Ok(())
     }

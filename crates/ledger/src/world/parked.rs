@@ -20,13 +20,16 @@ const READ_AHEAD: usize = 2048;
 const READ_AHEAD_BYTES: usize = 128;
 /// From rules 3 on, a longer input lies behind a link, so that only a run of its call reads it.
 const MOST_INLINE_BYTES: usize = 1024;
+/// As much of an input as a [cancel](crate::world::cancels) notes.
+const START_BYTES: usize = 128;
 
 /// A waiting call's input.
 #[derive(Clone)]
 enum Input {
     Here(Vec<u8>),
-    /// A call that moves to another lane takes the link along, and copies nothing.
-    Apart(Tree),
+    /// A call that moves to another lane takes the link along, and copies nothing. From rules 5 on the row
+    /// also has as much of its start as a cancel notes.
+    Apart(Tree, Vec<u8>),
 }
 
 #[derive(Clone)]
@@ -43,8 +46,16 @@ impl Parked {
     pub(crate) fn input(&self) -> Result<Cow<'_, [u8]>> {
         Ok(match &self.input {
             Input::Here(input) => input.into(),
-            Input::Apart(tree) => tree.get(&[])?.ok_or(Fault::Corrupt("input"))?.bytes.into(),
+            Input::Apart(tree, _) => tree.get(&[])?.ok_or(Fault::Corrupt("input"))?.bytes.into(),
         })
+    }
+
+    /// At least as much of the input as a cancel notes.
+    pub(crate) fn start_of_input(&self) -> Result<Cow<'_, [u8]>> {
+        match &self.input {
+            Input::Apart(_, start) if !start.is_empty() => Ok(start.into()),
+            _ => self.input(),
+        }
     }
 
     fn bytes_here(&self) -> usize {
@@ -52,24 +63,25 @@ impl Parked {
     }
 
     fn to_value(&self, store: &Store) -> Result<Value> {
-        let apart = match &self.input {
-            Input::Apart(tree) => tree.clone(),
+        let (apart, start) = match &self.input {
+            Input::Apart(tree, start) => (tree.clone(), &start[..]),
             Input::Here(input) => {
                 if self.call.prices() <= Rules::SECOND || input.len() <= MOST_INLINE_BYTES {
                     return Ok(row(&self.call, input));
                 }
                 let mut tree = store.tree();
                 tree.insert(&[], Value::new(input.clone()))?;
-                tree
+                let has_start = self.call.prices() >= Rules::FIFTH;
+                (tree, if has_start { &input[..START_BYTES] } else { &[] })
             }
         };
-        Ok(row(&self.call, &[]).with_tree(&apart))
+        Ok(row(&self.call, start).with_tree(&apart))
     }
 
     fn from_value(value: &Value) -> Result<Self> {
         let ((call, input), added) = decode_grown::<(Prepaid, _), _>(&value.bytes)?;
         let is_apart = value.link_count() > 0;
-        let input = if is_apart { Input::Apart(value.tree(0)?) } else { Input::Here(input) };
+        let input = if is_apart { Input::Apart(value.tree(0)?, input) } else { Input::Here(input) };
         Ok(Self { call: call.with_added(added), input })
     }
 }
@@ -212,11 +224,24 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::world::prepaid::Pins;
 
     fn parked(ticket: u64) -> Parked {
         let mut call = Prepaid::deserialize(&mut &[0; 512][..]).unwrap();
         call.nonce = Nonce(ticket);
         Parked::new(call, &encode(&ticket))
+    }
+
+    #[test]
+    fn the_start_of_a_long_input_is_read_without_the_rest() {
+        let (store, mut call, input) = (Store::in_memory(), parked(0).call, [7; 2_000]);
+        let any = Pins::deserialize(&mut &[1; 512][..]).unwrap();
+        call.pins = Some(Pins { prices: Rules::FIFTH, ..any });
+        let stored = Parked::new(call, &input).to_value(&store).unwrap();
+        let read = Parked::from_value(&stored).unwrap();
+        assert_eq!(read.start_of_input().unwrap(), &input[..START_BYTES]);
+        assert_eq!(read.input().unwrap(), &input[..]);
+        assert_eq!(read.to_value(&store).unwrap().bytes, stored.bytes);
     }
 
     proptest! {

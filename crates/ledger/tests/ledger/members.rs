@@ -2,6 +2,8 @@
 
 mod thieves;
 
+use std::collections::BTreeSet;
+
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{Admission, BadKeyChange, Cause, Denial, Kind, Receipt, Refusal, Status};
 use marrowgate_types::{
@@ -247,6 +249,50 @@ fn a_waiting_calls_refund_goes_back_to_the_sponsor_and_the_allowance() {
 }
 
 #[test]
+fn a_refund_gives_the_present_period_only_what_that_has_prepaid() {
+    for more_units in [0, 1_000] {
+        let mut coop = Coop::new();
+        let account = coop.account(1);
+        coop.order(Order::SetAllowance { amount: ALLOWANCE, period_ms: DAY_MS });
+        coop.claim(1, key(1));
+        let lock = send(&mut coop.chain, bob(), script().forever().on(coop.guardian));
+        let call = Action::Call(capped(script().on(coop.guardian), 5_000));
+        let call = coop.chain.send_with_key(account, key(1), call);
+        coop.chain.block();
+        coop.pass(1);
+        let (nonce, max_units) =
+            (coop.chain.receipt(call).unwrap().nonce, Units(5_000 + more_units));
+        let fee = coop.act(1, key(1), Action::TopUp { nonce, max_units, tip: Amount::ZERO }).fee;
+        cancel(&mut coop.chain, lock);
+        succeeded(&coop.chain.wait(call));
+        let left = coop.chain.state().member_account(account).unwrap().unwrap().sponsorship;
+        assert_eq!(left, ALLOWANCE - fee);
+    }
+}
+
+#[test]
+fn a_removal_is_due_on_its_own_date_though_a_halt_has_moved_an_earlier_one() {
+    let mut coop = Coop::new();
+    coop.claim(1, key(1));
+    for other in [key(2), key(3)] {
+        succeeded(&coop.act(1, key(1), Action::Keys(KeyChange::Add { key: other })));
+    }
+    for other in [key(2), key(3)] {
+        succeeded(&coop.act(1, key(1), Action::Keys(KeyChange::Drop { key: other })));
+        coop.chain.advance_time(DAY_MS / 10);
+        coop.chain.block();
+    }
+    coop.chain.halt(DAY_MS * 85 / 100);
+    coop.chain.block();
+    assert_eq!(coop.keys(1), [1, 2, 3].map(key));
+    coop.chain.advance_time(DAY_MS / 10);
+    coop.chain.block();
+    assert_eq!(coop.keys(1), [1, 2].map(key));
+    coop.pass(1);
+    assert_eq!(coop.keys(1), [key(1)]);
+}
+
+#[test]
 fn dropping_another_key_waits_and_that_key_can_object() {
     let mut coop = Coop::new();
     coop.claim(1, key(1));
@@ -258,7 +304,9 @@ fn dropping_another_key_waits_and_that_key_can_object() {
     succeeded(&coop.act(1, key(1), Action::Keys(KeyChange::Object)));
     coop.pass(2);
     for party in [key(1), key(2)] {
-        assert_eq!(denial(&coop.act(1, key(1), pay_bob(0))), Denial::Frozen);
+        let denied = coop.act(1, key(1), pay_bob(0));
+        assert_eq!(denial(&denied), Denial::Frozen);
+        assert!(coop.chain.state().nonce_used(coop.account(1), denied.nonce).unwrap());
         succeeded(&coop.act(1, party, Action::Keys(KeyChange::EndDispute)));
     }
     succeeded(&coop.act(1, key(2), drop.clone()));
@@ -392,6 +440,55 @@ fn under_rules_4_an_order_needs_enough_present_officers_and_is_carried_out_once(
     assert_eq!(chain.state().guardian(guardian, None).unwrap().motions, []);
 }
 
+/// Predicts which keys keep an account frozen.
+#[derive(Default)]
+struct Dispute {
+    /// Who has asked to drop which other key.
+    asked: Vec<(Address, Address)>,
+    parties: BTreeSet<Address>,
+}
+
+impl Dispute {
+    fn allows(&self, signer: Address, action: &Action) -> bool {
+        self.parties.is_empty()
+            || *action == Action::Keys(KeyChange::Object) && !self.parties.contains(&signer)
+    }
+
+    /// Takes an action that has succeeded in an account with these `keys`.
+    fn follow(&mut self, keys: &[Address], signer: Address, action: &Action) {
+        match *action {
+            Action::Keys(KeyChange::Drop { key }) if key != signer => {
+                self.asked.push((signer, key))
+            }
+            Action::Keys(KeyChange::Object) => {
+                // Any key that it has not asked to drop answers for one that has left.
+                let answers = |key: &Address, asker| {
+                    *key == asker || !keys.contains(&asker) && !self.asked.contains(&(asker, *key))
+                };
+                let sides =
+                    keys.iter().filter(|key| self.asked.iter().any(|it| answers(key, it.0)));
+                self.parties.extend(sides.chain([&signer]));
+                if self.parties.len() == 1 {
+                    self.parties.clear();
+                }
+                self.asked.retain(|it| it.0 == signer && self.parties.is_empty());
+            }
+            _ => {}
+        }
+    }
+
+    /// Only a key that has dropped itself leaves its requests behind.
+    fn settle(&mut self, [before, after]: [&[Address]; 2], has_acted: bool) {
+        let stands = |asker| has_acted || after.contains(asker) || !before.contains(asker);
+        self.asked = Vec::from_iter(
+            self.asked.iter().filter(|it| stands(&it.0) && after.contains(&it.1)).copied(),
+        );
+        if after.len() == 1 {
+            *self = Self::default();
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
     /// Keys are 1 to 4. Each step is one transaction or order, in a block of its own.
@@ -403,7 +500,9 @@ proptest! {
         coop.order(Order::SetAllowance { amount: Amount(900), period_ms: 1_000 * DAY_MS });
         [1, 2].into_iter().for_each(|number| coop.chain.fund(coop.account(number), Amount(2_000)));
         let (sponsor, mut gone) = (coop.chain.balance(coop.account(0)), Vec::new());
+        let mut disputes = [Dispute::default(), Dispute::default()];
         for (kind, number, signer, other) in steps {
+            let earlier = [1, 2].map(|it| coop.keys(it));
             let (signer, other, account) = (key(signer), key(other), coop.account(number));
             let look = |coop: &Coop| (coop.chain.state().account(account).unwrap(), coop.keys(number));
             let before = look(&coop);
@@ -417,12 +516,23 @@ proptest! {
                 6 => Some(Action::Call(capped(script().on(coop.guardian), 400))),
                 _ => Some(pay_bob(300)),
             };
-            if let Some(action) = action {
-                let parties = coop.chain.state().member_account(account).unwrap().unwrap().frozen_by;
-                let joins_them = action == Action::Keys(KeyChange::Object) && !parties.contains(&signer);
-                let may_act = before.1.contains(&signer) && (parties.is_empty() || joins_them);
-                prop_assert_eq!(coop.act(number, signer, action).has_used_its_nonce(), may_act);
-                prop_assert!(may_act || look(&coop) == before);
+            if let Some(action) = &action {
+                let (dispute, is_a_key) = (&mut disputes[number as usize - 1], before.1.contains(&signer));
+                let may_act = is_a_key && dispute.allows(signer, action);
+                let receipt = coop.act(number, signer, action.clone());
+                let is_denied = receipt.failure().is_some_and(|it| matches!(it.cause, Cause::Denied { .. }));
+                prop_assert_eq!((!is_denied, receipt.has_used_its_nonce()), (may_act, is_a_key));
+                let after = look(&coop);
+                prop_assert!(may_act || (after.0.balance, &after.1) == (before.0.balance, &before.1));
+                prop_assert!(is_a_key || after == before);
+                if receipt.status == Status::Succeeded {
+                    dispute.follow(&before.1, signer, action);
+                }
+            }
+            for ((dispute, earlier), number) in disputes.iter_mut().zip(&earlier).zip(1..) {
+                let now = coop.chain.state().member_account(coop.account(number)).unwrap().unwrap();
+                dispute.settle([earlier, &now.keys], action.is_some());
+                prop_assert_eq!(&BTreeSet::from_iter(now.frozen_by), &dispute.parties);
             }
             let keys = coop.keys(number);
             prop_assert!(before.1.is_empty() || !keys.is_empty());

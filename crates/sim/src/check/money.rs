@@ -100,6 +100,11 @@ impl Money {
             demand!(!self.denied.contains(&id), P7Money, "{id} has a receipt after it was denied");
             if let Some(Cause::Denied { .. }) = receipt.failure().map(|it| &it.cause) {
                 self.denied.insert(id);
+                if receipt.has_used_its_nonce() {
+                    let used =
+                        self.nonces.insert((receipt.sender, receipt.nonce), block.block.rules);
+                    demand!(used.is_none(), P7Money, "{id} uses a nonce again");
+                }
                 self.transfer(bodies[&id].signer(), self.fee_account, receipt.fee);
                 continue;
             }

@@ -43,7 +43,7 @@ fn an_upgrade_in_line_yields_to_its_senders_word_in_the_same_block_or_the_next()
 
 #[test]
 fn no_word_counts_that_was_signed_before_an_upgrade_landed_or_was_stopped() {
-    for is_stopped in [false, false] {
+    for is_stopped in [false, true] {
         let mut coop = Coop::under(Rules::CURRENT);
         let [approval, upgrade] = coop.upgrading(script().idle(50_000));
         let copies = [coop.dated(ANN, approval.clone()), coop.dated(CAT, upgrade.clone())];
