@@ -27,6 +27,7 @@ A call that takes a reserved place has its memory outside the pool. That needs n
 The first design had a flat fee and a deposit for the claim. A floor under the fee, of 1,000 units for each MiB, needs no new money to be held.
 It also costs an honest call nothing, because growing into a MiB costs about 1,050. It does not make the pool dear to hold: a stranger who fills it makes
 unreserved large calls wait. Rent by the block would, but the fee would then depend on the cuts.
+A share for each sender fails because keys are free, and ending or swapping out a holder breaks the promise of a step in every 20 blocks. So only a reservation bounds that wait.
 
 Growth beyond 2 MiB is priced so that a first run, which pages never end, cannot reach far past the 2 MiB that it could always touch.
 

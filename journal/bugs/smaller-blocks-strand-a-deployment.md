@@ -15,6 +15,6 @@ Deployments are sent while the change is decided. With --control the new figure 
 
 **Cause,** from reading the code. `Batches::set_epoch` does not weigh its entries again.
 
-**Fix.** None has been tried yet.
+**Fix.** That of [the stranded waiting calls](smaller-blocks-strand-waiting-calls.md): a change weighs every held batch again. A batch of several transactions weighs at most 65,536 units, which the smallest block holds.
 
-**Test.** [`record/smaller_blocks_strand_a_deployment`](../../known-bugs/cases/record/smaller_blocks_strand_a_deployment.py), which is expected to fail.
+**Test.** `known-bugs/run F1116`.
