@@ -342,7 +342,17 @@ fn under_rules_4_some_do() {
 #[test]
 #[ignore = "takes minutes"]
 fn nor_do_many_more() {
-    for seed in 3..60 {
-        assert!(Siege::new(Rules::CURRENT, seed).run(16).is_within_bounds(), "seed {seed}");
-    }
+    const THREADS: u64 = 4;
+    std::thread::scope(|scope| {
+        for thread in 0..THREADS {
+            scope.spawn(move || {
+                for seed in (3..60).filter(|seed| seed % THREADS == thread) {
+                    assert!(
+                        Siege::new(Rules::CURRENT, seed).run(16).is_within_bounds(),
+                        "seed {seed}"
+                    );
+                }
+            });
+        }
+    });
 }

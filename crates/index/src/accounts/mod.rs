@@ -227,17 +227,19 @@ impl AccountIndex {
 
     /// Does away with an index that cannot go on after `failure`, or mends it if it cannot be made again.
     async fn retire(&self, reader: &BlockReader, failure: IndexError) -> Result<(), IndexError> {
-        if matches!(failure, IndexError::OtherChain(_)) {
+        let is_other_chain = matches!(failure, IndexError::OtherChain(_));
+        if is_other_chain {
             self.folder.refuse_old_cursors()?;
         }
-        let last = await_view(reader, |it| it.ready).await.finalized.clone();
+        // A node that goes on catching up soon drops the last state that its index has passed through.
+        let last = await_view(reader, |it| it.ready || is_other_chain).await.finalized.clone();
         if has_every_block(reader, last.block.height).await? {
             return self.delete().await;
         }
         self.is_damaged.store(false, Ordering::Relaxed);
         let (folder, blocks) = (self.folder.clone(), reader.store.clone());
         blocking(move || {
-            if matches!(failure, IndexError::OtherChain(_) | IndexError::State(_)) {
+            if is_other_chain || matches!(failure, IndexError::State(_)) {
                 match rewind(&folder, &blocks, &last) {
                     Ok(true) => return Ok(()),
                     Err(error) if !error.invalidates_accounts() => return Err(error),

@@ -2,8 +2,8 @@
 //!
 //! There are states only between blocks. The one after a call's first block shows what the call
 //! saw, once the block's later deployments are taken back. A call is not run again if that block also
-//! changed the contract's balance, its storage or one that it reads, or went on to cancel a call to it,
-//! or if the call had waited and so saw an earlier time of arrival. One that holds too much is given up.
+//! changed the parameters, the contract's balance, its storage or one that it reads, or went on to cancel a
+//! call to it, or if the call had waited and so saw an earlier time of arrival. One that holds too much is given up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,6 +47,7 @@ impl Reruns {
             if receipt.status == Status::Running && details.held == after.height() {
                 let sent = transactions.iter().find(|transaction| transaction.id() == receipt.id);
                 if let Some(sent) = sent
+                    && before.params() == after.params()
                     && !is_followed_by_a_cancel(receipt.id, details.contract, &outcome.receipts)
                     && is_undisturbed(details.contract, before, landed, after)?
                 {
