@@ -11,6 +11,7 @@ The control sends the same crowd through only four producers.
 
 **Cause.** `Choice::fill` in `crates/replica/src/chain/batches/mod.rs`. A block holds 8 to about 20 full waiting batches, and `backlogs.rotate_left(turn % count)` moves the first author on by one for each block. With more crowded authors than that, each is served for several blocks running and then gets nothing for the rest of a turn of 60 blocks. `Batches::may_send` and "waiting calls keep their order" keep the lone call behind that author's batch. Only its keeper's copy ends the wait sooner.
 
-**Fix.** None has been tried yet.
+**Fix.** With more than 16 authors of waiting calls, the first author moves on by seven for each block, which is the least that a block serves. Each of 60 is then served within nine blocks, which
+`among_sixty_authors_of_waiting_calls_each_is_served_within_nine_blocks` checks.
 
 **Test.** [`crowds/lone_call_waits_for_its_producers_turn`](../../known-bugs/cases/crowds/lone_call_waits_for_its_producers_turn.py), which is expected to fail.
