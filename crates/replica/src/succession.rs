@@ -196,30 +196,50 @@ impl Succession {
         Ok(())
     }
 
+    /// How many of the handovers lead to one whose deciding block this node holds, or to a restart.
+    fn held(&self, state: &State) -> Result<usize, Halt> {
+        let begun = state.epoch().number;
+        let is_decided = match self.handover(begun + 1) {
+            Some(next) => state.decision(begun + 1)?.as_ref() == Some(&next.decision),
+            None => false,
+        };
+        let held = (begun + u64::from(is_decided)).max(self.committees.restarted_at().epoch());
+        Ok(self.handovers.len().min(held as usize))
+    }
+
     /// Shows each peer the handovers that it says it lacks, and that the last is over. One that was
     /// cut off while it left would otherwise go on taking itself for a producer, whom nobody feeds.
-    pub(crate) fn show(&self, io: &mut Io<'_>, peers: &mut Peers, tree: &Tree) {
+    ///
+    /// A producer's word is believed, so it shows only what it holds.
+    pub(crate) fn show(&self, io: &mut Io<'_>, peers: &mut Peers, tree: &Tree) -> Result<(), Halt> {
         if self.handovers.is_empty() {
-            return;
+            return Ok(());
         }
         let latest = self.committees.latest().epoch();
-        let settled = tree.best_final.as_ref().filter(|it| it.block.round.epoch() == latest);
+        let (shown, last_final) = match io.is_producer() {
+            true => {
+                (self.held(&tree.trunk.confirmed().state)?, &tree.trunk.finalized().certificate)
+            }
+            false => (self.handovers.len(), &tree.best_final),
+        };
+        let settled = last_final.as_ref().filter(|it| it.block.round.epoch() == latest);
         for (&peer, link) in &mut peers.links {
             let Status { mut epoch, is_handing_over, .. } = link.status;
             // Its last handover may be one whose place a restart has taken.
             let is_restart = self.handover(epoch).is_some_and(|it| it.pledges().is_some());
             epoch -= u64::from(is_restart && !link.status.is_restarted);
             let knows_less =
-                epoch < latest || epoch == latest && is_handing_over && settled.is_some();
+                epoch < shown as u64 || epoch == latest && is_handing_over && settled.is_some();
             if link.wants_handovers && knows_less && io.reached(link.handovers_ms) {
                 (link.wants_handovers, link.handovers_ms) = (false, io.uptime_ms + SHOW_GAP_MS);
-                let lacking = &self.handovers[epoch as usize..];
+                let lacking = self.handovers.get(epoch as usize..shown).unwrap_or_default();
                 let some = lacking.iter().take(MAX_HANDOVERS).cloned();
                 let handovers = fill_message(some, |it| borsh::object_length(it).unwrap_or(0));
                 let settled = settled.filter(|_| handovers.len() == lacking.len()).cloned();
                 io.send(vec![peer], &Message::Handovers { handovers, settled });
             }
         }
+        Ok(())
     }
 
     /// The transactions by which this node says that it is ready for the changes that wait for it.

@@ -4,7 +4,7 @@
 //! leave every producer with such a record, and none with the handover that explains it.
 //!
 //! A second file names the last epoch in which the producer went on by its operator's word. A third holds
-//! the certificate of a final block that the node has been shown and lacks, and a fourth an emergency
+//! the certificates of final blocks that the node has been shown and lacks, and a fourth an emergency
 //! restart that has taken the place of a change on this disk.
 
 use std::sync::Arc;
@@ -19,8 +19,8 @@ const NAME: &str = "handovers";
 const FORMAT: Format = Format { magic: *b"MGHO", version: 1 };
 const GOING_BACK: &str = "gone-back";
 const GOING_BACK_FORMAT: Format = Format { magic: *b"MGGB", version: 1 };
-const OFFER: &str = "offer";
-const OFFER_FORMAT: Format = Format { magic: *b"MGOF", version: 1 };
+const OFFERS: &str = "offers";
+const OFFERS_FORMAT: Format = Format { magic: *b"MGOF", version: 1 };
 const OVERRULING: &str = "overruling";
 
 /// Makes `handovers` durable, in place of any earlier ones.
@@ -43,14 +43,14 @@ pub fn load_going_back(disk: &dyn Disk) -> Result<Option<u64>, StoreError> {
     load(disk, GOING_BACK, GOING_BACK_FORMAT)
 }
 
-/// Makes `offer` durable, in place of any earlier one.
-pub fn save_offer(disk: &dyn Disk, offer: Option<&Certificate>) -> Result<(), StoreError> {
-    Ok(save_record(disk, OFFER, OFFER_FORMAT, &encode(&offer))?)
+/// Makes `offers` durable, in place of any earlier ones.
+pub fn save_offers(disk: &dyn Disk, offers: &[Arc<Certificate>]) -> Result<(), StoreError> {
+    Ok(save_record(disk, OFFERS, OFFERS_FORMAT, &encode(offers))?)
 }
 
-/// The saved offer, unless the file is damaged or cannot be read.
-pub fn load_offer(disk: &dyn Disk) -> Result<Option<Arc<Certificate>>, StoreError> {
-    Ok(load(disk, OFFER, OFFER_FORMAT)?.flatten())
+/// The saved offers. There are none if the file is damaged or cannot be read.
+pub fn load_offers(disk: &dyn Disk) -> Result<Vec<Arc<Certificate>>, StoreError> {
+    Ok(load(disk, OFFERS, OFFERS_FORMAT)?.unwrap_or_default())
 }
 
 /// Saves a verified `restart` that has taken the place of a change which this disk holds.

@@ -1,17 +1,17 @@
-//! The *offer*: a certificate which proves that a later block than this node's last is final.
+//! *Offers*: certificates which prove that later blocks than this node's last are final.
 //!
 //! Restored producers must not go on while any running node knows of such a block, however far from them
-//! it is. So while the chain stands still, every node keeps an offer on its disk, and shows it to each peer
-//! that lacks the block. One that has none shows its own last final certificate.
+//! it is. So while the chain stands still, every node keeps the latest offer of each epoch on its disk, and
+//! shows each peer the latest that it lacks and can check.
 //!
-//! An offer may be of a branch that the producers have given up. So no node follows it, but for a producer
-//! that is about to go on from an old disk, and it is dropped once the chain moves.
+//! An offer may be of a branch that the producers give up. So it makes a restored producer wait, and does
+//! nothing else. What a producer tells the others as a fact, it must first hold.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
-use marrowgate_store::{load_offer, save_offer};
+use marrowgate_store::{load_offers, save_offers};
 use marrowgate_types::{BlockRef, Certificate, Phase};
 
 use crate::io::Io;
@@ -22,45 +22,61 @@ pub(crate) fn is_later(theirs: BlockRef, ours: BlockRef) -> bool {
     theirs.height > ours.height && theirs.round > ours.round
 }
 
+/// The offers that this node keeps.
 pub(crate) struct Offer {
     disk: Arc<dyn Disk>,
-    kept: Option<Arc<Certificate>>,
+    /// By epoch, since a node that has missed a change can check only those up to that change.
+    kept: BTreeMap<u64, Arc<Certificate>>,
 }
 
 impl Offer {
     pub(crate) fn open(disk: &Arc<dyn Disk>) -> Result<Self, Halt> {
-        Ok(Self { disk: disk.clone(), kept: load_offer(&**disk)? })
+        let kept = load_offers(&**disk)?.into_iter().map(|it| (it.block.round.epoch(), it));
+        Ok(Self { disk: disk.clone(), kept: kept.collect() })
     }
 
-    pub(crate) fn kept(&self) -> Option<&Arc<Certificate>> {
-        self.kept.as_ref()
+    /// The latest that is of `epoch` or an earlier one.
+    pub(crate) fn up_to(&self, epoch: u64) -> Option<&Arc<Certificate>> {
+        self.kept.range(..=epoch).next_back().map(|(_, offer)| offer)
     }
 
-    /// Keeps a verified certificate if it is a better offer, and says whether it is. One of an earlier
-    /// epoch is better, since a node that has missed a change can still check it.
+    pub(crate) fn latest(&self) -> Option<BlockRef> {
+        self.up_to(u64::MAX).map(|it| it.block)
+    }
+
+    /// Keeps those of some verified certificates that are later offers, and says whether any is.
     pub(crate) fn note(
         &mut self,
         io: &mut Io<'_>,
-        shown: &Arc<Certificate>,
+        shown: &[Arc<Certificate>],
         ours: BlockRef,
     ) -> bool {
-        let rank = |it: &Arc<Certificate>| (Reverse(it.block.round.epoch()), it.block.round);
-        let is_better = shown.phase == Phase::Finalize
-            && is_later(shown.block, ours)
-            && self.kept.as_ref().map(rank) < Some(rank(shown));
-        if is_better {
-            self.keep(io, Some(shown.clone()));
+        let mut is_news = false;
+        for offer in shown.iter().filter(|it| it.phase == Phase::Finalize) {
+            let round = offer.block.round;
+            if is_later(offer.block, ours)
+                && self.kept.get(&round.epoch()).is_none_or(|it| it.block.round < round)
+            {
+                self.kept.insert(round.epoch(), offer.clone());
+                is_news = true;
+            }
         }
-        is_better
+        if is_news {
+            self.save(io);
+        }
+        is_news
     }
 
-    pub(crate) fn discard(&mut self, io: &mut Io<'_>) {
-        self.keep(io, None);
+    pub(crate) fn retain(&mut self, io: &mut Io<'_>, stands: impl Fn(BlockRef) -> bool) {
+        let before = self.kept.len();
+        self.kept.retain(|_, offer| stands(offer.block));
+        if self.kept.len() < before {
+            self.save(io);
+        }
     }
 
-    fn keep(&mut self, io: &mut Io<'_>, offer: Option<Arc<Certificate>>) {
-        self.kept.clone_from(&offer);
-        let disk = self.disk.clone();
-        io.run_detached(JobKind::SaveProofs, move || Ok(save_offer(&*disk, offer.as_deref())?));
+    fn save(&self, io: &mut Io<'_>) {
+        let (disk, offers) = (self.disk.clone(), Vec::from_iter(self.kept.values().cloned()));
+        io.run_detached(JobKind::SaveProofs, move || Ok(save_offers(&*disk, &offers)?));
     }
 }

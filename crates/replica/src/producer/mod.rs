@@ -156,7 +156,7 @@ impl Producer {
             now,
         );
         load_proofs(&**disk)?.iter().for_each(|proof| consensus.recall(proof));
-        let decided = succession.last_certificate();
+        let decided = succession.last_certificate().filter(|it| tree.knows(it.block.hash));
         for certificate in decided.iter().chain(&tree.best_final).chain(&tree.best_confirmed) {
             consensus.learn(now, certificate.clone());
         }

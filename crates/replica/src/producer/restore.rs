@@ -15,14 +15,14 @@ use std::collections::BTreeSet;
 
 use marrowgate_consensus::Hindrance;
 use marrowgate_store::trust::{Trust, Votes};
-use marrowgate_types::{BlockRef, Height};
+use marrowgate_types::{BlockRef, Height, Round};
 
 use super::{Around, Producer};
 use crate::io::Io;
 use crate::limits::{MAX_DEPTH, heartbeat_ms};
 use crate::overlay::LONGEST_PAUSE_BEATS;
 use crate::overlay::offer::is_later;
-use crate::{Action, Config, Endpoint, Peer, Place};
+use crate::{Action, Config, Endpoint, Peer, Place, Tip};
 
 /// In this many heartbeats, a producer that has just linked to the others hears whether they make blocks.
 const HEARING_BEATS: u64 = 4;
@@ -32,7 +32,11 @@ const HEARING_BEATS: u64 = 4;
 pub(super) struct Wait {
     /// Each may be the seed of others, which show their offers only when they next dial it.
     met_followers: BTreeSet<Peer>,
-    /// When a node last turned up, and when a producer did.
+    /// The latest epoch that it knows. With each new one it can be shown further offers.
+    epoch: u64,
+    /// The rounds of the last final and confirmed blocks of which it has told consensus.
+    told: [Round; 2],
+    /// When a node or an epoch last turned up, and when a producer did.
     last_ms: u64,
     last_producer_ms: u64,
     /// Since when too few producers have been able to make blocks.
@@ -96,7 +100,9 @@ impl Wait {
             }
         }
         self.call_seeds(around, turn_ms);
-        if around.peers.producers().len() < around.io.producers / 2
+        let epoch = around.io.committee.epoch();
+        if std::mem::replace(&mut self.epoch, epoch) != epoch
+            || around.peers.producers().len() < around.io.producers / 2
             || self.awaited_seeds().is_some()
         {
             self.last_ms = now_ms;
@@ -130,7 +136,7 @@ impl Producer {
     }
 
     /// Once the others have gone on, a later block may be of a branch that they gave up.
-    pub(crate) fn follows_offers(&self, io: &Io<'_>) -> bool {
+    fn follows_offers(&self, io: &Io<'_>) -> bool {
         self.seeks_chain() && self.is_about_to_go_on() && self.is_surely_stalled(io)
     }
 
@@ -158,15 +164,33 @@ impl Producer {
             .take_if(|it| *it <= around.io.committee.epoch() || around.io.producers > 1);
         wait.stalled_ms =
             self.consensus.is_stalled().then(|| wait.stalled_ms.unwrap_or(around.io.uptime_ms));
-        let must_wait = seeks_chain && (!wait.have_followers_had_time(around) || offered.is_some());
+        let held = around.chain.confirmed().block.round;
+        let is_fetching = around.chain.target().is_some_and(|it| it.round > held);
+        let must_wait = seeks_chain
+            && (!wait.have_followers_had_time(around) || offered.is_some() || is_fetching);
         if self.asks_followers && !seeks_chain {
             around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
         }
         self.consensus
             .set_awaiting_blocks(must_wait || wait.lacks_first_block || wait.later_epoch.is_some());
+        if seeks_chain {
+            self.tell_consensus(around);
+        }
     }
 
-    /// Says whether to go on from a certified block that a follower shows and holds, and if so keeps that
+    /// Consensus passes on whatever it knows, so it hears of a follower's blocks only once they are here.
+    fn tell_consensus(&mut self, around: &Around<'_>) {
+        let tips = [around.chain.finalized(), around.chain.confirmed()];
+        for (Tip { block, certificate, .. }, told) in tips.into_iter().zip(&mut self.wait.told) {
+            if let Some(certificate) = certificate
+                && std::mem::replace(told, block.round) != block.round
+            {
+                self.consensus.learn(around.io.now, certificate.clone());
+            }
+        }
+    }
+
+    /// Says whether to fetch a certified block that a follower shows and holds, and if so keeps that
     /// follower to fetch it from.
     pub(crate) fn keep_source(
         &self,

@@ -1,5 +1,6 @@
 //! Where [offers](crate::overlay::offer) meet the rest of the node.
 
+use std::slice;
 use std::sync::Arc;
 
 use marrowgate_types::Certificate;
@@ -14,39 +15,42 @@ impl Replica {
         self.stands_still() && !self.config.ignore_followers
     }
 
-    /// Takes a certificate that is shown outside a feed.
+    /// Takes a certificate that is shown outside a feed, and fetches its block if `from` can give it.
     pub(super) fn hear_offer(&mut self, from: Peer, certificate: &Arc<Certificate>) {
+        self.note_offers(from, slice::from_ref(certificate));
+        if self.keeps_offers()
+            && self.with_producer(|it, around| it.keep_source(around, from, certificate.block))
+                == Some(true)
+        {
+            self.certify(certificate);
+        }
+    }
+
+    /// Keeps and passes on what is news among some verified certificates.
+    pub(super) fn note_offers(&mut self, from: Peer, shown: &[Arc<Certificate>]) {
         if !self.keeps_offers() {
             return;
         }
         let ours = self.chain.last_final();
-        if self.offer.note(&mut self.port.io(), certificate, ours) {
-            if self.seeks_chain() {
-                let height = certificate.block.height;
-                tracing::warn!(
-                    "{from} holds final block {height}, or has heard of a node that does"
-                );
-            }
-            self.peers
-                .matching(|peer, _| peer != from)
-                .into_iter()
-                .for_each(|to| self.show_offer(to));
-            if let Role::Follower(follower) = &mut self.role {
-                follower.seekers.has_news = true;
-            }
+        if !self.offer.note(&mut self.port.io(), shown, ours) {
+            return;
         }
-        let keeps_source =
-            self.with_producer(|it, around| it.keep_source(around, from, certificate.block));
-        if keeps_source == Some(true) {
-            self.go_on_from(certificate);
+        if let Some(height) = shown.last().map(|it| it.block.height).filter(|_| self.seeks_chain())
+        {
+            tracing::warn!("{from} holds final block {height}, or has heard of a node that does");
+        }
+        self.peers.matching(|peer, _| peer != from).into_iter().for_each(|to| self.show_offer(to));
+        if let Role::Follower(follower) = &mut self.role {
+            follower.seekers.has_news = true;
         }
     }
 
-    /// Shows `to` the offer, or else this node's last final certificate, if it lacks that block.
+    /// Shows `to` the latest offer that it can check, or else this node's last final certificate, if it
+    /// lacks that block.
     pub(super) fn show_offer(&mut self, to: Peer) {
         let own = self.chain.finalized().certificate.as_ref();
-        if let Some(offer) = self.offer.kept().or(own)
-            && let Some(link) = self.peers.links.get_mut(&to)
+        if let Some(link) = self.peers.links.get_mut(&to)
+            && let Some(offer) = self.offer.up_to(link.status.epoch).or(own)
             && link.status.confirmed < offer.block.height
         {
             link.has_been_offered = true;
@@ -54,30 +58,13 @@ impl Replica {
         }
     }
 
-    /// Drops an offer that has had its time, and keeps a producer from going on past any other.
+    /// Drops the offers that have had their time, and keeps a producer from going on past any other.
     pub(super) fn tend_offer(&mut self) {
-        if let Some(offer) = self.offer.kept().cloned() {
-            let is_learnt = self
-                .chain
-                .tree
-                .best_final
-                .as_ref()
-                .is_some_and(|it| it.block.round >= offer.block.round);
-            if !self.keeps_offers() || !is_later(offer.block, self.chain.last_final()) {
-                self.offer.discard(&mut self.port.io());
-            } else if !is_learnt
-                && self.port.committees.voters(&offer).is_ok()
-                && self.with_producer(|it, around| it.follows_offers(&around.io)) == Some(true)
-            {
-                self.go_on_from(&offer);
-            }
+        if self.offer.latest().is_some() {
+            let (keeps, ours) = (self.keeps_offers(), self.chain.last_final());
+            self.offer.retain(&mut self.port.io(), |offered| keeps && is_later(offered, ours));
         }
-        let offered = self.offer.kept().map(|it| it.block.height);
+        let offered = self.offer.latest().map(|it| it.height);
         self.with_producer(|it, around| it.await_followers(around, offered));
-    }
-
-    fn go_on_from(&mut self, certificate: &Arc<Certificate>) {
-        self.certify(certificate);
-        self.with_producer(|it, around| it.consensus.learn(around.io.now, certificate.clone()));
     }
 }

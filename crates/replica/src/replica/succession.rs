@@ -3,17 +3,20 @@
 use std::sync::Arc;
 
 use marrowgate_store::{save_going_back, save_overruling};
-use marrowgate_types::{BlockRef, Certificate, Committees, Handover};
+use marrowgate_types::{BlockRef, Certificate, Change, Committees, Handover};
 
 use super::{Replica, Role};
 use crate::freshness::Pulses;
 use crate::overlay::offer::is_later;
-use crate::peers::Link;
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::Producer;
 use crate::succession::Condition;
 use crate::{Action, Activity, Halt, JobKind, Peer, Place, Update};
+
+fn moves_seats(change: &Change) -> bool {
+    matches!(change, Change::AddProducer(_) | Change::RemoveProducer(_) | Change::Restart(_))
+}
 
 impl Replica {
     pub(super) fn take_handovers(
@@ -24,28 +27,44 @@ impl Replica {
     ) -> Result<(), Halt> {
         if let Some(restart) = handovers.iter().find(|it| self.port.committees.is_overruled_by(it))
         {
-            // The node stops here, so nothing waits for this write.
-            save_overruling(&*self.disk, restart)?;
-            return Err(Halt::Restarted { epoch: restart.epoch() });
+            return self.take_overruling(from, restart);
         }
-        let next = handovers.iter().find(|it| it.epoch() > self.port.committees.latest().epoch());
-        if let Some(next) = next {
-            let decided = next.final_decision().map(|it| Arc::new(it.certificate.clone()));
-            if !self.believes(from, &handovers, decided.as_ref().map(|it| it.block)) {
-                decided.iter().for_each(|certificate| self.hear_offer(from, certificate));
-                return Ok(());
-            }
+        let known = self.port.committees.latest().epoch();
+        let new: Vec<_> = handovers.into_iter().filter(|it| it.epoch() > known).collect();
+        let decided = new.iter().filter_map(|it| it.final_decision());
+        let decided = decided.map(|it| Arc::new(it.certificate.clone()));
+        let proofs: Vec<_> = decided.chain(settled.clone()).collect();
+        self.note_offers(from, &proofs);
+        let first = match new.first() {
+            Some(next) => next.final_decision().map(|it| it.certificate.block),
+            None => settled.as_ref().map(|it| it.block),
+        };
+        if !self.believes(from, &new, first) {
+            return Ok(());
         }
-        self.succession.take(&self.config, handovers.iter().cloned())?;
-        let settled =
-            settled.filter(|it| next.is_some() || self.believes(from, &[], Some(it.block)));
-        if let Some(certificate) = settled {
-            // It goes first, so that a change which is long over gives this node no role in passing.
-            self.certify(&certificate);
-            self.follow_changes()?;
-            self.with_producer(|it, around| it.consensus.learn(around.io.now, certificate));
+        self.succession.take(&self.config, new)?;
+        // It goes first, so that a change which is long over gives this node no role in passing.
+        settled.iter().for_each(|certificate| self.certify(certificate));
+        self.follow_changes()?;
+        // A producer shows only what it holds. A follower's word counts once its blocks have come.
+        if let Some(last) = proofs.last().filter(|_| from.producer().is_some()) {
+            self.with_producer(|it, around| it.consensus.learn(around.io.now, last.clone()));
         }
         Ok(())
+    }
+
+    /// Stops at a `restart` that takes the place of a change which is known here, unless it is of a branch
+    /// that was given up. Its pledges say that the change's epoch never began, so a chain that moves, or
+    /// a producer's own block of that epoch, tells against it.
+    fn take_overruling(&mut self, from: Peer, restart: &Arc<Handover>) -> Result<(), Halt> {
+        let has_begun = self.chain.confirmed().state.epoch().number >= restart.epoch();
+        let is_refuted = has_begun && self.role.is_producer() && from.producer().is_none();
+        if is_refuted || !self.stands_still() || !self.believes(from, &[restart.clone()], None) {
+            return Ok(());
+        }
+        // The node stops here, so nothing waits for this write.
+        save_overruling(&*self.disk, restart)?;
+        Err(Halt::Restarted { epoch: restart.epoch() })
     }
 
     /// Whether to follow `handovers` on the word of `from`. They prove that the block which `decided` the first
@@ -63,18 +82,24 @@ impl Replica {
         let is_newcomer =
             |key| handovers.iter().any(|it| it.decision.change.newcomer() == Some(key));
         let has_seat = !matches!(from, Peer::Follower(key) if !is_newcomer(key));
+        let link = self.peers.links.get(&from);
         let Some(producer) = self.role.producer() else {
-            let is_chosen = |link: &Link| link.is_dialled || link.gets != Place::None;
-            return has_seat || self.peers.links.get(&from).is_some_and(is_chosen);
+            return has_seat || link.is_some_and(|it| it.is_dialled || it.gets != Place::None);
         };
         let (ours, confirmed) = (self.chain.finalized().block, self.chain.confirmed().block);
         let is_finalizing = !self.stands_still() && confirmed.height <= ours.height.next();
         if is_finalizing || decided.is_some_and(|it| !is_later(it, ours)) {
             return false;
         }
+        // Unless it fetches from followers, it needs their word only to find out who its colleagues are.
+        let has_more = |last: &Arc<Handover>| link.is_some_and(|it| it.status.epoch > last.epoch());
+        let is_of_use = producer.seeks_chain()
+            || handovers.iter().any(|it| moves_seats(&it.decision.change))
+            || handovers.last().is_none_or(has_more);
         let has_gone_back = self.succession.gone_back_to.is_some() && !producer.has_old_disk();
         has_seat
-            || !has_gone_back
+            || is_of_use
+                && !has_gone_back
                 && !self.config.ignore_followers
                 && producer.is_surely_stalled(&self.port.io())
     }
@@ -107,7 +132,7 @@ impl Replica {
             .links
             .values_mut()
             .for_each(|it| (it.wants_handovers, it.handovers_ms) = (it.has_spoken, 0));
-        self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree);
+        self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree)?;
         self.send_status(self.peers.matching(|_, _| true));
         let me = committees.peer(self.config.key.address());
         let is_new_role = me != std::mem::replace(&mut self.port.me, me);
@@ -129,6 +154,7 @@ impl Replica {
         let (decided, handovers) = (self.succession.last_certificate(), self.succession.last_two());
         decided.iter().for_each(|certificate| self.certify(certificate));
         self.with_producer(|producer, around| {
+            let decided = decided.filter(|it| around.chain.tree.knows(it.block.hash));
             producer.unsaved_handovers = handovers;
             producer.consensus.set_committees(committees);
             decided.into_iter().for_each(|it| producer.consensus.learn(around.io.now, it));
@@ -188,7 +214,7 @@ impl Replica {
     /// Shows handovers to those who lack them, and says so if this node is ready for a change.
     pub(super) fn tend_changes(&mut self) -> Result<(), Halt> {
         self.note_going_back();
-        self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree);
+        self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree)?;
         let is_current = self.activity() == Activity::Current
             && self.role.producer().is_none_or(|it| it.consensus.is_sure());
         let state = &self.chain.confirmed().state;
