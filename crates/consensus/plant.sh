@@ -110,6 +110,8 @@ plant outdated-pledges emergency.rs 's/\.max(record.reach)//' \
     model wiped_in_a_handover_never 'a pledge to end'
 plant second-pledges emergency.rs 's/iter().any(is_rival)/& \&\& false/' \
     model of_two_rival_restarts 'two chains'
+plant second-restarts restarts.rs 's/old.decision != new.decision/& \&\& false/' \
+    model of_two_rival_restarts 'two chains'
 plant earlier-restarts emergency.rs 's/\.epoch() <= self.epoch/.epoch() == 0/' \
     model of_two_rival_restarts 'two chains'
 plant pledging-minority ../../types/src/handover.rs 's/if found < majority/if found + 1 < majority/' \

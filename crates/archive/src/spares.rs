@@ -60,15 +60,12 @@ impl Seating {
 }
 
 impl Archive {
-    /// Fetches the spares that this producer needs before a removal leads to any of `committees`, and
+    /// Fetches the spares that this producer needs before a change leads to any of `committees`, and
     /// says whether it has them. `settled` are the other producers that hold their share.
     ///
-    /// A leaver may stop at once, and its heirs may be absent. So only today's duties of those who stay count.
-    pub fn prepare_for_removals(
-        &mut self,
-        committees: &[Committee],
-        settled: &[ProducerId],
-    ) -> bool {
+    /// A leaver may stop at once, and its heirs may be absent. A newcomer has no piece yet, and lets the chain
+    /// outlast a larger loss. So only today's duties of those who stay count.
+    pub fn prepare_for_seats(&mut self, committees: &[Committee], settled: &[ProducerId]) -> bool {
         let store = &self.store.segment_store;
         let (seating, code) = (store.seating(), store.code);
         let mut pieces = Pieces::new();
@@ -89,16 +86,12 @@ impl Archive {
         }
         if store.want_everywhere(&pieces) && !pieces.is_empty() {
             tracing::warn!(
-                "those who stay have too few different pieces of old blocks, so the removal waits until \
+                "those who stay have too few different pieces of old blocks, so the change waits until \
                  this node has fetched more"
             );
             self.upkeep.look_again();
         }
-        pieces.is_empty()
-            || store
-                .short_of_spares()
-                .within(&self.obtainable())
-                .without(&self.forgotten)
-                .is_empty()
+        let short = || store.short_of_spares().within(&self.obtainable()).without(&self.forgotten);
+        pieces.is_empty() || !self.is_rebuilding() && short().is_empty()
     }
 }

@@ -5,7 +5,8 @@
 //! 2. It pledges only from a record that holds all its votes, and only to end the last epoch that it
 //!    has acted in.
 //! 3. It pledges for a second set of leavers only if every majority of the one committee meets every
-//!    majority of the other. A node accepts one restart of an epoch, so only one of them can make a block.
+//!    majority of the other. A node is [bound](crate::Restarts::bind) to one restart of an epoch before it votes
+//!    in that, so only one of them can make a block.
 //!    If it learns of a later epoch, it may pledge to end that one with the same leavers, and takes no
 //!    part in the earlier restart.
 //! 4. A restart needs the pledges of a majority of the committee that it ends, who all stay. They meet

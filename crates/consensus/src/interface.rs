@@ -245,8 +245,8 @@ pub enum Hindrance {
     )]
     LaterBlock { height: Height },
     #[error(
-        "this producer is alone on its disk, but its marks show that it has voted after a later change, \
-         which may have added others. Start those and list one in `peers.seeds`, or `marrowgate restore` a \
+        "this producer's marks show that it has voted after a later change than its disk knows, which \
+         may have added producers. Start those and list one in `peers.seeds`, or `marrowgate restore` a \
          later backup. To give that change and all later blocks up, add --ignore-followers"
     )]
     LaterChange,

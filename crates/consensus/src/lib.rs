@@ -18,6 +18,7 @@ mod pacing;
 mod peers;
 mod record;
 mod restart;
+mod restarts;
 mod rules;
 mod tally;
 
@@ -29,4 +30,5 @@ pub use interface::{
 pub use machine::Consensus;
 pub use message::{Answer, BadMessage, Message, Proposal, Readiness, Status, Summary};
 pub use record::{Progress, Record};
+pub use restarts::{Restarts, RivalAccepted};
 pub use tally::DoubleVote;

@@ -1,14 +1,14 @@
 //! What a replica is started with.
 
 use std::sync::Arc;
+use std::{fmt, io};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_archive as archive;
-use marrowgate_consensus::{Pledged, Signer};
+use marrowgate_consensus::{Restarts, Signer};
 use marrowgate_state::Options;
 use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
-use marrowgate_types::{Committees, Genesis, Handover, Hash, Rules, SecretKey, Timestamp};
+use marrowgate_types::{Committees, Genesis, Rules, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
@@ -56,6 +56,8 @@ pub struct Config {
     pub from_genesis: bool,
     /// The emergency restarts that the operator has signed and accepted.
     pub restarts: Restarts,
+    /// Where those are saved when a peer shows this producer a restart. Only a running node has one.
+    pub restarts_file: Option<Arc<dyn RestartsFile>>,
     /// Where a producer marks its votes outside its disk, to notice when that is rolled back.
     pub marks: Vec<MarkPlace>,
     /// Whether a release that kept no such marks has started in this home. A vote record that has
@@ -77,31 +79,10 @@ pub struct Config {
     pub latest_rules: Rules,
 }
 
-/// What a node's operator has signed and accepted. It is kept with the key, and outlasts the disk.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Restarts {
-    pub(crate) pledged: Option<Pledged>,
-    /// The hash of each accepted restart's committee.
-    pub(crate) accepted: Vec<Hash>,
-    /// Those from the genesis up to the last restart that was accepted with its pledges.
-    pub(crate) handovers: Vec<Arc<Handover>>,
-}
-
-impl Restarts {
-    /// Decodes what 0.4.0 has saved, where a producer had one pledge only.
-    pub fn of_format_1(bytes: &[u8]) -> Option<Self> {
-        let (pledged, accepted, handovers): (Option<_>, _, _) = borsh::from_slice(bytes).ok()?;
-        let pledged =
-            pledged.map(|(epoch, leavers)| Pledged { epoch, leavers, earlier: Vec::new() });
-        Some(Self { pledged, accepted, handovers })
-    }
-
-    /// Lets the node follow the restart with this `hash`, and says whether that is news.
-    pub fn accept(&mut self, hash: Hash) -> bool {
-        let is_new = !self.accepted.contains(&hash);
-        self.accepted.extend(is_new.then_some(hash));
-        is_new
-    }
+/// The place, outside the node's disk, where its [`Restarts`] are kept.
+pub trait RestartsFile: fmt::Debug + Send + Sync {
+    /// Makes them durable, in place of the earlier ones.
+    fn save(&self, restarts: &Restarts) -> io::Result<()>;
 }
 
 impl Config {
@@ -175,6 +156,7 @@ impl Config {
             ignore_followers: false,
             from_genesis: false,
             restarts: Restarts::default(),
+            restarts_file: None,
             marks: vec![],
             has_started: false,
             sign_votes: true,

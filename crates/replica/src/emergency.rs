@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_consensus::{CannotPledge, Pledger, Record};
+use marrowgate_consensus::{CannotPledge, Pledger, Record, RivalAccepted};
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{BadHandover, handover_claims};
 use marrowgate_store::trust::Trust;
@@ -48,11 +48,9 @@ pub enum BadPledges {
     /// It holds the positions of the two.
     #[error("one producer has signed two of them, at different blocks")]
     SignedTwice(usize, usize),
-    /// Taking part in both could make two chains.
-    #[error(
-        "this home has accepted another restart of the same producers, and can follow only that"
-    )]
-    RivalAccepted,
+    /// The node is bound to another.
+    #[error(transparent)]
+    Rival(#[from] RivalAccepted),
     /// They, or the handovers before them, show nothing.
     #[error(transparent)]
     Unsound(#[from] BadHandover),
@@ -87,13 +85,9 @@ impl Config {
             let SignedPledge { mut handovers, leavers, .. } = signed[0].clone();
             handovers.push(Arc::new(pledges.into_handover(leavers)));
             follow(self, &handovers)?;
-            let mut pairs = self.restarts.handovers.iter().zip(&handovers);
-            if pairs.any(|(old, new)| old.pledges().is_some() && old.decision != new.decision) {
-                return Err(BadPledges::RivalAccepted);
-            }
-            if handovers.len() >= self.restarts.handovers.len() {
-                self.restarts.handovers = handovers;
-            }
+            self.restarts.bind(&handovers)?;
+        } else {
+            self.restarts.check_hash(&follow(self, self.restarts.handovers())?, hash)?;
         }
         self.restarts.accept(hash);
         Ok(())

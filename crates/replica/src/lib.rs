@@ -47,7 +47,7 @@ mod time;
 mod view;
 mod wire;
 
-pub use config::{Config, Endpoint, Restarts, Settings};
+pub use config::{Config, Endpoint, RestartsFile, Settings};
 pub use emergency::{BadPledges, SignedPledge, Stopped};
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Event};
@@ -57,7 +57,7 @@ pub use marrowgate_archive::{
     ArchiveMessage, BlockStore, Holding, Holdings, Item, Lookup, Need, Report as HistoryReport,
     Seal, Supply, has_pieces,
 };
-pub use marrowgate_consensus::{CannotPledge, Hindrance};
+pub use marrowgate_consensus::{CannotPledge, Hindrance, Restarts, RivalAccepted};
 pub use marrowgate_store::{
     BlockLog, Branch, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary,
     create_producer, trust,

@@ -17,7 +17,9 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Proposal, READY_MS, State};
-use marrowgate_store::{load_going_back, load_handovers, load_overruling, save_handovers};
+use marrowgate_store::{
+    LogError, load_going_back, load_handovers, load_overruling, save_handovers,
+};
 use marrowgate_types::{
     Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committee, Committees, Decision,
     Handover, Hash, Height, Nonce, Round, Transaction, encode,
@@ -57,8 +59,14 @@ pub(crate) struct Succession {
 #[derive(Clone, Copy)]
 pub(crate) struct Condition {
     pub(crate) is_current: bool,
+    /// Whether it has the spare pieces of history that it must have before a seat is added or removed.
+    pub(crate) has_spares: bool,
     /// Whether it has all the history that it must have before a producer leaves.
     pub(crate) has_history: bool,
+}
+
+pub(crate) fn moves_seats(change: &Change) -> bool {
+    matches!(change, Change::AddProducer(_) | Change::RemoveProducer(_) | Change::Restart(_))
 }
 
 impl Succession {
@@ -75,7 +83,7 @@ impl Succession {
             met: BTreeMap::new(),
         };
         // These go first, since a restart takes the place of a change that its signers had not seen.
-        this.take(config, config.restarts.handovers.iter().cloned())?;
+        this.take(config, config.restarts.handovers().iter().cloned())?;
         let state = &tree.trunk.confirmed().state;
         for epoch in 1..=state.epoch().number {
             this.take(config, state.handover(epoch)?.map(Arc::new))?;
@@ -138,7 +146,7 @@ impl Succession {
     fn accepted_restart(&self, config: &Config, epoch: u64) -> Option<Arc<Handover>> {
         self.overruling.clone().filter(|it| {
             [it.epoch(), self.committees.latest().epoch() + 1] == [epoch; 2]
-                && config.restarts.accepted.contains(&self.committees.after(it).latest().hash())
+                && config.restarts.has_accepted(self.committees.after(it).latest().hash())
         })
     }
 
@@ -150,7 +158,8 @@ impl Succession {
         handovers: impl IntoIterator<Item = Arc<Handover>>,
     ) -> Result<(), Halt> {
         for handover in handovers {
-            let handover = self.accepted_restart(config, handover.epoch()).unwrap_or(handover);
+            let overruling = self.accepted_restart(config, handover.epoch());
+            let handover = overruling.filter(|_| handover.pledges().is_none()).unwrap_or(handover);
             let (epoch, Decision { change, .. }) = (handover.epoch(), &handover.decision);
             if self.committees.is_overruled_by(&handover) {
                 return Err(Halt::Restarted { epoch });
@@ -164,15 +173,27 @@ impl Succession {
                 return Err(Halt::LacksRules { rules: *rules, release: release.clone() });
             }
             let next = self.committees.after(&handover);
-            if next.latest().is_restart()
-                && !config.restarts.accepted.contains(&next.latest().hash())
-            {
+            let committee = next.latest().clone();
+            if committee.is_restart() && !config.restarts.has_accepted(committee.hash()) {
                 return Err(Halt::Restarted { epoch });
             }
             self.committees = next;
             self.handovers.push(handover);
+            if committee.is_restart() && committee.id_of(config.key.address()).is_some() {
+                self.bind(config)?;
+            }
         }
         Ok(())
+    }
+
+    /// Binds this producer to the restart that it has just taken, if its operator gave only the hash.
+    /// Otherwise it could vote in a rival too, once that is accepted or the disk is lost.
+    fn bind(&self, config: &Config) -> Result<(), Halt> {
+        let is_bound = self.handovers.len() <= config.restarts.handovers().len();
+        let Some(file) = config.restarts_file.as_ref().filter(|_| !is_bound) else { return Ok(()) };
+        let mut restarts = config.restarts.clone();
+        restarts.bind(&self.handovers).expect("those that it was bound to were taken first");
+        Ok(file.save(&restarts).map_err(LogError::io("restarts"))?)
     }
 
     /// Takes in what the chain's final blocks have decided.
@@ -230,7 +251,11 @@ impl Succession {
             epoch -= u64::from(is_restart && !link.status.is_restarted);
             let knows_less =
                 epoch < shown as u64 || epoch == latest && is_handing_over && settled.is_some();
-            if link.wants_handovers && knows_less && io.reached(link.handovers_ms) {
+            if link.wants_handovers
+                && knows_less
+                && link.comparisons == 0
+                && io.reached(link.handovers_ms)
+            {
                 (link.wants_handovers, link.handovers_ms) = (false, io.uptime_ms + SHOW_GAP_MS);
                 let lacking = self.handovers.get(epoch as usize..shown).unwrap_or_default();
                 let some = lacking.iter().take(MAX_HANDOVERS).cloned();
@@ -243,7 +268,7 @@ impl Succession {
     }
 
     /// The transactions by which this node says that it is ready for the changes that wait for it.
-    /// `condition` is told the committees that the approved removals would lead to.
+    /// `condition` is told the committees that the approved changes of seats would lead to.
     pub(crate) fn declarations(
         &mut self,
         io: &Io<'_>,
@@ -258,13 +283,13 @@ impl Succession {
         let proposals = state.proposals()?;
         self.declared.retain(|id, _| proposals.iter().any(|(open, _)| open == id));
         let committee = &state.epoch().committee;
-        let after_removals: Vec<_> = (proposals.iter())
+        let next: Vec<_> = (proposals.iter())
             .filter(|(_, proposal)| proposal.approvals.len() >= committee.final_quorum())
             .map(|(_, proposal)| &proposal.decision.change)
-            .filter(|change| matches!(change, Change::RemoveProducer(_)))
+            .filter(|change| moves_seats(change))
             .map(|change| committee.after(change))
             .collect();
-        let (condition, mut transactions) = (condition(&after_removals), Vec::new());
+        let (condition, mut transactions) = (condition(&next), Vec::new());
         // However long blocks take, a word is repeated before it lapses.
         let patience = blocks_in(io.params, 4_000, 4).min(blocks_in(io.params, READY_MS / 4, 1));
         for (id, proposal) in proposals {
@@ -308,7 +333,8 @@ impl Succession {
         let is_able = match change {
             Change::Rules { rules, .. } => *rules <= config.latest_rules,
             Change::RemoveProducer(_) => condition.has_history,
-            Change::AddProducer(_) | Change::Params(_) | Change::Steward(_) => true,
+            Change::AddProducer(_) => condition.has_spares,
+            Change::Params(_) | Change::Steward(_) => true,
             Change::Restart(_) => false,
         };
         is_due && is_able && condition.is_current

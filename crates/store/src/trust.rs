@@ -21,8 +21,8 @@ use marrowgate_types::{Address, BlockRef, Genesis, Hash, Timestamp, encode};
 
 use self::claim::Claim;
 pub(crate) use self::mark::Era;
-pub use self::mark::MarkPlace;
 use self::mark::Marks;
+pub use self::mark::{MarkPlace, Marked};
 use crate::votes::{self, Saved, VoteFile};
 use crate::{LogError, StoreError};
 
@@ -113,9 +113,14 @@ pub struct Votes {
 }
 
 impl Votes {
-    /// The epoch that the marks showed at the start.
-    pub fn marked_epoch(&self) -> u64 {
-        self.marks.epoch()
+    /// What the marks showed at the start.
+    pub fn marked(&self) -> Marked {
+        self.marks.latest()
+    }
+
+    /// Has later marks say that so many keys have ever had a seat.
+    pub fn set_roster(&mut self, keys: usize) {
+        self.marks.roster = keys.try_into().unwrap_or(u16::MAX);
     }
 
     /// Makes `record` durable. The marks follow, so a crash never leaves one ahead of the record.

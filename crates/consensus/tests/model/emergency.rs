@@ -1,10 +1,11 @@
 //! Searches across an emergency restart. Those who are left out go on voting in the old epoch.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use marrowgate_consensus::{Pledged, Pledger, Record, Signer};
+use marrowgate_consensus::{Pledged, Pledger, Record, Restarts, Signer};
 use marrowgate_types::{
-    Certificate, Committees, FinalDecision, Params, Phase, Pledges, ProducerId, Round, Signature,
+    Certificate, Committees, FinalDecision, Handover, Params, Phase, Pledges, ProducerId, Round,
+    Signature,
 };
 
 use crate::producer::Disk;
@@ -121,14 +122,21 @@ impl Rival<'_> {
             .ok()
     }
 
-    fn begin(&self, pledges: Option<Pledges>) -> Option<Committees> {
-        let handover = pledges?.into_handover(self.leavers.clone());
-        handover.claims(self.known).is_ok().then(|| self.known.after(&handover))
+    fn begin(&self, pledges: Option<Pledges>) -> Option<(Committees, Arc<Handover>)> {
+        let handover = Arc::new(pledges?.into_handover(self.leavers.clone()));
+        handover.claims(self.known).is_ok().then(|| (self.known.after(&handover), handover))
     }
 }
 
+/// Whether a node can be bound to one of these restarts, and then to the other.
+fn can_bind(restarts: [&Arc<Handover>; 2]) -> bool {
+    let mut home = Restarts::default();
+    restarts.into_iter().all(|it| home.bind(std::slice::from_ref(it)).is_ok())
+}
+
 /// Whether both restarts get their pledges, if each producer tries them in its one of the `orders`.
-/// It panics if each could then get a majority of its committee to vote.
+/// It panics if each could then get a majority of its committee to vote, where every operator accepts
+/// all that the node lets them.
 fn both_begin(rivals: [&Rival<'_>; 2], orders: impl Iterator<Item = &'static [usize]>) -> bool {
     let (mut joined, mut last) = ([None, None], Vec::new());
     for (me, order) in (0..).map(ProducerId).zip(orders) {
@@ -141,19 +149,21 @@ fn both_begin(rivals: [&Rival<'_>; 2], orders: impl Iterator<Item = &'static [us
         }
         last.push(pledged);
     }
-    let [Some(a), Some(b)] = [0, 1].map(|it| rivals[it].begin(joined[it].take())) else {
+    let [Some((a, to_a)), Some((b, to_b))] = [0, 1].map(|it| rivals[it].begin(joined[it].take()))
+    else {
         return false;
     };
-    let free = |it: &Committees| -> BTreeSet<_> {
+    let free = |it: &Committees| -> Vec<_> {
         let is_free = |id: &ProducerId| last[id.index()].as_ref().is_none_or(|p| !p.is_open(it));
         it.latest().ids().filter(is_free).collect()
     };
-    let has_majority = |it: &Committees| free(it).len() >= it.latest().majority();
-    // Nobody accepts two restarts of one epoch, so those need two majorities with nobody in common.
-    let have_room = a.latest().epoch() != b.latest().epoch()
-        || free(&a).union(&free(&b)).count() >= a.latest().majority() + b.latest().majority();
-    let is_fork = has_majority(&a) && has_majority(&b) && have_room;
-    assert!(!is_fork, "counterexample: two chains after {last:?}");
+    // Between epochs, the pledges alone must keep the two apart.
+    let may_join_both =
+        to_a.epoch() != to_b.epoch() || can_bind([&to_a, &to_b]) || can_bind([&to_b, &to_a]);
+    for some in subsets(&free(&a)).iter().filter(|it| it.len() == a.latest().majority()) {
+        let rest = free(&b).into_iter().filter(|id| may_join_both || !some.contains(id));
+        assert!(rest.count() < b.latest().majority(), "counterexample: two chains after {last:?}");
+    }
     true
 }
 

@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::replace_file;
-use marrowgate_replica::{BadPledges, CannotPledge, Config, Restarts, SignedPledge, Stopped};
+use marrowgate_replica::{
+    BadPledges, CannotPledge, Config, Restarts, RestartsFile, RivalAccepted, SignedPledge, Stopped,
+};
 use marrowgate_types::{Committee, Hash, ProducerId, encode};
 
 use super::{Home, HomeError, HomeLock, at, exists, invalid};
@@ -36,6 +38,8 @@ pub enum RestartError {
          first, and every other pledge from before a restore"
     )]
     SignedTwice(PathBuf, PathBuf),
+    #[error(transparent)]
+    Rival(RivalAccepted),
     #[error("these files do not make a restart")]
     Unsound(#[source] BadPledges),
     #[error(
@@ -135,14 +139,19 @@ impl Signing<'_> {
     }
 }
 
+impl RestartsFile for Home {
+    fn save(&self, restarts: &Restarts) -> io::Result<()> {
+        replace_file(&self.restarts_file(), &contents(RESTARTS, restarts))
+    }
+}
+
 impl Home {
     fn restarts_file(&self) -> PathBuf {
         self.0.join(RESTARTS_FILE)
     }
 
     fn save_restarts(&self, restarts: &Restarts) -> Result<(), HomeError> {
-        let path = self.restarts_file();
-        replace_file(&path, &contents(RESTARTS, restarts)).map_err(at(&path))
+        RestartsFile::save(self, restarts).map_err(at(&self.restarts_file()))
     }
 
     pub(super) fn restarts(&self) -> Result<Restarts, HomeError> {
@@ -180,7 +189,8 @@ impl Home {
                 BadPledges::SignedTwice(one, other) => {
                     RestartError::SignedTwice(files[one].clone(), files[other].clone())
                 }
-                BadPledges::Unsound(_) | BadPledges::RivalAccepted => RestartError::Unsound(bad),
+                BadPledges::Rival(rival) => RestartError::Rival(rival),
+                BadPledges::Unsound(_) => RestartError::Unsound(bad),
             }
         })?;
         Ok(self.save_restarts(&config.restarts)?)

@@ -63,6 +63,7 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
     (config.trust_disk, config.ignore_followers) = (options.trust_disk, options.ignore_followers);
     config.from_genesis = options.from_genesis;
+    config.restarts_file = Some(std::sync::Arc::new(home.clone()));
     config.marks = home.mark_places(options.marks.as_deref(), &genesis, key.address())?;
     keep_marks_synced(config.marks.clone())?;
     Ok((config, settings))

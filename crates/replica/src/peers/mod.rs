@@ -84,6 +84,8 @@ pub(crate) struct Link {
     /// Whether it has sent a status since it was last shown handovers, and when it may be again.
     pub(crate) wants_handovers: bool,
     pub(crate) handovers_ms: u64,
+    /// How many of its final blocks are being compared with this node's.
+    pub(crate) comparisons: usize,
     /// What the driver was last told, if anything.
     pub(crate) pace: Option<Option<Pace>>,
 }

@@ -347,11 +347,14 @@ impl Producer {
             Action::Save(record) => {
                 let (votes, disk) = (self.votes.clone(), around.disk.clone());
                 let handovers = std::mem::take(&mut self.unsaved_handovers);
+                let roster = around.io.committee.roster().len();
                 let save = move || {
                     if !handovers.is_empty() {
                         save_handovers(&*disk, &handovers)?;
                     }
-                    Ok(votes.lock().save(&record).map(|()| VotesSaved)?)
+                    let mut votes = votes.lock();
+                    votes.set_roster(roster);
+                    Ok(votes.save(&record).map(|()| VotesSaved)?)
                 };
                 around.io.act(crate::Action::Run(Job::new(JobKind::SaveVotes, save)));
             }

@@ -7,14 +7,14 @@
 //! - It has an offer. It then catches up from a follower that has the block, as from any peer, but never in
 //!   a way that skips a block which nobody could fetch later. Or its operator brings the blocks over.
 //! - It has no block at all, and so does not even know who the producers are.
-//! - It is alone, but its marks show a later epoch, in which it may not have been.
+//! - Its marks show producers that it does not know. If it is alone, any later epoch counts as that.
 //! - Its disk is unproven, no producer is free of that doubt, and a seed has not answered. That seed may have
 //!   become a producer since.
 
 use std::collections::BTreeSet;
 
 use marrowgate_consensus::Hindrance;
-use marrowgate_store::trust::{Trust, Votes};
+use marrowgate_store::trust::{Marked, Trust, Votes};
 use marrowgate_types::{BlockRef, Height, Round};
 
 use super::{Around, Producer};
@@ -47,8 +47,8 @@ pub(super) struct Wait {
     /// The seeds that an unproven producer has not reached in this run.
     silent_seeds: BTreeSet<Endpoint>,
     dial_due_ms: u64,
-    /// The epoch of its marks, while it is alone in an earlier one.
-    later_epoch: Option<u64>,
+    /// What its marks show, while that may be producers that it does not know.
+    later_change: Option<Marked>,
     /// Whether a linked producer has blocks, and does not seek the chain itself.
     has_settled_peer: bool,
 }
@@ -58,9 +58,9 @@ impl Wait {
         let lacks_first_block = config.trust_disk && !config.from_genesis;
         let others = config.seeds.iter().filter(|&it| Some(it) != config.advertise.as_ref());
         let silent_seeds = others.filter(|_| is_unproven).cloned().collect();
-        let later_epoch =
-            (!config.from_genesis && !config.ignore_followers).then(|| votes.marked_epoch());
-        Self { lacks_first_block, silent_seeds, later_epoch, ..Self::default() }
+        let later_change =
+            (!config.from_genesis && !config.ignore_followers).then(|| votes.marked());
+        Self { lacks_first_block, silent_seeds, later_change, ..Self::default() }
     }
 
     pub(super) fn awaited_seeds(&self) -> Option<&BTreeSet<Endpoint>> {
@@ -150,7 +150,7 @@ impl Producer {
                 .hindrance()
                 .or(self.wait.awaited_seeds().map(|_| Hindrance::SilentSeeds)),
             None if self.wait.lacks_first_block => Some(Hindrance::NoBlocks),
-            None => self.wait.later_epoch.map(|_| Hindrance::LaterChange),
+            None => self.wait.later_change.map(|_| Hindrance::LaterChange),
         }
     }
 
@@ -160,8 +160,11 @@ impl Producer {
         let (seeks_chain, wait) = (self.seeks_chain(), &mut self.wait);
         wait.offered = offered;
         wait.lacks_first_block &= around.chain.confirmed().block.height == Height::ZERO;
-        wait.later_epoch
-            .take_if(|it| *it <= around.io.committee.epoch() || around.io.producers > 1);
+        let known = around.io.committee;
+        wait.later_change.take_if(|marked| {
+            marked.roster <= known.roster().len()
+                && (marked.epoch <= known.epoch() || known.size() > 1)
+        });
         wait.stalled_ms =
             self.consensus.is_stalled().then(|| wait.stalled_ms.unwrap_or(around.io.uptime_ms));
         let held = around.chain.confirmed().block.round;
@@ -171,8 +174,9 @@ impl Producer {
         if self.asks_followers && !seeks_chain {
             around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
         }
-        self.consensus
-            .set_awaiting_blocks(must_wait || wait.lacks_first_block || wait.later_epoch.is_some());
+        self.consensus.set_awaiting_blocks(
+            must_wait || wait.lacks_first_block || wait.later_change.is_some(),
+        );
         if seeks_chain {
             self.tell_consensus(around);
         }

@@ -8,10 +8,11 @@ impl Replica {
         if !self.is_known_as(peer) {
             self.peers.disconnect(&mut self.port.io(), peer, "a seat has changed hands");
         } else if self.peers.open(&self.port.io(), peer) {
-            self.send_status(vec![peer]);
+            // This goes first, since the status makes a peer show its handovers.
             if peer.producer().is_some() {
                 self.show_final(vec![peer]);
             }
+            self.send_status(vec![peer]);
         }
         if let Some(endpoint) = dialled {
             self.peers.links.entry(peer).and_modify(|link| link.is_dialled = true);

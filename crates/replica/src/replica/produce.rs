@@ -4,10 +4,10 @@ use marrowgate_consensus as consensus;
 use marrowgate_types::ProducerId;
 
 use super::Replica;
-use crate::Halt;
 use crate::chain::Naming;
 use crate::overlay::seekers::has_seeking_producer;
 use crate::producer::{Around, Producer};
+use crate::{Halt, Peer};
 
 impl Replica {
     /// Lets the producer work, if this node is one.
@@ -51,7 +51,9 @@ impl Replica {
     pub(super) fn hear_producer(&mut self, from: ProducerId, message: consensus::Message) {
         if let consensus::Message::Proofs { certificates, .. } = &message {
             for certificate in certificates {
-                self.with_syncer(|syncer, around| syncer.compare_final(around, certificate));
+                self.with_syncer(|syncer, around| {
+                    syncer.compare_final(around, certificate, Some(Peer::Producer(from)))
+                });
             }
         }
         self.with_producer(|producer, around| producer.hear(around, from, message));

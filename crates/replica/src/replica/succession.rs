@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use marrowgate_store::{save_going_back, save_overruling};
-use marrowgate_types::{BlockRef, Certificate, Change, Committees, Handover};
+use marrowgate_types::{BlockRef, Certificate, Committees, Handover};
 
 use super::{Replica, Role};
 use crate::freshness::Pulses;
@@ -11,12 +11,8 @@ use crate::overlay::offer::is_later;
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::Producer;
-use crate::succession::Condition;
+use crate::succession::{Condition, moves_seats};
 use crate::{Action, Activity, Halt, JobKind, Peer, Place, Update};
-
-fn moves_seats(change: &Change) -> bool {
-    matches!(change, Change::AddProducer(_) | Change::RemoveProducer(_) | Change::Restart(_))
-}
 
 impl Replica {
     pub(super) fn take_handovers(
@@ -59,7 +55,10 @@ impl Replica {
     fn take_overruling(&mut self, from: Peer, restart: &Arc<Handover>) -> Result<(), Halt> {
         let has_begun = self.chain.confirmed().state.epoch().number >= restart.epoch();
         let is_refuted = has_begun && self.role.is_producer() && from.producer().is_none();
-        if is_refuted || !self.stands_still() || !self.believes(from, &[restart.clone()], None) {
+        if is_refuted
+            || !self.stands_still()
+            || !self.believes(from, std::slice::from_ref(restart), None)
+        {
             return Ok(());
         }
         // The node stops here, so nothing waits for this write.
@@ -218,15 +217,14 @@ impl Replica {
         let is_current = self.activity() == Activity::Current
             && self.role.producer().is_none_or(|it| it.consensus.is_sure());
         let state = &self.chain.confirmed().state;
-        let condition = |after_removals: &[_]| {
+        let condition = |next: &[_]| {
             let settled = self.peers.links.iter().filter(|(_, link)| {
                 link.status.epoch >= state.epoch().number && !link.status.is_rebuilding
             });
             let settled: Vec<_> = settled.filter_map(|(peer, _)| peer.producer()).collect();
-            let has_history = is_current
-                && self.archive.prepare_for_removals(after_removals, &settled)
-                && !self.archive.is_rebuilding_without(1);
-            Condition { is_current, has_history }
+            let has_spares = is_current && self.archive.prepare_for_seats(next, &settled);
+            let has_history = has_spares && !self.archive.is_rebuilding_without(1);
+            Condition { is_current, has_spares, has_history }
         };
         let own = self.succession.declarations(&self.port.io(), &self.config, state, condition)?;
         if !own.is_empty() {

@@ -53,15 +53,17 @@ impl Conflict {
 impl Syncer {
     /// Takes a verified certificate.
     pub(crate) fn certify(&mut self, around: &mut Around<'_>, certificate: &Arc<Certificate>) {
-        self.compare_final(around, certificate);
+        self.compare_final(around, certificate, None);
         around.halts.extend(around.chain.tree.certify(certificate).err());
     }
 
-    /// Compares a verified certificate with this node's final blocks.
+    /// Compares a verified certificate with this node's final blocks. The peer that it comes `from` is
+    /// shown no handover meanwhile, since those may be of a branch that the peer has given up.
     pub(crate) fn compare_final(
         &mut self,
         around: &mut Around<'_>,
         certificate: &Arc<Certificate>,
+        from: Option<Peer>,
     ) {
         let (theirs, ours) = (certificate.block, around.chain.finalized().block);
         if certificate.phase != Phase::Finalize || theirs.hash == ours.hash {
@@ -72,11 +74,18 @@ impl Syncer {
         if order.is_eq() || order != theirs.round.cmp(&ours.round) {
             self.conflicts(around, theirs.height, theirs.hash);
         } else if order.is_lt() && self.conflict.lookups < MAX_LOOKUPS {
+            let count = move |around: &mut Around<'_>, more| {
+                if let Some(link) = from.and_then(|it| around.peers.links.get_mut(&it)) {
+                    link.comparisons = link.comparisons.saturating_add_signed(more);
+                }
+            };
             self.conflict.lookups += 1;
+            count(around, 1);
             let log = around.chain.log.clone();
             let look_up = move || Ok(log.hash(theirs.height));
             around.run(JobKind::Serve, look_up, move |syncer, around, logged| {
                 syncer.conflict.lookups -= 1;
+                count(around, -1);
                 if logged.is_some_and(|ours| ours != theirs.hash) {
                     syncer.conflicts(around, theirs.height, theirs.hash);
                 }

@@ -1,6 +1,6 @@
 //! What may follow a pledge: a second emergency restart, or an ordinary change that frees it.
 
-use marrowgate_replica::{BadPledges, CannotPledge, SignedPledge};
+use marrowgate_replica::{BadPledges, CannotPledge, RivalAccepted, SignedPledge};
 use marrowgate_types::{Address, Change, Hash};
 
 use crate::ALICE;
@@ -112,6 +112,9 @@ fn a_node_accepts_only_one_of_two_restarts_that_have_their_pledges() {
         (0..3).map(|at| pledge(&mut net, at, gone).unwrap()).unzip()
     });
     net.accept(0, first.0[0], &first.1);
-    let again = net.nodes[0].config.accept_restart(second.0[0], &second.1);
-    assert_eq!(again, Err(BadPledges::RivalAccepted));
+    for pledges in [&second.1[..], &[]] {
+        let again = net.nodes[0].config.accept_restart(second.0[0], pledges);
+        assert_eq!(again, Err(BadPledges::Rival(RivalAccepted)));
+    }
+    net.accept(0, first.0[0], &[]);
 }

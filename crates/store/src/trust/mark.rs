@@ -37,6 +37,18 @@ pub(crate) struct Era(u64);
 
 type Mark = (Era, Progress);
 
+/// How many keys the producer knew to have had a seat. It follows the mark, and is 0 in one of 0.4.0.
+type Roster = u16;
+
+/// How far the chain had changed when a producer last voted.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Marked {
+    /// The epoch.
+    pub epoch: u64,
+    /// How many keys had ever had a seat, or 0 if the mark does not say.
+    pub roster: usize,
+}
+
 /// A file in which a producer marks how far it has voted.
 #[derive(Debug, Clone)]
 pub struct MarkPlace {
@@ -57,15 +69,15 @@ impl MarkPlace {
     }
 
     /// The last mark in the file `name` that is of this key on this chain.
-    fn read(&self, name: &str, owner: Hash) -> Result<Option<Mark>, DiskError> {
+    fn read(&self, name: &str, owner: Hash) -> Result<Option<(Mark, Roster)>, DiskError> {
         let Some(reader) = RecordReader::find(&*self.disk, name, FORMAT)? else { return Ok(None) };
         let mut last = None;
         reader.scan(|scanned| {
-            if let Scanned::Record(_, bytes) = scanned
-                && let Ok((of, mark)) = borsh::from_slice::<(Hash, Mark)>(bytes)
+            if let Scanned::Record(_, mut bytes) = scanned
+                && let Ok((of, mark)) = <(Hash, Mark)>::deserialize(&mut bytes)
                 && of == owner
             {
-                last = Some(mark);
+                last = Some((mark, borsh::from_slice(bytes).unwrap_or(0)));
             }
         })?;
         Ok(last)
@@ -103,7 +115,9 @@ impl MarkFile {
 pub(super) struct Marks {
     /// The hash of the chain and the key.
     owner: Hash,
-    found: Vec<Mark>,
+    found: Vec<(Mark, Roster)>,
+    /// That of the marks to come.
+    pub(super) roster: Roster,
     files: Vec<MarkFile>,
     data: Arc<dyn Disk>,
     /// Whether the data says that it has a mark outside its home.
@@ -133,27 +147,33 @@ impl Marks {
         }
         let file = |place| MarkFile { place, writer: None, has_warned: false };
         let files = places.iter().cloned().map(file).collect();
-        Ok(Self { owner, found, files, data: data.clone(), is_kept, is_lost })
+        Ok(Self { owner, found, roster: 0, files, data: data.clone(), is_kept, is_lost })
     }
 
     /// Whether a mark that was there at the start is ahead of `record`, which was saved in `era`.
     pub(super) fn are_ahead_of(&self, era: Era, record: &Record) -> bool {
-        self.found.iter().any(|&(of, progress)| of > era || of == era && record.lacks(progress))
+        self.found
+            .iter()
+            .any(|&((of, progress), _)| of > era || of == era && record.lacks(progress))
     }
 
-    /// The epoch of the latest mark that was there at the start.
-    pub(super) fn epoch(&self) -> u64 {
-        self.found.iter().map(|(era, progress)| (era, progress.epoch())).max().map_or(0, |it| it.1)
+    /// What the latest mark that was there at the start shows.
+    pub(super) fn latest(&self) -> Marked {
+        let found = self.found.iter().map(|((era, it), roster)| (era, it.epoch(), *roster));
+        found.max().map_or_else(Marked::default, |(_, epoch, roster)| Marked {
+            epoch,
+            roster: roster.into(),
+        })
     }
 
     /// An era that follows `era` and that of every mark.
     pub(super) fn era_after(&self, era: Era, now: Timestamp) -> Era {
-        let latest = self.found.iter().fold(era, |latest, mark| latest.max(mark.0));
+        let latest = self.found.iter().fold(era, |latest, (mark, _)| latest.max(mark.0));
         Era(now.0.max(latest.0.saturating_add(1)))
     }
 
     pub(super) fn note(&mut self, mark: Mark) -> Result<(), StoreError> {
-        let bytes = encode(&(self.owner, mark));
+        let bytes = encode(&(self.owner, mark, self.roster));
         for file in &mut self.files {
             if let Err(error) = file.write(&bytes)
                 && !std::mem::replace(&mut file.has_warned, true)
