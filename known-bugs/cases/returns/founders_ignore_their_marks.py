@@ -1,0 +1,30 @@
+"""Two founders that are restored from a backup of before the chain grew replace its final blocks.
+
+They are given --trust-disk while the newcomers, which have those blocks, are out of reach. Their marks show
+that they have voted since. With --ignore-followers they must go on. With --control they get no --trust-disk.
+"""
+
+from harness.addresses import someone
+from harness.case import CONTROL, WORK, say, verdict
+from harness.changing import Changing
+from harness.operating import lose_disks
+
+net, founders = Changing(2, 2), (0, 1)
+assert net.reach(5)
+net.json("backup", "--home", net.home(0), WORK / "backup")
+for i in (2, 3):
+    assert net.change("--add", net.home(i) / "card.json")
+height = net.json("transfer", someone("ann"), 5)["ended_height"]
+net.kill(0, 1, 2, 3)
+lose_disks(net, *founders)
+for i in founders:
+    net.restore(i, WORK / "backup")
+    net.start(i, trust_disk=not CONTROL)
+goes_on = net.reach(height, seconds=25)
+say(net.states(), net.log(0, 4))
+net.kill(*founders)
+net.options = ["--ignore-followers"]
+for i in founders:
+    net.start(i, trust_disk=True)
+assert net.reach(height)
+verdict(goes_on, "a final block was replaced", "the founders wait")

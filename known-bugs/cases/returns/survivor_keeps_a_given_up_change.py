@@ -1,0 +1,39 @@
+"""--ignore-followers does not end the wait if a lagging producer has been shown a later change.
+
+Three of four producers are restored. A follower has shown a later change of the price to the fourth, and
+stopped. The three start again with --ignore-followers, as their logs advise. With --seats the change adds a
+producer. With --control the follower stops before it has shown anything.
+"""
+
+import sys
+
+from harness.case import CONTROL, WORK, say, until, verdict
+from harness.changing import Changing
+from harness.operating import lose_disks
+
+net, restored, survivor, follower, newcomer = Changing(4, 2), (0, 1, 2), 3, 4, 5
+assert net.reach(2, survivor)
+net.stop(survivor)
+net.json("backup", "--home", net.home(0), WORK / "backup")
+assert net.reach(net.height() + 100)
+seats = ("--add", net.home(newcomer) / "card.json")
+assert net.change(*(seats if "--seats" in sys.argv else ("--set", "unit_price=2")))
+assert net.reach(net.height() + 5, follower)
+net.kill(newcomer)
+lose_disks(net, *restored)
+if CONTROL:
+    net.stop(follower)
+net.start(survivor)
+until(lambda: "a change of the chain is final" in net.whole_log(survivor), 8)
+net.stop(follower)
+for i in restored:
+    net.restore(i, WORK / "backup")
+    net.start(i, trust_disk=True)
+until(lambda: all("holds final block" in net.whole_log(i) for i in restored), 8)
+net.stop(*restored)
+net.options = ["--ignore-followers"]
+for i in restored:
+    net.start(i, trust_disk=True)
+went_on = until(lambda: all(net.height(i) > 20 for i in range(4)), 30)
+say(net.states(), net.log(0, 2), net.log(survivor, 4))
+verdict(not went_on, "some producers still wait 30 s after --ignore-followers", "the producers go on")
