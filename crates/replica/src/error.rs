@@ -48,6 +48,11 @@ pub enum Halt {
          `marrowgate chain restart accept`, and start this node again"
     )]
     Restarted { epoch: u64 },
+    #[error(
+        "a peer had shown this node another change for epoch {epoch} than its own final blocks have \
+         decided, from a branch that a restore has given up. Start it again, and it goes on"
+    )]
+    GivenUpChange { epoch: u64 },
     #[error(transparent)]
     OwnKeyInUse(#[from] Box<OwnKeyInUse>),
 }

@@ -93,15 +93,27 @@ impl Succession {
             tree.upward().into_iter().filter_map(|it| tree.get(it)?.block.handover.clone());
         this.take(config, logged.map(Arc::from))?;
         let mut saved = load_handovers(disk)?;
-        let is_lost = |it: &Arc<Handover>| {
-            it.epoch() > this.committees.latest().epoch()
-                && it.final_decision().is_some_and(|it| {
-                    let decided = it.certificate.block;
-                    decided.round > tree.trunk.finalized().block.round && !tree.knows(decided.hash)
-                })
+        let is_given_up = |it: &Arc<Handover>| {
+            let Tip { block: ours, state, .. } = tree.trunk.finalized();
+            let Some(decided) = it.final_decision().map(|it| it.certificate.block) else {
+                return Ok(false);
+            };
+            if it.epoch() <= state.epoch().number {
+                return Ok(false);
+            }
+            Ok::<_, Halt>(match state.decision(it.epoch())? {
+                Some(own) => own != it.decision,
+                None if decided.round <= ours.round => true,
+                // Whoever gives later blocks up also gives up the changes that those decided.
+                None => {
+                    config.ignore_followers
+                        && it.epoch() > this.committees.latest().epoch()
+                        && !tree.knows(decided.hash)
+                }
+            })
         };
-        // Whoever gives later blocks up also gives up the changes that those decided.
-        if let Some(first) = saved.iter().position(is_lost).filter(|_| config.ignore_followers) {
+        let given_up = saved.iter().map(is_given_up).collect::<Result<Vec<_>, _>>()?;
+        if let Some(first) = given_up.iter().position(|&it| it) {
             saved.truncate(first);
             save_handovers(disk, &saved)?;
         }
@@ -206,10 +218,14 @@ impl Succession {
         }
         let Tip { block, state, certificate } = tree.trunk.finalized();
         if std::mem::replace(&mut self.searched.0, block.round) != block.round
-            && state.epoch().number == self.committees.latest().epoch()
             && let Some(certificate) = certificate
+            && let Some(own) = state.prove_decision(certificate)?
         {
-            self.take(config, state.prove_decision(certificate)?.map(Arc::new))?;
+            let shown = self.handover(own.epoch()).filter(|it| it.pledges().is_none());
+            if shown.is_some_and(|it| it.decision != own.decision) {
+                return Err(Halt::GivenUpChange { epoch: own.epoch() });
+            }
+            self.take(config, [Arc::new(own)])?;
         }
         if let Some(best) = tree.best_final.as_ref().filter(|_| !self.committees.is_settled()) {
             self.committees = self.committees.with_final(best.block.round);

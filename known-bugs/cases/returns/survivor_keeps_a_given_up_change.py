@@ -2,7 +2,8 @@
 
 Three of four producers are restored. A follower has shown a later change of the price to the fourth, and
 stopped. The three start again with --ignore-followers, as their logs advise. With --seats the change adds a
-producer. With --control the follower stops before it has shown anything.
+producer. The chain then makes another change, which the fourth must follow. It may exit with status 1 first,
+after which a supervisor would start it again. With --control the follower stops before it has shown anything.
 """
 
 import sys
@@ -34,6 +35,16 @@ net.stop(*restored)
 net.options = ["--ignore-followers"]
 for i in restored:
     net.start(i, trust_disk=True)
-went_on = until(lambda: all(net.height(i) > 20 for i in range(4)), 30)
+went_on = until(lambda: all(net.state(i).startswith("ready") and net.height(i) > 20 for i in range(4)), 30)
 say(net.states(), net.log(0, 2), net.log(survivor, 4))
-verdict(not went_on, "some producers still wait 30 s after --ignore-followers", "the producers go on")
+if not went_on:
+    verdict(True, "some producers still wait 30 s after --ignore-followers")
+assert net.change("--set", "unit_price=3")
+height = net.height() + 5
+until(lambda: not net.alive(survivor) or net.height(survivor) > height, 15)
+if net.nodes[survivor].poll() == 1:
+    net.options = []
+    net.start(survivor)
+follows = net.reach(height, survivor, 20) and net.whole(survivor, 20)
+say(net.states(), net.log(survivor, 4))
+verdict(not follows, "the fourth does not follow the next change", "the producers go on")

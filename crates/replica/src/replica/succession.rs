@@ -29,7 +29,7 @@ impl Replica {
         let new: Vec<_> = handovers.into_iter().filter(|it| it.epoch() > known).collect();
         let decided = new.iter().filter_map(|it| it.final_decision());
         let decided = decided.map(|it| Arc::new(it.certificate.clone()));
-        let proofs: Vec<_> = decided.chain(settled.clone()).collect();
+        let proofs: Vec<_> = decided.chain(settled.iter().cloned()).collect();
         self.note_offers(from, &proofs);
         let first = match new.first() {
             Some(next) => next.final_decision().map(|it| it.certificate.block),
@@ -39,11 +39,16 @@ impl Replica {
             return Ok(());
         }
         self.succession.take(&self.config, new)?;
+        // A producer shows only what it holds. A follower's word counts for a producer once the blocks have
+        // come, unless it says that the producer has no seat any more.
+        let has_seat =
+            self.succession.committees().latest().id_of(self.config.key.address()).is_some();
+        let is_hearsay = has_seat && self.role.is_producer() && from.producer().is_none();
+        let last = proofs.last().filter(|_| !is_hearsay);
         // It goes first, so that a change which is long over gives this node no role in passing.
-        settled.iter().for_each(|certificate| self.certify(certificate));
+        last.iter().for_each(|certificate| self.certify(certificate));
         self.follow_changes()?;
-        // A producer shows only what it holds. A follower's word counts once its blocks have come.
-        if let Some(last) = proofs.last().filter(|_| from.producer().is_some()) {
+        if let Some(last) = last.filter(|_| from.producer().is_some()) {
             self.with_producer(|it, around| it.consensus.learn(around.io.now, last.clone()));
         }
         Ok(())
@@ -151,9 +156,9 @@ impl Replica {
             self.change_role()?;
         }
         let (decided, handovers) = (self.succession.last_certificate(), self.succession.last_two());
+        let decided = decided.filter(|it| self.chain.tree.knows(it.block.hash));
         decided.iter().for_each(|certificate| self.certify(certificate));
         self.with_producer(|producer, around| {
-            let decided = decided.filter(|it| around.chain.tree.knows(it.block.hash));
             producer.unsaved_handovers = handovers;
             producer.consensus.set_committees(committees);
             decided.into_iter().for_each(|it| producer.consensus.learn(around.io.now, it));
