@@ -11,6 +11,6 @@ With --control that follower's `data` and `restarts` are deleted first.
 
 **Cause.** replica/src/replica/succession.rs, `take_handovers` halts on `is_overruled_by` before it asks `believes`, even while the node makes blocks of that epoch final.
 
-**Fix.** None has been tried yet.
+**Fix.** Such a restart goes through the same test of belief as any handover. It is also ignored while the chain moves, and by a producer that has a block of the change's epoch, unless a producer shows it. The pledges say that this epoch never began, so they are of another branch.
 
-**Test.** [`offers/given_up_restart_stops_every_producer`](../../known-bugs/cases/offers/given_up_restart_stops_every_producer.py), which is expected to fail.
+**Test.** [`offers/given_up_restart_stops_every_producer`](../../known-bugs/cases/offers/given_up_restart_stops_every_producer.py).

@@ -11,6 +11,8 @@ With --control there is no change, and they wait.
 
 **Cause.** replica/src/overlay/offer.rs, `Offer::note` saves one certificate and prefers the earliest epoch, so only the deciding block is on disk. The later one is known in memory only. Keep one for each epoch, or the earliest and the latest.
 
-**Fix.** None has been tried yet.
+**Fix.** A node keeps the latest offer of each epoch, and shows each peer the latest that it can check. Every handover's certificate counts as one. A restored producer's wait for followers begins again with each epoch that it learns, since it can then be shown more. See [offers](../offers.md).
 
-**Test.** [`offers/offer_after_a_change_is_forgotten`](../../known-bugs/cases/offers/offer_after_a_change_is_forgotten.py), which is expected to fail.
+**Cost.** A restore that catches up across a change waits 4 to 16 s more.
+
+**Test.** [`offers/offer_after_a_change_is_forgotten`](../../known-bugs/cases/offers/offer_after_a_change_is_forgotten.py).

@@ -19,6 +19,6 @@ If the others take none, as 0.4.0 does not, a producer in the end keeps enough t
 
 **Cost.** Only segments that are sealed during such an absence take more room, but for good: two pieces each with 2 of 7 or 12 of 60 absent, and nine with 19 of 60.
 
-**Limit.** Segments are not counted again when a producer is added, although a larger committee outlasts a larger loss.
+Segments are [counted again](newcomer-leaves-too-few-pieces.md) when a producer is added.
 
 **Test.** [`upkeep/restart_loses_old_blocks`](../../known-bugs/cases/upkeep/restart_loses_old_blocks.py).

@@ -9,6 +9,6 @@ advise, but the chain stays down. With --control the follower stops before it ha
 
 **Cause.** by reading, replica/src/replica/offers.rs, `go_on_from` gives consensus the certificate of a block that no linked node holds. It reaches the sound producer, which keeps it even over a restart, and gives it back to those that ignore offers.
 
-**Fix.** None has been tried yet.
+**Fix.** Consensus hears of a follower's certificate only once the block is held. See [offers](../offers.md).
 
-**Test.** [`offers/survivor_defeats_ignore_followers`](../../known-bugs/cases/offers/survivor_defeats_ignore_followers.py), which is expected to fail.
+**Test.** [`offers/survivor_defeats_ignore_followers`](../../known-bugs/cases/offers/survivor_defeats_ignore_followers.py).

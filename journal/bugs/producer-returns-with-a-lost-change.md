@@ -1,0 +1,13 @@
+# F2003: a producer that returns with a lost change halts the restored chain
+
+**Found by** the project's own records, which admitted it.
+
+**How it showed.** Three of four producers had gone on from a backup. The fourth came back during their next restart, and showed them a change of the lost branch. They saved it, and made no block even once it was gone.
+
+**Cause.** A producer whose chain stands still must believe another's handover, or one that has slept could never catch up.
+
+**Fix.** The side that can tell decides. Producers show each other their last final block before their status, and none shows a handover while it is looking that block up in its own log. The returning one finds the conflict, and stops.
+
+**Left,** by reading. That does not help if the returning node runs 0.4.0, or if the lost change gave or took its own seat, since it is then shown no final block.
+
+**Test.** [`returns/producer_returns_with_a_lost_change`](../../known-bugs/cases/returns/producer_returns_with_a_lost_change.py).

@@ -1,0 +1,12 @@
+# F2006: producers that are rolled back without their marks replace final blocks
+
+**Found by** the project's own records, which admitted it.
+
+**How it showed.** All four producers were rolled back and lost their marks, and replaced a final payment. So did three, if the fourth had been down since the snapshots.
+
+**Cause.** No disk and no running node holds anything from after the snapshots.
+
+**Why it stays.** Take a power cut at the moment of the snapshots, after which the same producers start in new containers. Every disk, mark and message is the same, and that chain must go on unattended.
+Waiting whenever the marks are gone [was tried](founder-has-no-seeds-to-await.md), and halted it. A clock does not help, since a power cut can last as long. With the marks kept they wait, as the control shows.
+
+**Test.** [`returns/rollback_without_marks`](../../known-bugs/cases/returns/rollback_without_marks.py).
