@@ -1,4 +1,4 @@
-"""A producer is added while another is down, and a loss that the chain then survives takes old blocks with it.
+"""A producer is added while another is down, and a loss that the chain then survives takes old blocks.
 
 One of four founders is down while the others share out history, and while they seat a fifth producer, which
 doubles a founder's piece. Two founders are then lost for good. The absent one returns, and the three restart

@@ -25,7 +25,9 @@ def sign(*gone: str) -> tuple[str, list[Path]]:
 
 
 def accepts(i: int, hash: str, files: list[Path]) -> bool:
-    return net.run("chain", "restart", "accept", "--home", net.home(i), "--hash", hash, *files).returncode == 0
+    return (
+        net.run("chain", "restart", "accept", "--home", net.home(i), "--hash", hash, *files).returncode == 0
+    )
 
 
 first, second = sign("node3", "node4"), sign("node4")
