@@ -143,7 +143,10 @@ impl NodeError {
             Self::Halt(Halt::Log(LogError::Disk(error)) | Halt::State(StateError::Disk(error))) => {
                 matches!(error, DiskError::Version { .. })
             }
-            Self::Halt(halt) => !matches!(halt, Halt::Log(_) | Halt::State(_) | Halt::Ledger(_)),
+            Self::Halt(halt) => !matches!(
+                halt,
+                Halt::Log(_) | Halt::State(_) | Halt::Ledger(_) | Halt::GivenUpChange { .. }
+            ),
             Self::Home(home) => !matches!(home, HomeError::Io { .. } | HomeError::InUse(_)),
             Self::NoSeeds | Self::Backup(_) | Self::BehindBackup(_) | Self::NotADevnet => true,
             Self::Listen { .. } | Self::Api(_) | Self::System(_) => false,
