@@ -7,7 +7,8 @@
 **Cause.** A producer whose chain stands still must believe another's handover, or one that has slept could never catch up.
 
 **Fix.** The side that can tell decides. Producers show each other their last final block before their status, and none shows a handover while it is looking that block up in its own log. The returning one finds the conflict, and stops.
+That first missed a node whose own seat the lost change had given or taken, since the two ends disagree on what it is. So in a halt a producer shows its final block to every peer, and a leaver reads it too.
 
-**Left,** by reading. That does not help if the returning node runs 0.4.0, or if the lost change gave or took its own seat, since it is then shown no final block.
+**Left,** by reading. A returning node that runs 0.4.0 does not wait for the comparison.
 
 **Test.** [`returns/producer_returns_with_a_lost_change`](../../known-bugs/cases/returns/producer_returns_with_a_lost_change.py).
