@@ -24,11 +24,13 @@ else:
 assert net.reach(net.height() + 5, absent)
 net.kill(*range(net.count))
 lose_disks(net, *restored)
+net.options = ["--ignore-followers"] if is_newcomer else []
 for i in restored:
     net.restore(i, WORK / "backup")
     net.start(i, trust_disk=True)
 assert all(net.whole(i) for i in restored) and net.reach(net.height() + 3)
 net.kill(*restored)
+net.options = []
 net.start(0)
 net.start(1)
 if not CONTROL:
