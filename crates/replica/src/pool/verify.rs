@@ -237,10 +237,9 @@ impl Verifier {
         if !is_producer && let marrowgate_consensus::Message::Anchor(offer) = message {
             return Self::certificate(committees, offer, None);
         }
-        // A leaver may still have its seat on a restored chain, whose producers show it their final block.
-        let may_be_seated = matches!(message, marrowgate_consensus::Message::Proofs { .. })
-            && committees.latest().roster().contains(&self.key);
-        let allowed = (is_producer || may_be_seated) && from.producer().is_some();
+        // In a halt a producer shows its final block to every peer, since they may disagree on the seats.
+        let is_proof = matches!(message, marrowgate_consensus::Message::Proofs { .. });
+        let allowed = (is_producer || is_proof) && from.producer().is_some();
         require_seats(allowed, "only producers take part in consensus")?;
         let mut claims = message.claims(committees)?;
         self.verified.sift(&mut claims);

@@ -49,7 +49,10 @@ impl Replica {
     }
 
     pub(super) fn hear_producer(&mut self, from: ProducerId, message: consensus::Message) {
-        if let consensus::Message::Proofs { certificates, .. } = &message {
+        // A leaver compares too, since it may still have its seat on a restored chain.
+        if let consensus::Message::Proofs { certificates, .. } = &message
+            && self.port.committees.latest().roster().contains(&self.config.key.address())
+        {
             for certificate in certificates {
                 self.with_syncer(|syncer, around| {
                     syncer.compare_final(around, certificate, Some(Peer::Producer(from)))
