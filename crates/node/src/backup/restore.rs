@@ -1,14 +1,14 @@
 //! Restoring a stopped node's home from backups.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
 use marrowgate_disk::{if_found, replace_file, sync_name};
 
 use super::continuous::catalog::{heights, number};
 use super::place::Place;
-use super::{BackupError, Result, check_user};
+use super::{BackupError, Result, check_user, snapshot};
 use crate::home::at;
 use crate::{Home, raise_open_file_limit};
 
@@ -45,9 +45,15 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
 
     let mark = home.data().join(RESTORE_MARK);
     replace_file(&mark, &[]).map_err(at(&mark))?;
-    // These may tell of blocks that the home had lost, and are made again from those that it gets.
-    for index in [home.history_data(), home.accounts_data()].iter().filter(|_| plan.advances()) {
-        if_found(fs::remove_dir_all(index)).map_err(at(index))?;
+    // It may tell of blocks that the home had lost, and is made again from those that it gets. The index
+    // by account stays, since it may be all that is left of some blocks. It checks itself against the chain.
+    if plan.advances() {
+        let index = home.history_data();
+        if_found(fs::remove_dir_all(&index)).map_err(at(&index))?;
+        snapshot::note_restore(&home.data())?;
+    }
+    if !snapshot::has_index(&home.data())? {
+        newest_index(&places)?.map_or(Ok(()), |from| snapshot::copy_index(from, &home.data()))?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
     take_addresses(home, &places)?;
@@ -96,6 +102,18 @@ fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<(Source, bool)
         tracing::warn!("{path} has no manifest, so nothing shows whether it once had later blocks");
     }
     Ok((place.source(setup, manifest.as_ref())?, manifest.is_some()))
+}
+
+/// The data of the newest backup that has an index by account.
+fn newest_index(places: &[Place]) -> Result<Option<&Path>> {
+    let mut found = Vec::new();
+    for place in places {
+        if snapshot::has_index(&place.data)? {
+            let contents = place.manifest().ok().flatten().and_then(|it| it.contents);
+            found.push((contents.map(|it| it.final_height), &*place.data));
+        }
+    }
+    Ok(found.into_iter().max().map(|it| it.1))
 }
 
 /// Tells a home that has no address book where the producers last were. Each address is signed.
