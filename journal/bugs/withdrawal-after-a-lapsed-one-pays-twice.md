@@ -11,6 +11,10 @@ machine.
 
 **Cause.** slips.rs, name_withdrawal: the name counts only paid withdrawals, so a lapsed proposal's name is used again, and a note settled as "pending" passes for having shown the later payment.
 
-**Fix.** None has been tried yet.
+**Fix.** `withdraw` no longer asks what this machine has shown, or who approved. Without `--id` it sends nothing if a like withdrawal is open, or was paid
+in the last 6 days. That replaces three conditions, two of them patches. Requiring `--id`, as `dividend` does, would have been as safe, but breaks every script that gives none.
+This breaks only those that repeat one amount to one address within 6 days. A full week would have refused about every second run of a weekly job.
 
-**Test.** [`series/withdrawal_after_a_lapsed_one_pays_twice`](../../known-bugs/cases/series/withdrawal_after_a_lapsed_one_pays_twice.py), which is expected to fail.
+`transfer` keeps its rule. A node that has pruned a payment cannot tell its age, so the same rule would refuse a monthly rent on any node with a short history.
+
+**Test.** [`series/withdrawal_after_a_lapsed_one_pays_twice`](../../known-bugs/cases/series/withdrawal_after_a_lapsed_one_pays_twice.py).

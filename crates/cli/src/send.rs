@@ -26,7 +26,6 @@ pub(crate) use self::connect::{connect, connect_to_show, showing_stale};
 pub(crate) use self::named::is_cancel;
 pub(crate) use self::notes::Note;
 pub(crate) use self::payment::{NameArgs, Unnamed, parse_title};
-pub(crate) use self::series::RERUN_TIME;
 use crate::long_json::LongJson;
 use crate::progress::Progress;
 use crate::{Global, show};

@@ -6,7 +6,7 @@
 //! The note of a payment that was reported before it ended, as with `--wait none`, is *set aside*.
 //! There may be many of those, so their files' names say which intent they have.
 //!
-//! Once its outcome has been shown a note is *settled*. Only the last such note of each intent is kept,
+//! Once its outcome has been shown a note is *settled*. Only the last such note of each series is kept,
 //! in another folder, to tell this machine's payments from those that were sent elsewhere.
 
 use std::fs::{self, File, TryLockError};
@@ -107,6 +107,15 @@ impl Note {
         )
     }
 
+    /// Saves the note of a payment that has been sent, beside any like ones.
+    pub(super) fn add(global: &Global, payment: Payment) -> Option<Self> {
+        let text = serde_json::to_vec(&payment).ok()?;
+        let save =
+            |it: PathBuf| take_turn(&it).and_then(|_turn| write(&it, payment.id, &text)).ok();
+        let (path, file) = folders(global).find_map(save)?;
+        Some(Self { payment, path, file })
+    }
+
     /// Every note on this machine that has this `intent`.
     pub(super) fn like(global: &Global, intent: &Intent) -> anyhow::Result<Vec<Self>> {
         let stem = intent.stem();
@@ -117,11 +126,11 @@ impl Note {
         Ok(notes)
     }
 
-    /// The name of the last payment with `intent` whose outcome this machine has shown. If that
+    /// The last payment with `intent` whose outcome this machine has shown. If that
     /// cannot be read, the payment counts as another machine's, which is the safer mistake.
-    pub(super) fn last_shown(global: &Global, intent: &Intent) -> Option<String> {
+    pub(super) fn last_shown(global: &Global, intent: &Intent) -> Option<Payment> {
         let text = folders(global).find_map(|it| fs::read(settled_path(&it, intent)).ok())?;
-        serde_json::from_slice::<Payment>(&text).ok()?.name
+        serde_json::from_slice(&text).ok()
     }
 
     /// The note of the payment `id`, if there is one.
@@ -174,6 +183,10 @@ impl Note {
 
     /// Records that the payment's outcome has been shown.
     pub(crate) fn settle(self) {
+        let Payment { intent, name, .. } = &self.payment;
+        if name.as_ref().and_then(|it| intent.place_of(it)).is_none() {
+            return self.remove();
+        }
         let folder = self.path.parent().expect("a note lies in a folder");
         let path = settled_path(folder, &self.payment.intent);
         let made = marrowgate_disk::create_folder(path.parent().expect("so does a settled one"));

@@ -10,7 +10,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use marrowgate_client::api::TransactionInfo;
+use marrowgate_client::api::{Level, TransactionInfo};
 use marrowgate_client::{Error, NonceUse};
 use marrowgate_treasury::{check_label, check_title};
 use marrowgate_types::{Action, Nonce, Transaction};
@@ -86,9 +86,13 @@ impl Session<'_> {
                 let mut transaction =
                     self.sign_under_new_name(&unnamed.name, action.clone()).await?;
                 // One that empties its account has no mark, so only its name can make it this command's own.
-                if transaction.body().expires.is_none() {
-                    unnamed.name = drawn_name()?;
-                    transaction = self.sign_under_new_name(&unnamed.name, action).await?;
+                if transaction.body().expires.is_none() && self.can_afford(&action).await {
+                    let name = drawn_name()?;
+                    let drawn = self.sign_under_new_name(&name, action).await?;
+                    // The node may only now have caught up with a deposit.
+                    if drawn.body().expires.is_none() {
+                        (unnamed.name, transaction) = (name, drawn);
+                    }
                 }
                 let name = unnamed.name.clone();
                 (name, (self.send_unnamed(unnamed, transaction, self.args.wait).await?, false))
@@ -111,13 +115,21 @@ impl Session<'_> {
         self.report_as(&info, extra, text)
     }
 
-    /// Begins a new payment. `name` makes up its name, given that of the last like payment whose
+    /// Whether a current node shows that the sender has the coins that `action` pays. Any other may have missed
+    /// a deposit and a like payment, from which only the series' nonce protects.
+    async fn can_afford(&self, action: &Action) -> bool {
+        let client = self.client.at(Level::Confirmed).with_patience(Duration::ZERO);
+        let amount = action.payment().map(|(_, amount)| amount).unwrap_or_default();
+        client.account(self.signer.address()).await.is_ok_and(|it| it.balance >= amount)
+    }
+
+    /// Begins a new payment. `name` makes up its name, given the last like payment whose
     /// outcome this machine has shown. It is an error if a like payment has a note, and may have been made.
     pub(crate) async fn unnamed(
         &self,
         words: String,
         title: Option<String>,
-        name: impl AsyncFnOnce(&Intent, Option<String>) -> anyhow::Result<String>,
+        name: impl AsyncFnOnce(&Intent, Option<Payment>) -> anyhow::Result<String>,
     ) -> anyhow::Result<Unnamed> {
         let intent = self.intent(words).await?;
         for note in Note::like(self.global, &intent)? {
@@ -174,15 +186,16 @@ impl Session<'_> {
         }
     }
 
-    /// If another machine made `name` up, this one goes on from its place once it has shown the outcome.
+    /// If `name` is of the series, this machine goes on from the transaction `sent` once it has shown the outcome.
     fn take_over_place(&self, intent: Intent, name: &str, sent: &TransactionInfo) {
-        let first_unshown = intent.place_after(Note::last_shown(self.global, &intent));
-        if intent.place_of(name).is_some_and(|place| place >= first_unshown) {
-            let (id, nonce, name) = (sent.id, sent.nonce, Some(name.into()));
-            let noted = Note::keep(self.global, Payment { id, nonce, intent, name, title: None });
-            if let Ok(Noted::New(note)) = noted {
-                self.global.clear_once_shown(note);
-            }
+        let (id, nonce, title) = (sent.id, sent.nonce, None);
+        if intent.place_of(name).is_some()
+            && let Some(note) = Note::add(
+                self.global,
+                Payment { id, nonce, intent, name: Some(name.into()), title },
+            )
+        {
+            self.global.clear_once_shown(note);
         }
     }
 

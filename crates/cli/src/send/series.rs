@@ -1,8 +1,8 @@
 //! The made-up names of like payments, by which a rerun on another machine finds the first run.
 //!
 //! Payments with one intent and no name take the *places* of a series in turn. A place gives a name,
-//! and so a nonce, which are the same on every machine. A machine knows only the last place whose
-//! outcome it has shown. A recent payment in any later place may be the one that its user means.
+//! and so a nonce, which are the same on every machine. A machine knows only the last payment whose
+//! outcome it has shown. A recent one that the chain has after that, or in its stead, may be the one that its user means.
 
 use std::time::Duration;
 
@@ -12,11 +12,11 @@ use marrowgate_types::Height;
 
 use super::Session;
 use super::named::{is_cancel, nonce_of, paid_nothing};
-use super::notes::Intent;
+use super::notes::{Intent, Payment};
 use crate::show;
 
 /// For so long after a payment, whoever runs its command again may mean that same payment.
-pub(crate) const RERUN_TIME: Duration = Duration::from_hours(7 * 24);
+const RERUN_TIME: Duration = Duration::from_hours(7 * 24);
 const START: &str = "payment-";
 const INTENT_DIGITS: usize = 16;
 const PLACE_DIGITS: usize = 8;
@@ -49,11 +49,6 @@ impl Intent {
         let digits = name.strip_prefix(&self.start_of_names()).filter(|_| is_made_up(name))?;
         u32::from_str_radix(digits, 16).ok()
     }
-
-    /// The place after that of `name`, or else the first.
-    pub(super) fn place_after(&self, name: Option<String>) -> u32 {
-        name.and_then(|it| self.place_of(&it)).map_or(0, |place| place.saturating_add(1))
-    }
 }
 
 /// The refusal of a payment whose like, `name`, this machine has not shown.
@@ -74,25 +69,34 @@ impl Session<'_> {
     pub(super) async fn next_name(
         &self,
         intent: &Intent,
-        last_shown: Option<String>,
+        last_shown: Option<Payment>,
     ) -> anyhow::Result<String> {
         let client = self.client.allow_stale().with_patience(Duration::ZERO);
         let use_of = async |place| {
             client.nonce_use(self.signer.address(), nonce_of(&intent.name_at(place))).await
         };
-        let first = intent.place_after(last_shown);
+        let shown = last_shown.and_then(|it| Some((intent.place_of(it.name.as_ref()?)?, it.id)));
         let is_used = async |place| Ok(!matches!(use_of(place).await?, NonceUse::Unused));
-        // A restore may have lost the last shown payment, and no other machine would look past that gap.
-        let has_gap = first > 0 && matches!(is_used(first - 1).await, Ok(false));
-        let free = first_free(if has_gap { 0 } else { first }, is_used).await.unwrap_or(first);
-        for place in (first..free).rev() {
+        let Ok(free) = first_free(is_used).await else {
+            return Ok(intent.name_at(shown.map_or(0, |(place, _)| place.saturating_add(1))));
+        };
+        for place in (0..free).rev() {
             let name = intent.name_at(place);
             let nonce = nonce_of(&name);
+            // A restore can give the place of the shown payment to another.
+            let own = shown.filter(|it| it.0 == place).map(|it| it.1);
             let (ended, standing) = match use_of(place).await? {
                 NonceUse::Unused => continue,
-                NonceUse::By(user) if paid_nothing(&user, nonce) => continue,
-                NonceUse::By(user) if user.r#final && is_cancel(&client, &user, nonce).await => {
-                    continue;
+                NonceUse::By(user) if own == Some(user.id) => break,
+                NonceUse::Forgotten if own.is_some() => break,
+                NonceUse::By(user)
+                    if paid_nothing(&user, nonce)
+                        || user.r#final && is_cancel(&client, &user, nonce).await =>
+                {
+                    match own {
+                        Some(_) => break,
+                        None => continue,
+                    }
                 }
                 NonceUse::By(user) => {
                     (user.ended_height, format!("{}: {}", user.id, show::standing(&user)))
@@ -117,12 +121,11 @@ async fn age(client: &Client, height: Height) -> Option<Duration> {
     Some(Duration::from_millis(now.time.0.saturating_sub(then.time.0)))
 }
 
-/// The first place from `from` on that is not used. Places are used in order, and may be many.
+/// The first place that is not used. Places are used in order, and may be many.
 async fn first_free(
-    from: u32,
     is_used: impl AsyncFn(u32) -> Result<bool, marrowgate_client::Error>,
 ) -> Result<u32, marrowgate_client::Error> {
-    let (mut free, mut stride) = (from, 0_u32);
+    let (mut free, mut stride) = (0_u32, 0_u32);
     loop {
         let place = free.saturating_add(stride);
         match (place < u32::MAX && is_used(place).await?, stride) {
@@ -141,15 +144,13 @@ mod tests {
 
     #[tokio::test]
     async fn the_first_free_place_is_found_in_few_reads() {
-        for (from, used, most_reads) in
-            [(0, 0, 1), (7, 7, 1), (7, 3, 1), (0, 1, 3), (2, 100_000, 70)]
-        {
+        for (used, most_reads) in [(0, 1), (1, 3), (100_000, 70)] {
             let reads = Cell::new(0);
             let is_used = async |place| {
                 reads.update(|it| it + 1);
                 Ok(place < used)
             };
-            assert_eq!(first_free(from, is_used).await.unwrap(), used.max(from));
+            assert_eq!(first_free(is_used).await.unwrap(), used);
             assert!(reads.get() <= most_reads, "{} reads for {used} places", reads.get());
         }
     }

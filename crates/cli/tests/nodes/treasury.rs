@@ -228,10 +228,10 @@ fn a_treasurer_pays_a_dividend_once_and_exports_it_after_the_register_has_change
         format!("777.500000 = paid {} + remainder {}", paid.to_coins(6), remainder.to_coins(6));
     assert!(totals.contains(&sum), "{totals}");
 
-    for _ in 0..2 {
-        office
-            .run("ann", &format!("treasury withdraw {treasury} {} 1.25", office.address("member")));
-    }
+    let withdraw = format!("treasury withdraw {treasury} {} 1.25", office.address("member"));
+    office.run("ann", &withdraw);
+    office.refuses("ann", &withdraw, "give --id and a new name");
+    office.run("ann", &format!("{withdraw} --id second"));
     assert_eq!(office.balance(office.address("member")), Amount(2_500_000));
     assert_eq!(office.balance(treasury), Amount(997_500_000) - paid);
 }

@@ -7,10 +7,11 @@ use marrowgate_treasury::{Ahead, List, Order, PaymentKind, check_new_name, may_r
 use marrowgate_types::{Address, Amount, Hash, encode};
 
 use super::books::Books;
-use crate::send::RERUN_TIME;
 
 /// What the name of a withdrawal without `--id` begins with.
 const MADE_UP: &str = "withdrawal-";
+/// For so long after a withdrawal, a like one needs a name. It is under a week, to spare a weekly job.
+const REPEAT_DAYS: u64 = 6;
 
 /// What whoever proposes or approves `order` should know first.
 pub(super) async fn warning(
@@ -56,59 +57,35 @@ pub(super) async fn refuse_respelt(
     }
 }
 
-/// The name of a withdrawal that was given none, unless its sender may mean a like one.
+/// The name of a withdrawal that was given none, unless a like one is open or was lately paid. Nothing can
+/// show that its sender does not mean that one, whoever made it, under whatever name, on whichever machine.
 ///
-/// It follows from the terms and from what has been paid, so officers who run one command at the same
+/// The name follows from the terms and from what has been paid, so officers who run one command at the same
 /// moment approve one proposal.
 pub(super) async fn name_withdrawal(
     Books { reader, .. }: &Books,
-    sender: Address,
-    (to, amount): (Address, Amount),
-    last_shown: Option<String>,
+    to: Address,
+    amount: Amount,
 ) -> anyhow::Result<String> {
     let is_alike = |it: &Order| (it.kind, it.amount) == (PaymentKind::Withdrawal { to }, amount);
     // Read first, so that a withdrawal which is paid meanwhile is not missed.
     let ahead = Ahead::read(reader).await?;
-    let mut paid = reader.payments().await?;
-    paid.retain(|it| is_alike(&it.payment.order));
-    let is_officer = reader.officers().await?.addresses.contains(&sender);
-    let name_after = |count: usize| {
-        let terms = Hash::of(&encode(&(to, amount, count as u64)));
-        format!("{MADE_UP}{:.24}", terms.to_string())
-    };
-    let name = name_after(paid.len());
-    // The last one shown may have been revoked since. This machine had still got past those before it.
-    let names = (0..=paid.len()).rev().map(name_after);
-    let passed = Vec::from_iter(names.skip_while(|it| Some(it) != last_shown.as_ref()));
-    paid.retain(|it| {
-        UNIX_EPOCH + Duration::from_millis(it.payment.time_ms) + RERUN_TIME > SystemTime::now()
-    });
-    paid.sort_by_key(|it| it.payment.time_ms);
-    let of_others = paid.iter().rfind(|it| {
-        is_officer && !it.particulars.as_ref().is_some_and(|it| it.approvers.contains(&sender))
-    });
-    let unshown = paid
-        .iter()
-        .rfind(|it| it.payment.order.id.starts_with(MADE_UP))
-        .filter(|it| !passed.iter().chain(&last_shown).any(|shown| *shown == it.payment.order.id));
-    let recent = unshown.or(of_others);
-    let open = ahead.pending().chain(ahead.payments.iter().map(|(order, _)| order));
-    let open = open.filter(|it| is_alike(it)).map(|it| (it, "has been proposed"));
-    if let Some((Order { id, .. }, state)) = open
-        .chain(recent.map(|it| {
-            (
-                &it.payment.order,
-                "was paid by other officers, or from another machine, in the last 7 days",
-            )
-        }))
-        .next()
-    {
+    let paid = reader.payments().await?.into_iter().map(|it| it.payment);
+    let paid = Vec::from_iter(paid.filter(|it| is_alike(&it.order)));
+    let since = SystemTime::now() - Duration::from_hours(24 * REPEAT_DAYS);
+    let latest = paid.iter().max_by_key(|it| it.time_ms);
+    let recent = latest.filter(|it| UNIX_EPOCH + Duration::from_millis(it.time_ms) > since);
+    let recent = recent.map(|it| (&it.order, format!("was paid in the last {REPEAT_DAYS} days")));
+    let mut open = ahead.pending().chain(ahead.payments.iter().map(|(order, _)| order));
+    let open = open.find(|it| is_alike(it)).map(|it| (it, "has been proposed".to_owned()));
+    if let Some((Order { id, .. }, state)) = open.or(recent) {
         bail!(
             "nothing was sent: the same withdrawal {state}, as {id:?}. If you mean that one, give that \
              name as --id. If you mean another, give --id and a new name"
         );
     }
-    Ok(name)
+    let terms = Hash::of(&encode(&(to, amount, paid.len() as u64)));
+    Ok(format!("{MADE_UP}{:.24}", terms.to_string()))
 }
 
 /// Whether `order` is a dividend whose rounding or minimum leaves nothing for anyone.

@@ -267,6 +267,6 @@ fn officers_who_run_one_nameless_withdrawal_pay_it_once_whenever_they_do() {
     block_on(client.send(&first, Wait::FINAL, |_| {})).unwrap();
     office.refuses("member", &withdraw, "has been proposed");
     block_on(client.send(&second, Wait::FINAL, |_| {})).unwrap();
-    office.refuses("member", &withdraw, "was paid by other officers");
+    office.refuses("member", &withdraw, "was paid in the last");
     assert_eq!(office.balance(roofer), Amount(7_000_000));
 }

@@ -268,10 +268,10 @@ fn the_rerun_of_an_unnamed_withdrawal_is_refused_and_its_name_carries_it_on() {
     let office = Office::on(Network::launch(1, 0, |_| ()));
     let (treasury, shop) = (office.create(&members(2)), office.address("member"));
     pair(&office, treasury);
-    let (withdraw, client) =
-        (format!("treasury withdraw {treasury} {shop} 1"), office.network.client(0));
+    let client = office.network.client(0);
     // Gives the last result, and the command that the refusal of a rerun advises.
-    let lands_unseen_and_then = |key, verb| {
+    let lands_unseen_and_then = |key, verb, coins: u8| {
+        let withdraw = format!("treasury withdraw {treasury} {shop} {coins}");
         block_on(client.send(&office.intercept("ann", &withdraw), Wait::FINAL, |_| {})).unwrap();
         let listed = office.run("bob", &format!("treasury proposals {treasury}"));
         let proposal = listed["proposals"][0]["proposal"].as_str().unwrap();
@@ -279,15 +279,15 @@ fn the_rerun_of_an_unnamed_withdrawal_is_refused_and_its_name_carries_it_on() {
         let refused = Ran::of(&mut command(office.dir(), &office.words("ann", &withdraw)));
         (last, format!("{withdraw} --id {}", refused.advised_name()))
     };
-    let (paid, rerun) = lands_unseen_and_then("bob", "approve");
+    let (paid, rerun) = lands_unseen_and_then("bob", "approve", 1);
     let again = office.run("ann", &rerun);
     assert_eq!((&again["decision"], &again["id"]), (&json!("already_done"), &paid["id"]));
-    let (pending, rerun) = lands_unseen_and_then("ann", "approve");
+    let (pending, rerun) = lands_unseen_and_then("ann", "approve", 2);
     let again = office.run("ann", &rerun);
     assert_eq!((&again["decision"], &again["proposal"]), (&json!("pending"), &pending["proposal"]));
     office
         .run("ann", &format!("treasury revoke {treasury} {}", again["proposal"].as_str().unwrap()));
-    let (_, rerun) = lands_unseen_and_then("ann", "revoke");
+    let (_, rerun) = lands_unseen_and_then("ann", "revoke", 2);
     assert_eq!(office.run("ann", &rerun)["decision"], "pending");
     assert_eq!(office.balance(shop), Amount(1_000_000));
 }
