@@ -8,6 +8,7 @@ of that payment says that "a node with an older history knows". With --control t
 
 **Cause.** a forgotten id gets 404 and not 410, which client/src/error.rs `remedy` calls `None`. Why the rerun of `transfer --id` (cli/src/send/named.rs) fails too was not traced.
 
-**Fix.** None has been tried yet.
+**Fix.** The rerun failed because a nonce is looked up only at the node in use, where later reads must find its transaction too. So both commands now move the client to the sound node
+with the longest history, once the one in use knows nothing. Asking the others at every 404 would have slowed each wait for a new transaction.
 
-**Test.** [`rows/status_does_not_ask_the_archive`](../../known-bugs/cases/rows/status_does_not_ask_the_archive.py), which is expected to fail.
+**Test.** [`rows/status_does_not_ask_the_archive`](../../known-bugs/cases/rows/status_does_not_ask_the_archive.py).

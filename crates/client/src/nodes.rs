@@ -178,6 +178,10 @@ impl Nodes {
         self.probe(node).await > Fitness::Silent
     }
 
+    pub(crate) async fn is_well(&self, node: usize) -> bool {
+        self.probe(node).await == Fitness::Well
+    }
+
     async fn probe(&self, node: usize) -> Fitness {
         let trips = self.distance(node).unwrap_or_default() * PROBE_TRIPS;
         self.probe_within(node, LONGEST_PROBE.min(PROBE_TIMEOUT + trips)).await
@@ -206,10 +210,14 @@ impl Nodes {
         fitness
     }
 
+    pub(crate) async fn choose(&self, node: usize) {
+        let _searching = self.searched.lock().await;
+        self.chosen.send_replace(node);
+    }
+
     pub(crate) async fn return_to_first(&self) {
         if self.chosen() != 0 && self.probe(0).await == Fitness::Well {
-            let _searching = self.searched.lock().await;
-            self.chosen.send_replace(0);
+            self.choose(0).await;
         }
     }
 

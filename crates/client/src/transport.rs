@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use marrowgate_api::{BINARY, ErrorCode, Level, Problem, TransactionInfo};
+use marrowgate_api::{BINARY, ErrorCode, Level, Problem, Status, TransactionInfo};
 use marrowgate_types::{TxId, encode};
 use reqwest::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Response, StatusCode};
@@ -269,6 +269,25 @@ impl Client {
                 return Some(answer);
             }
         }
+    }
+
+    /// Moves to the sound node whose history begins first, if that is not the one in use. Returns whether it has.
+    pub async fn move_to_longest_history(&self) -> bool {
+        let (own, request) = (self.node(), &Request::get("/v1/status", JSON));
+        let start_of = async |node| {
+            let (reply, _) = self.fetch_from(node, request).await.ok()?;
+            Some(self.decode_json::<Status>(&reply).ok()?.first_height)
+        };
+        let Some(own_start) = start_of(own).await.filter(|it| it.0 > 1) else { return false };
+        let others = (0..self.nodes.endpoints.len()).filter(|&node| node != own);
+        let starts = others.map(async |node| {
+            self.nodes.is_well(node).await.then_some(())?;
+            Some((start_of(node).await.filter(|&it| it < own_start)?, node))
+        });
+        let starts = futures_util::future::join_all(starts).await;
+        let Some((_, node)) = starts.into_iter().flatten().min() else { return false };
+        self.nodes.choose(node).await;
+        true
     }
 
     pub(crate) async fn get_bytes(&self, route: &str, accept: &'static str) -> Result<Bytes> {

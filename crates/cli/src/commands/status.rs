@@ -39,7 +39,11 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 
 /// The status of a transaction that the node must know.
 pub(super) async fn look_up(client: &Client, id: TxId) -> anyhow::Result<TransactionInfo> {
-    let (info, first) = (client.transaction(id).await?, client.status().await?.first_height);
+    let mut info = client.transaction(id).await?;
+    if info.is_none() && client.move_to_longest_history().await {
+        info = client.transaction(id).await?;
+    }
+    let first = client.status().await?.first_height;
     let remedy = match first.0 {
         0 | 1 => "check the id, or ask the node that it was sent to",
         _ => "it may have taken effect before that, so ask an archive before you send it anew",

@@ -330,6 +330,7 @@ impl Session<'_> {
             let nonce = borrowed.unwrap_or(derive(key, count).0);
             let user = match self.client.nonce_use(self.signer.address(), nonce).await? {
                 NonceUse::Unused => return Ok(Attempt { nonce, user: None }),
+                NonceUse::Forgotten if self.client.move_to_longest_history().await => continue,
                 NonceUse::Forgotten => bail!(forgotten(name)),
                 NonceUse::By(user) => user,
             };
