@@ -168,6 +168,12 @@ impl Desk<'_> {
         obstacle.map_or(Ok(()), |obstacle| bail!("nothing was sent: {obstacle}"))
     }
 
+    /// Fails as sending `call`, which approves `order`, would before it sent anything.
+    pub(super) async fn rehearse(&self, order: &Order, call: Call) -> anyhow::Result<()> {
+        self.check(&Ahead::read(&self.books.reader).await?, order)?;
+        self.prepare(call).await.map(drop)
+    }
+
     /// Gives the result of a payment that was made earlier, and sends nothing.
     pub(super) async fn report_paid(&self, paid: Payment) -> anyhow::Result<()> {
         let Books { reader, params, .. } = &self.books;

@@ -226,8 +226,18 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             notes.print(global)
         }
         Subject::Batch(batch) => approve_batch(&desk, (batch, call), (&consent, despite)).await,
-        Subject::Payment(order) if consent.dry_run && order.kind.has_rows() => {
-            rows::print_to_pay(&desk.books, &order, notes, global).await
+        Subject::Payment(order) if consent.dry_run => {
+            match order.kind.has_rows() {
+                true => rows::print_to_pay(&desk.books, &order, notes, global).await?,
+                false => notes.print(global)?,
+            }
+            // Anyone may read the rows, but only an officer's approval can be tried.
+            let officers = desk.books.reader.officers().await?.addresses;
+            if !officers.contains(&desk.session.signer.address()) {
+                return Ok(());
+            }
+            desk.rehearse(&order, pay::approval(&desk.books, &order, Asked::Proposal(id)).await?)
+                .await
         }
         Subject::Ballot(BallotAction::OpenWith { question, rules, .. }) if consent.dry_run => {
             let choices = desk.books.reader.choices(&question, &rules).await?;
