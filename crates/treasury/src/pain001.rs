@@ -113,6 +113,8 @@ pub enum Unfit {
     BadAddress,
     #[error("{0} is more than SEPA pays at once: cancel it, and have its member ask in parts")]
     TooLarge(String),
+    #[error("{0} has nothing that SEPA's letters can spell: write it in Latin letters")]
+    Unspellable(String),
     #[error("the account of {0} is a QR-IBAN, which is only for QR-bills: give the ordinary IBAN")]
     QrIban(String),
 }
@@ -162,6 +164,11 @@ impl BankFile<'_> {
         } else if !self.address.is_none_or(is_sound) {
             return Err(Unfit::BadAddress);
         }
+        let is_unspellable = |text| scheme::in_sepa_letters(text, 1).is_empty();
+        let mut own_texts = self.address.into_iter().flatten().chain([&*self.payer.name]);
+        if self.has_sepa() && own_texts.any(is_unspellable) {
+            return Err(Unfit::Unspellable("--payer, or a part of its address,".into()));
+        }
         for payment @ (cash_out, to) in self.payments {
             let reference = || self.treasury.bank_reference(cash_out.number);
             let coins = cash_out.amount.to_coins(self.decimals);
@@ -169,6 +176,8 @@ impl BankFile<'_> {
             if to.is_qr_iban() {
                 return Err(Unfit::QrIban(reference()));
             } else if !self.is_sepa(payment) {
+            } else if is_unspellable(&to.name) {
+                return Err(Unfit::Unspellable(format!("the name for {}", reference())));
             } else if needs_address && self.address.is_none() {
                 return Err(Unfit::NoAddress(reference()));
             } else if coins.find('.').unwrap_or(coins.len()) > scheme::SEPA_WHOLE_DIGITS {
@@ -176,6 +185,10 @@ impl BankFile<'_> {
             }
         }
         Ok(())
+    }
+
+    fn has_sepa(&self) -> bool {
+        self.payments.iter().any(|it| self.is_sepa(it))
     }
 
     fn is_sepa(&self, (cash_out, to): &(CashOut, BankAccount)) -> bool {
@@ -206,7 +219,7 @@ impl BankFile<'_> {
             text(xml, "CreDtTm", &closed)?;
             text(xml, "NbOfTxs", &count)?;
             text(xml, "CtrlSum", &total)?;
-            text(xml, "InitgPty/Nm", &self.payer.name)
+            words(xml, ("InitgPty/Nm", MAX_NAME_CHARS), &self.payer.name, self.has_sepa())
         })?;
         let (sepa, others): (Vec<_>, _) =
             self.payments.iter().partition(|it| self.is_one_batch || self.is_sepa(it));
@@ -239,7 +252,7 @@ impl BankFile<'_> {
             let when =
                 if self.version == Version::Third { "ReqdExctnDt" } else { "ReqdExctnDt/Dt" };
             text(xml, when, day)?;
-            Self::party(xml, "Dbtr", self.payer, self.address)?;
+            Self::party(xml, "Dbtr", self.payer, self.address, is_sepa)?;
             match (&self.payer.bic, self.payer.swiss_bank()) {
                 (Some(bic), _) => self.agent(xml, "Dbtr", bic)?,
                 (None, Some(bank)) => group(xml, "DbtrAgt/FinInstnId/ClrSysMmbId", |xml| {
@@ -259,7 +272,7 @@ impl BankFile<'_> {
     fn payment<W: Write>(
         &self,
         xml: &mut Writer<W>,
-        (cash_out, account): &(CashOut, BankAccount),
+        payment @ (cash_out, account): &(CashOut, BankAccount),
     ) -> io::Result<()> {
         let reference = self.treasury.reference_in(self.run, cash_out.number);
         text(xml, "PmtId/EndToEndId", &reference)?;
@@ -271,7 +284,7 @@ impl BankFile<'_> {
         if let Some(bic) = &account.bic {
             self.agent(xml, "Cdtr", bic)?;
         }
-        Self::party(xml, "Cdtr", account, None)?;
+        Self::party(xml, "Cdtr", account, None, self.is_sepa(payment))?;
         text(xml, "RmtInf/Ustrd", &format!("Cash-out {reference}"))
     }
 
@@ -280,12 +293,14 @@ impl BankFile<'_> {
         role: &str,
         of: &BankAccount,
         address: Option<[&str; 4]>,
+        is_sepa: bool,
     ) -> io::Result<()> {
         group(xml, role, |xml| {
-            text(xml, "Nm", &of.name)?;
+            words(xml, ("Nm", MAX_NAME_CHARS), &of.name, is_sepa)?;
             let Some(parts) = address else { return Ok(()) };
             group(xml, "PstlAdr", |xml| {
-                ADDRESS.iter().zip(parts).try_for_each(|((name, _), part)| text(xml, name, part))
+                let mut parts = ADDRESS.into_iter().zip(parts);
+                parts.try_for_each(|(element, part)| words(xml, element, part, is_sepa))
             })
         })?;
         text(xml, &format!("{role}Acct/Id/IBAN"), of.iban.electronic_str())
@@ -319,6 +334,17 @@ fn group<W: Write>(
     path.split('/').try_for_each(|name| xml.write_event(Event::Start(BytesStart::new(name))))?;
     content(xml)?;
     path.rsplit('/').try_for_each(|name| xml.write_event(Event::End(BytesEnd::new(name))))
+}
+
+/// Writes a name or a part of an address, into an element that takes at `most` so many characters.
+fn words<W: Write>(
+    xml: &mut Writer<W>,
+    (path, most): (&str, usize),
+    value: &str,
+    is_sepa: bool,
+) -> io::Result<()> {
+    let fitted = is_sepa.then(|| scheme::in_sepa_letters(value, most));
+    text(xml, path, fitted.as_deref().unwrap_or(value))
 }
 
 fn text<W: Write>(xml: &mut Writer<W>, path: &str, value: &str) -> io::Result<()> {

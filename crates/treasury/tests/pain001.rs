@@ -103,7 +103,18 @@ fn checked(
     euros: u128,
     payees: &[&str],
 ) -> Result<String, Unfit> {
-    let account = |iban| BankAccount::new("A", iban, "").unwrap();
+    checked_for("A", payer, address, euros, payees)
+}
+
+/// The same, where everyone has this `name`.
+fn checked_for(
+    name: &str,
+    payer: &str,
+    address: Option<[&str; 4]>,
+    euros: u128,
+    payees: &[&str],
+) -> Result<String, Unfit> {
+    let account = |iban| BankAccount::new(name, iban, "").unwrap();
     let payments =
         (1..).zip(payees).map(|(number, &to)| (cash_out(number, euros, "EUR"), account(to)));
     let file = BankFile {
@@ -129,6 +140,25 @@ fn only_payments_within_sepa_are_marked_so() {
     let [_, sepa, other] = Vec::from_iter(xml.split("<PmtInf>"))[..] else { panic!("{xml}") };
     assert!(sepa.contains(">SEPA<") && sepa.contains("<CtrlSum>5<") && !sepa.contains(TURKISH));
     assert!(!other.contains(">SEPA<") && other.contains("<CtrlSum>10<"));
+}
+
+#[test]
+fn a_sepa_payment_has_only_sepas_letters() {
+    let (long, cut) = ("ß".repeat(70), "s".repeat(70));
+    for (name, written) in [
+        ("Zoë Weiß & Søn", "Zoe Weiss + Son"),
+        ("Łukasz <Żółć>", "Lukasz Zolc"),
+        ("Иван Петров", "Ivan Petrov"),
+        (&long, &cut),
+    ] {
+        let xml =
+            checked_for(name, IBAN, Some(["Rue d\u{2019}Été 1", "1", "Köln", "DE"]), 5, &[IBAN])
+                .unwrap();
+        assert_eq!(xml.matches(&format!("<Nm>{written}<")).count(), 3, "{xml}");
+        assert!(xml.is_ascii(), "{xml}");
+    }
+    assert!(checked_for("Ayşe", IBAN, None, 5, &[TURKISH]).unwrap().contains("Ayşe"));
+    assert!(matches!(checked_for("***", IBAN, None, 5, &[IBAN]), Err(Unfit::Unspellable(_))));
 }
 
 #[test]

@@ -10,6 +10,17 @@ const SEPA_BEYOND_EEA: &str = "AD AL CH GB GI MC MD ME MK RS SM VA";
 /// One SEPA payment has at most so many digits of whole euros.
 pub(super) const SEPA_WHOLE_DIGITS: usize = 9;
 
+/// `text` in the characters that every bank of SEPA must take, and in at `most` so many.
+pub(super) fn in_sepa_letters(text: &str, most: usize) -> String {
+    let latin =
+        deunicode::deunicode_with_tofu(text, " ").replace('&', "+").replace(['`', '"'], "'");
+    let is_allowed = |c: char| c.is_ascii_alphanumeric() || "/-?:().,'+".contains(c);
+    let words = latin.split(|c| !is_allowed(c)).filter(|it| !it.is_empty());
+    let mut fitted = Vec::from_iter(words).join(" ");
+    fitted.truncate(most);
+    fitted.trim_end().into()
+}
+
 impl BankAccount {
     fn is_in(&self, countries: &str) -> bool {
         countries.split(' ').any(|it| it == self.iban.country_code())
