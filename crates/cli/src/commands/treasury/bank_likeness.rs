@@ -67,7 +67,7 @@ impl Known {
                 (shift == 0 && found.time_ms <= closed_ms, may_have_run_again(closed_ms))
             }
             Self::Run => (shift == 0, false),
-            Self::Nothing => (false, shift == 0),
+            Self::Nothing => (false, shift <= MOST_SHIFT),
         };
         match (is_same, may_be) {
             (true, _) => Likeness::Same,

@@ -248,7 +248,12 @@ impl Payment {
         if let Some(closed) = run_of(runs, request.number) {
             if closed.seal == put_back_seal(run.seal, false) {
                 return !is_renumbered;
-            } else if closed.seal == put_back_seal(run.seal, true) && !is_renumbered {
+            } else if closed.seal == put_back_seal(run.seal, true) {
+                if !is_renumbered {
+                    return false;
+                }
+            } else if is_renumbered && matches!(self.known, Known::Nothing) {
+                // With no time to go by, the member's request in an earlier run would pass for it.
                 return false;
             }
         }
