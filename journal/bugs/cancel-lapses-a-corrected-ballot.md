@@ -9,6 +9,7 @@ bytes of what was cancelled. With --control the question is short.
 
 **Cause.** ledger world/cancels.rs keeps 128 bytes of the input, and the SDK's `began_with` takes any action with that start for the same. A question of about 115 bytes hides the choices and the deadline. Long amendments are cut likewise.
 
-**Fix.** None has been tried yet.
+**Fix.** The ledger also keeps the input's hash and its last 32 bytes. The register and the ballots put the basis from those bytes after their own action, and compare the hash.
+Keeping whole inputs would have made each reading dearer. The fund still compares the start, which holds a payment's whole name.
 
-**Test.** [`stamps/cancel_lapses_a_corrected_ballot`](../../known-bugs/cases/stamps/cancel_lapses_a_corrected_ballot.py), which is expected to fail.
+**Test.** [`stamps/cancel_lapses_a_corrected_ballot`](../../known-bugs/cases/stamps/cancel_lapses_a_corrected_ballot.py).

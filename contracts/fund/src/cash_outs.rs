@@ -12,7 +12,7 @@ use marrowgate_treasury_types::{
     BankRun, CashOut, CashOutStage, Digest, MAX_RETURNS, Payee, Stamp, Who,
 };
 use treasury_core::Added;
-use treasury_core::layout::{LATEST, MOVES};
+use treasury_core::layout::{HANDOVERS, LATEST, MOVES};
 
 use crate::REGISTER;
 
@@ -105,16 +105,26 @@ impl Found {
         MOVES.at(REGISTER.0).get(&(member, LATEST)).unwrap_or(self.0.address)
     }
 
-    /// Where its coins go back to. If the address that they came from is now another member's, it was
-    /// theirs all along. They follow that member further only if the address had come *back* to them,
-    /// since anyone else may have had it just by mistake.
+    /// Where its coins go back to. If a member has been moved to the address that they came from, or has
+    /// returned to it, it was theirs all along. A row that was only added there since cannot have asked.
+    /// They follow that member further only if the address had come *back* to them, since anyone else may
+    /// have had it just by mistake.
     fn owner(&self) -> Address {
         let (from, present) = (self.0.address, self.address_of(self.1));
         let holder = (present != from).then(|| REGISTER.person(&Who::Address(from))).flatten();
         match holder.filter(|it| it.number != self.1) {
-            Some(other) if self.address_of(other.number) == from => from,
+            Some(other) if self.has_come_to_stay(other.number) => from,
             Some(other) if self.came_back_to(other.number) => self.address_of(other.number),
             _ => present,
+        }
+    }
+
+    /// Whether `other`, who had the request's address last, was moved to it, or had it before.
+    fn has_come_to_stay(&self, other: u64) -> bool {
+        let from = self.0.address;
+        match MOVES.at(REGISTER.0).get(&(other, LATEST)) {
+            Some(latest) => latest == from,
+            None => HANDOVERS.at(REGISTER.0).iter_under(&from).any(|it| it.1.number() == other),
         }
     }
 

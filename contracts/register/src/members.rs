@@ -254,6 +254,7 @@ impl Edit {
     fn move_back(&mut self, id: &str, from: Address, to: Address) {
         let (present, holding) = find(id);
         require!(present == from, "member {id} has moved since this was proposed");
+        let mut leaver = None;
         if let Some(last) = &FORMER.get(&to).filter(|it| it.cause.retires()) {
             require!(
                 last.number() == holding.number()
@@ -263,8 +264,17 @@ impl Edit {
             );
             hand_over(&to, self.time_ms, last);
             FORMER.remove(&to);
+            leaver = holding.came_ms.0.and(FORMER.get(&from));
         }
         self.relocate(id, to);
+        // The undone move took over a leaver's address, which is now theirs again and is not retired.
+        if let Some(leaver) = &leaver
+            && leaver.cause_in(|| self.counts.spell) == Cause::Left
+            && let Some(passing) = &FORMER.get(&from)
+        {
+            hand_over(&from, self.time_ms, passing);
+            FORMER.insert(&from, leaver);
+        }
     }
 
     fn relocate(&mut self, id: &str, to: Address) {

@@ -34,6 +34,9 @@ const ABANDONED: Map<ProposalId, ()> = Map::new(b'G');
 /// Stands in [`REVOKED`] for every proposal.
 const EVERY_PROPOSAL: ProposalId = [0; 32];
 
+/// The length of the [`Basis`] that ends a call's input.
+const BASIS_BYTES: usize = 20;
+
 /// What officers approve.
 pub trait Action: BorshSerialize + BorshDeserialize + Describe {
     /// Whether what it does depends on who the members are. Before rules 4, it then lapsed with any
@@ -52,7 +55,7 @@ pub trait Action: BorshSerialize + BorshDeserialize + Describe {
 
     /// Whether it is what a call that proposes something has named.
     fn is_named_by(&self, call: &Cancelled) -> bool {
-        call.began_with(self)
+        call.had_input(self, BASIS_BYTES)
     }
 
     /// Whether a cancel or a stop can end it.
@@ -62,6 +65,7 @@ pub trait Action: BorshSerialize + BorshDeserialize + Describe {
 }
 
 impl Action for FundAction {
+    /// A title may follow the order, whose start tells it from any other.
     fn is_named_by(&self, call: &Cancelled) -> bool {
         call.began_with(&self.order)
     }

@@ -15,6 +15,9 @@ use marrowgate_treasury_types::ProposalId;
 
 use crate::approvals::Action;
 
+/// An approval that would have to read more cancels than this ends, so that its units are bounded.
+const MOST_READ: usize = 64;
+
 /// Which approval is asked about.
 #[derive(Clone, Copy)]
 pub(crate) enum Approval {
@@ -40,9 +43,20 @@ pub(crate) fn end(
         method.starts_with(b"approve") && call.began_with(id)
             || (method.starts_with(b"propose") || method == b"enter_on") && action.is_named_by(call)
     };
-    let ends =
-        |call: Cancelled| approves(&call) && (call.was_running || approval.comes_after(&call));
-    then > now || (then..now).any(|count| cancelled(count.into()).is_none_or(ends))
+    let mut unread = now;
+    for _ in 0..MOST_READ {
+        if unread <= then {
+            break;
+        }
+        let Some(call) = cancelled((unread - 1).into()) else { return true };
+        if approves(&call) && (call.was_running || approval.comes_after(&call)) {
+            return true;
+        }
+        // No cancel of a waiting call bears on a recorded approval, so it need not read those.
+        let is_recorded = matches!(approval, Approval::Recorded);
+        unread = if is_recorded { call.after_last_running as u32 } else { unread - 1 };
+    }
+    then > now || unread > then
 }
 
 impl Approval {

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use borsh::BorshSerialize;
 
 use crate::entry::with_encoding;
-use crate::{Address, host};
+use crate::{Address, hash, host};
 
 /// Where a call comes from. Like the context, it is pinned at the start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,12 +33,16 @@ pub fn origin() -> Origin {
 pub struct Cancelled {
     /// Whether it had begun, or only waited.
     pub was_running: bool,
+    /// The count from which on every cancel before this one was of a call that only waited.
+    pub after_last_running: u64,
     held_height: u64,
+    input_hash: [u8; 32],
     /// Up to 8 calls of that block which waited just ahead of it.
     ahead: Vec<Place>,
     /// The name of its method.
     pub method: Vec<u8>,
     input: Vec<u8>,
+    input_end: Vec<u8>,
 }
 
 /// A sender and a nonce.
@@ -58,25 +62,43 @@ impl Cancelled {
     pub fn began_with(&self, value: &impl BorshSerialize) -> bool {
         with_encoding(value, |all| self.input.starts_with(&all[..all.len().min(Self::INPUT_BYTES)]))
     }
+
+    /// Whether its input was `value`, however long, and then any `more` bytes. Those may be up to 32.
+    pub fn had_input(&self, value: &impl BorshSerialize, more: usize) -> bool {
+        let end = &self.input_end[self.input_end.len().saturating_sub(more)..];
+        with_encoding(value, |all| self.has_hash_of(all, end))
+    }
+
+    #[inline(never)]
+    fn has_hash_of(&self, start: &[u8], end: &[u8]) -> bool {
+        let mut whole = start.to_vec();
+        whole.extend_from_slice(end);
+        hash(&whole) == self.input_hash
+    }
 }
 
-/// The call whose cancel raised [`Origin::cancels`] from `count`. The chain remembers the last 64. It gives
-/// none for a stop by the board, or for a cancel under rules 4.
+/// The call whose cancel raised [`Origin::cancels`] from `count`. The chain forgets one that only waited
+/// after 64 further cancels. It gives none for a stop by the board, or for a cancel under rules 4.
 pub fn cancelled(count: u64) -> Option<Cancelled> {
     let (mut key, mut value) = (*b"\0cancel\0\0\0\0\0\0\0\0", [0; 1024]);
     key[7..].copy_from_slice(&count.to_le_bytes());
     let len = host::storage_get(0, &key, &mut value)?;
     // By hand, since a derived decoder adds kilobytes to a module, which each of its calls pays for.
     let (&was_running, rest) = value.get(..len)?.split_first()?;
-    let (&held_height, mut rest) = rest.split_first_chunk()?;
+    let (&after_last_running, rest) = rest.split_first_chunk()?;
+    let (&held_height, rest) = rest.split_first_chunk()?;
+    let (&input_hash, mut rest) = rest.split_first_chunk()?;
     let ahead = take_list(&mut rest, size_of::<Place>())?.as_chunks().0.into();
     let (method, input) = (take_list(&mut rest, 1)?.into(), take_list(&mut rest, 1)?.into());
     Some(Cancelled {
         was_running: was_running != 0,
+        after_last_running: u64::from_le_bytes(after_last_running),
         held_height: u64::from_le_bytes(held_height),
+        input_hash,
         ahead,
         method,
         input,
+        input_end: take_list(&mut rest, 1)?.into(),
     })
 }
 

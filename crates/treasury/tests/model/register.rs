@@ -25,6 +25,8 @@ pub(crate) struct Register {
     stints: Vec<(Address, Person)>,
     /// Who last gave up each address.
     givers: BTreeMap<Address, Person>,
+    /// The addresses that someone left the register with, and who that was.
+    left_with: BTreeMap<Address, Person>,
     /// Everyone who has left, in order.
     exits: Vec<Person>,
     pub(crate) retired: BTreeMap<Address, Retired>,
@@ -67,7 +69,8 @@ impl Register {
         let holder = self.holders[&from];
         let first = self.stints.iter().position(|it| *it == (from, holder));
         let came_back = first.is_some_and(|at| self.stints[at..].contains(&(from, person)));
-        let is_theirs = came_back || self.address_of(holder) == from;
+        let was_moved = self.stints.iter().any(|it| it.1 == holder && it.0 != from);
+        let is_theirs = came_back || was_moved && self.address_of(holder) == from;
         self.address_of(if is_theirs { holder } else { person })
     }
 
@@ -164,9 +167,16 @@ impl Register {
         let person = self.with_id(id).unwrap();
         let from = self.members[&person].address;
         if from != to {
-            self.brought_back.extend(self.retired.remove(&to).map(|_| to));
-            self.retired.insert(from, Retired::ByMove);
-            self.givers.insert(from, person);
+            let goes_back = self.retired.remove(&to).is_some();
+            self.brought_back.extend(goes_back.then_some(to));
+            let leaver = self.givers.get(&from).filter(|&it| self.left_with.get(&from) == Some(it));
+            match leaver.filter(|&&it| goes_back && it != person && !self.is_first_release) {
+                Some(&leaver) => _ = self.holders.insert(from, leaver),
+                None => {
+                    self.retired.insert(from, Retired::ByMove);
+                    self.givers.insert(from, person);
+                }
+            }
             self.seat(person, Member { address: to, ..self.members[&person].clone() });
         }
     }
@@ -200,6 +210,7 @@ impl Register {
             }
             if !staying.contains(&person) {
                 self.last_with_id.insert(old.id.clone(), person);
+                self.left_with.insert(old.address, person);
                 self.leavers.insert(person, old);
                 self.exits.push(person);
             } else if !listed.contains_key(&old.address) {

@@ -173,6 +173,30 @@ fn members_who_trade_addresses_keep_their_numbers_across_an_abandoned_import() {
 }
 
 #[test]
+fn an_undone_move_gives_a_leaver_their_address_back_but_no_vote_that_waited() {
+    let both = vec![member("007", OLD, 90), member("ada", NEW, 7)];
+    let mut chain = Chain::with(&[both, members(20_000, 8)].concat());
+    let treasury = chain.treasury;
+    chain.sandbox.fund(NEW, WEALTH);
+    for id in ["b", "other"] {
+        chain.done::<Ballot>(ANN, treasury.open_ballot(id, &yes_or_no(None)));
+    }
+    chain.done::<Ballot>(ANN, treasury.close_ballot("other"));
+    chain.amend(&[Change::Leave { id: "ada".into() }]);
+    chain.amend(&[move_to(NEW)]);
+    chain.send(ANN, treasury.tally("other", 20_002));
+    let movers = chain.send(NEW, treasury.vote("b", YES));
+    chain.sandbox.block();
+    chain.amend(&[Change::MoveBack { id: "007".into(), from: NEW, address: OLD }]);
+    assert!(matches!(chain.sandbox.receipt(movers).unwrap().status, Status::Waiting(_)));
+    let Identity { id, left, .. } = identity(&chain, Who::Address(NEW));
+    assert_eq!((&*id, left), ("ada", Some(Cause::Left)));
+    chain.run::<()>(NEW, treasury.vote("b", NO));
+    chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
+    assert_eq!(chain.run::<Tally>(ANN, treasury.tally("b", 20_002)).shares, [90, 7]);
+}
+
+#[test]
 fn a_waiting_vote_counts_if_its_key_was_the_members_when_a_block_held_it() {
     let others = [vec![member("007", OLD, 90)], members(20_000, 8)].concat();
     let mut chain = Chain::with(&others);

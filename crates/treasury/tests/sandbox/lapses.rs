@@ -169,6 +169,30 @@ fn a_cancel_ends_no_other_proposal_but_a_stop_ends_all() {
 }
 
 #[test]
+fn a_recorded_approval_outlasts_any_number_of_waiting_calls_but_not_its_own_cancel() {
+    let mut chain = Chain::with(&members(3 * COUNT, 8)).with_officers(2);
+    let treasury = chain.treasury;
+    let rent = treasury.withdraw("w", NEWER, Amount(5));
+    let [grant, other] = ["g", "h"].map(|id| treasury.grant(id, Amount(1), 3 * COUNT));
+    let proposals = [rent, grant.clone(), other.clone()]
+        .map(|it| first_approval::<Payment>(&mut chain, ANN, it));
+    let cancelled = chain.send(BOB, grant);
+    chain.sandbox.block();
+    cancel(&mut chain, cancelled);
+    chain.send(BOB, other);
+    let own =
+        Vec::from_iter((0..70).map(|_| chain.send(CAT, treasury.withdraw("own", CAT, AMOUNT))));
+    chain.sandbox.block();
+    for &id in &own {
+        let nonce = chain.sandbox.receipt(id).unwrap().nonce;
+        chain.sandbox.send(CAT, Action::Cancel { nonce });
+    }
+    own.into_iter().for_each(|id| _ = chain.fails(id, "cancelled"));
+    let fates = [0, 1].map(|at| chain.view::<Fate>(treasury.fund, "fate", proposals[at]));
+    assert_eq!(fates, [Fate::Pending, Fate::Lapsed]);
+}
+
+#[test]
 fn cancelling_a_spare_approval_leaves_the_one_ahead_of_it_even_in_the_same_block() {
     let (mut chain, _) = busy();
     let call = chain.bound(chain.treasury.withdraw("w", NEWER, Amount(5)));
