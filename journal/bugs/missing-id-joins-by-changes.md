@@ -9,6 +9,6 @@ With --control the row is in a whole sheet.
 
 **Cause.** treasury/src/sheet/changes.rs `wished` checks for placeholders only in a row with no address, and never calls `stands_for_none` on the others.
 
-**Fix.** None has been tried yet.
+**Fix.** The check is made where the row meets the register, so it covers each row that adds an id, and spares a member who has such an id already.
 
-**Test.** [`rows/missing_id_joins_by_changes`](../../known-bugs/cases/rows/missing_id_joins_by_changes.py), which is expected to fail.
+**Test.** [`rows/missing_id_joins_by_changes`](../../known-bugs/cases/rows/missing_id_joins_by_changes.py).

@@ -9,6 +9,7 @@ With --control the ids are written as the register has them.
 
 **Cause.** treasury/src/people.rs `spelling` keeps a break between two runs of digits, or of letters. Keeping 1-23 from 12-3 is right, but an id with no break at all should match both.
 
-**Fix.** None has been tried yet.
+**Fix.** Ids are also compared with their signs and spaces left out. Two that have the same signs in other places, as `1-23` and `12-3` do, stay apart.
+Leavers are found in that way too.
 
-**Test.** [`rows/regrouped_id_doubles_a_member`](../../known-bugs/cases/rows/regrouped_id_doubles_a_member.py), which is expected to fail.
+**Test.** [`rows/regrouped_id_doubles_a_member`](../../known-bugs/cases/rows/regrouped_id_doubles_a_member.py).

@@ -10,6 +10,6 @@ With --control the later change is made with `--changes`.
 
 **Cause.** treasury/src/import/leavers.rs `first_revision_of` groups revisions only for `summary.import`, the latest. An earlier import's chunks each count as a change, and `earlier` ignores `are_vouched`. Four removals are enough.
 
-**Fix.** None has been tried yet.
+**Fix.** The register already stores the revision at which each change began, for the totals of running payouts. The command now groups revisions by that.
 
-**Test.** [`rows/restore_cannot_undo_an_earlier_import`](../../known-bugs/cases/rows/restore_cannot_undo_an_earlier_import.py), which is expected to fail.
+**Test.** [`rows/restore_cannot_undo_an_earlier_import`](../../known-bugs/cases/rows/restore_cannot_undo_an_earlier_import.py).

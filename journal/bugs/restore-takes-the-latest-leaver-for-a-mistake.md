@@ -9,6 +9,8 @@ Ada's account, and she spends his dividend. With --control she leaves before the
 
 **Cause.** treasury/src/import/leavers.rs `Leavers::check` takes the change that last removed anyone for the mistake, even if the addresses that are being restored were retired by another.
 
-**Fix.** None has been tried yet.
+**Fix.** Nothing records which change was the mistake, so the command no longer takes the latest for it. Leavers come back by their id alone only if the importer
+vouches for them, or the sheet has just the totals from before the latest change and that change removed them. Either way the sheet must move nobody.
+Comparing the revision of the restored addresses would have missed a mistake that changed only shares. The cost is one more option, or two imports, for a mixed undoing.
 
-**Test.** [`rows/restore_takes_the_latest_leaver_for_a_mistake`](../../known-bugs/cases/rows/restore_takes_the_latest_leaver_for_a_mistake.py), which is expected to fail.
+**Test.** [`rows/restore_takes_the_latest_leaver_for_a_mistake`](../../known-bugs/cases/rows/restore_takes_the_latest_leaver_for_a_mistake.py).

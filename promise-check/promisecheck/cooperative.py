@@ -78,8 +78,12 @@ class Cooperative(Clerks):
         """One member buys shares, one joins and one leaves, who is returned."""
         buyer, leaver = self.rng.choice(self.claimants), self.rng.choice(list(self.shares)[CLAIMANTS:])
         changes = {id: self.rng.randint(10_001, 20_000) for id in (buyer, f"m{new_name()}")}
-        rows = "".join(f"{id},{shares}\n" for id, shares in (*changes.items(), (leaver, "remove")))
-        await self.enact("import", self.fund, self.file(f"member,shares\n{rows}"), "--changes", "--yes")
+        rows = "".join(
+            f"{id},{shares},{'' if id in self.shares else 'new'}\n"
+            for id, shares in (*changes.items(), (leaver, "remove"))
+        )
+        sheet = self.file(f"member,shares,address\n{rows}")
+        await self.enact("import", self.fund, sheet, "--changes", "--yes")
         self.shares = {id: shares for id, shares in (self.shares | changes).items() if id != leaver}
         await self.learn_accounts()
         return leaver

@@ -153,7 +153,7 @@ test("an order about members' accounts is approved like any other", async (t) =>
 
 test("a proposal about accounts names their members, a page at a time", async (t) => {
   const ids = Array.from({ length: 24 }, (_, index) => `joiner-${index}`);
-  const sheet = ["member,shares", ...ids.map((id) => `${id},1`)].join("\n");
+  const sheet = ["member,shares,address", ...ids.map((id) => `${id},1,new`)].join("\n");
   const joining = await propose("import", await file("joiners.csv", sheet), "--changes");
   for (const officer of [ann, bob]) await as(officer, "treasury", "approve", fund, joining);
   const look = async (verb: string, ...words: string[]) =>

@@ -16,7 +16,7 @@ use crate::accounts::lacks_address;
 use crate::people::{People, Person, Removal, Written};
 use crate::reader::ATTEMPTS;
 use crate::sheet::changes::{RowWish, Wished};
-use crate::sheet::{BadRows, Mistake};
+use crate::sheet::{BadRows, Mistake, stands_for_none};
 use crate::twins::is_number;
 use crate::{
     BadMembers, Batch, Cause, Change, Difference, Digest, Error, Former, ImportPlan,
@@ -88,19 +88,25 @@ fn hash_of(piece: &Piece) -> Digest {
     Hash::of(&encode(piece)).0
 }
 
-/// What it takes to make the rows that are `wished` for, or nothing if they are so.
+/// What it takes to make the rows that are `wished` for, or nothing if they are so. They `are_counted` if the
+/// caller checks the plan against a count of members that the importer has stated.
 pub async fn plan_changes(
     reader: &Reader,
     wished: &[Wished],
     replaced: Replaced,
     vouched: Vouched,
+    are_counted: bool,
 ) -> Result<Option<ImportPlan>, Error> {
     let payees = reader.each_payee(&Vec::from_iter(wished.iter().map(|row| &*row.id))).await?;
     let unknown = wished.iter().zip(&payees).filter(|it| *it.1 == Payee::Unknown).map(|it| it.0);
     let joining = HashSet::from_iter(
         unknown.filter(|row| row.is_bare() && !row.removes()).map(|row| &*row.id),
     );
-    let Joiners { respelt, totals: total_lines } = Joiners::read(reader, wished, &joining).await?;
+    let Joiners { respelt, mut unlike } = Joiners::read(reader, &joining).await?;
+    // A row that stands alone is the total of nothing.
+    if are_counted || wished.len() == 1 {
+        unlike.clear();
+    }
     let spellings = other_spellings(reader, wished, respelt).await?;
     let removed = removed_addresses(wished, &payees);
     let ids = wished.iter().map(|row| &row.id).chain(spellings.values().flatten());
@@ -121,7 +127,7 @@ pub async fn plan_changes(
     }
     match ImportPlan::between(&register, &sheet, replaced) {
         Ok(plan) => {
-            check_people(&plan, &register, wished, &spellings, &total_lines, vouched)?;
+            check_people(&plan, &register, wished, &spellings, &unlike, vouched)?;
             Ok(Some(plan.within(totals)).filter(|it| it.difference() != Difference::default()))
         }
         Err(BadMembers::Retired(retired)) => {
@@ -205,7 +211,7 @@ fn check_people(
     register: &Register,
     wished: &[Wished],
     spellings: &Spellings<'_>,
-    total_lines: &[usize],
+    unlike: &HashSet<&str>,
     vouched: Vouched,
 ) -> Result<(), Error> {
     let (rows, mut bad_rows) = (&plan.review().rows, BadRows::default());
@@ -224,8 +230,8 @@ fn check_people(
         let written = Written { id, is_bare: row.is_bare(), pair: pairs.get(id).copied(), twin };
         if let Person::Doubtful(why) = people.who(&written) {
             bad_rows.add(row.line, Mistake::Unsure(why));
-        } else if total_lines.binary_search(&row.line).is_ok() {
-            bad_rows.add(row.line, Mistake::MayBeTotal);
+        } else if unlike.contains(id) {
+            bad_rows.add(row.line, Mistake::UnlikeId(id.into()));
         }
     }
     Ok(bad_rows.check()?)
@@ -245,6 +251,9 @@ fn apply(register: &Register, wished: &[Wished]) -> Result<Vec<Member>, Error> {
             }
             continue;
         };
+        if old.is_none() && stands_for_none(id) {
+            refuse(Mistake::NoId(id.clone()));
+        }
         let Some(shares) = shares.or(old.as_ref().map(|old| old.shares)) else {
             refuse(Mistake::Empty("shares"));
             continue;

@@ -45,7 +45,7 @@ pub enum Error {
     )]
     BooksDoNotAddUp,
     #[error(
-        "a joiner would get the account {0}, which no member has had, but which someone has claimed: add \
+        "a joiner would get the account {0}, which no member has had, but which has a link or a key: add \
          the joiners with --changes, which gives them other accounts"
     )]
     ClaimedAccount(Address),

@@ -15,6 +15,7 @@ use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units};
 
 use self::leavers::Leavers;
 use crate::narrowing::Narrowing;
+use crate::new_accounts::invited_accounts;
 use crate::packing::FirstRuns;
 use crate::plan::check_one;
 use crate::published::{Edits, Replanning};
@@ -307,15 +308,13 @@ pub async fn plan_import(
         plan.check_people(vouched)?;
         check_unclaimed(&reader, &plan).await?;
         if let Some(leavers) = leavers {
-            // A word that the importer had to give for members who move says nothing of leavers.
-            let moves_nobody = plan.check_people(Vouched { same_people: false, ..vouched }).is_ok();
-            leavers.check(&reader, sheet, vouched.same_people && moves_nobody).await?;
+            leavers.check(&reader, &plan, vouched).await?;
         }
     }
     Ok(Some(plan))
 }
 
-/// Fails if a joiner's account has a key already. Release 0.4.0 could invite one that was nobody's.
+/// Fails if a joiner's account has a key or a link already. Release 0.4.0 could invite one that was nobody's.
 async fn check_unclaimed(reader: &Reader, plan: &ImportPlan) -> Result<(), Error> {
     let (rows, sides) = (&plan.review().rows, plan.review().rows.sides());
     let joiners = || rows.pairs().filter_map(|it| it.row()).filter(|&row| sides.is_joiner(row));
@@ -323,10 +322,14 @@ async fn check_unclaimed(reader: &Reader, plan: &ImportPlan) -> Result<(), Error
         return Ok(());
     }
     let claimed = reader.client().claimed(reader.treasury().register).await?;
-    let has_key = |&it: &Address| {
-        sides.account_number(it).is_some_and(|it| claimed.binary_search(&it).is_ok())
+    let mut invited = invited_accounts(reader).await?;
+    let lowest = joiners().filter_map(|row| sides.account_number(sides.new_address(row))).min();
+    invited.retain(|it| Some(*it.end()) >= lowest);
+    let is_taken = |number: u32| {
+        claimed.binary_search(&number).is_ok() || invited.iter().any(|it| it.contains(&number))
     };
-    let found = joiners().map(|row| sides.new_address(row)).find(has_key);
+    let mut accounts = joiners().map(|row| sides.new_address(row));
+    let found = accounts.find(|&it| sides.account_number(it).is_some_and(is_taken));
     found.map_or(Ok(()), |it| Err(Error::ClaimedAccount(it)))
 }
 

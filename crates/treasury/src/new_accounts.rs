@@ -4,6 +4,7 @@
 //! same command approve the same proposal.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 
 use marrowgate_types::Address;
 
@@ -13,6 +14,14 @@ use crate::{
     Change, Error, MAX_BATCH_CHANGES, Member, Reader, Register, RegisterAction, account_number,
     give_accounts,
 };
+
+/// The numbers of the accounts that have been invited. A range with no end is left out: it has links only
+/// for those who were members then.
+pub(crate) async fn invited_accounts(reader: &Reader) -> Result<Vec<RangeInclusive<u32>>, Error> {
+    let batches = reader.client().invitations(reader.treasury().register).await?;
+    let ranges = batches.iter().flat_map(|it| &it.members).filter(|it| it.1 < u32::MAX);
+    Ok(ranges.map(|&(first, last)| first..=last).collect())
+}
 
 /// The accounts that the register has never had.
 pub struct NewAccounts {
@@ -52,11 +61,9 @@ impl NewAccounts {
             holders.remove(&used);
         }
         // Whoever holds a link to an account can claim it, though the register has never had it.
-        let batches = reader.client().invitations(guardian).await?;
-        let invited = batches.iter().flat_map(|it| &it.members).map(|&(_, last)| last);
+        let invited = invited_accounts(reader).await?.into_iter().map(|it| *it.end());
         let numbers = holders.keys().filter_map(|&it| account_number(guardian, it));
-        // A range with no end leaves no number above it.
-        let highest = numbers.chain(invited.filter(|&last| last < u32::MAX)).max();
+        let highest = numbers.chain(invited).max();
         let lowest_free =
             reader.next_account().await?.max(highest.map_or(0, |it| it.saturating_add(1)));
         let proposed = holders.into_iter().map(|(address, id)| (id, address)).collect();

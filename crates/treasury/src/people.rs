@@ -50,11 +50,11 @@ pub enum Unsure {
     )]
     Returning { id: String, earlier: String, address: Address },
     #[error(
-        "member {0:?} left before the register's latest change, so the id may be a joiner's now. In the \
-         row, write the last address that `treasury statement` shows, or `new` for someone else. If the \
-         mistaken import removed each such member, and this one moves nobody, add --same-people instead"
+        "member {0:?} has left, and the id may be a joiner's now. In the row, write the last address that \
+         `treasury statement` shows, or `new` for someone else. If the mistaken import removed each such \
+         member, add --same-people instead, and leave any change of an address to the next import"
     )]
-    LeftEarlier(String),
+    MayHaveLeft(String),
     #[error(
         "member {id:?} is not in the register, but {twin:?} is: write the id as it is there. For a new \
          member with this id, give an address, or write `new` as their address"
@@ -104,10 +104,8 @@ pub(crate) struct People<'a> {
     vouched: Vouched,
     /// The holders who are removed.
     removed: Vec<u32>,
-    removal: Removal,
     /// Finds one of those or, numbered after the holders, someone who left earlier.
     gone_like: Box<FindById<'a>>,
-    removed_with_shares: Box<dyn Fn(u64) -> Option<u32> + 'a>,
     /// By their ids, the addresses of those whom an unfinished import has taken out.
     awaited: HashMap<&'a str, Address>,
     /// How many of those who have left had each id, and the address of one.
@@ -129,15 +127,16 @@ impl<'a> People<'a> {
             leavers.entry(&*it.id).or_insert((0, it.address)).0 += 1;
         }
         let gone = left.map(|it| it.0).chain(removed.clone());
-        let by_id = last_by_key(gone, move |it| spelling(gone_as(sides, it).0));
-        let by_shares = last_by_key(removed.clone().into_iter(), move |it| sides.old_shares(it));
+        let by = |key: fn(&str) -> String| {
+            let find = last_by_key(gone.clone(), move |it| key(gone_as(sides, it).0));
+            move |id: &str| find(&key(id))
+        };
+        let (by_spelling, by_unbroken) = (by(spelling), by(unbroken));
         Self {
             sides,
             vouched,
             removed,
-            removal,
-            gone_like: Box::new(move |id| by_id(&spelling(id))),
-            removed_with_shares: Box::new(move |shares| by_shares(&shares)),
+            gone_like: Box::new(move |id| by_spelling(id).or_else(|| by_unbroken(id))),
             awaited,
             leavers,
         }
@@ -154,7 +153,7 @@ impl<'a> People<'a> {
                 Person::Doubtful(Unsure::Respelt { id: id.into(), twin: twin.into() })
             }
             (_, Some(twin)) => Person::Doubtful(Unsure::Twin { id: id.into(), twin: twin.into() }),
-            (Some(Pair::Added { row }), None) if is_bare => self.joiner(id, row),
+            (Some(Pair::Added { .. }), None) if is_bare => self.joiner(id),
             (Some(Pair::Added { row }), None) => match self.awaited.get(id) {
                 Some(&address) if address != sides.new_address(row) => moved(),
                 _ if sides.was_given_up(sides.new_address(row)) => Person::Member,
@@ -168,7 +167,7 @@ impl<'a> People<'a> {
     }
 
     /// Who a row is that has no address, and an id that no member has.
-    fn joiner(&self, id: &str, row: u32) -> Person {
+    fn joiner(&self, id: &str) -> Person {
         let named = |gone| {
             let (earlier, address) = gone_as(self.sides, gone);
             (id.to_owned(), earlier.to_owned(), address)
@@ -176,9 +175,7 @@ impl<'a> People<'a> {
         if let Some((id, earlier, address)) = (self.gone_like)(id).map(named) {
             return Person::Doubtful(Unsure::Returning { id, earlier, address });
         }
-        let missing = self.removed.first().copied().filter(|_| self.removal == Removal::Implied);
-        let corrected = (self.removed_with_shares)(self.sides.sheet().shares(row)).or(missing);
-        match corrected.filter(|_| !self.vouched.new_people).map(named) {
+        match self.removed.first().copied().filter(|_| !self.vouched.new_people).map(named) {
             Some((id, earlier, address)) => {
                 Person::Doubtful(Unsure::Corrected { id, earlier, address })
             }
@@ -226,6 +223,11 @@ pub(crate) fn spelling(id: &str) -> String {
         String::from_iter(&run[zeros..])
     });
     Vec::from_iter(parts).join(" ")
+}
+
+/// What ids share that differ only in their signs and spaces, as `O'Brien` and `OBrien` do.
+pub(crate) fn unbroken(id: &str) -> String {
+    loosely(&id.replace(|c: char| !c.is_alphanumeric(), ""))
 }
 
 #[cfg(test)]

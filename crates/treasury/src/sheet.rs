@@ -26,6 +26,7 @@ use std::sync::Arc;
 pub use self::doubt::{Doubt, Doubts};
 pub(crate) use self::error::BadRows;
 pub use self::error::{BadRow, Mistake, SheetErrors};
+pub(crate) use self::id::stands_for_none;
 use self::members::{Outcome, Reading};
 pub use self::records::Source;
 pub use crate::table::number::BadNumber;

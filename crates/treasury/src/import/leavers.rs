@@ -1,19 +1,23 @@
 //! Whom the undoing of a mistaken import brings back by their id alone.
 //!
-//! Those are only the members whom that import removed. An earlier leaver's id may be a joiner's by now.
+//! Those are only the members whom that import removed, since a true leaver's id may be a joiner's by now.
+//! Nothing records which change was the mistake. So the importer must vouch for them, unless the sheet just
+//! takes the register's latest change back.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use borsh::BorshDeserialize;
 use marrowgate_types::Address;
 
 use crate::people::{People, Removal};
 use crate::{
-    BadMembers, Error, ImportPlan, Member, Reader, Roster, Summary, UNSTATED, Unsure, Vouched,
+    BadMembers, Error, ImportPlan, Member, Reader, Roster, Totals, UNSTATED, Unsure, Vouched,
 };
 
 /// The prefix under which the register stores the last member to be taken out under each id.
 const TRACES: &[u8] = b"l";
+/// The same for its totals before each change, by the revision that it had then.
+const TOTALS: &[u8] = b"S";
 
 /// The rows of a sheet that have just a leaver's id, each with that leaver's address.
 pub(super) struct Leavers(HashMap<u32, Address>);
@@ -41,29 +45,30 @@ impl Leavers {
         Ok(filled)
     }
 
-    /// Fails unless one change removed them all. That must be the register's latest, unless they `are_vouched` for.
+    /// Fails unless one change removed them all, and that is known to be the mistake which `plan` undoes.
     pub(super) async fn check(
         &self,
         reader: &Reader,
-        sheet: &Roster,
-        are_vouched: bool,
+        plan: &ImportPlan,
+        vouched: Vouched,
     ) -> Result<(), Error> {
-        let (summary, removed_at) = (reader.summary().await?, removals(reader).await?);
-        let left = self
-            .0
-            .iter()
-            .map(|(&row, &address)| (removed_at.get(&address).copied().unwrap_or(0), row, address));
-        let last = left.clone().map(|it| it.0).max().unwrap_or(0);
-        let mistake = first_revision_of(last, &summary);
-        let earlier = left.filter(|it| it.0 < mistake);
+        let (changes, removed_at) = (changes(reader).await?, removals(reader).await?);
+        let change_of = |address| changes.range(..*removed_at.get(address)?).next_back();
+        let left = self.0.iter().map(|(&row, at)| (change_of(at).map(|it| *it.0), row, *at));
+        let last = left.clone().map(|it| it.0).max().flatten();
+        let is_taken_back = changes
+            .last_key_value()
+            .is_some_and(|(&at, &before)| Some(at) == last && before == plan.review().after);
+        // A word that the importer had to give for members who move says nothing of leavers.
+        let moves_nobody = plan.check_people(Vouched { same_people: false, ..vouched }).is_ok();
+        let id = |row| plan.review().rows.sides().sheet().id(row).to_owned();
+        let earlier = left.filter(|it| it.0 < last);
         let (first, others) = if let Some((_, row, address)) = earlier.clone().min() {
-            let id = sheet.id(row).to_owned();
-            (Unsure::Returning { earlier: id.clone(), id, address }, earlier.count() - 1)
+            (Unsure::Returning { earlier: id(row), id: id(row), address }, earlier.count() - 1)
         } else if let Some(&row) = self.0.keys().min()
-            && !are_vouched
-            && mistake != first_revision_of(summary.revision, &summary)
+            && !(moves_nobody && (vouched.same_people || is_taken_back))
         {
-            (Unsure::LeftEarlier(sheet.id(row).into()), self.0.len() - 1)
+            (Unsure::MayHaveLeft(id(row)), self.0.len() - 1)
         } else {
             return Ok(());
         };
@@ -71,27 +76,44 @@ impl Leavers {
     }
 }
 
-/// Where the change that made `revision` began. Each chunk of an import makes a revision.
-fn first_revision_of(revision: u64, summary: &Summary) -> u64 {
-    let import =
-        summary.import.as_ref().map(|it| it.revision + 1..=it.revision + 1 + u64::from(it.loaded));
-    import.filter(|it| it.contains(&revision)).map_or(revision, |it| *it.start())
+/// The revision and the totals before each change. An import is one change, and makes a revision with each
+/// chunk. Releases before 0.4.0 recorded none.
+async fn changes(reader: &Reader) -> Result<BTreeMap<u64, Totals>, Error> {
+    let mut all = BTreeMap::new();
+    each_stored(reader, TOTALS, |key, mut value| {
+        let (members, shares) = BorshDeserialize::deserialize(&mut value).ok()?;
+        all.insert(u64::from_be_bytes(*key.last_chunk()?), Totals { members, shares });
+        Some(())
+    })
+    .await?;
+    Ok(all)
 }
 
 /// By address, the last revision that took a member out from there. Releases before 0.4.0 recorded none.
 async fn removals(reader: &Reader) -> Result<HashMap<Address, u64>, Error> {
-    let (mut all, mut next) = (HashMap::new(), Some(TRACES.to_vec()));
-    while let Some(from) = next {
-        let mut page = reader.client().storage(reader.treasury().register, TRACES, &from).await?;
-        next = page.next.take();
-        let read = page.each(|_, mut value| {
-            let (_, address, ..) =
-                <(u64, Address, Option<u64>, bool, bool)>::deserialize(&mut value).ok()?;
-            let last = all.entry(address).or_insert(0);
-            *last = Option::<u64>::deserialize(&mut value).ok().flatten().unwrap_or(0).max(*last);
-            Some(())
-        });
-        read.ok_or_else(|| Error::BadReply("storage".into()))?;
-    }
+    let mut all = HashMap::new();
+    each_stored(reader, TRACES, |_, mut value| {
+        let (_, address, ..) =
+            <(u64, Address, Option<u64>, bool, bool)>::deserialize(&mut value).ok()?;
+        let last = all.entry(address).or_insert(0);
+        *last = Option::<u64>::deserialize(&mut value).ok().flatten().unwrap_or(0).max(*last);
+        Some(())
+    })
+    .await?;
     Ok(all)
+}
+
+/// Shows `read` each key and value that the register stores under `prefix`.
+async fn each_stored(
+    reader: &Reader,
+    prefix: &[u8],
+    mut read: impl FnMut(&[u8], &[u8]) -> Option<()>,
+) -> Result<(), Error> {
+    let mut next = Some(prefix.to_vec());
+    while let Some(from) = next {
+        let mut page = reader.client().storage(reader.treasury().register, prefix, &from).await?;
+        next = page.next.take();
+        page.each(&mut read).ok_or_else(|| Error::BadReply("storage".into()))?;
+    }
+    Ok(())
 }

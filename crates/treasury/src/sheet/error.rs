@@ -216,6 +216,11 @@ pub enum Mistake {
     )]
     MayBeTotal,
     #[error(
+        "{} is no member, and may be the label of a total: remove the row. For a joiner, write `new` as \
+         their address, or give the register's new count as --members", quoted(.0)
+    )]
+    UnlikeId(String),
+    #[error(
         "this row is taken for a total, and has {written}, but the members' shares add up to {sum}: look \
          for missing or changed rows. If there are none, correct this row or remove it"
     )]

@@ -41,10 +41,12 @@ pub(super) fn may_label_total(cell: &str) -> bool {
 
 /// Whether the cell has no other words than such a label does, unlike the name "Suma Rao".
 pub(super) fn only_labels_total(cell: &str) -> bool {
-    const FILLERS: [&str; 7] = ["grand", "in", "of", "all", "number", "candidates", "names"];
-    let is_filler = |word: &str| FILLERS.iter().any(|it| it.eq_ignore_ascii_case(word));
-    let mut words = cell.split(|c: char| !c.is_alphabetic());
-    may_label_total(cell) && words.all(|it| it.is_empty() || may_label_total(it) || is_filler(it))
+    may_label_total(cell) && cell.split(|c: char| !c.is_alphabetic()).all(is_word_of_a_total)
+}
+
+pub(super) fn is_word_of_a_total(word: &str) -> bool {
+    const FILLERS: [&str; 8] = ["", "grand", "in", "of", "all", "number", "candidates", "names"];
+    TOTALS.iter().chain(&FILLERS).any(|it| it.eq_ignore_ascii_case(word))
 }
 
 /// Whether the cell is what a program or a clerk writes for a value that is missing.
@@ -59,7 +61,7 @@ pub(super) fn is_word_for_none(cell: &str) -> bool {
 }
 
 /// Whether it is such a word, as no name is written.
-pub(super) fn stands_for_none(cell: &str) -> bool {
+pub(crate) fn stands_for_none(cell: &str) -> bool {
     ["NaN", "NULL", "<NA>", "\\N"].contains(&cell)
         || ["n/a", "undefined"].iter().any(|it| it.eq_ignore_ascii_case(cell))
 }

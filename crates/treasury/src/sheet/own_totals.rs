@@ -9,6 +9,9 @@ use super::{BadRows, Mistake, SheetErrors, id};
 use crate::table::number::{self, DECIMAL_MARKS};
 use crate::table::{Row, shape};
 
+/// What a total of a sheet may be of.
+const COUNTED: [&str; 4] = ["member", "members", "share", "shares"];
+
 #[derive(Default)]
 pub(super) struct OwnTotals {
     totals: Vec<Total>,
@@ -20,7 +23,8 @@ struct Total {
     line: usize,
     /// Each number that it may be read to state. There is at least one.
     figures: Vec<u64>,
-    is_labelled: bool,
+    /// Whether its words can only be those of a total of members or shares.
+    is_plain: bool,
 }
 
 impl OwnTotals {
@@ -49,7 +53,8 @@ impl OwnTotals {
         // A formula that was never computed shows 0.
         figures.retain(|&it| it > 0);
         if !figures.is_empty() {
-            self.totals.push(Total { line: row.line, figures, is_labelled });
+            let is_plain = is_labelled && row.filled().all(has_no_other_word);
+            self.totals.push(Total { line: row.line, figures, is_plain });
         }
     }
 
@@ -71,7 +76,7 @@ impl OwnTotals {
             above.push(so_far);
         }
         let (all, mut bad_rows) = (so_far, BadRows::default());
-        // Beside a right total of all, a figure with no word for a total may be an average or a year.
+        // Beside a right total of all, a figure with other words may be an average, a year or a sum of money.
         let is_borne_out =
             self.totals.iter().flat_map(|it| &it.figures).any(|&it| all[0] == u128::from(it));
         let mut starts = HashSet::from([(0, 0), (1, 0)]);
@@ -82,7 +87,7 @@ impl OwnTotals {
                     || here[kind].checked_sub(figure).is_some_and(|it| starts.contains(&(kind, it)))
             };
             let is_right = total.figures.iter().any(|&it| fits(it.into(), 0) || fits(it.into(), 1));
-            if !is_right && (total.is_labelled || !is_borne_out) {
+            if !is_right && (total.is_plain || !is_borne_out) {
                 let written = total.figures.iter().copied().max().unwrap_or_default();
                 bad_rows.add(total.line, Mistake::WrongTotal { written, sum: all[0] });
             }
@@ -100,9 +105,17 @@ fn readings(cell: &str) -> Vec<u64> {
         .collect()
 }
 
-/// The numbers in a cell such as `Total: 5 members, 3,746 shares`. Without a colon it has at most one,
-/// since `Total at 31 March 2027` states none.
+fn has_no_other_word(cell: &str) -> bool {
+    let is_counted = |word: &str| COUNTED.iter().any(|it| it.eq_ignore_ascii_case(word));
+    cell.split(|c: char| !c.is_alphabetic()).all(|it| is_counted(it) || id::is_word_of_a_total(it))
+}
+
+/// The numbers in a cell such as `Total: 5 members, 3,746 shares`. One with any other word, such as
+/// `Total as of: 31 March 2027` or `Total pages: 1`, states none.
 fn among_words(cell: &str) -> Vec<u64> {
+    if !has_no_other_word(cell) {
+        return Vec::new();
+    }
     let parts = match cell.split_once([':', '=']) {
         Some((_, rest)) => rest.split(char::is_alphabetic).collect(),
         None => vec![cell],

@@ -43,10 +43,12 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
     let (wished, send) = (args.sheet.read_changes()?, SendArgs::plain(args.treasury, args.wait));
     let books = Books::confirmed(&send.wait.connect(global).await?, args.treasury).await?;
     let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
-    let planning = async || match plan_changes(&books.reader, &wished, replaced, vouched).await {
-        Err(Error::Sheet(mistakes)) => args.sheet.named(Err(mistakes)),
-        planned => planned.context("nothing was sent"),
-    };
+    let counted = args.sheet.states_members();
+    let planning =
+        async || match plan_changes(&books.reader, &wished, replaced, vouched, counted).await {
+            Err(Error::Sheet(mistakes)) => args.sheet.named(Err(mistakes)),
+            planned => planned.context("nothing was sent"),
+        };
     let (mut plan, summary) = (planning().await?, books.reader.summary().await?);
     let totals = Totals { members: summary.members, shares: summary.total_shares };
     let unchanged = Review { before: totals, after: totals, ..Review::default() };

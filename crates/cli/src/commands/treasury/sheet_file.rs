@@ -112,6 +112,10 @@ impl Sheet {
         self.named(changes::read(&self.bytes()?, &self.options()))
     }
 
+    pub(super) fn states_members(&self) -> bool {
+        self.members.is_some()
+    }
+
     pub(super) fn states_total_shares(&self) -> bool {
         self.total_shares.is_some()
     }

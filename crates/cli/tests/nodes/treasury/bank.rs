@@ -251,7 +251,7 @@ fn an_id_pays_nobody_if_another_member_has_it_with_more_or_fewer_zeros() {
         office.refuses("ann", &pay(&["01007"]), "may mean \"1007\"");
         office.refuses("ann", &format!("{export} may --dry-run"), "may mean someone else");
         office.run("ann", &pay(&["1007", "01007"]));
-        change(String::from_iter((0..9).map(|at| format!("{group}{at},1,\n"))));
+        change(String::from_iter((0..9).map(|at| format!("{group}{at},1,new\n"))));
     }
     for (old, new) in [("01007", "008"), ("008", "8")] {
         change(format!("{old},remove,\n{new},1,{newcomer}"));
@@ -275,7 +275,7 @@ fn nor_if_another_member_has_it_in_another_case() {
         format!("treasury import {treasury} day.csv --changes --yes")
     };
     let pay = format!("treasury pay {treasury} list.csv --id a --dry-run --rows 1 --total 1");
-    office.run("ann", &import("zoë,1,\nNo 7,1,"));
+    office.run("ann", &import("zoë,1,new\nNo 7,1,new"));
     office.refuses("ann", &import("No\u{a0}7,2,"), "but \"No 7\" is");
     // The first has few spellings, which are looked up. For the second the register is read.
     for (id, twin) in [("m00000", "M00000"), ("zoë", "ZOË")] {

@@ -25,7 +25,7 @@ fn a_registrar_makes_the_days_changes_and_the_board_approves_the_rest() {
     let own = office.address("bob");
     office.write(
         "day.csv",
-        &format!("member,shares,address\nm00000,remove,\nm00001,12,\nx1,5,\nx2,6,{own}\n"),
+        &format!("member,shares,address\nm00000,remove,\nm00001,12,\nx1,5,new\nx2,6,{own}\n"),
     );
     assert_eq!(office.run("member", &format!("{import} --dry-run"))["members_after"], 2_001);
     let done = office.run("member", &import);
@@ -74,6 +74,8 @@ fn what_must_fail_is_refused_when_it_is_proposed() {
         ("m00001,,\"1,200\"".into(), "line 2: shares \"1,200\" may have"),
         ("m00001,,+5".into(), "line 2: shares \"+5\" look like a change"),
         ("m00001,,1,200".into(), "line 2: the row has more cells"),
+        ("m00001,,7\nErgebnis,,8".into(), "line 3: \"Ergebnis\" is no member"),
+        ("n/a,new,7".into(), "line 2: \"n/a\" stands for a missing value"),
         ("m00001,,7\nTotal,,7".into(), "line 3: this may be a row of totals"),
     ] {
         office.write("day.csv", &format!("member,address,shares\n{row}\n"));
@@ -95,7 +97,7 @@ fn what_must_fail_is_refused_when_it_is_proposed() {
 #[test]
 fn officers_with_the_same_changes_approve_one_proposal_though_another_member_changes_between() {
     let (office, treasury) = office_with("--clerk", &members(5));
-    office.write("day.csv", "member,shares\nm00000,9\njoiner,1\n");
+    office.write("day.csv", "member,shares\nm00000,9\nm00090,1\n");
     let import = format!("treasury import {treasury} day.csv --changes");
     let proposal = office.run("member", &import)["proposal"].take();
     office.refuses(
@@ -143,6 +145,15 @@ fn a_members_number_in_another_form_makes_no_new_member() {
 }
 
 #[test]
+fn a_joiner_with_an_id_of_another_kind_is_admitted_by_the_right_count() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let import = format!("treasury import {} day.csv --changes", office.create(&members(5)));
+    office.write("day.csv", "member,shares\nm00001,7\nZoe,1\n");
+    office.refuses("ann", &format!("{import} --members 5"), "would leave 6 members");
+    assert_eq!(office.run("ann", &format!("{import} --members 6"))["added"], 1);
+}
+
+#[test]
 fn nor_does_it_replace_a_member_in_a_whole_sheet() {
     let office = Office::on(Network::launch(1, 0, |_| ()));
     let mut all = members(2);
@@ -162,7 +173,9 @@ fn nor_does_it_replace_a_member_in_a_whole_sheet() {
 fn a_joiner_who_may_be_a_corrected_id_gets_an_account_only_if_that_is_denied() {
     let office = Office::on(Network::launch(1, 0, |_| ()));
     let import = format!("treasury import {} day.csv --changes", office.create(&members(5)));
-    office.write("day.csv", "member,shares\nm00003,remove\nnew1,1\n");
+    office.write("day.csv", "member,shares\nm00003,remove\nm00030,1\n");
+    office.refuses("ann", &import, "line 3: \"m00030\" would get a new account");
+    office.write("day.csv", "member,shares,address\nm00003,remove,\nm00030,1,new\n");
     assert_eq!(office.run("ann", &import)["added"], 1);
     office.write("day.csv", "member,shares\nm00004,remove\nm00040,5\n");
     office.refuses("ann", &import, "line 3: \"m00040\" would get a new account");
