@@ -60,6 +60,10 @@ fn mark_from(bits: u64) -> Timestamp {
     Timestamp(1 << 47 | bits >> 18)
 }
 
+fn drawn_mark() -> anyhow::Result<Timestamp> {
+    Ok(mark_from(getrandom::u64().map_err(anyhow::Error::msg)?))
+}
+
 /// The nonce of the first attempt at the payment with this name.
 pub(super) fn nonce_of(name: &str) -> Nonce {
     derive(&folded(name), 0).0
@@ -202,8 +206,12 @@ impl Session<'_> {
         name: &str,
         action: Action,
     ) -> anyhow::Result<Transaction> {
-        let mark = mark_from(getrandom::u64().map_err(anyhow::Error::msg)?);
-        self.sign_with_mark(nonce_of(name), mark, action).await
+        self.sign_with_mark(nonce_of(name), drawn_mark()?, action).await
+    }
+
+    /// The same, with the mark whatever the sender holds.
+    pub(super) fn sign_marked(&self, name: &str, action: Action) -> anyhow::Result<Transaction> {
+        Ok(self.signer.sign_until(nonce_of(name), Some(drawn_mark()?), action)?)
     }
 
     /// A transfer leaves its mark to a stub if it can. It is then the very transaction that every

@@ -93,6 +93,11 @@ impl Session<'_> {
                     if drawn.body().expires.is_none() {
                         (unnamed.name, transaction) = (name, drawn);
                     }
+                } else if transaction.body().expires.is_none()
+                    && self.signer.address().as_member().is_some()
+                {
+                    // It must stay in its series, and the sponsor may pay for the mark.
+                    transaction = self.sign_marked(&unnamed.name, action)?;
                 }
                 let name = unnamed.name.clone();
                 (name, (self.send_unnamed(unnamed, transaction, self.args.wait).await?, false))
