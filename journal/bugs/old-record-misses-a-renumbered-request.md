@@ -6,6 +6,6 @@
 
 **Cause.** A record without its file was compared only with the request of the same number.
 
-**Fix.** It is compared with the 32 requests on either side, as a file is, so the export may ask about more requests. The member's own requests in other runs are left out, since one of those would hide the one that waits.
+**Fix.** It is compared with the 32 requests on either side, as a file is, unless a request's stamp is later than the record's file. Without that bound, an existing test was asked about each new request. The member's own requests in other runs are left out, since one of those would hide the one that waits.
 
 **Test.** [`stamps/old_record_misses_a_renumbered_request`](../../known-bugs/cases/stamps/old_record_misses_a_renumbered_request.py).

@@ -105,37 +105,22 @@ impl Found {
         MOVES.at(REGISTER.0).get(&(member, LATEST)).unwrap_or(self.0.address)
     }
 
-    /// Where its coins go back to. If a member has been moved to the address that they came from, or has
-    /// returned to it, it was theirs all along. A row that was only added there since cannot have asked.
-    /// They follow that member further only if the address had come *back* to them, since anyone else may
-    /// have had it just by mistake.
+    /// Where its coins go back to: its member, unless their address proves to have been another's. That is so if
+    /// it has gone back to someone who had left it before the request, or while a member who was moved to it
+    /// is there. Anyone else may have had it just by mistake.
     fn owner(&self) -> Address {
         let (from, present) = (self.0.address, self.address_of(self.1));
         let holder = (present != from).then(|| REGISTER.person(&Who::Address(from))).flatten();
-        match holder.filter(|it| it.number != self.1) {
-            Some(other) if self.has_come_to_stay(other.number) => from,
-            Some(other) if self.came_back_to(other.number) => self.address_of(other.number),
+        match holder.map(|it| it.number).filter(|&it| it != self.1) {
+            Some(other) if self.had_its_address_before(other) => self.address_of(other),
+            Some(other) if MOVES.at(REGISTER.0).get(&(other, LATEST)) == Some(from) => from,
             _ => present,
         }
     }
 
-    /// Whether `other`, who had the request's address last, was moved to it, or had it before.
-    fn has_come_to_stay(&self, other: u64) -> bool {
-        let from = self.0.address;
-        match MOVES.at(REGISTER.0).get(&(other, LATEST)) {
-            Some(latest) => latest == from,
-            None => HANDOVERS.at(REGISTER.0).iter_under(&from).any(|it| it.1.number() == other),
-        }
-    }
-
-    /// Whether `other` gave up the request's address before its own member last did.
-    fn came_back_to(&self, other: u64) -> bool {
-        let revisions = |member: u64| {
-            let moves = MOVES.at(REGISTER.0).iter_from(&(member, 0));
-            let own = moves.take_while(move |((it, _), _)| *it == member);
-            own.filter(|(_, address)| *address == self.0.address).map(|((_, revision), _)| revision)
-        };
-        revisions(other).next().is_some_and(|first| revisions(self.1).any(|it| first < it))
+    fn had_its_address_before(&self, other: u64) -> bool {
+        let mut leavers = HANDOVERS.at(REGISTER.0).iter_under(&self.0.address).map(|it| it.1);
+        leavers.any(|it| it.number() == other && it.time_ms() <= Some(self.0.time_ms))
     }
 
     fn credit(self, to: &Address, stage: CashOutStage) {

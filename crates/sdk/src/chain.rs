@@ -64,9 +64,12 @@ impl Cancelled {
     }
 
     /// Whether its input was `value`, however long, and then any `more` bytes. Those may be up to 32.
+    /// If the chain has read only the start of the input, that decides.
     pub fn had_input(&self, value: &impl BorshSerialize, more: usize) -> bool {
         let end = &self.input_end[self.input_end.len().saturating_sub(more)..];
-        with_encoding(value, |all| self.has_hash_of(all, end))
+        self.began_with(value)
+            && (hash(&self.input) == self.input_hash
+                || with_encoding(value, |all| self.has_hash_of(all, end)))
     }
 
     #[inline(never)]

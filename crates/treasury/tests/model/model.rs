@@ -383,14 +383,22 @@ impl Model {
                 require(fits, Rule::OnlyAsOffered)?;
                 let person = self.register.owner_of(at.sender).ok_or(Rule::MembersCashOut)?;
                 let (from, stage) = (at.sender, CashOutStage::Asked);
-                self.fund.cash_outs.all.push(CashOut { person, from, amount, currency, stage });
+                let stints = self.register.stint_count();
+                self.fund.cash_outs.all.push(CashOut {
+                    person,
+                    from,
+                    stints,
+                    amount,
+                    currency,
+                    stage,
+                });
                 Ok((Verdict::Done, Rule::MembersCashOut))
             }
             &Request::CancelCashOut(number) => {
-                let CashOut { person, from, stage, .. } =
+                let cash_out @ CashOut { stage, .. } =
                     self.fund.cash_outs.get(number).ok_or(Rule::MembersCashOut)?;
                 may_propose.or(require(
-                    self.register.refund_address(person, from) == at.sender,
+                    self.register.refund_address(cash_out) == at.sender,
                     Rule::OnlyOfficers,
                 ))?;
                 require(stage == CashOutStage::Asked, Rule::CreditedOnce)?;
@@ -748,7 +756,7 @@ impl Model {
         require(!self.is_half_loaded, Rule::HalfLoaded)?;
         let cash_out = &mut self.fund.cash_outs.all[number as usize - 1];
         cash_out.stage = stage;
-        let to = self.register.refund_address(cash_out.person, cash_out.from);
+        let to = self.register.refund_address(*cash_out);
         *self.fund.credits.entry(to).or_default() += cash_out.amount;
         Ok(())
     }

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use marrowgate_treasury::{Member, Replaced};
 use marrowgate_types::Address;
 
+use crate::cash_outs::CashOut;
+
 /// Who someone is, whatever their id and address become.
 pub(crate) type Person = usize;
 
@@ -63,12 +65,15 @@ impl Register {
         self.members.get(&person).unwrap_or_else(|| &self.leavers[&person]).address
     }
 
-    /// Where the coins go back to that `person` handed in `from` a key. If that key is now another's,
-    /// or has gone back to one who had it before, so have the coins.
-    pub(crate) fn refund_address(&self, person: Person, from: Address) -> Address {
+    pub(crate) fn stint_count(&self) -> usize {
+        self.stints.len()
+    }
+
+    /// Where the coins of a cash-out go back to. If its key is now another's, or has gone back to one who
+    /// had it before the request, so have the coins.
+    pub(crate) fn refund_address(&self, CashOut { person, from, stints, .. }: CashOut) -> Address {
         let holder = self.holders[&from];
-        let first = self.stints.iter().position(|it| *it == (from, holder));
-        let came_back = first.is_some_and(|at| self.stints[at..].contains(&(from, person)));
+        let came_back = self.stints[..stints].contains(&(from, holder));
         let was_moved = self.stints.iter().any(|it| it.1 == holder && it.0 != from);
         let is_theirs = came_back || was_moved && self.address_of(holder) == from;
         self.address_of(if is_theirs { holder } else { person })

@@ -219,6 +219,7 @@ impl World {
         for model in coming.chain([&mut self.model]) {
             model.end_release(ended);
             model.register.forget_stints();
+            model.fund.cash_outs.all.iter_mut().for_each(|it| it.stints = 0);
             model.upgraded_ms = last_ms;
         }
     }

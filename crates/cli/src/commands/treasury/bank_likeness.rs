@@ -25,7 +25,10 @@ pub(super) enum Known {
     /// From a record of 0.4.0 whose run the chain has.
     Run,
     /// From such a record with neither its run nor its file.
-    Nothing,
+    Nothing {
+        /// When it was last written. A copy may make that later, which only raises more doubts.
+        written_ms: u64,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,16 +42,15 @@ pub(super) enum Likeness {
 impl Known {
     /// Whether only the account that was paid shows whose request it was.
     pub(super) fn lacks_member(self) -> bool {
-        matches!(self, Self::Amount { .. } | Self::Nothing)
+        matches!(self, Self::Amount { .. } | Self::Nothing { .. })
     }
 
     /// Whether `request` is the paid one, which had this `number`.
     pub(super) fn likeness(self, number: u64, request: &Request) -> Likeness {
         let (found, shift) = (Marks::of(request), number.abs_diff(request.cash_out.number));
-        let may_have_run_again = |first_run_ms: u64| {
-            let was_held_by_then = found.stamp.is_none_or(|(held_ms, _)| held_ms <= first_run_ms);
-            found.time_ms > first_run_ms && was_held_by_then
-        };
+        let was_held_by = |ms: u64| found.stamp.is_none_or(|(held_ms, _)| held_ms <= ms);
+        let may_have_run_again =
+            |first_run_ms: u64| found.time_ms > first_run_ms && was_held_by(first_run_ms);
         let (is_same, may_be) = match self {
             Self::Marks(paid) if (paid.address, paid.amount) != (found.address, found.amount) => {
                 (false, false)
@@ -67,7 +69,9 @@ impl Known {
                 (shift == 0 && found.time_ms <= closed_ms, may_have_run_again(closed_ms))
             }
             Self::Run => (shift == 0, false),
-            Self::Nothing => (false, shift <= MOST_SHIFT),
+            Self::Nothing { written_ms } => {
+                (false, shift == 0 || shift <= MOST_SHIFT && was_held_by(written_ms))
+            }
         };
         match (is_same, may_be) {
             (true, _) => Likeness::Same,

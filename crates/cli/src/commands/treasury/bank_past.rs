@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
 use marrowgate_treasury::pain001::{BankAccount, Written};
@@ -252,7 +253,7 @@ impl Payment {
                 if !is_renumbered {
                     return false;
                 }
-            } else if is_renumbered && matches!(self.known, Known::Nothing) {
+            } else if is_renumbered && matches!(self.known, Known::Nothing { .. }) {
                 // With no time to go by, the member's request in an earlier run would pass for it.
                 return false;
             }
@@ -295,7 +296,10 @@ fn read_records(books: &Books, paths: &[PathBuf], runs: &[BankRun]) -> anyhow::R
             continue;
         }
         let is_closed = runs.iter().any(|it| it.seal == seal);
-        let unmarked = if is_closed { Known::Run } else { Known::Nothing };
+        let written = fs::metadata(path).and_then(|it| it.modified()).ok();
+        let written = written.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let written_ms = written.map_or(u64::MAX, |it| it.as_millis() as u64);
+        let unmarked = if is_closed { Known::Run } else { Known::Nothing { written_ms } };
         let payment = |number, known| Payment { number, known, found: Found::Lost };
         let from_record =
             |number| payment(number, record.marks(number).map_or(unmarked, Known::Marks));

@@ -353,7 +353,11 @@ fn write_old_record(office: &Office) -> String {
     })
     .to_string();
     let seal = Hash::of(record.as_bytes()).to_string();
-    office.write(&format!("bank-run-may-{seal:.8}.json"), &record);
+    let name = format!("bank-run-may-{seal:.8}.json");
+    office.write(&name, &record);
+    // A block's time may lag the clock, and no later request must seem older than the record.
+    let earlier = std::time::SystemTime::now() - std::time::Duration::from_secs(60);
+    std::fs::File::open(office.dir().join(name)).unwrap().set_modified(earlier).unwrap();
     record
 }
 
