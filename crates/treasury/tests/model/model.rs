@@ -384,14 +384,8 @@ impl Model {
                 let person = self.register.owner_of(at.sender).ok_or(Rule::MembersCashOut)?;
                 let (from, stage) = (at.sender, CashOutStage::Asked);
                 let stints = self.register.stint_count();
-                self.fund.cash_outs.all.push(CashOut {
-                    person,
-                    from,
-                    stints,
-                    amount,
-                    currency,
-                    stage,
-                });
+                let asked = CashOut { person, from, stints, amount, currency, stage };
+                self.fund.cash_outs.all.push(asked);
                 Ok((Verdict::Done, Rule::MembersCashOut))
             }
             &Request::CancelCashOut(number) => {
