@@ -1,0 +1,11 @@
+# F2030: a sole officer's stop moves the record date
+
+**Found by** a reading of the code, while record dates were being fixed for boards.
+
+**How it showed.** A member leaves while a sole officer's dividend runs. The officer cancels it and pays again under the same id, and the leaver gets nothing.
+
+**Cause.** The record date is kept with a proposal. A sole officer's one call both proposes and pays, and a cancel undoes all its writes.
+
+**Fix.** None has been tried yet. It needs an earlier call that only fixes the record date, which makes each such payout a block slower.
+
+**Test.** [`stamps/sole_officers_stop_moves_the_record_date`](../../known-bugs/cases/stamps/sole_officers_stop_moves_the_record_date.py), which is expected to fail.
