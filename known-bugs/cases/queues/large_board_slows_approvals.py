@@ -1,9 +1,9 @@
 """Approvals by a board of 255 take many times what they weigh, so one block of them outlasts its slot.
 
 A stranger seats 255 keys of their own on a contract's board, and each approves an upgrade and then another.
-From then on each approval searches the board once for every approval and every withdrawal on record, but
-weighs what a cancel does. The stranger sends a block of them, for one coin. Its processor time, signatures
-included, is held against that of a board of two. With --control both boards have two.
+From then on each word searches the board once for every approval and every withdrawal on record, but
+weighs what a cancel does. The stranger sends a block of withdrawals, for one coin. Its processor time, with
+signatures, is held against that of a board of two. With --control both boards have two.
 """
 
 import os
@@ -39,13 +39,16 @@ def flood(size: int) -> float:
     board = le(size, 4) + b"".join(decode(it.address) for it in members) + b"\1"
     assert rich.do(call(contract, "seat", board))["status"] == "succeeded"
 
-    def approval(member: Account) -> Signed:
-        digest = os.urandom(32)
-        fields = {"type": "approve_upgrade", "contract": contract, "digest": digest.hex()}
-        return member.sign((bytes([51]) + decode(contract) + b"\1" + digest, fields), expires=2**47)
+    def word(member: Account, digest: bytes, now: int) -> Signed:
+        fields = {"type": "approve_upgrade", "contract": contract, "digest": digest.hex() or None}
+        action = bytes([51]) + decode(contract) + bytes([bool(digest)]) + digest
+        return member.sign((action, fields), expires=now + 30 * 86_400_000)
 
-    assert net.ended(rich.post([approval(it) for it in members * 2])[-1])["status"] == "succeeded"
-    signed = [approval(members[it % size]) for it in range(APPROVALS)]
+    for _ in range(2):
+        now = net.get("/v1/status")["confirmed"]["time"]
+        approvals = rich.post([word(it, os.urandom(32), now) for it in members])
+        assert net.ended(approvals[-1])["status"] == "succeeded"
+    signed = [word(members[it % 2], b"", now) for it in range(APPROVALS)]
     assert net.reach(net.height() + 1)
     before, first = seconds(), net.height()
     lists = ThreadPoolExecutor(3).map(rich.post, [signed[it::3] for it in range(3)])

@@ -13,7 +13,9 @@ use crate::{Cause, Result};
 impl Block {
     /// Why a transaction must fail, if it is an approval that has been overtaken.
     pub(super) fn overtaken(&mut self, body: &Body) -> Result<Option<Cause>> {
-        let (dated, now) = (body.expires.map(signed_at), self.world.time);
+        let now = self.world.time;
+        // Nothing could overtake a date that is still to come, so that counts as none.
+        let dated = body.expires.map(signed_at).filter(|&it| it <= now);
         let (contract, signed) = match &body.action {
             // One with no date could be of any age.
             &Action::ApproveUpgrade { contract, digest: Some(_) } => {

@@ -44,7 +44,7 @@ enum Command {
     Events(events::Events),
     /// End a contract's running call, as its authority or one of its board
     Stop(authority::Stop),
-    /// Hand on the right to stop a contract's calls
+    /// Hand on the right to stop a contract's calls, and to replace its code if it is upgradable
     Authority(authority::SetAuthority),
     /// Keep a place for the long calls of some contracts, as the chain's steward
     Reserve(authority::Reserve),

@@ -17,7 +17,8 @@ use crate::Global;
 pub(super) struct Appoint {
     #[command(flatten)]
     who: Dismiss,
-    /// Let them propose anything, and approve nothing
+    /// Let them propose, but not approve. Alone, they can export and settle bank runs, cancel any
+    /// cash-out and discard lists. They cannot propose anything about members' keys or invitations
     #[arg(long, conflicts_with = "registrar", required_unless_present = "registrar")]
     clerk: bool,
     /// Also let them admit and remove members and change shares alone, within the two limits

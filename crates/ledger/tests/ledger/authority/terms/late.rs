@@ -93,3 +93,14 @@ fn of_two_invitations_one_counts_wherever_their_ranges_meet_and_whenever_they_co
     assert_eq!([4, 5].map(|it| coop.denial(1, it)), [None, Some(Denial::Superseded)]);
     assert_ne!(coop.denial(2, 5).is_some(), coop.denial(3, 5).is_some());
 }
+
+#[test]
+fn a_distant_expiry_does_not_carry_an_approval_past_its_withdrawal() {
+    let mut coop = Coop::under(Rules::CURRENT);
+    let [approval, _] = coop.upgrading(script());
+    let body = coop.dated(ANN, approval).body().clone();
+    let late =
+        Transaction::new(Body { expires: Some(Timestamp(1 << 47)), ..body }, Signature::ZERO);
+    coop.act(ANN, Action::ApproveUpgrade { contract: coop.fund, digest: None }).unwrap();
+    assert!(!coop.succeeds(late.unwrap()));
+}
