@@ -156,7 +156,7 @@ impl Producer {
             now,
         );
         load_proofs(&**disk)?.iter().for_each(|proof| consensus.recall(proof));
-        let decided = succession.last_certificate();
+        let decided = succession.last_certificate().filter(|it| tree.knows(it.block.hash));
         for certificate in decided.iter().chain(&tree.best_final).chain(&tree.best_confirmed) {
             consensus.learn(now, certificate.clone());
         }
@@ -347,11 +347,14 @@ impl Producer {
             Action::Save(record) => {
                 let (votes, disk) = (self.votes.clone(), around.disk.clone());
                 let handovers = std::mem::take(&mut self.unsaved_handovers);
+                let roster = around.io.committee.roster().len();
                 let save = move || {
                     if !handovers.is_empty() {
                         save_handovers(&*disk, &handovers)?;
                     }
-                    Ok(votes.lock().save(&record).map(|()| VotesSaved)?)
+                    let mut votes = votes.lock();
+                    votes.set_roster(roster);
+                    Ok(votes.save(&record).map(|()| VotesSaved)?)
                 };
                 around.io.act(crate::Action::Run(Job::new(JobKind::SaveVotes, save)));
             }
