@@ -29,10 +29,8 @@ pub struct Verifier {
     pub(crate) epochs: SharedEpochs,
     /// This node's, by which it has a seat or not.
     pub(crate) key: Address,
-    /// Whether it may take blocks from followers although it is a producer.
+    /// Whether it may take blocks or state from followers although it is a producer.
     pub(crate) asks_followers: bool,
-    /// Whether it may take chunks from them, since it has started with a damaged state.
-    pub(crate) mends_state: bool,
     pub(crate) segment_blocks: u64,
     /// What has been checked before, and is not checked again.
     pub(crate) pool: Pool,
@@ -214,12 +212,7 @@ impl Verifier {
             | Message::Tending(Tending::Beat)
             | Message::Pulse(_) => {}
             Message::Reply { response, .. } => {
-                let mends = self.mends_state
-                    && matches!(
-                        response,
-                        Response::Chunks(_) | Response::Nothing | Response::Checkpoint { .. }
-                    );
-                let asked = asks_followers || mends || from.producer().is_some();
+                let asked = asks_followers || from.producer().is_some();
                 require_seats(asked, "producers ask nothing of followers")?;
                 return self.response(committees, response);
             }

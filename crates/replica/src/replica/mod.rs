@@ -126,7 +126,6 @@ impl Replica {
                 epochs,
                 key: config.key.address(),
                 asks_followers: asks_followers || config.trust_disk || mends_state,
-                mends_state,
                 segment_blocks: config.segment_blocks,
                 pool: mempool.pool(),
                 checked: batches.checked(),
