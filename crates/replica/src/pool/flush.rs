@@ -101,7 +101,7 @@ impl Around<'_> {
     fn cancels_to_pass_on(&self, to: Peer, unheard: &BTreeSet<ProducerId>) -> Vec<HeldBatch> {
         let is_wanted =
             |author| to.producer().is_some_and(|it| it != author) && unheard.contains(&author);
-        let batches = self.batches.others_cancels().filter(|it| is_wanted(it.author()));
+        let batches = self.batches.others_cancels(is_wanted);
         let most_bytes = PASSED_ON_BYTES / self.io.committee.size();
         fill(most_bytes, batches.cloned(), |batch| batch.size_bytes())
     }

@@ -229,10 +229,15 @@ impl Batches {
             || self.total_fill(kind) < limit
     }
 
-    /// The other authors' batches that hold a cancel, each author's oldest first.
-    pub(crate) fn others_cancels(&self) -> impl Iterator<Item = &HeldBatch> {
+    /// The batches that hold a cancel, of the other authors that are wanted, each one's oldest first. Those
+    /// of the rest are not looked at, since a halt can leave tens of thousands.
+    pub(crate) fn others_cancels(
+        &self,
+        is_wanted: impl Fn(ProducerId) -> bool,
+    ) -> impl Iterator<Item = &HeldBatch> {
         let backlogs = CANCEL_KINDS.into_iter().flat_map(|kind| self.backlogs_of(kind));
-        let others = backlogs.filter(|&(author, _)| Some(author) != self.me);
+        let others =
+            backlogs.filter(move |&(author, _)| Some(author) != self.me && is_wanted(author));
         let batches =
             others.flat_map(|(_, it)| it.hashes.values()).map(|it| &self.entries[it].batch);
         batches.filter(|batch| batch.transactions().iter().any(|it| named(it).is_some()))
