@@ -9,6 +9,10 @@ sent again. So a slow reader got more to read: 44,000 messages from one peer in 
 
 **Fix.** Flushes and repairs send bundles. After a flush, the next request of that peer is ignored for 1 ms more for each batch, and at most 2 s more.
 
+**That was not enough.** The real case still made no block in 120 s. A profile showed the replica's thread looking through all 20,000 batches for each request, to find those of the few authors that the asker
+does not hear. It now looks only at those authors' batches. The case then passed on a machine with three times as many busy threads as cores. Its processor time went from 1,364 s to 645 s with the first
+fix, and to 165 s with both. Each figure is from one run, and the first two runs never ended.
+
 **Cost.** After a second gap, a flush of thousands of batches may come 2 s later. It is awaited for 10 s.
 
-**Test.** `a_producer_that_is_slow_to_read_a_flush_is_not_buried_in_further_ones` in `crates/sim/tests/cluster/halts.rs`.
+**Test.** `a_producer_that_is_slow_to_read_a_flush_is_not_buried_in_further_ones` in `crates/sim/tests/cluster/halts.rs`. Only the case of F303, on busy cores, shows the second cause.
