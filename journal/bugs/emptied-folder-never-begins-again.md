@@ -10,4 +10,4 @@
 
 **Test.** `known-bugs/run copies/emptied_folder_never_begins_again`.
 
-**Cost, and what is left.** A bucket that is emptied under a running node still gets one parcel. It must be emptied again, or replaced as the log says.
+**Cost, and what is left.** [F2131](emptied-bucket-is-never-filled-again.md) covers buckets.

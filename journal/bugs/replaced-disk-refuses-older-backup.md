@@ -10,4 +10,4 @@
 
 **Test.** `known-bugs/run backups/replaced_disk_refuses_older_backup`, which shows the bug on 0.4.0.
 
-**Cost, and what is left.** The refusal remains if the home lacks that very seal, or the backup has no complete segment.
+**Cost, and what is left.** [F2135](unsealed-home-refuses-older-backup.md) covers a home that lacks that very seal.

@@ -10,4 +10,6 @@
 
 **Test.** `known-bugs/run backups/slow_bucket_never_catches_up`, which shows the bug on 0.4.0.
 
-**Cost, and what is left.** The first tries are wasted.
+That was not enough: the case failed once on a loaded machine. Tries of 24 s and 38 s could both be wasted before one that needs 35 s. So parcels now begin at 256 KiB, double while each is sent within 2 s, and begin again after one that takes 8 s.
+
+**Cost, and what is left.** A fast link needs five more parcels to reach the full size. A large block, a joined parcel or a state's part can still waste tries. A link below 4 KiB a second never carries a large one.

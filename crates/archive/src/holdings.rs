@@ -166,7 +166,7 @@ impl Archive {
     }
 
     /// The final segments of which this node has neither its share nor all the blocks.
-    fn absent(&self) -> Ranges {
+    pub(crate) fn absent(&self) -> Ranges {
         let segment_store = &self.store.segment_store;
         let last = self.frontier.checked_sub(1).filter(|_| segment_store.share().next().is_some());
         let all: Ranges = last.map(|last| 0..=last).into_iter().collect();

@@ -269,7 +269,8 @@ impl Merged {
     ///
     /// A node that has fetched its pieces knows no hashes of old blocks, but its seals show the same up to
     /// a segment's end. Such a source is read only that far, and the result says whether there is one.
-    pub(super) fn relate(&mut self, inventory: &Inventory) -> Result<bool, Flaw> {
+    /// Only a restore that `is_partial` passes over complete segments in this way.
+    pub(super) fn relate(&mut self, inventory: &Inventory, is_partial: bool) -> Result<bool, Flaw> {
         let mut cuts = Vec::new();
         let newest = self.newest();
         let held = newest.blocks.held();
@@ -284,10 +285,19 @@ impl Merged {
                 Some(hash) if hash != end.hash => {
                     return Err(Flaw::Branches { one, other, height: end.height });
                 }
-                None if !inventory.blocks.covers(end.height.0 + 1..=reached) => {
+                None if !inventory.blocks.covers(end.height.0 + 1..=reached)
+                    && !self.leads_to_a_seal(inventory, end.height) =>
+                {
                     // The node's own data is never taken back, so all of it must be of the branch.
-                    let cut = self.sealed_alike(inventory, end.height).filter(|_| !source.is_own);
-                    cuts.push((index, cut.ok_or(Flaw::Unrelated { one, other })?));
+                    let complete = 0..self.layout().segment_of(end.height.next());
+                    let tried = complete.rev().take(if is_partial { usize::MAX } else { 1 });
+                    let cut = self.sealed_alike(inventory, tried).filter(|_| !source.is_own);
+                    let unrelated = Flaw::Unrelated { one, other };
+                    let Some(cut) = cut else { return Err(unrelated) };
+                    if end.height.0 - cut.0 >= self.layout().segment_blocks {
+                        tracing::warn!("passing over its blocks after {cut}: {unrelated}");
+                    }
+                    cuts.push((index, cut));
                 }
                 _ => {}
             }
@@ -296,12 +306,23 @@ impl Merged {
         Ok(!cuts.is_empty())
     }
 
-    /// The end of the last complete segment up to `height`, if the newest source's seal is of those very blocks.
-    fn sealed_alike(&self, inventory: &Inventory, height: Height) -> Option<Height> {
-        let segment = self.layout().segment_of(height.next()).checked_sub(1)?;
+    /// Whether the blocks after `height` lead without a gap to a segment that the newest source has sealed.
+    fn leads_to_a_seal(&self, inventory: &Inventory, height: Height) -> bool {
+        let is_reached =
+            |it: &u64| inventory.blocks.covers(height.0 + 1..=*self.layout().heights_of(*it).end());
+        let later = self.layout().segment_of(height.next())..self.segments().end;
+        self.sealed_alike(inventory, later.take_while(is_reached)).is_some()
+    }
+
+    /// The end of the first of `segments` of which the newest source has a seal, if that is of those very blocks.
+    fn sealed_alike(
+        &self,
+        inventory: &Inventory,
+        mut segments: impl Iterator<Item = u64>,
+    ) -> Option<Height> {
+        let (segment, seal) = segments.find_map(|it| Some((it, self.newest().seal(it)?)))?;
         let (first, last) = self.layout().heights_of(segment).into_inner();
-        let stripes =
-            Vec::from_iter(self.newest().seal(segment)?.table.stripes.iter().map(|it| it.hash));
+        let stripes = Vec::from_iter(seal.table.stripes.iter().map(|it| it.hash));
         let sealed = SegmentHash { first_height: Height(first), hash: Hash::of(&encode(&stripes)) };
         inventory.segments.contains(&sealed).then_some(Height(last))
     }

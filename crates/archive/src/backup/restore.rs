@@ -47,7 +47,9 @@ pub struct Restored {
     pub restarts: Vec<Hash>,
     /// The node's last final block.
     pub final_height: Height,
-    /// Whether its state and log were brought forward. If not, they were as new as every backup.
+    /// The last final block that it or a backup tells of. Only a partial restore ends before that.
+    pub newest_height: Height,
+    /// Whether its state and log were brought forward.
     pub has_advanced: bool,
     /// The segments that were written.
     pub segments: u64,
@@ -93,7 +95,7 @@ impl Restore {
         let forgotten = sources.iter().fold(Ranges::default(), |all, it| all.with(&it.forgotten));
         let mut merged = Merged::whole(sources)?;
         let mut inventory = merged.inventory()?;
-        if merged.relate(&inventory)? {
+        if merged.relate(&inventory, choices.is_partial)? {
             inventory = merged.inventory()?;
         }
         let known = merged.sources.iter().map(|it| &it.setup.archive.committees);
@@ -187,6 +189,18 @@ impl Restore {
         let lacking = self.lost().with(&self.lacking());
         let undeclared = lacking.without(&self.merged.layout().heights_in(&self.forgotten));
         if undeclared.is_empty() { Ok(()) } else { Err(Flaw::Lacks(undeclared)) }
+    }
+
+    /// The forgotten segments that this restore neither brings back nor ends before. A follower keeps no
+    /// complete segment, so it brings none back to the chain.
+    fn still_forgotten(&self) -> Ranges {
+        let (layout, all) = (self.merged.layout(), Ranges::from(1..=self.merged.last().0));
+        let unkept =
+            if self.keeps_history() { Ranges::default() } else { layout.complete_in(&all) };
+        layout
+            .touched_by(&all.without(&self.inventory.blocks))
+            .with(&unkept)
+            .within(&self.forgotten)
     }
 
     fn keeps_history(&self) -> bool {
@@ -317,6 +331,8 @@ impl Restore {
         let mut writer = Writer {
             restored: Restored {
                 final_height: self.merged.last(),
+                newest_height: (self.merged.sources.iter().map(Source::last_known))
+                    .fold(self.merged.last(), Height::max),
                 has_advanced: self.advances(),
                 lacking: self.lacking(),
                 has_pieces_only: self.setup.archive.me.is_some()
@@ -369,14 +385,14 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     fn run(&mut self) -> Result<(), Flaw> {
-        let Restore { disk, merged, base, forgotten, .. } = self.plan;
+        let Restore { disk, merged, base, .. } = self.plan;
         if base.is_some() {
             self.mark()?;
             let versions = merged.sources.iter().map(|source| source.blocks.log().version());
             self.blocks.log().require(versions.max().unwrap_or_default())?;
             self.blocks.doubt_above(merged.sources[0].last())?;
         }
-        forget::add(&**disk, forgotten)?;
+        forget::change(&**disk, |_| self.plan.still_forgotten())?;
         merged.segments().try_for_each(|segment| self.segment(segment))?;
         if let Some((base, tip)) = base.as_ref().zip(merged.tip.as_ref()) {
             self.start_replay(merged.last())?;

@@ -151,6 +151,11 @@ impl Source {
         self.judge_by(self.succession.clone());
     }
 
+    /// Counts as given up only the `holes` that its manifest admits. Other blocks had come back.
+    pub fn excuse_only(&mut self, holes: &Ranges) {
+        self.forgotten = self.blocks.segment_store.touched_by(holes).within(&self.forgotten);
+    }
+
     /// The last final block that it is known to have held.
     pub(super) fn last_known(&self) -> Height {
         self.recorded.max(self.due.unwrap_or_default())

@@ -37,19 +37,28 @@ pub(crate) fn run(
         committee,
         restarts,
         final_height,
+        newest_height,
         has_advanced,
         segments,
         lacking,
         unverified,
         has_pieces_only,
     } = marrowgate_node::restore(&Home::new(&home), &places, choices)?;
+    let is_short = final_height < newest_height;
     let mut lines = vec![match has_advanced {
         true => format!("Restored {} up to final block {final_height}.", home.display()),
+        false if is_short => format!("{} stays at final block {final_height}.", home.display()),
         false => format!(
             "{} was already as new as every backup, at final block {final_height}.",
             home.display()
         ),
     }];
+    if is_short {
+        lines.push(format!(
+            "Later blocks, up to {newest_height}, were final and could not be restored. Unless a peer has \
+             them, starting with --trust-disk gives them up."
+        ));
+    }
     lines.push(format!("Wrote {segments} segments of history."));
     if !lacking.is_empty() {
         lines.push(format!("It lacks blocks {lacking}."));
@@ -71,6 +80,7 @@ pub(crate) fn run(
     let mut value = json!({
         "home": home.to_string_lossy(),
         "final_height": final_height,
+        "newest_height": newest_height,
         "advanced": has_advanced,
         "segments": segments,
         "lacking": lacking,

@@ -105,6 +105,12 @@ pub enum BackupError {
         "{0} can restore no block yet: wait until `marrowgate_backup_height` is above 0 on its node"
     )]
     NotBegun(PathBuf),
+    #[error(
+        "{0} has no state yet from after its gap, which ends at block {1}: wait until \
+         `marrowgate_backup_height` is above 0 on its node. Until then `restore --partial` takes what \
+         lies before the gap"
+    )]
+    AcrossGap(PathBuf, u64),
     #[error("{0} has later blocks than this node")]
     Ahead(PathBuf),
     #[error(
@@ -279,6 +285,9 @@ pub fn verify(path: &Path, genesis: Option<Genesis>, may_be_short: bool) -> Resu
         return Err(BackupError::Damaged { path: path.into(), files });
     }
     let promised = manifest.as_ref().map(|it| it.contents.as_ref());
+    if let Some(gap) = promised.flatten().and_then(continuous::catalog::gap_after_state) {
+        return Err(BackupError::AcrossGap(path.into(), gap));
+    }
     let source = place.source(&setup, manifest.as_ref())?;
     let committee = source.committee();
     let contents = backup::verify(source, promised != Some(None));

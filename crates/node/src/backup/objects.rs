@@ -160,7 +160,7 @@ impl Objects {
     pub(super) fn put(&self, name: &str, bytes: &[u8]) -> Result<FileHash> {
         // The library would make the folder anew under a volume that is no longer mounted.
         check_exists(&self.place)?;
-        // No backup could begin in a folder that has been emptied, if this were left there.
+        // The empty folder that such a volume leaves lies on the machine's own disk.
         let is_emptied = || matches!(self.place.join(MANIFESTS).try_exists(), Ok(false));
         if !is_url(&self.place) && is_content(name) && is_emptied() {
             return Err(BackupError::Manifest(self.place.clone(), BadManifest::Missing));

@@ -168,7 +168,10 @@ impl Place {
     pub(super) fn manifest(&self) -> Result<Option<Manifest>> {
         if let Some((objects, _)) = &self.continuous {
             let path = self.path.clone();
-            let has_begun = |it: &Contents| catalog::restorable(it).0 > 0;
+            // A gap after its state leaves it all the blocks before that gap.
+            let has_begun = |it: &Contents| {
+                it.checkpoint_height.0 > 0 || it.final_height.0 > 0 && !it.holes.contains(1)
+            };
             return match catalog::latest(objects)?.map(|it| (it.manifest, it.is_damaged)) {
                 Some((found, _)) if found.contents.as_ref().is_some_and(has_begun) => {
                     Ok(Some(found))
@@ -248,6 +251,7 @@ impl Place {
         }?;
         if let Some(contents) = manifest.and_then(|it| it.contents.as_ref()) {
             source.expect(contents.final_height, contents.certificate.as_ref());
+            source.excuse_only(&contents.holes);
         }
         Ok(source)
     }

@@ -217,10 +217,14 @@ pub(super) fn holds_state(name: &str) -> bool {
     stem(name) == STATE_LIST || part(name).is_some()
 }
 
-/// The last block that a backup with these `contents` can restore. No state leads across a hole.
+/// The end of the last hole, unless the state is from after that. No state leads across a hole.
+pub(in crate::backup) fn gap_after_state(contents: &Contents) -> Option<u64> {
+    contents.holes.last().filter(|&it| it > contents.checkpoint_height.0)
+}
+
+/// The last block of a backup with these `contents`, if it can restore that, and otherwise 0.
 pub(in crate::backup) fn restorable(contents: &Contents) -> Height {
-    let has_state = contents.holes.last() <= Some(contents.checkpoint_height.0);
-    if has_state { contents.final_height } else { Height::ZERO }
+    gap_after_state(contents).map_or(contents.final_height, |_| Height::ZERO)
 }
 
 /// All that some files lead to.

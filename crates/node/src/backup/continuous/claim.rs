@@ -5,14 +5,16 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
 
 use marrowgate_disk::{if_found, replace_file, sync_name};
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
-use marrowgate_types::{Address, Certificate, Hash, Height, Ranges};
+use marrowgate_types::{Address, BlockRef, Certificate, Hash, Height, Ranges};
 
-use super::Origin;
-use super::catalog::{self, Beyond, Latest, MANIFESTS, Names, WRITER};
-use crate::backup::objects::{Objects, hash, is_url};
+use super::catalog::{self, Beyond, FOLDERS, Latest, MANIFESTS, Names, WRITER, is_content};
+use super::packer::Packer;
+use super::{Origin, POLL, Progress};
+use crate::backup::objects::{Listing, Objects, hash, is_url};
 use crate::backup::place::{GENESIS, check_outside, is_clutter};
 use crate::backup::{BackupError, Result, at};
 
@@ -36,10 +38,11 @@ pub(super) fn open(origin: &Origin, place: &Path) -> Result<Objects> {
     Objects::open(place)
 }
 
-/// The last manifest's name, and the last sound manifest. If the place is new and empty, it makes the first.
+/// The last manifest's name, and the last sound manifest. If the place has none, it makes the first.
 pub(super) fn adopt(
     origin: &Origin,
     objects: &Objects,
+    progress: &Progress,
     names: &Names,
 ) -> Result<(String, Manifest)> {
     let (place, record): (PathBuf, _) =
@@ -60,7 +63,7 @@ pub(super) fn adopt(
         }
         Some(Latest { name, manifest, .. }) => claim(origin, objects).map(|()| (name, manifest)),
         None if is_recorded => Err(BackupError::Vanished { place, record: record.clone() }),
-        None => begin(origin, objects, names),
+        None => begin(origin, objects, progress, names),
     }?;
     if let Some(folder) = folder.filter(|_| !is_recorded) {
         replace_file(&record, &folder).map_err(at(&record))?;
@@ -68,9 +71,7 @@ pub(super) fn adopt(
     Ok(latest)
 }
 
-/// What takes the place of manifests that are all damaged. It promises every block up to the last that the
-/// parcels prove, and names none. So the node must be on their branch, and it sends them all again. Until
-/// it has, it promises nothing, and the old parcels stay.
+/// What takes the place of manifests that are all damaged.
 fn stand_in(origin: &Origin, objects: &Objects) -> Result<Option<Latest>> {
     let last = objects.all_in(MANIFESTS)?.into_keys().rfind(|it| catalog::number(it).is_some());
     let json = origin.genesis_json();
@@ -80,18 +81,26 @@ fn stand_in(origin: &Origin, objects: &Objects) -> Result<Option<Latest>> {
     if objects.get_readable(GENESIS)?.is_none_or(|found| found != json) {
         return Ok(None);
     }
-    let genesis = FileHash { name: GENESIS.into(), bytes: json.len() as u64, hash: hash(&json) };
-    let empty = bare_manifest(origin, genesis.clone(), None);
-    let Some(proof) = Beyond::read(objects, &empty)?.proof else { return Ok(None) };
-    let mut manifest = bare_manifest(origin, genesis, Some(&proof));
-    if let Some(contents) = &mut manifest.contents {
-        contents.holes = origin.blocks.given_up()?.within(&(1..=contents.final_height.0).into());
+    let (manifest, beyond) = of_parcels(origin, objects)?;
+    Ok(beyond.proof.map(|_| Latest { name, is_damaged: true, manifest }))
+}
+
+/// A manifest that promises every block up to the last that the parcels prove, and names none. So the node
+/// must be on their branch, and it sends them all again. Until it has, the metric promises nothing, and the
+/// old parcels stay.
+fn of_parcels(origin: &Origin, objects: &Objects) -> Result<(Manifest, Beyond)> {
+    let beyond = Beyond::read(objects, &bare_manifest(origin, None))?;
+    let mut manifest = bare_manifest(origin, beyond.proof.as_deref());
+    if let Some((contents, last)) = manifest.contents.as_mut().zip(beyond.certified) {
+        contents.holes = origin.blocks.given_up()?.within(&(1..=last.height.0).into());
     }
-    Ok(Some(Latest { name, is_damaged: true, manifest }))
+    Ok((manifest, beyond))
 }
 
 /// A manifest that names no block and no state.
-fn bare_manifest(origin: &Origin, genesis: FileHash, proof: Option<&Certificate>) -> Manifest {
+fn bare_manifest(origin: &Origin, proof: Option<&Certificate>) -> Manifest {
+    let json = origin.genesis_json();
+    let genesis = FileHash { name: GENESIS.into(), bytes: json.len() as u64, hash: hash(&json) };
     let contents = Contents {
         final_height: proof.map_or(Height::ZERO, |it| it.block.height),
         certificate: proof.cloned(),
@@ -122,18 +131,61 @@ fn claim(origin: &Origin, objects: &Objects) -> Result<()> {
     other.map_or(Ok(()), |other| Err(BackupError::Claimed(objects.place.clone(), other)))
 }
 
-fn begin(origin: &Origin, objects: &Objects, names: &Names) -> Result<(String, Manifest)> {
-    let place = objects.place.clone();
-    let is_foreign =
-        |name: &String| !["", GENESIS, MANIFESTS, WRITER].contains(&&**name) && !is_clutter(name);
+/// Waits until the node has come as far as a `block` of the place, and fails if it has another there.
+pub(super) fn check_branch(
+    origin: &Origin,
+    progress: &Progress,
+    block: BlockRef,
+    mut contents: Contents,
+) -> Result<()> {
+    let mut packer = Packer::new(origin, progress, Height(block.height.0 - 1), None);
+    loop {
+        if origin.views.borrow().finalized.block.height < block.height {
+            progress.warn(&BackupError::Ahead(progress.place()));
+        } else if packer.pack(block.height, &mut contents)?.is_some() || packer.is_given_up()? {
+            return match packer.parent.is_none_or(|own| own == block.hash) {
+                true => Ok(()),
+                false => Err(BackupError::OtherBranch(progress.place())),
+            };
+        }
+        sleep(POLL);
+    }
+}
+
+/// Puts the first manifest. The place may have what is left of a backup of this branch, since a node goes
+/// on putting objects until it notices that the place was emptied.
+fn begin(
+    origin: &Origin,
+    objects: &Objects,
+    progress: &Progress,
+    names: &Names,
+) -> Result<(String, Manifest)> {
+    let occupied = || BackupError::Occupied(objects.place.clone());
+    let is_known = |name: &String| name.split('/').any(is_clutter) || is_content(name);
+    let is_leftover = |found: Listing| !found.is_empty() && found.keys().all(is_known);
+    for name in objects.top()? {
+        let is_own = match &*name {
+            "" | GENESIS | MANIFESTS | WRITER => true,
+            _ if FOLDERS.contains(&&*name) => is_leftover(objects.all_in(&name)?),
+            _ => is_clutter(&name),
+        };
+        if !is_own {
+            return Err(occupied());
+        }
+    }
     let json = origin.genesis_json();
-    if objects.top()?.iter().any(is_foreign)
-        || objects.get(GENESIS)?.is_some_and(|found| found != json)
-    {
-        return Err(BackupError::Occupied(place));
+    if objects.get(GENESIS)?.is_some_and(|found| found != json) {
+        return Err(occupied());
+    }
+    let (manifest, Beyond { certified, unread, .. }) = of_parcels(origin, objects)?;
+    if unread > certified.map_or(Height::ZERO, |it| it.height) {
+        return Err(occupied());
+    }
+    if let Some((block, contents)) = certified.zip(manifest.contents.clone()) {
+        check_branch(origin, progress, block, contents)?;
     }
     claim(origin, objects)?;
-    let manifest = bare_manifest(origin, objects.put(GENESIS, &json)?, None);
+    objects.put(GENESIS, &json)?;
     let name = names.manifest(0);
     objects.put(&name, &manifest.to_json()).map(|_| (name, manifest))
 }

@@ -15,8 +15,13 @@ use marrowgate_types::{BlockHash, Height, encode};
 use super::{Origin, POLL, Progress};
 use crate::backup::{BackupError, Result};
 
-/// A parcel ends once it has this size.
-const PARCEL_BYTES: usize = 8 << 20;
+/// A parcel of this size is never sent again.
+pub(super) const SETTLED_BYTES: usize = 256 << 10;
+/// Parcels grow from that size to this one while each is sent within `QUICK`, and shrink if one takes
+/// `SLOW`. A put that times out is lost whole, so a slow link gets far only in small steps.
+const LARGEST_BYTES: usize = 8 << 20;
+const QUICK: Duration = Duration::from_secs(2);
+const SLOW: Duration = Duration::from_secs(8);
 /// How many seals that have not come are still asked for.
 const AWAITED_SEALS: usize = 32;
 /// How long the sending waits for a seal that peers must give.
@@ -35,6 +40,8 @@ pub(super) struct Packer<'a> {
     pub(super) parent: Option<BlockHash>,
     /// The last heights of the segments whose seals are yet to be packed.
     unsealed: VecDeque<Height>,
+    /// A parcel ends once it has this size.
+    full_bytes: usize,
 }
 
 impl<'a> Packer<'a> {
@@ -46,14 +53,24 @@ impl<'a> Packer<'a> {
         parent: Option<BlockHash>,
     ) -> Self {
         let ends = (1..=last.0).rev().map(Height).filter(|&it| origin.blocks.ends_segment(it));
-        Self { origin, progress, next: last.next(), parent, unsealed: ends.take(2).collect() }
+        let unsealed = ends.take(2).collect();
+        Self { origin, progress, next: last.next(), parent, unsealed, full_bytes: SETTLED_BYTES }
+    }
+
+    /// Fits the next parcels to a link that `took` so long for one of these `bytes`.
+    pub(super) fn adapt(&mut self, bytes: usize, took: Duration) {
+        if took >= SLOW {
+            self.full_bytes = SETTLED_BYTES;
+        } else if took <= QUICK && bytes >= self.full_bytes {
+            self.full_bytes = LARGEST_BYTES.min(2 * self.full_bytes);
+        }
     }
 
     /// The next blocks up to `last`, or as many as make a parcel, which it notes in `contents`. There
     /// is none if the first has been given up or does not come soon.
     pub(super) fn pack(&mut self, last: Height, contents: &mut Contents) -> Result<Option<Parcel>> {
         let (first, mut parcel) = (self.next, Vec::new());
-        while self.next <= last && parcel.len() < PARCEL_BYTES {
+        while self.next <= last && parcel.len() < self.full_bytes {
             let Some(item) = self.read_next(contents)? else { break };
             parcel.extend(encode(&item));
             if self.origin.blocks.ends_segment(self.next) {

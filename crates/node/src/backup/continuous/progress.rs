@@ -58,6 +58,10 @@ impl Progress {
         (standing.is_whole, standing.damaged) = (is_whole, damaged);
     }
 
+    pub(super) fn is_whole(&self) -> bool {
+        self.0.lock().is_whole
+    }
+
     pub(super) fn damaged(&self) -> BTreeSet<String> {
         self.0.lock().damaged.clone()
     }

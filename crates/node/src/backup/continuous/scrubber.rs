@@ -220,10 +220,12 @@ impl<'a> Scrubber<'a> {
                 && let Some((heights, parcel)) =
                     packer.pack(Height(*wanted.end()), &mut contents)?
             {
+                let began = Instant::now();
                 // What has been sent by then is kept.
                 let sent =
                     self.objects.put(&self.names.tagged(&catalog::parcel_stem(&heights)), &parcel);
                 let Ok(sent) = sent.inspect_err(|error| self.progress.warn(error)) else { break };
+                packer.adapt(parcel.len(), began.elapsed());
                 added.push(sent);
                 lacking.remove(heights);
             }

@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 
 use marrowgate_archive::backup::Item;
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
-use marrowgate_types::{BlockHash, BlockRef, Height, Ranges};
+use marrowgate_types::{BlockHash, Height, Ranges};
 use tokio::sync::watch;
 
 use super::catalog::{
     self, BLOCK_LIST, Beyond, Catalog, MANIFESTS, Names, STATE_LIST, heights, stem,
 };
-use super::packer::{Packer, Parcel};
+use super::packer::{Packer, Parcel, SETTLED_BYTES};
 use super::scrubber::{Committed, Repair, Scrubber};
 use super::upkeep::{Commit, SentState, Upkeep};
 use super::{Origin, POLL, Progress, RETRY, claim};
@@ -25,8 +25,7 @@ use crate::backup::{BackupError, Result, at};
 
 /// The least time from one parcel of new blocks to the next, since a bucket charges for each request.
 const PACE: Duration = Duration::from_secs(1);
-/// A parcel of this size is never sent again. Smaller ones are joined, this many at a time.
-const SETTLED_BYTES: usize = 256 << 10;
+/// Parcels below [`SETTLED_BYTES`] are joined, this many at a time.
 const JOINED: usize = 32;
 /// How many parcels move from the manifest to a list.
 const LISTED: usize = 64;
@@ -76,27 +75,6 @@ fn last_block(
     Ok(Item::all_in(&parcel).filter_map(hash).last().map_or(proved, |hash| (Height(height), hash)))
 }
 
-/// Waits until the node has come as far as a `block` of the place, and fails if it has another there.
-fn check_branch(
-    origin: &Origin,
-    progress: &Progress,
-    block: BlockRef,
-    mut contents: Contents,
-) -> Result<()> {
-    let mut packer = Packer::new(origin, progress, Height(block.height.0 - 1), None);
-    loop {
-        if origin.views.borrow().finalized.block.height < block.height {
-            progress.warn(&BackupError::Ahead(progress.place()));
-        } else if packer.pack(block.height, &mut contents)?.is_some() || packer.is_given_up()? {
-            return match packer.parent.is_none_or(|own| own == block.hash) {
-                true => Ok(()),
-                false => Err(BackupError::OtherBranch(progress.place())),
-            };
-        }
-        sleep(POLL);
-    }
-}
-
 fn number_of(manifest: &str) -> u64 {
     catalog::number(manifest).expect("it is a manifest")
 }
@@ -109,14 +87,14 @@ impl Sender<'_> {
         progress: &Progress,
     ) -> Result<Infallible> {
         let names = &Names::new();
-        let (committed_name, committed) = claim::adopt(origin, objects, names)?;
+        let (committed_name, committed) = claim::adopt(origin, objects, progress, names)?;
         let contents = committed
             .contents
             .clone()
             .ok_or(BackupError::Manifest(objects.place.clone(), BadManifest::Damaged))?;
         let (last, hash) = last_block(objects, &committed, &contents)?;
         if let Some(block) = Beyond::read(objects, &committed)?.certified {
-            check_branch(origin, progress, block, contents.clone())?;
+            claim::check_branch(origin, progress, block, contents.clone())?;
         }
         let ((commits, heard), (sent, states)) = (mpsc::channel(), mpsc::channel());
         let upkeep = Upkeep::new(origin, progress, names, &committed, sent)?;
@@ -232,7 +210,10 @@ impl Sender<'_> {
     /// Sends the next blocks up to `tip`, or as many as make a parcel. Says whether it had any.
     fn send_parcel(&mut self, tip: Height) -> Result<bool> {
         if let Some(parcel) = self.packer.pack(tip, &mut self.contents)? {
-            return self.add_parcel(parcel).map(|()| true);
+            let (bytes, began) = (parcel.1.len(), Instant::now());
+            self.add_parcel(parcel)?;
+            self.packer.adapt(bytes, began.elapsed());
+            return Ok(true);
         }
         if self.packer.is_given_up()? {
             self.contents.holes.set(self.packer.next.0, true);

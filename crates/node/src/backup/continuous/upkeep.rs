@@ -117,7 +117,8 @@ impl<'a> Upkeep<'a> {
             }
             // Commits that have queued up count as one, since they may be older than the listing.
             self.strays.1 = self.strays.1.saturating_sub(1);
-            if self.strays.1 == 0 {
+            // A manifest may promise blocks that only strays hold, until they have been sent again.
+            if self.strays.1 == 0 && self.progress.is_whole() {
                 let is_spare =
                     |it: &mut String| catalog::heights(it).is_none_or(|it| blocks.covers(it));
                 let strays = self.strays.0.extract_if(.., is_spare).collect();

@@ -1,0 +1,13 @@
+# F2132: blocks that came back stay given up
+
+**Found by** an independent, model-run test of upgrades and backups.
+
+**How it showed.** `restore` succeeded from a backup that had lost them, and the node counted nothing as lacking.
+
+**Cause.** The list of given-up segments only grew, and went into every backup.
+
+**Fix.** A full backup is excused only the holes in its manifest, which also covers backups that exist. A restore strikes out the segments that it brings back or ends before. A running node strikes one out when it gets its share again.
+
+**Test.** [`moves/found_blocks_stay_given_up`](../../known-bugs/cases/moves/found_blocks_stay_given_up.py).
+
+**Cost, and what is left.** A follower that keeps no history keeps its list, as does a node whose blocks came back under an earlier release, until its next restore. Their full backups are judged by the manifest.
