@@ -6,7 +6,7 @@
 
 **Cause.** The list of given-up segments only grew, and went into every backup.
 
-**Fix.** A full backup is excused only the holes in its manifest, which also covers backups that exist. A restore strikes out the segments that it brings back or ends before. A running node strikes one out when it gets its share again.
+**Fix.** A full backup is excused only the holes in its manifest, which also covers backups that exist. A restore strikes out the segments that it brings back or ends before. A running node strikes one out when it gets its share again. A first try watched only the segments that the node knew to be given up, and missed one that came back before it had read the list.
 
 **Test.** [`moves/found_blocks_stay_given_up`](../../known-bugs/cases/moves/found_blocks_stay_given_up.py), and [`backups/fetched_blocks_stay_given_up`](../../known-bugs/cases/backups/fetched_blocks_stay_given_up.py) for a running node.
 
