@@ -245,8 +245,10 @@ export interface AccountKeys {
   waiting: WaitingChange[];
   delay_ms: Whole;
   has_objected: boolean;
-  /** The keys whose dispute keeps it frozen. A node of 0.4.0 leaves this and the next out. */
+  /** The keys whose dispute keeps it frozen. A node of 0.4.0 leaves this and the next two out. */
   frozen_by?: Address[];
+  /** The keys that have ended their side of that dispute, and cannot join it again. */
+  given_up_by?: Address[];
   /** The last 32 keys that it has lost, which it never takes again. */
   former_keys?: Address[];
   /** The most fees that its sponsor would pay for it now. */
@@ -270,7 +272,14 @@ export interface Guardian {
   period_ms: Whole;
   /** Each officer, with the number that an approval names if they sign it now. Rules 4 have none. */
   bases?: [Address, number][] | null;
-  motions: { id: Hex; motion: Motion; approvers: Address[]; revocations: [Address, number][] }[];
+  motions: {
+    id: Hex;
+    motion: Motion;
+    approvers: Address[];
+    revocations: [Address, number][];
+    /** Why an approval would fail now, if it would. */
+    obstacle?: string | null;
+  }[];
 }
 
 /** What has become of a motion. It is `unknown` if no block has recorded it. */

@@ -9,6 +9,7 @@ import type { Contract } from "./contract.ts";
 import { Refused, WouldFail } from "./errors.ts";
 import { type Excerpt, type ImportTerms, misfit, PublishedImport } from "./imports.ts";
 import type { SigningKey } from "./key.ts";
+import { type Basis, isLast, lineAt, type Officers, type Word } from "./line.ts";
 import { strandsMoney } from "./recipient.ts";
 import type { Signer } from "./transaction.ts";
 import { pause } from "./transport.ts";
@@ -67,7 +68,7 @@ export type Proposal = { id: Hex; approvers: Address[] } & (
   | { part: "fund"; action: { order: PaymentOrder } }
   | { part: "register"; action: RegisterAction }
   | { part: "ballots"; action: BallotAction }
-  | { part: "accounts"; action: Motion; revocations: [Address, number][] }
+  | { part: "accounts"; action: Motion; revocations: [Address, number][]; obstacle?: string | null }
 );
 
 /** The moment whose members and shares a payment or a ballot goes by. */
@@ -84,6 +85,15 @@ interface Prospect {
   later_moves: string;
 }
 
+/** What lies before a new approval. */
+export interface Ahead {
+  mayBeLast: boolean;
+  /** Whether other calls go first. If none does, `mayBeLast` is certain. */
+  mustWait: boolean;
+  /** The payments that those will try to make, in order. */
+  payments: PaymentOrder[];
+}
+
 /** A member's row before and after some changes. It is null where they are no member. */
 export interface RowChange {
   id: string;
@@ -95,6 +105,8 @@ export interface RowChange {
 const UNITS = { any: 7_000, row: 11, move: 6, laterMove: 30, change: 200, returned: 80 };
 /** A payout offers at most this many times the unit price as its tip. */
 const TIP_CAP = 10n;
+/** Enough for the checks with which a payout begins. */
+const TRIAL_UNITS = 5_000;
 const IDS_PER_VIEW = 500;
 /** How many of an import's chunks are signed and sent together. */
 const WINDOW_CHUNKS = 1_000;
@@ -116,7 +128,7 @@ export class Board {
     this.#client = client.at("confirmed");
   }
 
-  officers(): Promise<{ addresses: Address[]; threshold: number }> {
+  officers(): Promise<Officers> {
     return view(this.treasury.register, "officers");
   }
 
@@ -127,15 +139,8 @@ export class Board {
 
   /** Those, and the `dead` payments, whose ids have been paid on other terms. */
   async allProposals(): Promise<{ live: Proposal[]; dead: Proposal[] }> {
-    const ofContract = async (part: "fund" | "register" | "ballots") => {
-      const all: Proposal[] = [];
-      for (;;) {
-        const after = all.at(-1)?.id ?? null;
-        const page = await view<Proposal[]>(this.#contract(part), "proposals", { after });
-        if (page.length === 0) return all;
-        all.push(...page.map((proposal) => ({ ...proposal, part }) as Proposal));
-      }
-    };
+    const ofContract = async (part: "fund" | "register" | "ballots") =>
+      (await this.listedBy(this.#contract(part))).map((it) => ({ ...it, part }) as Proposal);
     const [{ motions }, { addresses }, ...others] = await Promise.all([
       this.#client.guardian(this.treasury.register.info.address),
       this.officers(),
@@ -146,12 +151,78 @@ export class Board {
     const ofAccounts = motions.flatMap(({ id, motion, revocations, ...open }): Proposal[] => {
       const approvers = open.approvers.filter((approver) => addresses.includes(approver));
       return approvers.length
-        ? [{ part: "accounts", id, action: motion, approvers, revocations }]
+        ? [
+            {
+              part: "accounts",
+              id,
+              action: motion,
+              approvers,
+              revocations,
+              obstacle: open.obstacle,
+            },
+          ]
         : [];
     });
     const all = [...others.flat(), ...ofAccounts];
     const isDead = await Promise.all(all.map((it) => this.#isDead(it)));
     return { live: all.filter((_, at) => !isDead[at]), dead: all.filter((_, at) => isDead[at]) };
+  }
+
+  /** The proposals that one of the contracts lists as pending, less their `part`. */
+  async listedBy(contract: Contract): Promise<Proposal[]> {
+    const all: Proposal[] = [];
+    for (;;) {
+      const page = await view<Proposal[]>(contract, "proposals", { after: all.at(-1)?.id ?? null });
+      if (page.length === 0) return all;
+      all.push(...page);
+    }
+  }
+
+  /** What `officer`'s approval would find, once the calls that run or wait before it have ended. */
+  async ahead(proposal: Proposal, officer: Address): Promise<Ahead> {
+    const officers = await this.officers();
+    const suffice = (others: Iterable<Address>) =>
+      new Set(others).add(officer).size >= officers.threshold;
+    const ahead: Ahead = { mayBeLast: suffice(proposal.approvers), mustWait: false, payments: [] };
+    if (proposal.part === "accounts") return ahead;
+    const contract = this.#contract(proposal.part);
+    const line = await lineAt(this.#client, contract, officers);
+    if (line.length === 0) return ahead;
+    const listed = await this.listedBy(contract);
+    const now = await view<Basis>(contract, "basis");
+    const approvers = new Map(listed.map((it) => [it.id, it.approvers]));
+    const orders = new Map<Hex, PaymentOrder>();
+    const revoked = new Set<string>();
+    const stands = ({ basis, proposal, sender }: Word) =>
+      (["term", "cancels", "revocations"] as const).every((it) => basis?.[it] === now[it]) &&
+      !revoked.has(proposal + sender);
+    for (const word of line) {
+      const { proposal: id, sender, basis, isRunning } = word;
+      const others = approvers.get(id)?.filter((it) => it !== sender) ?? [];
+      if (word.method.startsWith("revoke")) {
+        approvers.set(id, others);
+        revoked.add(id + sender);
+      } else if (isRunning || stands(word)) {
+        const decides = isRunning
+          ? isLast(word, approvers.get(id), officers, now)
+          : others.length + 1 >= officers.threshold;
+        approvers.set(id, officers.addresses.includes(sender) ? [...others, sender] : others);
+        if (word.order) orders.set(id, word.order);
+        if (!decides || proposal.part !== "fund") continue;
+        // This finds even the order of a payout that runs on after its proposal has lapsed.
+        const args = { term: (basis ?? now).term, proposal: id };
+        const order =
+          orders.get(id) ?? (await view<PaymentOrder | null>(contract, "order_of", args));
+        if (order) ahead.payments.push(order);
+      }
+    }
+    // Any call in line may yet be cancelled, and any that seems to have lapsed may count.
+    const senders = line.filter(
+      (it) => it.proposal === proposal.id && !it.method.startsWith("revoke"),
+    );
+    const all = [...proposal.approvers, ...senders.map(({ sender }) => sender)];
+    const mayBeLast = suffice(all.filter((it) => officers.addresses.includes(it)));
+    return { ...ahead, mayBeLast, mustWait: true };
   }
 
   async #isDead({ part, action }: Proposal): Promise<boolean> {
@@ -332,27 +403,54 @@ export class Board {
     return this.#strands(arriving.flatMap(({ after }) => after?.address ?? []));
   }
 
-  /** What the approval of a payment or a ballot would fail with. */
+  /** What the approval of a payment, a ballot or a motion would fail with. */
   async #failure(proposal: Proposal, officer: Address): Promise<string | null> {
-    if (proposal.part !== "fund" && proposal.part !== "ballots") return null;
+    if (proposal.part === "accounts") return proposal.obstacle ?? null;
+    if (proposal.part === "register") return null;
     if (await this.#isDead(proposal)) return "its id has been paid";
-    const isLast = proposal.approvers.length + 1 >= (await this.officers()).threshold;
-    const record = isLast && proposal.part === "fund" && (await this.recordDate(proposal));
-    if (!record) {
-      const contract = this.#contract(proposal.part);
-      const args = { proposal: proposal.id, basis: await view(contract, "basis") };
-      return (await contract.simulate(officer, "approve_on", args)).failure?.message ?? null;
-    }
-    // A simulation would run the whole payout, so this makes the checks with which that begins.
-    if (await this.unfinishedImport())
-      return "the register is half loaded: finish the import first";
+    const contract = this.#contract(proposal.part);
+    const args = { proposal: proposal.id, basis: await view(contract, "basis") };
+    // A whole simulation would run the payout.
+    const isPayout = proposal.part === "fund" && !!(await this.recordDate(proposal));
+    const limit = isPayout ? { max_units: TRIAL_UNITS } : {};
+    const { failure } = await contract.simulate(officer, "approve_on", args, limit);
+    if (failure && !(isPayout && failure.code === "out_of_units")) return failure.message;
+    if (proposal.part !== "fund") return null;
+    const { mayBeLast, payments } = await this.ahead(proposal, officer);
+    return mayBeLast ? this.#shortfall(proposal.action.order, payments) : null;
+  }
+
+  /** Why the fund could not pay `order` after the `earlier` payments, if it could not. */
+  async #shortfall(order: PaymentOrder, earlier: PaymentOrder[]): Promise<string | null> {
     const [{ balance }, kept] = await Promise.all([
       this.#client.account(this.treasury.address),
       this.treasury.setAside("confirmed"),
     ]);
-    return costOf(proposal.action.order, record.members) + BigInt(kept) > BigInt(balance)
-      ? "the treasury holds too little beside what is set aside for cash-outs: transfer more to it first"
-      : null;
+    const cost = async (it: PaymentOrder) => {
+      const whole = costOf(
+        it,
+        it.kind === "Grant" ? (await this.#prospect(it)).record.members : "0",
+      );
+      const isReturn = typeof it.kind === "object" && "Returns" in it.kind;
+      // A return's coins may be among those that are set aside.
+      return isReturn ? (whole > BigInt(kept) ? whole - BigInt(kept) : 0n) : whole;
+    };
+    let left = BigInt(balance) > BigInt(kept) ? BigInt(balance) - BigInt(kept) : 0n;
+    const made = new Set<string>();
+    for (const it of earlier) {
+      // Asked after the balance was read, so that a payment which lands now counts only once.
+      if (made.has(it.id) || (await view(this.treasury.fund, "payment", { id: it.id }))) continue;
+      const amount = await cost(it);
+      if (amount > left) continue;
+      left -= amount;
+      made.add(it.id);
+    }
+    if (made.has(order.id)) return "a payment with its id is approved already, and is under way";
+    if ((await cost(order)) <= left) return null;
+    const beside = made.size
+      ? "the payments that are under way"
+      : "what is set aside for cash-outs";
+    return `the treasury holds too little beside ${beside}: transfer more to it first`;
   }
 
   /** What `officer` signs to approve. It lapses if what it depends on changes from now on. */
@@ -413,10 +511,7 @@ export class Board {
     return String(leading < cap ? leading : cap);
   }
 
-  async #unproven(
-    board: { addresses: Address[]; threshold: number },
-    officer: Address,
-  ): Promise<string | null> {
+  async #unproven(board: Officers, officer: Address): Promise<string | null> {
     const isProven = async (address: Address) =>
       address === officer || (await this.#client.account(address)).has_signed;
     const proven = (await Promise.all(board.addresses.map(isProven))).filter(Boolean).length;

@@ -79,7 +79,7 @@ export class Contract {
     caller: Address,
     method: string,
     args: object = {},
-    options: CallOptions = {},
+    options: CallOptions & { max_units?: Whole } = {},
   ): Promise<Simulation> {
     return this.#run("simulate", "confirmed", { caller, method, args, ...options });
   }

@@ -20,6 +20,11 @@ const LOOK_SHARE = 1 / 16;
 const HOLD_MS = 3_000;
 /** A browser opens six connections to a node, so further waits on a page do not have theirs held. */
 const holds = { free: "document" in globalThis ? 3 : Number.POSITIVE_INFINITY };
+/**
+ * What is lost is sent once for each look in a row that has missed it, up to this many times. With one
+ * copy alone, a round robin could give every look to a sound node and every copy to one that is cut off.
+ */
+const MAX_COPIES = 3;
 const MAX_REMEMBERED = 65_536;
 /** This many calls of 4 KB fit the 1 MB that nginx lets a request have by default. */
 const LIST_LENGTH = 100;
@@ -106,7 +111,7 @@ export class Delivery {
     const { level = "final", signal, onProgress } = options;
     const path = transactionPath(id);
     const began = performance.now();
-    let lastKnown = began;
+    let [lastKnown, misses] = [began, 0];
     let info: TransactionInfo | null = null;
     for (;;) {
       const asked = performance.now();
@@ -128,7 +133,9 @@ export class Delivery {
         throw new OutcomeUnknown(id, error);
       }
       if (info) lastKnown = performance.now();
-      else if (resend) await this.#resend(id, resend, lastKnown, signal);
+      misses = info ? 0 : Math.min(misses + 1, MAX_COPIES);
+      for (let copy = 0; resend && copy < misses; copy++)
+        await this.#resend(id, resend, lastKnown, signal);
       await pause(Math.max(0, asked + gapMs - performance.now()), signal).catch((error) =>
         Promise.reject(new OutcomeUnknown(id, error)),
       );
@@ -140,7 +147,7 @@ export class Delivery {
     type Verdicts = { transactions: Partial<Problem>[] };
     type Outcomes = { outcomes: (Pick<TransactionInfo, "id" | "status"> | null)[] };
     let open = transactions.map((body) => ({ id: transactionId(body), body }));
-    let [unknown, lastProgress] = [open, performance.now()];
+    let [unknown, lastProgress, misses] = [open, performance.now(), 0];
     const ask = <T>(path: string, request: Request) =>
       this.#http.request<T>(path, request).catch((error) => {
         throw new OutcomeUnknown(open[0]?.id ?? "", error);
@@ -149,8 +156,10 @@ export class Delivery {
       let refusal: Partial<Problem> | undefined;
       for (let at = 0; at < unknown.length && !refusal; at += LIST_LENGTH) {
         const body = unknown.slice(at, at + LIST_LENGTH).map((it) => it.body);
-        const reply = await ask<Verdicts>("/v1/transactions", { body });
-        refusal = reply.transactions.find(({ code }) => code !== undefined);
+        for (let copy = 0; copy < Math.max(misses, 1) && !refusal; copy++) {
+          const reply = await ask<Verdicts>("/v1/transactions", { body });
+          refusal = reply.transactions.find(({ code }) => code !== undefined);
+        }
       }
       await pause(LOOK_MS.pending);
       const outcomes: Outcomes["outcomes"] = [];
@@ -172,6 +181,7 @@ export class Delivery {
         throw new Error(refusal?.message ?? "the node does not keep what it is sent");
       }
       unknown = open.filter((_, at) => !outcomes[at]);
+      misses = unknown.length === 0 || refusal ? 0 : Math.min(misses + 1, MAX_COPIES);
       open = open.filter((_, at) => outcomes[at]?.status !== "succeeded");
     }
   }

@@ -1,50 +1,29 @@
 // What has become of a proposal.
 
-import { blake3 } from "@noble/hashes/blake3.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
-import { encodeValue } from "./abi.ts";
-import { addressBytes } from "./address.ts";
 import type { Computation, Hex, Level, MotionFate } from "./api.ts";
 import type { Board } from "./board.ts";
-import { integer, join } from "./borsh.ts";
 import type { Client } from "./client.ts";
 import type { Contract } from "./contract.ts";
+import { type Basis, isLast, proposalId, wordOf } from "./line.ts";
 
 /** An import or a recovery is `unfinished` from its last approval until its last call. */
 export type Fate = MotionFate | "unfinished";
 
-/** The id that a proposal of `action` has under the present officers. */
-async function proposalId(contract: Contract, action: object): Promise<Hex> {
-  const { term } = await contract.view<{ term: number }>("basis", {}, "confirmed");
-  const type =
-    contract.methods.find(({ name }) => name === "propose_on")?.inputs[0]?.type ?? "unit";
-  // The fund's action is its order, and an empty option.
-  const body =
-    "kind" in action ? [encodeValue(type, action), Uint8Array.of(0)] : [encodeValue(type, action)];
-  return bytesToHex(
-    blake3(join([addressBytes(contract.info.address), integer("u32", term), ...body])),
-  );
-}
-
 /** The calls that are carrying proposals out. A contract lists those as pending until they end. */
 export async function runningProposals(
   client: Client,
-  { treasury }: Board,
+  board: Board,
 ): Promise<Map<Hex, Computation>> {
-  const running = new Map<Hex, Computation>();
+  const [running, { fund, register, ballotBox }] = [new Map<Hex, Computation>(), board.treasury];
   for (const live of (await client.at("confirmed").computations()).computations) {
-    const contract = [treasury.fund, treasury.register, treasury.ballotBox].find(
-      ({ info }) => info.address === live.contract,
-    );
-    if (!contract || !/^(approve|propose)/.test(live.method)) continue;
-    const args = (await client.signedTransaction(live.id)).args as {
-      proposal?: Hex;
-      order?: object;
-      action?: object;
-    } | null;
-    const action = args?.order ?? args?.action;
-    const id = action ? await proposalId(contract, action) : args?.proposal;
-    if (id) running.set(id, live);
+    const contract = [fund, register, ballotBox].find(({ info }) => info.address === live.contract);
+    const word = contract && (await wordOf(client, contract, live));
+    if (!contract || !word || word.method.startsWith("revoke")) continue;
+    const [listed, officers] = await Promise.all([board.listedBy(contract), board.officers()]);
+    // Read last, so that it shows whatever has lapsed the others.
+    const now = await contract.view<Basis>("basis", {}, "confirmed");
+    const approvers = listed.find(({ id }) => id === word.proposal)?.approvers;
+    if (isLast(word, approvers, officers, now)) running.set(word.proposal, live);
   }
   return running;
 }

@@ -4,7 +4,13 @@
 // The chain leads from an account to its keys, and not back. So the browser notes a key's account once a
 // page has come upon it.
 
-import { type Address, type Key, memberNumber, type SigningKey } from "../client/index.ts";
+import {
+  type AccountKeys,
+  type Address,
+  type Key,
+  memberNumber,
+  type SigningKey,
+} from "../client/index.ts";
 import { keyOf, useKey } from "./device.ts";
 import { keyFor, useMembership } from "./member/membership.ts";
 import { confirmed } from "./node.ts";
@@ -22,6 +28,20 @@ export async function adopt(key: Key, account: Address): Promise<boolean> {
   keyFiles.value = { ...keyFiles.value, [account]: key.address };
   keep(ACCOUNTS, JSON.stringify(keyFiles.value));
   return true;
+}
+
+/** The accounts that were frozen when their keys were last read. */
+const frozen = new Set<Address>();
+
+export async function keysOf(account: Address): Promise<AccountKeys> {
+  const found = await confirmed.accountKeys(account);
+  frozen[found.frozen_by?.length ? "add" : "delete"](account);
+  return found;
+}
+
+/** It asks the node only about an account that has been seen frozen. */
+export async function isFrozen(account: Address): Promise<boolean> {
+  return frozen.has(account) && !!(await keysOf(account)).frozen_by?.length;
 }
 
 export function useActors(): Address[] {

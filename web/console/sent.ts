@@ -20,7 +20,7 @@ import {
   type TransactionInfo,
   transactionId,
 } from "../client/index.ts";
-import { signingKeyOf } from "./actors.ts";
+import { isFrozen, signingKeyOf } from "./actors.ts";
 import { LIVE, node, sender, unlessForgotten, useChain, useLoad } from "./node.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
@@ -115,6 +115,8 @@ export async function signAndSend(
   given: { key?: SigningKey; nonce?: number } = {},
 ): Promise<void> {
   const chain = chainId(await node.genesis());
+  // A node's denial would leave the outcome in doubt.
+  if (action.type !== "keys" && (await isFrozen(from))) throw new Error("your account is frozen");
   const key = given.key ?? (await signingKeyOf(from));
   if (!key) throw new Error("the key is no longer open");
   const transaction = await new Signer(chain, key, given.nonce).forAccount(from).signAsync(action);

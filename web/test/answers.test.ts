@@ -182,6 +182,6 @@ test("a cancel that cannot reach the node is not said to be on its way", async (
   await press("Cancel this transaction");
   await page.route(/\/v1\//, (route) => route.abort("connectionrefused"));
   await press("Sign and cancel");
-  await see("seems not to have been sent");
+  await see("may or may not have arrived");
   await miss("on its way");
 });

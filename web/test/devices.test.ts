@@ -111,6 +111,10 @@ test("stopping another device freezes the account until both agree", async (t) =
   await own.see("freezes the account");
   await own.press("Stop it");
   await own.see("Your account is frozen");
+  await own.open("pay", other.address, "1", "tea");
+  await own.press(/^Pay$/);
+  await own.see(/Your account is frozen\.|may have been paid/);
+  await own.miss("may have been paid");
   await send({ type: "end_dispute" });
   assert.deepEqual((await own.keys()).frozen_by, [key]);
   await own.press("End the dispute");

@@ -1,7 +1,7 @@
 // The console while a payout runs, in Chromium on a real node.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
+import { after, type TestContext, test } from "node:test";
 import { launch, visit } from "./browser.ts";
 import { Devnet, until } from "./devnet.ts";
 import { SmallCoop, signedBy } from "./small-coop.ts";
@@ -17,11 +17,15 @@ const [coop, bob] = await Promise.all([SmallCoop.create(net, ids), net.user("100
 const [member, asBob] = await Promise.all([coop.claimWithKey("m1"), signedBy(net, bob)]);
 await coop.run("bank offer", "--currency", "EUR", "--minimum", "5");
 await net.run("transfer", net.signer.address, "0", ...asBob);
+const clerk = await net.clerkOf(coop.fund);
 await coop.run("officers", net.signer.address, bob.address, "--threshold", "2");
 
 const callOf = (sender: string, status: string) =>
   until(async () => (await net.client.openCalls(sender)).calls.find((it) => it.status === status));
 
+const withdrawal = async (amount: string) =>
+  (await coop.run("withdraw", bob.address, amount, "--id", amount, "--key", clerk)).proposal ?? "";
+const [small, large] = [await withdrawal("50"), await withdrawal("500")];
 const { proposal = "" } = await coop.run("dividend", "900", "--id", "q1");
 await coop.run("approve", proposal, "--wait", "none", ...asBob);
 const payout = await callOf(bob.address, "running");
@@ -51,4 +55,26 @@ test("the sponsor's fee is not shown as a member's reserved money", async (t) =>
   await tab.open("account", member.account);
   await tab.see("Reserved");
   await omits(tab, /\b10\.00\d*[1-9]/);
+});
+
+/** The page of a withdrawal that lacks only Ann's approval, since Bob's waits behind the payout. */
+async function lastAnswer(t: TestContext, proposal: string) {
+  const { length } = (await net.client.openCalls(bob.address)).calls;
+  await coop.run("approve", proposal, "--wait", "none", ...asBob);
+  await until(async () => (await net.client.openCalls(bob.address)).calls.length > length);
+  const tab = await visit(t, browser, net.api);
+  await tab.open("proposal", coop.fund, proposal);
+  await tab.useKey(await net.key());
+  await tab.see("Sign and approve");
+  return tab;
+}
+
+test("an approval that waits counts towards the last", async (t) => {
+  await says(await lastAnswer(t, small), /yours may be the last approval/);
+});
+
+test("a payment for which the payout leaves no money is not promised", async (t) => {
+  const tab = await lastAnswer(t, large);
+  await says(tab, /too little beside the payments that are under way/);
+  await omits(tab, /carry this out/);
 });

@@ -170,3 +170,30 @@ test("a grant shows its total, and a new key when it takes effect", async (t) =>
   await tab.open("proposal", coop.fund, motion?.id ?? "");
   await tab.see("at once, since the account has no key");
 });
+
+test("a new key to which its member has objected is not promised", async (t) => {
+  const own = await SmallCoop.create(net, ["eve"]);
+  const { signing } = await own.claimWithKey("eve");
+  await own.run("replace-key", "eve", Key.generate().address);
+  await own.run("officers", ann.address, bob.address, "--threshold", "2");
+  const { proposal = "" } = await own.run("replace-key", "eve", Key.generate().address, ...asBob);
+  await net.run("account", "object", ...signing);
+  const tab = await asAnn(t, ["proposal", own.fund, proposal]);
+  await tab.see("Sign and approve");
+  await says(tab, /the member has objected/);
+  await omits(tab, /would carry this out/);
+  await assert.rejects(own.run("approve", proposal, "--dry-run"), /the member has objected/);
+});
+
+test("an officer whose seat is a member's account approves with its key", async (t) => {
+  const own = await SmallCoop.create(net, ["fay"]);
+  const { key, account, signing } = await own.claimWithKey("fay");
+  await net.run("transfer", ann.address, "0", ...signing);
+  await own.run("officers", ann.address, account, "--threshold", "2");
+  const { proposal = "" } = await own.run("withdraw", bob.address, "5", "--id", "tools");
+  const tab = await visit(t, browser, net.api);
+  await tab.open("proposal", own.fund, proposal);
+  await tab.useKey(key);
+  await tab.press("Sign and approve");
+  await tab.see("This has been carried out.");
+});

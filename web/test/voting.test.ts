@@ -173,7 +173,7 @@ test("a press that a stalled connection held up replaces no later vote", async (
   const send = await held;
   await vote(laptop, "no");
   await laptop.see("Your vote for no is final");
-  await phone.see(/Your vote for yes (is on its way|seems not to have been sent)/);
+  await phone.see(/Your vote for yes (is on its way|may or may not have arrived)/);
   release();
   send();
   await phone.see("Your vote for yes does not count");

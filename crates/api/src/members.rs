@@ -32,6 +32,10 @@ pub struct AccountKeys {
     #[serde(default)]
     #[schema(value_type = Vec<schema::Address>)]
     pub frozen_by: Vec<Address>,
+    /// The keys that have ended their side of that dispute, and cannot join it again.
+    #[serde(default)]
+    #[schema(value_type = Vec<schema::Address>)]
+    pub given_up_by: Vec<Address>,
     /// The last 32 keys that it has lost, which it never takes again.
     #[serde(default)]
     #[schema(value_type = Vec<schema::Address>)]
@@ -110,6 +114,9 @@ pub struct OpenMotion {
     /// Those who have revoked it, each with a number that their next approval of it can name.
     #[schema(value_type = Vec<(String, u32)>)]
     pub revocations: Vec<(Address, u32)>,
+    /// Why an approval would fail now, if it would.
+    #[serde(default)]
+    pub obstacle: Option<String>,
 }
 
 /// What has become of a motion.

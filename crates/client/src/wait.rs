@@ -29,6 +29,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(1);
 const LONGEST_SLEEP: Duration = Duration::from_millis(1_200);
 /// A wait sits out a halt that lasts this many times the client's patience.
 const HALT_PATIENCE: u32 = 4;
+/// The most copies that are sent between two looks.
+const MAX_COPIES: usize = 3;
 
 /// What to wait for, and for how long.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -159,19 +161,19 @@ impl Client {
         mut progress: impl FnMut(&TransactionInfo),
     ) -> Result<TransactionInfo> {
         let (client, began) = (self.at(Level::Confirmed), Instant::now());
-        let (mut last_known, mut may_be_open) = (began, resend.is_empty());
+        let (mut last_known, mut may_be_open, mut misses) = (began, resend.is_empty(), 0);
         loop {
             let asked = Instant::now();
             let gap = ((asked - began) / LOOK_SHARE).clamp(SHORTEST_GAP, LONGEST_GAP);
             let info = client.next_status(id, level, if may_be_open { gap } else { HOLD }).await?;
             if let Some(info) = &info {
-                last_known = Instant::now();
+                (last_known, misses) = (Instant::now(), 0);
                 may_be_open = matches!(info.status, TxStatus::Waiting | TxStatus::Running);
             }
             match info {
                 Some(info) if info.outcome().has_ended_at(level) => return Ok(info),
                 Some(info) => progress(&info),
-                None if !resend.is_empty() => self.submit_chunk(resend, vec![0], true).await?,
+                None if !resend.is_empty() => self.resend(resend, &[0], &mut misses).await?,
                 None if last_known.elapsed() > UNKNOWN_TIME => {
                     self.require_whole_history(id).await?;
                 }
@@ -179,6 +181,21 @@ impl Client {
             }
             sleep_until(asked + gap).await;
         }
+    }
+
+    /// Submits those that are `lost` again, with a copy for each look in a row that has missed them.
+    /// With one alone, a round robin could give every look to a sound node and every copy to one that is cut off.
+    async fn resend(
+        &self,
+        transactions: &[Transaction],
+        lost: &[usize],
+        misses: &mut usize,
+    ) -> Result<()> {
+        *misses = if lost.is_empty() { 0 } else { MAX_COPIES.min(*misses + 1) };
+        for _ in 0..*misses {
+            self.submit_chunk(transactions, lost.to_vec(), true).await?;
+        }
+        Ok(())
     }
 
     async fn require_whole_history(&self, id: TxId) -> Result<()> {
@@ -204,6 +221,7 @@ impl Client {
         let mut alarm = alarm.map_err(|error| error.leaves_unknown(first))?;
         let mut outcomes = Vec::with_capacity(transactions.len());
         let (mut submitted, mut settled, mut node) = (0, 0, self.node());
+        let mut misses = vec![0; chunks.len()];
         while let Some(oldest) = chunks.get(settled) {
             if let Some(chunk) = chunks.get(submitted) {
                 let submit =
@@ -221,11 +239,13 @@ impl Client {
                 // another node has the rest.
                 if std::mem::replace(&mut node, self.node()) != node {
                     for chunk in &chunks[settled..submitted] {
-                        waiting.ended(transactions, chunk.clone(), wait.level).await?;
+                        waiting.ended(transactions, chunk.clone(), wait.level, &mut 0).await?;
                     }
                 }
                 for chunk in &chunks[settled..submitted] {
-                    let ended = waiting.ended(transactions, chunk.clone(), wait.level).await?;
+                    let misses = &mut misses[settled];
+                    let ended =
+                        waiting.ended(transactions, chunk.clone(), wait.level, misses).await?;
                     progress(outcomes.len() + ended.len());
                     if ended.len() < chunk.len() {
                         break;
@@ -249,14 +269,13 @@ impl Client {
         transactions: &[Transaction],
         chunk: Range<usize>,
         level: Level,
+        misses: &mut usize,
     ) -> Result<Vec<Outcome>> {
         let ids: Vec<_> = transactions[chunk.clone()].iter().map(Transaction::id).collect();
         let outcomes = self.outcomes(&ids).await?;
         let unknown = chunk.zip(&outcomes).filter(|(_, outcome)| outcome.is_none());
         let lost: Vec<_> = unknown.map(|(index, _)| index).collect();
-        if !lost.is_empty() {
-            self.submit_chunk(transactions, lost, true).await?;
-        }
+        self.resend(transactions, &lost, misses).await?;
         Ok(outcomes.into_iter().flatten().filter(|outcome| outcome.has_ended_at(level)).collect())
     }
 }

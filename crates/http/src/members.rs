@@ -47,6 +47,7 @@ pub(super) async fn keys(
             delay_ms,
             has_objected,
             frozen_by,
+            given_up_by,
             former_keys,
             sponsorship,
         } = state.member_account(address)?.ok_or_else(not_a_member)?;
@@ -65,6 +66,7 @@ pub(super) async fn keys(
             delay_ms,
             has_objected,
             frozen_by,
+            given_up_by,
             former_keys,
             sponsorship,
             denial: denial.map(|it| Denial { code: it.code().into(), message: it.to_string() }),
@@ -97,6 +99,7 @@ pub(super) async fn guardian(
             id: it.motion.id(),
             approvers: it.approvers,
             revocations: it.revocations,
+            obstacle: it.obstacle.map(|why| why.to_string()),
             motion: it.motion,
         });
         Ok(json(&Guardian {

@@ -11,8 +11,8 @@ use marrowgate_types::{Action, Address, Amount, Body, Call, Height, Nonce, Rules
 
 use crate::reader::view;
 use crate::{
-    Basis, Decision, Error, FundAction, Officers, Order, PaymentKind, Proposal, ProposalId,
-    Prospect, Reader, units, without_basis,
+    Basis, Error, FundAction, Officers, Order, PaymentKind, Proposal, ProposalId, Prospect, Reader,
+    units, without_basis,
 };
 
 /// How many reads are under way at once, so that a long line takes few round trips.
@@ -154,7 +154,7 @@ impl Ahead {
         let Some(order) = self.order_of(&call).filter(is_free) else { return Ok(()) };
         let mut cost = self.cost(&order);
         if let Some(started) = next.started
-            && !only_approves(client, id).await?
+            && !reader.only_approves(id).await?
         {
             cost = self.note_running(reader, (order.clone(), id, started), given).await?;
         } else {
@@ -315,14 +315,6 @@ pub(crate) async fn is_void(
     let failure = trial(client, officer, approval).await?.failure;
     Ok(failure
         .is_some_and(|it| [IS_REVOKED, HAS_LATER_DATE].iter().any(|why| it.message.contains(why))))
-}
-
-/// Whether the running call `id` only records an approval, and leaves its action to a later one.
-pub async fn only_approves(client: &Client, id: TxId) -> Result<bool, Error> {
-    let Some((sender, call)) = sent(client, id).await? else { return Ok(false) };
-    let trial = trial(client, sender, &call).await?;
-    Ok(trial.failure.is_none()
-        && matches!(borsh::from_slice(&trial.output), Ok(Decision::<()>::Pending { .. })))
 }
 
 async fn trial(client: &Client, sender: Address, call: &Call) -> Result<Simulation, Error> {

@@ -1,13 +1,15 @@
 //! What has become of a proposal, in whichever of the three contracts it was made.
 
+use marrowgate_client::api::Level;
 use marrowgate_treasury_types::proposal_id;
+use marrowgate_types::{Address, TxId};
 
 use crate::ahead::{action_on, sent};
 use crate::attempt::approved_by;
 use crate::reader::view;
 use crate::{
-    BallotAction, Error, Fate, FundAction, Order, Part, ProposalId, Reader, RegisterAction,
-    only_approves,
+    BallotAction, Error, Fate, FundAction, Order, Part, Proposal, ProposalId, Reader,
+    RegisterAction, without_basis,
 };
 
 impl Reader {
@@ -45,14 +47,15 @@ impl Reader {
     }
 
     async fn fate_in_old_module(&self, part: Part, id: ProposalId) -> Result<Fate, Error> {
-        let (is_pending, is_done) = match part {
-            Part::Fund => {
-                (self.lists::<FundAction>(part, id).await?, self.payment_of(id).await?.is_some())
-            }
-            Part::Register => {
-                (self.lists::<RegisterAction>(part, id).await?, self.was_taken(id).await?)
-            }
-            Part::Ballots => (self.lists::<BallotAction>(part, id).await?, false),
+        // Proposals that are too large to list count as none.
+        let is_pending = match self.approvers(part, id).await {
+            Err(error) if error.is_failed_view() => false,
+            approvers => approvers?.is_some(),
+        };
+        let is_done = match part {
+            Part::Fund => self.payment_of(id).await?.is_some(),
+            Part::Register => self.was_taken(id).await?,
+            Part::Ballots => false,
         };
         Ok(match (is_pending, is_done) {
             (_, true) => Fate::Done,
@@ -61,23 +64,60 @@ impl Reader {
         })
     }
 
-    /// Proposals that are too large to list count as none.
-    async fn lists<A: borsh::BorshDeserialize>(
-        &self,
-        part: Part,
-        id: ProposalId,
-    ) -> Result<bool, Error> {
-        match self.proposals_of::<A>(self.treasury().address_of(part)).await {
-            Err(error) if error.is_failed_view() => Ok(false),
-            all => Ok(all?.iter().any(|it| it.id == id)),
-        }
-    }
-
     async fn is_running(&self, part: Part, proposal: ProposalId) -> Result<bool, Error> {
         let client = self.client();
         let running = client.account(self.treasury().address_of(part)).await?.computation;
         let Some(id) = running else { return Ok(false) };
         let approved = sent(client, id).await?.and_then(|(_, call)| approved_by(&call, part));
-        Ok(approved == Some(proposal) && !only_approves(client, id).await?)
+        Ok(approved == Some(proposal) && !self.only_approves(id).await?)
+    }
+
+    /// Whether the running call `id` only records an approval, and leaves its action to a later one.
+    ///
+    /// The call locks its contract, so the approvals that are listed are those that it found, and it is the
+    /// last if its own makes them enough. If they may have lapsed since, it is taken to be the last.
+    /// web/client/line.ts has the same rule.
+    pub async fn only_approves(&self, id: TxId) -> Result<bool, Error> {
+        let reader = Self::new(&self.client().at(Level::Confirmed), self.treasury());
+        let Some((sender, call)) = sent(reader.client(), id).await? else { return Ok(false) };
+        let mut parts = [Part::Fund, Part::Register, Part::Ballots].into_iter();
+        let part = parts.find(|&part| self.treasury().address_of(part) == call.contract);
+        let (plain, given) = without_basis(call.clone());
+        let proposes = plain.method.starts_with("propose");
+        let (Some(part), Some(given), true) = (part, given, proposes || plain.method == "approve")
+        else {
+            return Ok(false);
+        };
+        let Some(proposal) = approved_by(&call, part) else { return Ok(false) };
+        let listed = match reader.approvers(part, proposal).await {
+            Err(error) if error.is_failed_view() => return Ok(false),
+            listed => listed?,
+        };
+        let officers = reader.officers().await?;
+        // Read last, so that it shows whatever has lapsed the others.
+        let now = reader.basis(call.contract).await?;
+        if given.term != now.term {
+            return Ok(false);
+        }
+        if !officers.addresses.contains(&sender) {
+            return Ok(true);
+        }
+        let is_first = proposes && given.cancels == now.cancels && given.is_current();
+        Ok(listed.or(is_first.then(Vec::new)).is_some_and(|approvers| {
+            approvers.iter().filter(|&&it| it != sender).count() + 1 < officers.threshold.into()
+        }))
+    }
+
+    /// Who has approved a proposal, if it is pending.
+    async fn approvers(&self, part: Part, id: ProposalId) -> Result<Option<Vec<Address>>, Error> {
+        fn find<A>(all: Vec<Proposal<A>>, id: ProposalId) -> Option<Vec<Address>> {
+            all.into_iter().find(|it| it.id == id).map(|it| it.approvers)
+        }
+        let contract = self.treasury().address_of(part);
+        Ok(match part {
+            Part::Fund => find::<FundAction>(self.proposals_of(contract).await?, id),
+            Part::Register => find::<RegisterAction>(self.proposals_of(contract).await?, id),
+            Part::Ballots => find::<BallotAction>(self.proposals_of(contract).await?, id),
+        })
     }
 }

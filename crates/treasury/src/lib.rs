@@ -46,7 +46,7 @@ pub mod units;
 mod voting;
 
 pub use accounts::{NEW_ACCOUNT, UNSTATED, account_number, give_accounts};
-pub use ahead::{Ahead, RunningPayout, only_approves, sent};
+pub use ahead::{Ahead, RunningPayout, sent};
 pub use attempt::{Attempt, approval_nonce, deciding_call, is_taken, next_attempt, paying_call};
 pub use basis::{on, without_basis};
 pub use batch::{BatchPlan, Proposed, plan_changes, proposed_batch};

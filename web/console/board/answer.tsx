@@ -88,33 +88,36 @@ interface Props {
   board: Board;
   proposal: Proposal;
   officer: Address;
-  threshold: number;
   subject: string;
   /** Whether an answer from this browser is on its way. */
   busy: boolean;
 }
 
-export function Answer({ board, proposal, officer, threshold, subject, busy }: Props) {
+export function Answer({ board, proposal, officer, subject, busy }: Props) {
   const { terms, moving } = useChain();
   const [trouble, setTrouble] = useState<string | null>(null);
   const [signing, setSigning] = useState(false);
   const hasApproved = proposal.approvers.includes(officer);
-  const isLast = proposal.approvers.length + 1 >= threshold;
   // It is made ready before the press, so it names the treasury as this page has shown it.
   const load = async () => {
     const approval = await board.approval(proposal, officer);
+    const { mayBeLast, mustWait } = await board.ahead(proposal, officer);
     const [obstacle, { balance }, { calls }, loading, loadingNow] = await Promise.all([
       hasApproved ? null : board.obstacle(proposal, officer),
       confirmed.account(officer),
       confirmed.openCalls(officer),
-      isLast ? board.loadingFee(proposal, highestUnitPrice(terms)) : 0n,
-      isLast ? board.loadingFee(proposal, terms.params.unit_price) : 0n,
+      mayBeLast ? board.loadingFee(proposal, highestUnitPrice(terms)) : 0n,
+      mayBeLast ? board.loadingFee(proposal, terms.params.unit_price) : 0n,
     ]);
     const hasOpenCall =
       approval.type === "call" && calls.some(({ contract }) => contract === approval.contract);
-    return { approval, obstacle, balance, hasOpenCall, loading, loadingNow };
+    return { approval, obstacle, balance, hasOpenCall, loading, loadingNow, mayBeLast, mustWait };
   };
-  const ready = useLoad(load, [officer, proposal.approvers.join()], SLOW);
+  const ready = useLoad(
+    load,
+    [officer, proposal.approvers.join(), proposal.part === "accounts" ? proposal.obstacle : null],
+    SLOW,
+  );
   const send = async (action: Action, choice: number) => {
     setTrouble(null);
     setSigning(true);
@@ -139,6 +142,8 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
     hasOpenCall,
     loading,
     loadingNow,
+    mayBeLast,
+    mustWait,
   }: Awaited<ReturnType<typeof load>>) => {
     // An order about members' accounts is no call, and pays only for its size.
     const fee =
@@ -164,8 +169,13 @@ export function Answer({ board, proposal, officer, threshold, subject, busy }: P
             Another call of yours runs or waits here. If it approves this, you need not sign again.
           </Notice>
         )}
-        {!obstacle && isLast && (
-          <p>Yours would be the last approval, and would carry this out. That cannot be undone.</p>
+        {!obstacle && mayBeLast && (
+          <p>
+            {mustWait
+              ? "Other calls go first. After them, yours may be the last approval, and carry this out."
+              : "Yours would be the last approval, and would carry this out."}{" "}
+            That cannot be undone.
+          </p>
         )}
         {!obstacle && loading > 0n && (
           <p>This tab then loads the rows, so keep it open until that is done.</p>

@@ -9,13 +9,15 @@ import {
   type RegisterSummary,
   type TransactionInfo,
 } from "../../client/index.ts";
-import { keyOf, useKey } from "../device.ts";
+import { signingKeyOf } from "../actors.ts";
+import { keyOf } from "../device.ts";
 import { count } from "../format.ts";
 import { LIVE, sender, useChain, useLoad } from "../node.ts";
 import { Card, Notice, Text } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
 import { useWatched, Watched } from "../storage.ts";
+import { useOfficer } from "./officer.ts";
 
 /** It outlasts the page that began it. */
 const work = new Watched<{ busy: boolean; trouble?: string }>({ busy: false });
@@ -23,14 +25,18 @@ const work = new Watched<{ busy: boolean; trouble?: string }>({ busy: false });
 async function load({ treasury }: Board, officer: Address): Promise<void> {
   if (work.value.busy) return;
   work.value = { busy: true };
-  // The key is looked up for each signature, so that forgetting it ends the work.
-  const sign = async (message: Uint8Array) => {
-    const key = keyOf(officer);
+  const open = async () => {
+    const key = await signingKeyOf(officer);
     if (!key) throw new Error("the key is no longer open");
-    return key.sign(message);
+    return key;
   };
   try {
-    await new Board(sender, treasury).finishImport(await sender.signer({ address: officer, sign }));
+    const key = await open();
+    const isFile = keyOf(key.address) !== null;
+    // A key file is looked up for each signature, so that forgetting it ends the work.
+    const sign = async (message: Uint8Array) => (isFile ? await open() : key).sign(message);
+    const signer = await sender.signer({ address: key.address, sign });
+    await new Board(sender, treasury).finishImport(signer.forAccount(officer));
     work.value = { busy: false };
   } catch (error) {
     work.value = { busy: false, trouble: messageOf(error) };
@@ -45,14 +51,10 @@ export function RestOfImport({
   board: Board;
   approval?: TransactionInfo | null;
 }) {
-  const [address, { moving }, { busy, trouble }] = [
-    useKey()?.address,
-    useChain(),
-    useWatched(work),
-  ];
+  const [{ moving }, { busy, trouble }] = [useChain(), useWatched(work)];
   const look = () => Promise.all([board.unfinishedImport(), board.officers()]);
   const [unfinished, officers] = useLoad(look, [], LIVE).value ?? [];
-  const officer = officers?.addresses.find((it) => it === address);
+  const officer = useOfficer(officers?.addresses);
   const begun = (approval?.result as { Done?: RegisterSummary } | undefined)?.Done?.import;
   const isDue = !!officer && !!unfinished && begun?.revision === unfinished.revision;
   useEffect(() => {

@@ -17,6 +17,7 @@ import { isMoving, isOver, useAttempts } from "../sent.ts";
 import { Answer, isOutdated, Outcome } from "./answer.tsx";
 import { Effects } from "./effects.tsx";
 import { RestOfImport } from "./loading.tsx";
+import { useOfficer } from "./officer.ts";
 import { RestOfRecovery } from "./recovery.tsx";
 import { AccountRows, CandidateRows, ChangedRows, PaymentRows, ReturnedRows } from "./rows.tsx";
 import { inWords } from "./words.ts";
@@ -28,13 +29,12 @@ function useBoard(treasury: Treasury) {
     [treasury.address],
     SLOW,
   );
-  return { board, pending };
+  return { board, pending, officer: useOfficer(pending.value?.[1].addresses) };
 }
 
 export function BoardPage({ treasury }: { treasury: Treasury }) {
-  const [{ board, pending }, key, { decimals }] = [
+  const [{ board, pending, officer }, { decimals }] = [
     useBoard(treasury),
-    useKey(),
     useChain().genesis.params,
   ];
   return (
@@ -63,7 +63,7 @@ export function BoardPage({ treasury }: { treasury: Treasury }) {
                   cell: ({ id, approvers }) =>
                     running.has(id)
                       ? "approved, and running"
-                      : `${approvers.length} of ${threshold}${key && approvers.includes(key.address) ? ", with yours" : ""}`,
+                      : `${approvers.length} of ${threshold}${officer && approvers.includes(officer) ? ", with yours" : ""}`,
                 },
               ]}
             />
@@ -168,8 +168,8 @@ function Gone({ board, id }: { board: Board; id: string }) {
 }
 
 export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string }) {
-  const [{ board, pending }, key] = [useBoard(treasury), useKey()];
-  const subject = `${useChain().status.chain} proposal ${id} ${key?.address}`;
+  const [{ board, pending, officer }, key] = [useBoard(treasury), useKey()];
+  const subject = `${useChain().status.chain} proposal ${id} ${officer ?? key?.address}`;
   const attempts = useAttempts(subject);
   useEffect(pending.reload, [attempts.filter(isOver).length]);
   const last = attempts.at(-1);
@@ -187,7 +187,7 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
       <RestOfImport board={board} approval={last?.info} />
       <RestOfRecovery board={board} />
       <Loaded from={pending}>
-        {([proposals, { addresses, threshold }, running]) => {
+        {([proposals, { threshold }, running]) => {
           const live = running.get(id);
           if (live)
             return (
@@ -221,19 +221,18 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
                   <Details board={board} proposal={proposal} threshold={threshold} />
                 </Card>
                 <Card title="Your answer">
-                  {key && addresses.includes(key.address) ? (
-                    <Answer
-                      {...{ board, proposal, threshold, subject, busy }}
-                      officer={key.address}
-                    />
+                  {officer ? (
+                    <Answer {...{ board, proposal, officer, subject, busy }} />
                   ) : (
-                    <>
-                      <p>
-                        {key ? "This key is no officer's. " : ""}Open an officer's key to approve or
-                        revoke this.
-                      </p>
-                      <KeyForm />
-                    </>
+                    officer === null && (
+                      <>
+                        <p>
+                          {key ? "This key is no officer's. " : ""}Open an officer's key to approve
+                          or revoke this.
+                        </p>
+                        <KeyForm />
+                      </>
+                    )
                   )}
                   {last && !isOutdated(last, proposal) && outcome}
                 </Card>

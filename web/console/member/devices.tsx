@@ -3,6 +3,7 @@
 import type { ComponentChildren as Children } from "preact";
 import { useEffect } from "preact/hooks";
 import { type AccountKeys, addressBytes, type KeyChange } from "../../client/index.ts";
+import { keysOf } from "../actors.ts";
 import { duration, moment, shorten } from "../format.ts";
 import { confirmed, SETTLED, SLOW, useChain, useLoad, useOnChange } from "../node.ts";
 import { Card, Heading, Loaded, Notice } from "../parts/basics.tsx";
@@ -19,7 +20,7 @@ import { Send } from "./sending.tsx";
 const changes = new Watched(0);
 
 function useKeys({ account }: Membership) {
-  const { reload, ...keys } = useLoad(() => confirmed.accountKeys(account), [account], SLOW);
+  const { reload, ...keys } = useLoad(() => keysOf(account), [account], SLOW);
   useOnChange(useWatched(changes), reload);
   return keys;
 }
@@ -69,6 +70,11 @@ function Frozen({ member, found }: { member: Membership; found: AccountKeys }) {
         <Change member={member} change={{ type: "end_dispute" }}>
           End the dispute
         </Change>
+      ) : found.given_up_by?.includes(member.key) ? (
+        <p>
+          This device has ended its side, and cannot keep the account frozen any more. If one of the
+          others is not yours, tell the cooperative at once.
+        </p>
       ) : (
         <Change member={member} change={{ type: "object" }} occasion="frozen">
           Keep it frozen

@@ -72,7 +72,7 @@ function Outcome({ attempts, cancelled }: Cancelling) {
   if (unheard) {
     return (
       <Notice tone="bad">
-        <strong>Your cancel {link} seems not to have been sent,</strong> as the node cannot be
+        <strong>Your cancel {link} may or may not have arrived,</strong> as the node cannot be
         reached. {sending ? "Still trying…" : "Cancel again once it answers."}
       </Notice>
     );

@@ -96,7 +96,7 @@ function Outcome({
   if (unheard) {
     return (
       <Notice tone="bad">
-        {yours} seems not to have been sent, as the node cannot be reached: {link}.{" "}
+        {yours} may or may not have arrived, as the node cannot be reached: {link}.{" "}
         {sending ? "Still trying…" : open && "Vote again once it answers."}
       </Notice>
     );

@@ -24,6 +24,55 @@ impl World {
         let ring = self.keyrings.get(Address::of_member(motion.guardian, member).0)?;
         Ok(ring.is_some_and(|it| it.is_replaced_since(signed_at(motion.until))))
     }
+
+    /// Why the order cannot be carried out now, if it cannot.
+    pub(crate) fn obstacle(&mut self, motion: &Motion) -> Result<Option<BadKeyChange>> {
+        let (sponsor, now) = (Address::of_member(motion.guardian, 0), self.time);
+        Ok(match motion.order {
+            _ if now > motion.until => Some(BadKeyChange::Lapsed),
+            Order::Invite { expires, .. } => (now > expires).then_some(BadKeyChange::PastExpiry),
+            Order::VoidBatch { inviter } => {
+                self.guardians.batch(sponsor, inviter)?.is_none().then_some(BadKeyChange::NoBatch)
+            }
+            Order::ReplaceKeys { member: 0, .. } => Some(BadKeyChange::NotAMember),
+            Order::ReplaceKeys { member, key } => {
+                let ring = self.keyring(sponsor.with_number(member), now)?;
+                let ring = ring.cloned().unwrap_or_default();
+                ring.bars_the_board()
+                    .then_some(BadKeyChange::Objected)
+                    .or(ring.would_take(key).err())
+            }
+            Order::TakeBack { inviter, ref members, .. } => {
+                let Some(batch) = self.guardians.batch(sponsor, inviter)? else {
+                    return Ok(Some(BadKeyChange::NoBatch));
+                };
+                let has_expired = now > batch.expires && !batch.is_void;
+                let is_time = has_expired && members.iter().all(|&it| batch.covers(it));
+                let is_early =
+                    !is_time || self.rulebook.has_terms && self.is_any_invited(sponsor, members)?;
+                is_early.then_some(BadKeyChange::TooEarly)
+            }
+            Order::VoidInvitations { .. }
+            | Order::SetAllowance { .. }
+            | Order::EmptySponsor { .. } => None,
+        })
+    }
+
+    /// Whether any of these accounts is unclaimed, and has an invitation that has not expired.
+    fn is_any_invited(&mut self, sponsor: Address, numbers: &[u32]) -> Result<bool> {
+        for account in numbers.iter().map(|&number| sponsor.with_number(number)) {
+            if self.is_unclaimed(account)?
+                && self.guardians.invited(account)?.is_some_and(|it| self.time <= it.expires)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn is_unclaimed(&mut self, account: Address) -> Result<bool> {
+        Ok(self.keyrings.get(account.0)?.is_none_or(|it| it.keys.is_empty()))
+    }
 }
 
 impl Block {
@@ -65,7 +114,7 @@ impl Block {
         };
         if let Some(basis) = approval.map(Basis) {
             let fault = self.fault_of(sender, basis, threshold, &pending)?;
-            if let Some(why) = fault.or(self.obstacle(motion)?) {
+            if let Some(why) = fault.or(self.world.obstacle(motion)?) {
                 return Ok(Err(Cause::Keys(why)));
             }
             if self.world.is_overtaken(motion)? {
@@ -115,62 +164,6 @@ impl Block {
         Ok((!is_in_term).then_some(BadKeyChange::OtherTerm))
     }
 
-    /// Why the order cannot be carried out now, if it cannot.
-    pub(crate) fn obstacle(&mut self, motion: &Motion) -> Result<Option<BadKeyChange>> {
-        let (sponsor, now) = (Address::of_member(motion.guardian, 0), self.world.time);
-        Ok(match motion.order {
-            _ if now > motion.until => Some(BadKeyChange::Lapsed),
-            Order::Invite { expires, .. } => (now > expires).then_some(BadKeyChange::PastExpiry),
-            Order::VoidBatch { inviter } => self
-                .world
-                .guardians
-                .batch(sponsor, inviter)?
-                .is_none()
-                .then_some(BadKeyChange::NoBatch),
-            Order::ReplaceKeys { member: 0, .. } => Some(BadKeyChange::NotAMember),
-            Order::ReplaceKeys { member, key } => {
-                let ring = self.world.keyring(sponsor.with_number(member), now)?;
-                let ring = ring.cloned().unwrap_or_default();
-                ring.bars_the_board()
-                    .then_some(BadKeyChange::Objected)
-                    .or(ring.would_take(key).err())
-            }
-            Order::TakeBack { inviter, ref members, .. } => {
-                let Some(batch) = self.world.guardians.batch(sponsor, inviter)? else {
-                    return Ok(Some(BadKeyChange::NoBatch));
-                };
-                let has_expired = now > batch.expires && !batch.is_void;
-                let is_time = has_expired && members.iter().all(|&it| batch.covers(it));
-                let is_early = !is_time
-                    || self.world.rulebook.has_terms && self.is_any_invited(sponsor, members)?;
-                is_early.then_some(BadKeyChange::TooEarly)
-            }
-            Order::VoidInvitations { .. }
-            | Order::SetAllowance { .. }
-            | Order::EmptySponsor { .. } => None,
-        })
-    }
-
-    /// Whether any of these accounts is unclaimed, and has an invitation that has not expired.
-    fn is_any_invited(&mut self, sponsor: Address, numbers: &[u32]) -> Result<bool> {
-        for account in numbers.iter().map(|&number| sponsor.with_number(number)) {
-            if self.is_unclaimed(account)?
-                && self
-                    .world
-                    .guardians
-                    .invited(account)?
-                    .is_some_and(|it| self.world.time <= it.expires)
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    fn is_unclaimed(&mut self, account: Address) -> Result<bool> {
-        Ok(self.world.keyrings.get(account.0)?.is_none_or(|it| it.keys.is_empty()))
-    }
-
     pub(crate) fn carry_out(&mut self, motion: &Motion) -> Result<Moved> {
         let (sponsor, mut moved) = (Address::of_member(motion.guardian, 0), Vec::new());
         let date = self.date_of(motion);
@@ -217,7 +210,7 @@ impl Block {
             }
             Order::TakeBack { ref members, to, .. } => {
                 for account in members.iter().map(|&number| sponsor.with_number(number)) {
-                    if self.is_unclaimed(account)? {
+                    if self.world.is_unclaimed(account)? {
                         self.empty(account, to, &mut moved)?;
                     }
                 }

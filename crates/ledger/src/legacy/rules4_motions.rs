@@ -30,7 +30,7 @@ pub(crate) fn guard(
         None => Termless { motion: motion.clone(), words: Vec::new() },
     };
     let approves = approval.is_some();
-    if approves && let Some(why) = block.obstacle(motion)? {
+    if approves && let Some(why) = block.world.obstacle(motion)? {
         return Ok(Err(Cause::Keys(why)));
     }
     let revocations = open.words.iter().find(|it| it.0 == sender).map_or(0, |it| it.1);

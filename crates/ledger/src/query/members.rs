@@ -23,6 +23,8 @@ pub struct MemberAccount {
     pub has_objected: bool,
     /// The keys whose dispute keeps it frozen, if it is.
     pub frozen_by: Vec<Address>,
+    /// The keys that have ended their side of that dispute, and cannot join it again.
+    pub given_up_by: Vec<Address>,
     /// The last keys that it has lost, which it never takes again.
     pub former_keys: Vec<Address>,
     /// The most fees that its sponsor would pay for it now.
@@ -57,6 +59,7 @@ impl State {
             delay_ms: ring.delay_ms(),
             has_objected: ring.bars_the_board(),
             frozen_by: ring.parties().to_vec(),
+            given_up_by: ring.former_parties().to_vec(),
             keys: ring.keys,
             former_keys: ring.former,
             waiting: ring.waiting,

@@ -6,7 +6,7 @@ use crate::world::World;
 use crate::world::boards::Term;
 use crate::world::guardians::motions::{Basis, OrderId, Termless, motion_name};
 use crate::world::guardians::{Decision, FeeAllowance};
-use crate::{Result, State};
+use crate::{BadKeyChange, Result, State};
 
 const PAGE_MOTIONS: usize = 1_000;
 /// A search for a motion reads this many at a time.
@@ -34,6 +34,8 @@ pub struct OpenMotion {
     pub approvers: Vec<Address>,
     /// Those who have revoked it, each with a number that their next approval can name.
     pub revocations: Vec<(Address, u32)>,
+    /// Why an approval would fail now, if it would.
+    pub obstacle: Option<BadKeyChange>,
 }
 
 /// What has become of a motion.
@@ -83,16 +85,18 @@ impl Present {
                 let approvers = guardians.approvers(&pending)?;
                 let last = |&officer| Ok((officer, guardians.last_revocation(order, officer)?));
                 let revocations = self.officers.iter().map(last).collect::<Result<_>>()?;
-                OpenMotion { motion: pending.motion, approvers, revocations }
+                OpenMotion { motion: pending.motion, approvers, revocations, obstacle: None }
             }
             Decision::Termless(Termless { motion, words }) if !self.world.rulebook.has_terms => {
                 let approving = words.iter().filter(|it| it.2 && self.officers.contains(&it.0));
                 let revocations = words.iter().map(|it| (it.0, it.1)).collect();
-                OpenMotion { motion, approvers: approving.map(|it| it.0).collect(), revocations }
+                let approvers = approving.map(|it| it.0).collect();
+                OpenMotion { motion, approvers, revocations, obstacle: None }
             }
             _ => return Ok(None),
         };
         open.revocations.retain(|&(_, number)| number > 0);
+        open.obstacle = self.world.obstacle(&open.motion)?;
         let has_lapsed =
             self.world.time > open.motion.until || self.world.is_overtaken(&open.motion)?;
         Ok((!has_lapsed).then_some(open))

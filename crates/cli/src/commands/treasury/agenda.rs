@@ -124,15 +124,16 @@ impl Agenda {
         if let Some(lapse) = self.lapse(open) {
             return Ok(Some(lapse.into()));
         }
-        match &open.motion.order {
+        let found = match &open.motion.order {
             Order::TakeBack { members, .. } => {
-                Unclaimed::read(books, self).await?.obstacle(members).await
+                Unclaimed::read(books, self).await?.obstacle(members).await?
             }
             Order::Invite { .. } if self.is_under_rules_4() => {
-                self.voided_link(books, &open.motion).await
+                self.voided_link(books, &open.motion).await?
             }
-            _ => Ok(None),
-        }
+            _ => None,
+        };
+        Ok(found.or_else(|| open.obstacle.clone()))
     }
 
     /// Says so if a link of this invitation has been voided since it was made.

@@ -2,7 +2,7 @@
 
 use marrowgate_client::Client;
 use marrowgate_client::api::{Computation, Level};
-use marrowgate_treasury::{Reader, Treasury, only_approves, without_basis};
+use marrowgate_treasury::{Reader, Treasury, without_basis};
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Nonce, Params, Signature, Transaction, TxId,
 };
@@ -70,7 +70,7 @@ impl Books {
         let live = self.all_running().await?.into_iter().find(|it| it.contract == call.contract);
         let Some(Computation { id, sender, .. }) = live else { return Ok(None) };
         let suffices = self.is_like(id, call).await?
-            && (sender == officer || !only_approves(&self.client, id).await?);
+            && (sender == officer || !self.reader.only_approves(id).await?);
         Ok(suffices.then_some(id))
     }
 

@@ -189,9 +189,9 @@ pub(super) async fn list(
     for open @ OpenMotion { id, motion, approvers, .. } in agenda.pending() {
         let (action, mut facts) = (in_words(books, &motion.order).await?, Notes::default());
         notes.text.add("proposal", id).add("  for", &action).add_each("  approved by", approvers);
-        if let Some(lapse) = agenda.lapse(open) {
-            notes.text.add("  but", lapse);
-            facts.add("obstacle", lapse);
+        if let Some(why) = agenda.lapse(open).or(open.obstacle.as_deref()) {
+            notes.text.add("  but", why);
+            facts.add("obstacle", why);
         }
         facts.add("proposal", json!(id)).add("action", action).add("approvers", json!(approvers));
         list.push(facts);

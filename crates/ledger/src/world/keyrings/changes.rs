@@ -52,6 +52,11 @@ impl Keyring {
         self.dispute().map_or(&[], |it| &it.parties)
     }
 
+    /// The keys that have ended their side of the present dispute.
+    pub(crate) fn former_parties(&self) -> &[Address] {
+        self.dispute().map_or(&[], |it| &it.given_up)
+    }
+
     pub(crate) fn is_frozen(&self) -> bool {
         self.dispute().is_some()
     }

@@ -1,0 +1,103 @@
+// The calls that run or wait at a treasury's contracts, which their state does not show yet.
+
+import { blake3 } from "@noble/hashes/blake3.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { encodeValue } from "./abi.ts";
+import { addressBytes } from "./address.ts";
+import type { Address, Hex } from "./api.ts";
+import { integer, join } from "./borsh.ts";
+import type { Client } from "./client.ts";
+import type { Contract } from "./contract.ts";
+import type { PaymentOrder } from "./treasury.ts";
+
+export interface Officers {
+  addresses: Address[];
+  threshold: number;
+}
+
+/** What an approval names, so that it lapses if that changes. */
+export interface Basis {
+  term: number;
+  cancels: number;
+  revocations: number;
+}
+
+/** A call that proposes, approves or revokes. */
+export interface Word {
+  id: Hex;
+  sender: Address;
+  method: string;
+  proposal: Hex;
+  /** A payment's order, if the call gives it in full. */
+  order?: PaymentOrder;
+  basis?: Basis;
+}
+
+/** The id that a proposal of `action` has in that term, or else under the present officers. */
+export async function proposalId(contract: Contract, action: object, term?: number): Promise<Hex> {
+  term ??= (await contract.view<Basis>("basis", {}, "confirmed")).term;
+  const type =
+    contract.methods.find(({ name }) => name === "propose_on")?.inputs[0]?.type ?? "unit";
+  // The fund's action is its order, and an empty option.
+  const body =
+    "kind" in action ? [encodeValue(type, action), Uint8Array.of(0)] : [encodeValue(type, action)];
+  return bytesToHex(
+    blake3(join([addressBytes(contract.info.address), integer("u32", term), ...body])),
+  );
+}
+
+export async function wordOf(
+  client: Client,
+  contract: Contract,
+  { id, sender, method }: Pick<Word, "id" | "sender" | "method">,
+): Promise<Word | null> {
+  if (!/^(approve|propose|revoke)/.test(method)) return null;
+  const args = (await client.signedTransaction(id)).args as
+    | (Partial<Word> & { action?: object })
+    | null;
+  const { order, basis, action = order } = args ?? {};
+  const proposal = action ? await proposalId(contract, action, basis?.term) : args?.proposal;
+  return proposal ? { id, sender, method, proposal, order, basis } : null;
+}
+
+/**
+ * Whether a running approval is the last, given the `approvers` that are listed for its proposal.
+ *
+ * The call locks its contract, so those are the ones that it found. If they may have lapsed since, it is
+ * taken to be the last. crates/treasury/src/fate.rs has the same rule.
+ */
+export function isLast(
+  { sender, method, basis }: Word,
+  approvers: Address[] | undefined,
+  { addresses, threshold }: Officers,
+  now: Basis,
+): boolean {
+  if (basis?.term !== now.term) return true;
+  if (!addresses.includes(sender)) return false;
+  const isFirst = method.startsWith("propose") && basis.cancels === now.cancels;
+  return (!approvers && !isFirst) || new Set(approvers).add(sender).size >= threshold;
+}
+
+/** The word that runs at `contract`, if one does, and the officers' that wait there, in order. */
+export async function lineAt(
+  client: Client,
+  contract: Contract,
+  { addresses }: Officers,
+): Promise<(Word & { isRunning: boolean })[]> {
+  const { address } = contract.info;
+  const [{ computation }, ...own] = await Promise.all([
+    client.account(address),
+    ...addresses.map((officer) => client.openCalls(officer)),
+  ]);
+  const calls = own.flatMap(({ calls }) => calls).filter((it) => it.contract === address);
+  // The sender of the one that runs may be an officer no longer.
+  const ids = new Set([...calls.map(({ id }) => id), ...(computation ? [computation] : [])]);
+  const read = async (id: Hex) => {
+    const live = await client.transaction(id);
+    const method = live?.progress?.method ?? calls.find((it) => it.id === id)?.method;
+    if (!method || !(live?.progress || live?.waiting)) return [];
+    const word = await wordOf(client, contract, { id, sender: live.sender, method });
+    return word ? [{ ...word, isRunning: !live.waiting, place: live.waiting?.place ?? -1 }] : [];
+  };
+  return (await Promise.all([...ids].map(read))).flat().sort((a, b) => a.place - b.place);
+}
