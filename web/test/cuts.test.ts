@@ -41,10 +41,9 @@ async function device(t: TestContext, id?: string) {
   return own;
 }
 
-async function cutEverywhere(
-  own: Awaited<ReturnType<typeof device>>,
-  begin: (name: string) => Promise<Deed>,
-) {
+type Phone = Awaited<ReturnType<typeof device>>;
+
+async function cutEverywhere(own: Phone, begin: (name: string) => Promise<Deed>) {
   const { page } = own;
   for (const cut of CUTS)
     for (const isDelivered of [false, true]) {
@@ -141,9 +140,13 @@ test("an approval is called carried out only if it is, wherever the network is c
 // These mostly wait, so they share the time.
 describe("wherever the network is cut", { concurrency: 3 }, () => {
   const keysOf = async (account: string) => (await net.client.accountKeys(account)).keys;
-  const inviteNewcomer = () => coop.invite(newcomers.pop() ?? assert.fail());
+  const inviteNewcomer = async ({ tools, authenticator }: Phone) => {
+    // A virtual authenticator has room for only a few passkeys.
+    await tools.send("WebAuthn.clearCredentials", authenticator);
+    return coop.invite(newcomers.pop() ?? assert.fail());
+  };
   /** After a reload, the page asks for the key again if it has anything to offer. */
-  const reopen = (own: Awaited<ReturnType<typeof device>>, key: Key, over: RegExp) => async () => {
+  const reopen = (own: Phone, key: Key, over: RegExp) => async () => {
     await own.see(new RegExp(`Open key file|${over.source}`));
     const field = own.page.getByLabel("Open key file");
     if (!(await field.count())) return;
@@ -154,7 +157,7 @@ describe("wherever the network is cut", { concurrency: 3 }, () => {
   test("a claim gives the account one key", async (t) => {
     const own = await device(t);
     await cutEverywhere(own, async () => {
-      const { link, account } = await inviteNewcomer();
+      const { link, account } = await inviteNewcomer(own);
       await own.follow(link);
       const times = async () => (await keysOf(account)).length;
       return { button: /^Set up my account$/, success: /^Your money$/, times };
@@ -164,7 +167,7 @@ describe("wherever the network is cut", { concurrency: 3 }, () => {
   test("a device is called added only if it is", async (t) => {
     const own = await device(t);
     await cutEverywhere(own, async () => {
-      const [{ link, account }, added] = [await inviteNewcomer(), Key.generate()];
+      const [{ link, account }, added] = [await inviteNewcomer(own), Key.generate()];
       await claim(own, link);
       await own.open("add-key", added.address);
       const times = async () => (await keysOf(account)).filter((it) => it === added.address).length;
@@ -175,7 +178,7 @@ describe("wherever the network is cut", { concurrency: 3 }, () => {
   test("a synced passkey gets one successor", async (t) => {
     const own = await device(t);
     await cutEverywhere(own, async () => {
-      const { link, account } = await inviteNewcomer();
+      const { link, account } = await inviteNewcomer(own);
       await claim(own, link);
       await own.open("devices");
       const times = async () => (await keysOf(account)).length - 1;
