@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use marrowgate_treasury::{Member, Replaced};
 use marrowgate_types::Address;
 
+use crate::cash_outs::CashOut;
+
 /// Who someone is, whatever their id and address become.
 pub(crate) type Person = usize;
 
@@ -25,6 +27,8 @@ pub(crate) struct Register {
     stints: Vec<(Address, Person)>,
     /// Who last gave up each address.
     givers: BTreeMap<Address, Person>,
+    /// The addresses that someone left the register with, and who that was.
+    left_with: BTreeMap<Address, Person>,
     /// Everyone who has left, in order.
     exits: Vec<Person>,
     pub(crate) retired: BTreeMap<Address, Retired>,
@@ -61,13 +65,17 @@ impl Register {
         self.members.get(&person).unwrap_or_else(|| &self.leavers[&person]).address
     }
 
-    /// Where the coins go back to that `person` handed in `from` a key. If that key is now another's,
-    /// or has gone back to one who had it before, so have the coins.
-    pub(crate) fn refund_address(&self, person: Person, from: Address) -> Address {
+    pub(crate) fn stint_count(&self) -> usize {
+        self.stints.len()
+    }
+
+    /// Where the coins of a cash-out go back to. If its key is now another's, or has gone back to one who
+    /// had it before the request, so have the coins.
+    pub(crate) fn refund_address(&self, CashOut { person, from, stints, .. }: CashOut) -> Address {
         let holder = self.holders[&from];
-        let first = self.stints.iter().position(|it| *it == (from, holder));
-        let came_back = first.is_some_and(|at| self.stints[at..].contains(&(from, person)));
-        let is_theirs = came_back || self.address_of(holder) == from;
+        let came_back = self.stints[..stints].contains(&(from, holder));
+        let was_moved = self.stints.iter().any(|it| it.1 == holder && it.0 != from);
+        let is_theirs = came_back || was_moved && self.address_of(holder) == from;
         self.address_of(if is_theirs { holder } else { person })
     }
 
@@ -164,9 +172,16 @@ impl Register {
         let person = self.with_id(id).unwrap();
         let from = self.members[&person].address;
         if from != to {
-            self.brought_back.extend(self.retired.remove(&to).map(|_| to));
-            self.retired.insert(from, Retired::ByMove);
-            self.givers.insert(from, person);
+            let goes_back = self.retired.remove(&to).is_some();
+            self.brought_back.extend(goes_back.then_some(to));
+            let leaver = self.givers.get(&from).filter(|&it| self.left_with.get(&from) == Some(it));
+            match leaver.filter(|&&it| goes_back && it != person && !self.is_first_release) {
+                Some(&leaver) => _ = self.holders.insert(from, leaver),
+                None => {
+                    self.retired.insert(from, Retired::ByMove);
+                    self.givers.insert(from, person);
+                }
+            }
             self.seat(person, Member { address: to, ..self.members[&person].clone() });
         }
     }
@@ -200,6 +215,7 @@ impl Register {
             }
             if !staying.contains(&person) {
                 self.last_with_id.insert(old.id.clone(), person);
+                self.left_with.insert(old.address, person);
                 self.leavers.insert(person, old);
                 self.exits.push(person);
             } else if !listed.contains_key(&old.address) {
