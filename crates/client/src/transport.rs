@@ -1,7 +1,7 @@
 //! One try of a request, at the node in use and at any that the client moves to meanwhile.
 //!
 //! Only a body that is a `Problem` is a node's refusal. Any other failure may come from a gateway,
-//! after the node has done what was asked.
+//! after the node has done what was asked, except that a gateway passes on nothing that it finds too large.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -132,6 +132,12 @@ impl Client {
         let body = response.bytes().await.map_err(|error| self.unreachable(node, error))?;
         Err(match serde_json::from_slice::<Problem>(&body) {
             Ok(problem) if is_a_nodes(&problem, status) => problem.into(),
+            _ if status == StatusCode::PAYLOAD_TOO_LARGE => {
+                let url = self.shown(node);
+                let why =
+                    format!("the proxy at {url} takes no request this large: raise its limit");
+                Problem::new(ErrorCode::TooLarge, why).into()
+            }
             _ if status == StatusCode::NOT_FOUND => self.bad_reply(status),
             _ => Error::Gateway { url: self.shown(node), status: status.as_u16(), retry_after },
         })
