@@ -60,6 +60,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [one-record-date](one-record-date.md) | How does a proposal keep one record date, and which approvals does a cancel end? |
 | [approvals-and-terms](approvals-and-terms.md) | How are the ledger's approvals tied to one board, and how was room made in the fund? |
 | [dated-approvals](dated-approvals.md) | How does a late copy of an approval fail? |
+| [late-words](late-words.md) | What one rule covers approvals, upgrades and invitations that come late? |
 | [calls-with-context](calls-with-context.md) | Why does an approval or a vote say what its signer had seen? |
 | [record-dates](record-dates.md) | How does a pending dividend survive changes of the register? |
 | [dividend-rows](dividend-rows.md) | Where are the rows of a past dividend kept? |
@@ -151,6 +152,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [block-log](block-log.md) | What does it cost to store blocks at high rates? |
 | [receipt-index](receipt-index.md) | How is a transaction found by its id? |
 | [history](history.md) | How is every block kept, while each producer keeps little? |
+| [irreplaceable-index](irreplaceable-index.md) | When may an index be deleted, and how is a doubtful receipt computed again? |
+| [mending](mending.md) | How does a chain come back if no disk holds its state whole? |
 | [damage](damage.md) | What does a node do about a damaged file? |
 | [bundles](bundles.md) | How do history's files stay few? |
 | [restore](restore.md) | Why is a restore an offline command, and how do nodes know who holds what? |
