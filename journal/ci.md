@@ -32,7 +32,16 @@ The first full run of the table showed why they belong in CI: seven cases had be
 The limit is now processor time: about 140 minutes of compiling and 95 of tests, or 7.5 minutes on 32 cores. Building the three released binaries is 55 of those, and a cache would remove it.
 The Rust tests keep their 13 cores only 60% busy. Why was not looked into.
 
+Later the whole took 29:44. Its first phase lasted 13:44, since four released binaries took 122 minutes of processor time, and the promise check's own tests ran on one core for 11:30.
+Those releases are now built without link-time optimisation, and those tests run on eight cores.
+
 ## Tests that failed now and then
+
+One of 573 cases failed in a run whose output was cut before its name. The runner and `.ci/run` now repeat each failure last. Five more runs of them all, on a loaded machine, showed two causes:
+
+- `faketime` names a semaphore after its process's id, and a killed process leaves that behind. A later one with the same id exits. Each case now has a `/dev/shm` of its own.
+- F1037's case read a final balance just after a confirmed block had begun its call, and so blamed the page. It now waits for that block to be final. This one ends as the lost failure did, and so is its likely cause.
+
 
 A commit passed the whole run in a fresh clone, and failed two tests on another machine. Running the tests again and again at four times the machine's load then showed more.
 

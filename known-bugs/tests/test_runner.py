@@ -32,7 +32,7 @@ def test_only_the_stated_end_is_good(state: str, status: int, output: str, end: 
 
 
 def test_the_table_lists_every_script_and_no_other() -> None:
-    assert {it.script for it in table()} == set((HERE / "cases").rglob("*.py"))
+    assert sorted({it.script for it in table()} ^ set((HERE / "cases").rglob("*.py"))) == []
 
 
 def test_no_reason_fits_a_bare_verdict() -> None:
