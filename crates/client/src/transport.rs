@@ -1,7 +1,7 @@
 //! One try of a request, at the node in use and at any that the client moves to meanwhile.
 //!
 //! Only a body that is a `Problem` is a node's refusal. Any other failure may come from a gateway,
-//! after the node has done what was asked.
+//! after the node has done what was asked, except that a gateway passes on nothing that it finds too large.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use marrowgate_api::{BINARY, ErrorCode, Level, Problem, TransactionInfo};
+use marrowgate_api::{BINARY, ErrorCode, Level, Problem, Status, TransactionInfo};
 use marrowgate_types::{TxId, encode};
 use reqwest::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Response, StatusCode};
@@ -132,6 +132,12 @@ impl Client {
         let body = response.bytes().await.map_err(|error| self.unreachable(node, error))?;
         Err(match serde_json::from_slice::<Problem>(&body) {
             Ok(problem) if is_a_nodes(&problem, status) => problem.into(),
+            _ if status == StatusCode::PAYLOAD_TOO_LARGE => {
+                let url = self.shown(node);
+                let why =
+                    format!("the proxy at {url} takes no request this large: raise its limit");
+                Problem::new(ErrorCode::TooLarge, why).into()
+            }
             _ if status == StatusCode::NOT_FOUND => self.bad_reply(status),
             _ => Error::Gateway { url: self.shown(node), status: status.as_u16(), retry_after },
         })
@@ -269,6 +275,25 @@ impl Client {
                 return Some(answer);
             }
         }
+    }
+
+    /// Moves to the sound node whose history begins first, if that is not the one in use. Returns whether it has.
+    pub async fn move_to_longest_history(&self) -> bool {
+        let (own, request) = (self.node(), &Request::get("/v1/status", JSON));
+        let start_of = async |node| {
+            let (reply, _) = self.fetch_from(node, request).await.ok()?;
+            Some(self.decode_json::<Status>(&reply).ok()?.first_height)
+        };
+        let Some(own_start) = start_of(own).await.filter(|it| it.0 > 1) else { return false };
+        let others = (0..self.nodes.endpoints.len()).filter(|&node| node != own);
+        let starts = others.map(async |node| {
+            self.nodes.is_well(node).await.then_some(())?;
+            Some((start_of(node).await.filter(|&it| it < own_start)?, node))
+        });
+        let starts = futures_util::future::join_all(starts).await;
+        let Some((_, node)) = starts.into_iter().flatten().min() else { return false };
+        self.nodes.choose(node).await;
+        true
     }
 
     pub(crate) async fn get_bytes(&self, route: &str, accept: &'static str) -> Result<Bytes> {

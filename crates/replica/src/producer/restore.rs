@@ -7,22 +7,22 @@
 //! - It has an offer. It then catches up from a follower that has the block, as from any peer, but never in
 //!   a way that skips a block which nobody could fetch later. Or its operator brings the blocks over.
 //! - It has no block at all, and so does not even know who the producers are.
-//! - It is alone, but its marks show a later epoch, in which it may not have been.
+//! - Its marks show producers that it does not know. If it is alone, any later epoch counts as that.
 //! - Its disk is unproven, no producer is free of that doubt, and a seed has not answered. That seed may have
 //!   become a producer since.
 
 use std::collections::BTreeSet;
 
 use marrowgate_consensus::Hindrance;
-use marrowgate_store::trust::{Trust, Votes};
-use marrowgate_types::{BlockRef, Height};
+use marrowgate_store::trust::{Marked, Trust, Votes};
+use marrowgate_types::{BlockRef, Height, Round};
 
 use super::{Around, Producer};
 use crate::io::Io;
 use crate::limits::{MAX_DEPTH, heartbeat_ms};
 use crate::overlay::LONGEST_PAUSE_BEATS;
 use crate::overlay::offer::is_later;
-use crate::{Action, Config, Endpoint, Peer, Place};
+use crate::{Action, Config, Endpoint, Peer, Place, Tip};
 
 /// In this many heartbeats, a producer that has just linked to the others hears whether they make blocks.
 const HEARING_BEATS: u64 = 4;
@@ -32,7 +32,11 @@ const HEARING_BEATS: u64 = 4;
 pub(super) struct Wait {
     /// Each may be the seed of others, which show their offers only when they next dial it.
     met_followers: BTreeSet<Peer>,
-    /// When a node last turned up, and when a producer did.
+    /// The latest epoch that it knows. With each new one it can be shown further offers.
+    epoch: u64,
+    /// The rounds of the last final and confirmed blocks of which it has told consensus.
+    told: [Round; 2],
+    /// When a node or an epoch last turned up, and when a producer did.
     last_ms: u64,
     last_producer_ms: u64,
     /// Since when too few producers have been able to make blocks.
@@ -43,8 +47,8 @@ pub(super) struct Wait {
     /// The seeds that an unproven producer has not reached in this run.
     silent_seeds: BTreeSet<Endpoint>,
     dial_due_ms: u64,
-    /// The epoch of its marks, while it is alone in an earlier one.
-    later_epoch: Option<u64>,
+    /// What its marks show, while that may be producers that it does not know.
+    later_change: Option<Marked>,
     /// Whether a linked producer has blocks, and does not seek the chain itself.
     has_settled_peer: bool,
 }
@@ -54,9 +58,9 @@ impl Wait {
         let lacks_first_block = config.trust_disk && !config.from_genesis;
         let others = config.seeds.iter().filter(|&it| Some(it) != config.advertise.as_ref());
         let silent_seeds = others.filter(|_| is_unproven).cloned().collect();
-        let later_epoch =
-            (!config.from_genesis && !config.ignore_followers).then(|| votes.marked_epoch());
-        Self { lacks_first_block, silent_seeds, later_epoch, ..Self::default() }
+        let later_change =
+            (!config.from_genesis && !config.ignore_followers).then(|| votes.marked());
+        Self { lacks_first_block, silent_seeds, later_change, ..Self::default() }
     }
 
     pub(super) fn awaited_seeds(&self) -> Option<&BTreeSet<Endpoint>> {
@@ -96,7 +100,9 @@ impl Wait {
             }
         }
         self.call_seeds(around, turn_ms);
-        if around.peers.producers().len() < around.io.producers / 2
+        let epoch = around.io.committee.epoch();
+        if std::mem::replace(&mut self.epoch, epoch) != epoch
+            || around.peers.producers().len() < around.io.producers / 2
             || self.awaited_seeds().is_some()
         {
             self.last_ms = now_ms;
@@ -130,7 +136,7 @@ impl Producer {
     }
 
     /// Once the others have gone on, a later block may be of a branch that they gave up.
-    pub(crate) fn follows_offers(&self, io: &Io<'_>) -> bool {
+    fn follows_offers(&self, io: &Io<'_>) -> bool {
         self.seeks_chain() && self.is_about_to_go_on() && self.is_surely_stalled(io)
     }
 
@@ -144,7 +150,7 @@ impl Producer {
                 .hindrance()
                 .or(self.wait.awaited_seeds().map(|_| Hindrance::SilentSeeds)),
             None if self.wait.lacks_first_block => Some(Hindrance::NoBlocks),
-            None => self.wait.later_epoch.map(|_| Hindrance::LaterChange),
+            None => self.wait.later_change.map(|_| Hindrance::LaterChange),
         }
     }
 
@@ -154,19 +160,41 @@ impl Producer {
         let (seeks_chain, wait) = (self.seeks_chain(), &mut self.wait);
         wait.offered = offered;
         wait.lacks_first_block &= around.chain.confirmed().block.height == Height::ZERO;
-        wait.later_epoch
-            .take_if(|it| *it <= around.io.committee.epoch() || around.io.producers > 1);
+        let known = around.io.committee;
+        wait.later_change.take_if(|marked| {
+            marked.roster <= known.roster().len()
+                && (marked.epoch <= known.epoch() || known.size() > 1)
+        });
         wait.stalled_ms =
             self.consensus.is_stalled().then(|| wait.stalled_ms.unwrap_or(around.io.uptime_ms));
-        let must_wait = seeks_chain && (!wait.have_followers_had_time(around) || offered.is_some());
+        let held = around.chain.confirmed().block.round;
+        let is_fetching = around.chain.target().is_some_and(|it| it.round > held);
+        let must_wait = seeks_chain
+            && (!wait.have_followers_had_time(around) || offered.is_some() || is_fetching);
         if self.asks_followers && !seeks_chain {
             around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
         }
-        self.consensus
-            .set_awaiting_blocks(must_wait || wait.lacks_first_block || wait.later_epoch.is_some());
+        self.consensus.set_awaiting_blocks(
+            must_wait || wait.lacks_first_block || wait.later_change.is_some(),
+        );
+        if seeks_chain {
+            self.tell_consensus(around);
+        }
     }
 
-    /// Says whether to go on from a certified block that a follower shows and holds, and if so keeps that
+    /// Consensus passes on whatever it knows, so it hears of a follower's blocks only once they are here.
+    fn tell_consensus(&mut self, around: &Around<'_>) {
+        let tips = [around.chain.finalized(), around.chain.confirmed()];
+        for (Tip { block, certificate, .. }, told) in tips.into_iter().zip(&mut self.wait.told) {
+            if let Some(certificate) = certificate
+                && std::mem::replace(told, block.round) != block.round
+            {
+                self.consensus.learn(around.io.now, certificate.clone());
+            }
+        }
+    }
+
+    /// Says whether to fetch a certified block that a follower shows and holds, and if so keeps that
     /// follower to fetch it from.
     pub(crate) fn keep_source(
         &self,
