@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::Request;
 use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn};
 use axum::routing::{get, post};
 use marrowgate_client::api::{Account, ErrorCode, GenesisInfo, Problem, Verdict};
 use marrowgate_client::{Client, Error, Signer, Wait};
@@ -180,4 +182,34 @@ async fn a_list_that_is_sent_again_to_a_node_that_fails_is_not_called_refused() 
     assert_eq!(outcome(&client.submit(&list).await), "perhaps taken");
     let again = client.send_all(&list, Wait::FINAL, drop).await;
     assert_eq!(outcome(&again.map(drop)), "perhaps taken");
+}
+
+/// A round robin of two gives a request to the other node only if it does not alternate with a look.
+#[tokio::test]
+async fn copies_of_a_lost_transaction_do_not_keep_step_with_the_looks() {
+    let (chain, reads) = ledger(Arc::default());
+    let (requests, mut seen) = tokio::sync::mpsc::unbounded_channel();
+    let note = move |request: Request, next: Next| {
+        if request.uri().path().starts_with("/v1/transactions") {
+            _ = requests.send(request.method() == "POST");
+        }
+        next.run(request)
+    };
+    let routes = reads.route("/v1/transactions", post(encode(&[Verdict::Accepted][..])));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    tokio::spawn(axum::serve(listener, routes.layer(from_fn(note))).into_future());
+    let (transfer, mut are_copies) = (transfers_on(chain, 1), Vec::new());
+    let first_eight = async {
+        while are_copies.len() < 8 {
+            are_copies.extend(seen.recv().await);
+        }
+    };
+    tokio::select! {
+        ended = client.send(&transfer[0], Wait::FINAL, |_| ()) => panic!("{ended:?}"),
+        () = first_eight => {}
+    }
+    for node in 0..2 {
+        assert!(are_copies.iter().skip(node).step_by(2).any(|&it| it), "{are_copies:?}");
+    }
 }
