@@ -1,0 +1,29 @@
+"""A chain of 0.4.0 moves to rules 5, and a follower that still runs 0.4.0 stops with status 78.
+
+Its log should name the release that it needs. It says to install release "0.4.0", which is the one that has
+just stopped, and an operator who does so gets the same again. The proposal carries the proposer's version,
+and this code still calls itself 0.4.0. For the same reason neither `--version` nor a node's log shows who has
+upgraded. With --control the follower is upgraded before the move.
+"""
+
+import subprocess
+
+from harness.case import BINARY, CONTROL, capture, fourth_release, say, until, verdict
+from harness.net import Net
+from harness.operating import change
+
+net = Net(1, 1, "100ms", binary=fourth_release())
+net.binary = BINARY
+for i in range(1 + CONTROL):
+    net.stop(i)
+    net.start(i)
+    assert net.whole(i)
+change(net, [0], "--rules", 5)
+last = net.height()
+assert until(lambda: not net.alive(1) or net.height(1) >= last, 60)
+if net.alive(1):
+    verdict(False, "the follower goes on")
+say(net.state(1), net.log(1))
+named = capture(r'install release "(.*?)"', net.whole_log(1))
+own = subprocess.check_output([fourth_release(), "--version"], text=True).split()[-1]
+verdict(named == own, f"release {own} asks for release {named}", f"it asks for release {named}")
