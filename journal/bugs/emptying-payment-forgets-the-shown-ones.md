@@ -6,6 +6,6 @@
 
 **Cause.** The note of the drawn name replaced that of the series' last shown payment.
 
-**Fix.** Only the note of a payment in the series is kept.
+**Fix.** Only the notes of payments in the series are kept.
 
 **Test.** [`desks/emptying_payment_forgets_the_shown_ones`](../../known-bugs/cases/desks/emptying_payment_forgets_the_shown_ones.py).

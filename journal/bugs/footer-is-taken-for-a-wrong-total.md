@@ -8,7 +8,7 @@ taken for a wrong total of shares, and no option lets the sheet in. With --contr
 
 **Cause.** treasury/src/sheet/own_totals.rs: `among_words` takes any number after a colon (a date, "14:32"), and `check` refuses any labelled row even where a right total of all bears the sheet out.
 
-**Fix.** A cell states a total among words only if it has no other words than those of a total. Beside a right sum of all shares, a row with other words is not checked.
-A first try checked no row at all there, and an existing test showed that a wrong subtotal then passed.
+**Fix.** Beside a right sum of all shares, a row with other words is not checked.
+A first try checked no row at all there, and an existing test showed that a wrong subtotal then passed. Another read no figure among other words, which caused F2200.
 
 **Test.** [`rows/footer_is_taken_for_a_wrong_total`](../../known-bugs/cases/rows/footer_is_taken_for_a_wrong_total.py).

@@ -6,7 +6,7 @@
 
 **Cause.** Any balance that was too small, even a stale one, passed for a payment that empties its account. Such a payment gets a drawn name, outside its series. The fix of F1905 brought that in.
 
-**Fix.** A payment leaves its series only if a current node shows that the sender has the amount. Otherwise it keeps the series' nonce. A member's then has its mark, which the sponsor may pay for, and a key's has none.
+**Fix.** A payment leaves its series only if a current node shows that the sender has the amount. Otherwise it keeps the series' nonce. A member's then has its mark, which the sponsor may pay for, and a key's has none unless the node shows less than the amount (F2198).
 Marking both meant that a key's account could not be emptied in a halt, and marking neither brought F1905 back. That remains for two machines that empty one key's account at once, through nodes that are not current.
 
 **Test.** [`desks/stale_balance_pays_a_rerun_twice`](../../known-bugs/cases/desks/stale_balance_pays_a_rerun_twice.py).

@@ -12,7 +12,7 @@ use marrowgate_treasury_types::{
     BankRun, CashOut, CashOutStage, Digest, MAX_RETURNS, Payee, Stamp, Who,
 };
 use treasury_core::Added;
-use treasury_core::layout::{HANDOVERS, LATEST, MOVES};
+use treasury_core::layout::{HANDOVERS, HOLDINGS, LATEST, MOVES};
 
 use crate::REGISTER;
 
@@ -106,14 +106,15 @@ impl Found {
     }
 
     /// Where its coins go back to: its member, unless their address proves to have been another's. That is so if
-    /// it has gone back to someone who had left it before the request, or while a member who was moved to it
-    /// is there. Anyone else may have had it just by mistake.
+    /// it has gone back to someone who had left it before the request, while another member has it, or if one
+    /// who was moved to it has left with it. Anyone else may have had it just by mistake.
     fn owner(&self) -> Address {
         let (from, present) = (self.0.address, self.address_of(self.1));
         let holder = (present != from).then(|| REGISTER.person(&Who::Address(from))).flatten();
         match holder.map(|it| it.number).filter(|&it| it != self.1) {
             Some(other) if self.had_its_address_before(other) => self.address_of(other),
             Some(other) if MOVES.at(REGISTER.0).get(&(other, LATEST)) == Some(from) => from,
+            Some(_) if HOLDINGS.at(REGISTER.0).contains(&from) => from,
             _ => present,
         }
     }

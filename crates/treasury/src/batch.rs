@@ -88,6 +88,17 @@ fn hash_of(piece: &Piece) -> Digest {
     Hash::of(&encode(piece)).0
 }
 
+/// The id of a row that holds the count and the sum of the others. It may well look like a member's number.
+fn count_and_sum(wished: &[Wished]) -> Option<&str> {
+    let shares = |row: &Wished| match row.wish {
+        RowWish::Set { shares: Some(shares), .. } => u128::from(shares),
+        _ => 0,
+    };
+    let count = wished.len().checked_sub(1)?.to_string();
+    let row = wished.iter().find(|row| row.id == count)?;
+    (2 * shares(row) == wished.iter().map(shares).sum::<u128>()).then_some(&row.id)
+}
+
 /// What it takes to make the rows that are `wished` for, or nothing if they are so. They `are_counted` if the
 /// caller checks the plan against a count of members that the importer has stated.
 pub async fn plan_changes(
@@ -103,6 +114,7 @@ pub async fn plan_changes(
         unknown.filter(|row| row.is_bare() && !row.removes()).map(|row| &*row.id),
     );
     let Joiners { respelt, mut unlike } = Joiners::read(reader, &joining).await?;
+    unlike.extend(count_and_sum(wished).filter(|id| joining.contains(id)));
     // A row that stands alone is the total of nothing.
     if are_counted || wished.len() == 1 {
         unlike.clear();

@@ -6,7 +6,7 @@
 //! The note of a payment that was reported before it ended, as with `--wait none`, is *set aside*.
 //! There may be many of those, so their files' names say which intent they have.
 //!
-//! Once its outcome has been shown a note is *settled*. Only the last such note of each series is kept,
+//! Once its outcome has been shown a note is *settled*. Only the last such notes of each series are kept,
 //! in another folder, to tell this machine's payments from those that were sent elsewhere.
 
 use std::fs::{self, File, TryLockError};
@@ -22,6 +22,8 @@ use crate::Global;
 
 const UNRESOLVED: &str = "json";
 const ASIDE: &str = "aside";
+/// A restore may lose the last payments of a series, and the one before them must then be known.
+const KEPT_PLACES: u32 = 64;
 const SETTLED: &str = "settled";
 /// Whoever holds this file's lock may look for a like note and add their own, as one step.
 const TURN: &str = "turn";
@@ -82,6 +84,11 @@ fn settled_path(folder: &Path, intent: &Intent) -> PathBuf {
     folder.with_added_extension(SETTLED).join(intent.stem())
 }
 
+/// Where a copy of it stays, until a later place of the series takes that file.
+fn copy_path(folder: &Path, intent: &Intent, place: u32) -> PathBuf {
+    settled_path(folder, intent).with_added_extension((place % KEPT_PLACES).to_string())
+}
+
 fn has_extension(path: &Path, extension: &str) -> bool {
     path.extension().is_some_and(|it| it == extension)
 }
@@ -131,6 +138,15 @@ impl Note {
     pub(super) fn last_shown(global: &Global, intent: &Intent) -> Option<Payment> {
         let text = folders(global).find_map(|it| fs::read(settled_path(&it, intent)).ok())?;
         serde_json::from_slice(&text).ok()
+    }
+
+    /// The same for one `place` of the series.
+    pub(super) fn shown_at(global: &Global, intent: &Intent, place: u32) -> Option<TxId> {
+        let paths = |it: PathBuf| [settled_path(&it, intent), copy_path(&it, intent, place)];
+        folders(global).flat_map(paths).find_map(|path| {
+            let Payment { id, name, .. } = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
+            (intent.place_of(&name?) == Some(place)).then_some(id)
+        })
     }
 
     /// The note of the payment `id`, if there is one.
@@ -184,12 +200,14 @@ impl Note {
     /// Records that the payment's outcome has been shown.
     pub(crate) fn settle(self) {
         let Payment { intent, name, .. } = &self.payment;
-        if name.as_ref().and_then(|it| intent.place_of(it)).is_none() {
+        let Some(place) = name.as_ref().and_then(|it| intent.place_of(it)) else {
             return self.remove();
-        }
+        };
         let folder = self.path.parent().expect("a note lies in a folder");
         let path = settled_path(folder, &self.payment.intent);
         let made = marrowgate_disk::create_folder(path.parent().expect("so does a settled one"));
+        // Without the copy, the payment may later count as another machine's.
+        _ = fs::copy(&self.path, copy_path(folder, intent, place));
         match made.and_then(|()| fs::rename(&self.path, path)) {
             Ok(()) => self.finish(Ok(())),
             Err(_) => self.remove(),

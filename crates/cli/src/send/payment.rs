@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use marrowgate_client::api::{Level, TransactionInfo};
-use marrowgate_client::{Error, NonceUse};
+use marrowgate_client::{Client, Error, NonceUse};
 use marrowgate_treasury::{check_label, check_title};
 use marrowgate_types::{Action, Nonce, Transaction};
 use serde_json::json;
@@ -80,23 +80,35 @@ impl Session<'_> {
                 (name, sent)
             }
             None => {
-                let next = async |intent: &Intent, shown| self.next_name(intent, shown).await;
+                let mut is_no_rerun = false;
+                let next = async |intent: &Intent, shown| {
+                    let name;
+                    (name, is_no_rerun) = self.next_name(intent, shown).await?;
+                    Ok(name)
+                };
                 let mut unnamed = self.unnamed(words, title.clone(), next).await?;
                 let action = complete(terms).await?;
                 let mut transaction =
                     self.sign_under_new_name(&unnamed.name, action.clone()).await?;
                 // One that empties its account has no mark, so only its name can make it this command's own.
-                if transaction.body().expires.is_none() && self.can_afford(&action).await {
+                // But only the series' nonce protects from a like payment that the node has not shown.
+                let is_unmarked = transaction.body().expires.is_none();
+                let current = self.client.at(Level::Confirmed);
+                if is_unmarked
+                    && is_no_rerun
+                    && self.can_afford(&current, &action).await == Some(true)
+                {
                     let name = drawn_name()?;
                     let drawn = self.sign_under_new_name(&name, action).await?;
                     // The node may only now have caught up with a deposit.
                     if drawn.body().expires.is_none() {
                         (unnamed.name, transaction) = (name, drawn);
                     }
-                } else if transaction.body().expires.is_none()
-                    && self.signer.address().as_member().is_some()
+                } else if is_unmarked
+                    && (self.signer.address().as_member().is_some()
+                        || self.can_afford(&current.allow_stale(), &action).await == Some(false))
                 {
-                    // It must stay in its series, and the sponsor may pay for the mark.
+                    // The sponsor may pay for the mark, or the deposit without which nothing is paid at all.
                     transaction = self.sign_marked(&unnamed.name, action)?;
                 }
                 let name = unnamed.name.clone();
@@ -120,12 +132,11 @@ impl Session<'_> {
         self.report_as(&info, extra, text)
     }
 
-    /// Whether a current node shows that the sender has the coins that `action` pays. Any other may have missed
-    /// a deposit and a like payment, from which only the series' nonce protects.
-    async fn can_afford(&self, action: &Action) -> bool {
-        let client = self.client.at(Level::Confirmed).with_patience(Duration::ZERO);
+    /// Whether the sender has the coins that `action` pays, if `client` can tell at once.
+    async fn can_afford(&self, client: &Client, action: &Action) -> Option<bool> {
+        let client = client.clone().with_patience(Duration::ZERO);
         let amount = action.payment().map(|(_, amount)| amount).unwrap_or_default();
-        client.account(self.signer.address()).await.is_ok_and(|it| it.balance >= amount)
+        Some(client.account(self.signer.address()).await.ok()?.balance >= amount)
     }
 
     /// Begins a new payment. `name` makes up its name, given the last like payment whose

@@ -1,8 +1,8 @@
 //! The made-up names of like payments, by which a rerun on another machine finds the first run.
 //!
 //! Payments with one intent and no name take the *places* of a series in turn. A place gives a name,
-//! and so a nonce, which are the same on every machine. A machine knows only the last payment whose
-//! outcome it has shown. A recent one that the chain has after that, or in its stead, may be the one that its user means.
+//! and so a nonce, which are the same on every machine. A machine knows only the last payments whose
+//! outcomes it has shown. A recent one that the chain has after those, or in their stead, may be the one that its user means.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use marrowgate_types::Height;
 
 use super::Session;
 use super::named::{is_cancel, nonce_of, paid_nothing};
-use super::notes::{Intent, Payment};
+use super::notes::{Intent, Note, Payment};
 use crate::show;
 
 /// For so long after a payment, whoever runs its command again may mean that same payment.
@@ -62,7 +62,8 @@ pub(super) fn sent_elsewhere(name: &str, standing: &str) -> anyhow::Error {
 }
 
 impl Session<'_> {
-    /// The name of the next payment with `intent`. It is an error if another may be meant.
+    /// The name of the next payment with `intent`, and whether the chain has shown that no other may be meant.
+    /// It is an error if one may.
     ///
     /// A node that is not current may miss a payment, or not answer. The new payment then has that
     /// one's nonce, and so only one of the two is made.
@@ -70,21 +71,30 @@ impl Session<'_> {
         &self,
         intent: &Intent,
         last_shown: Option<Payment>,
-    ) -> anyhow::Result<String> {
+    ) -> anyhow::Result<(String, bool)> {
         let client = self.client.allow_stale().with_patience(Duration::ZERO);
         let use_of = async |place| {
             client.nonce_use(self.signer.address(), nonce_of(&intent.name_at(place))).await
         };
-        let shown = last_shown.and_then(|it| Some((intent.place_of(it.name.as_ref()?)?, it.id)));
+        let shown_at = |place| Note::shown_at(self.global, intent, place);
         let is_used = async |place| Ok(!matches!(use_of(place).await?, NonceUse::Unused));
         let Ok(free) = first_free(is_used).await else {
-            return Ok(intent.name_at(shown.map_or(0, |(place, _)| place.saturating_add(1))));
+            let last = last_shown.and_then(|it| intent.place_of(&it.name?));
+            let mut next = last.map_or(0, |place| place.saturating_add(1));
+            // The last that was shown may have been an earlier one, which was looked up by its name.
+            while next < u32::MAX
+                && shown_at(next).is_some()
+                && matches!(is_used(next).await, Ok(true))
+            {
+                next += 1;
+            }
+            return Ok((intent.name_at(next), false));
         };
         for place in (0..free).rev() {
             let name = intent.name_at(place);
             let nonce = nonce_of(&name);
             // A restore can give the place of the shown payment to another.
-            let own = shown.filter(|it| it.0 == place).map(|it| it.1);
+            let own = shown_at(place);
             let (ended, standing) = match use_of(place).await? {
                 NonceUse::Unused => continue,
                 NonceUse::By(user) if own == Some(user.id) => break,
@@ -111,7 +121,7 @@ impl Session<'_> {
                 _ => bail!(sent_elsewhere(&name, &standing)),
             }
         }
-        Ok(intent.name_at(free))
+        Ok((intent.name_at(free), true))
     }
 }
 

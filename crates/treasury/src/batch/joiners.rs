@@ -61,7 +61,9 @@ impl<'a> Search<'a> {
         // With the same signs in other places, as in `1-23` and `12-3`, they are two ids.
         let regrouped = self.by_unbroken.get(&unbroken(known)).into_iter().flatten();
         let regrouped = regrouped.filter(|id| signs(id) != signs(known));
-        self.found.respelt.extend(respelt.chain(regrouped).map(|&id| (id, known.to_owned())));
+        let shortened = as_decimal(known).and_then(|it| self.by_spelling.get(&spelling(it)));
+        let all = respelt.chain(regrouped).chain(shortened.into_iter().flatten());
+        self.found.respelt.extend(all.map(|&id| (id, known.to_owned())));
         if !self.by_series.is_empty()
             && let Some(series) = Series::of(known)
             && let Some(mut joiners) = self.by_series.remove(&series)
@@ -74,6 +76,13 @@ impl<'a> Search<'a> {
             self.by_series.extend((!joiners.is_empty()).then_some((series, joiners)));
         }
     }
+}
+
+/// What a spreadsheet saves of an id such as `1.10`, if it drops zeros.
+fn as_decimal(id: &str) -> Option<&str> {
+    let (whole, fraction) = id.split_once(['.', ','])?;
+    let is_number = whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit());
+    (is_number && fraction.ends_with('0')).then(|| id.trim_end_matches('0'))
 }
 
 fn signs(id: &str) -> String {
@@ -146,6 +155,7 @@ mod tests {
             ("1001", &["'1001", "1001.", "#1001", "01001", "'1,001", "1001.0", "１００１"][..]),
             ("M-17", &["M\u{2011}17", "M–17", "m 17", "M17", "M-017"]),
             ("1234 0678", &["12340678", "1234-0678", "12 340 678"]),
+            ("1.10", &["1.1", "1,1"]),
             ("O'Brien", &["OBrien", "O Brien"]),
         ] {
             for id in forms {

@@ -110,12 +110,9 @@ fn has_no_other_word(cell: &str) -> bool {
     cell.split(|c: char| !c.is_alphabetic()).all(|it| is_counted(it) || id::is_word_of_a_total(it))
 }
 
-/// The numbers in a cell such as `Total: 5 members, 3,746 shares`. One with any other word, such as
-/// `Total as of: 31 March 2027` or `Total pages: 1`, states none.
+/// The numbers in a cell such as `Total: 5 members, 3,746 shares`. Without a colon it has at most one,
+/// since `Total at 31 March 2027` states none.
 fn among_words(cell: &str) -> Vec<u64> {
-    if !has_no_other_word(cell) {
-        return Vec::new();
-    }
     let parts = match cell.split_once([':', '=']) {
         Some((_, rest)) => rest.split(char::is_alphabetic).collect(),
         None => vec![cell],

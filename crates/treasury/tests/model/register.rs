@@ -75,7 +75,8 @@ impl Register {
         let holder = self.holders[&from];
         let came_back = self.stints[..stints].contains(&(from, holder));
         let was_moved = self.stints.iter().any(|it| it.1 == holder && it.0 != from);
-        let is_theirs = came_back || was_moved && self.address_of(holder) == from;
+        let may_have_asked = was_moved || self.members.contains_key(&holder);
+        let is_theirs = came_back || may_have_asked && self.address_of(holder) == from;
         self.address_of(if is_theirs { holder } else { person })
     }
 

@@ -1,0 +1,11 @@
+# F2207: cancelled payouts outrun an approval
+
+**Found by** an independent, model-run test of the fixes of sheets and payments.
+
+**How it showed.** A withdrawal's last approval runs out of units after 63 cancels of running payouts. treasury.md says that so many leave a recorded approval standing, and the withdrawal is still listed. But the last approval reads them all, prepays a fixed 2,000 units, is sent, and fails.
+
+**Cause.** contracts/treasury-core/src/cancels.rs end now costs about 28 units for each cancel of a running call, and a withdrawal's approval prepays a fixed 2,000, so about 60 exhaust it. An earlier fix brought this in.
+
+**Fix.** None yet.
+
+**Test.** [`payers/cancelled_payouts_outrun_an_approval`](../../known-bugs/cases/payers/cancelled_payouts_outrun_an_approval.py), which is expected to fail.

@@ -1,0 +1,11 @@
+# F2194: corrected move retires a leaver
+
+**Found by** an independent, model-run test of the fixes of sheets and payments.
+
+**How it showed.** A leaver is shut out for good if a mistaken move to her account is corrected by a second move. Ada has left with coins in her account. Ben has lost his key, and the treasurer moves him to her account by mistake, and then to his new key. Ada can no longer cash out. Taking both moves back, one by one, does not help.
+
+**Cause.** contracts/register/src/members.rs move_back: the leaver comes back only if the very next move is the one back; a move onward retires the address, and coming back to it clears came_ms, so undoing step by step fails too.
+
+**Fix.** None yet.
+
+**Test.** [`payers/corrected_move_retires_a_leaver`](../../known-bugs/cases/payers/corrected_move_retires_a_leaver.py), which is expected to fail.

@@ -1,0 +1,11 @@
+# F2205: dropped zero pays a neighbour
+
+**Found by** an independent, model-run test of the fixes of sheets and payments.
+
+**How it showed.** A list pays member `1.1` what was meant for `1.10`, without a doubt. A housing co-op has a house and a flat as each id. A spreadsheet reads them as numbers, and saves 1.10 as 1.1, who is another member. `pay` should refuse an id that has such a twin.
+
+**Cause.** crates/treasury/src/twins.rs plain: only leading zeros and case make twins, not the last zeros of a decimal, which spreadsheets drop too.
+
+**Fix.** None yet.
+
+**Test.** [`payers/dropped_zero_pays_a_neighbour`](../../known-bugs/cases/payers/dropped_zero_pays_a_neighbour.py), which is expected to fail.

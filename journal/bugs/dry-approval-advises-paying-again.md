@@ -1,0 +1,11 @@
+# F2206: dry approval advises paying again
+
+**Found by** an independent, model-run test of the fixes of sheets and payments.
+
+**How it showed.** The dry run of an approval fails and advises a new id, although the approval itself succeeds. Two of three officers have approved a dividend, and its payout runs. The third tries her approval with --dry-run, which exits with an error and says "use a new id to pay again". Without that option the command follows the payout and succeeds.
+
+**Cause.** crates/cli/src/commands/treasury/desk.rs rehearse calls check(), but lacks pay()'s earlier step that follows the same order when it is under way. An earlier fix brought this in.
+
+**Fix.** None yet.
+
+**Test.** [`payers/dry_approval_advises_paying_again`](../../known-bugs/cases/payers/dry_approval_advises_paying_again.py), which is expected to fail.

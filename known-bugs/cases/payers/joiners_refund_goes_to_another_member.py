@@ -1,0 +1,33 @@
+"""A joiner's cancelled cash-out is credited to another member, although the mistake about her is corrected.
+
+Zoe joins with her own address, but the sheet has it in Ben's row. She hands in 300 coins from it. The
+treasurer imports the right sheet with `--restore`, which moves Ben back and admits Zoe. The request is then
+cancelled, and her coins go to Ben, who never had her key. With --control the faulty sheet has Zoe's row too,
+with a wrong address, so that the right one moves her instead of adding her.
+"""
+
+from harness.addresses import sheet
+from harness.case import CONTROL, capture, say, verdict
+from harness.coop import COIN, file
+from harness.net import Net
+
+net = Net()
+(key, zoes), (_, adas), (_, bens), (_, typo) = net.user(), net.user(), net.user(), net.user()
+treasury = net.treasury(sheet([("ada", adas, 10), ("ben", bens, 10)]))["treasury"]
+net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
+
+
+def load(rows: str, *more: str) -> None:
+    path = file("sheet.csv", f"member,address,shares\nada,{adas},10\n{rows}")
+    assert net.run("treasury", "import", treasury, path, "--yes", "--same-people", *more).returncode == 0
+
+
+load(f"ben,{zoes},10\n" + f"zoe,{typo},10\n" * CONTROL)
+net.json("treasury", "cash-out", treasury, 300, key=key)
+load(f"ben,{bens},10\nzoe,{zoes},10\n", "--restore")
+before = [net.balance(it) for it in (zoes, bens)]
+reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
+assert net.run("treasury", "cash-out", treasury, "--cancel", reference).returncode == 0
+to_zoe, to_ben = ((net.balance(it) - old) // COIN for it, old in zip((zoes, bens), before, strict=True))
+say("Zoe got", to_zoe, "coins back, and Ben", to_ben)
+verdict(to_ben > 0, "Zoe's cancelled cash-out was credited to Ben", "it was credited to Zoe")
