@@ -111,6 +111,9 @@ impl Session<'_> {
                     // The sponsor may pay for the mark, or the deposit without which nothing is paid at all.
                     transaction = self.sign_marked(&unnamed.name, action)?;
                 }
+                if transaction.body().expires.is_none() {
+                    self.refuse_if_sent(&unnamed.name, transaction.body().nonce).await?;
+                }
                 let name = unnamed.name.clone();
                 (name, (self.send_unnamed(unnamed, transaction, self.args.wait).await?, false))
             }
@@ -130,6 +133,15 @@ impl Session<'_> {
         );
         let extra = json!({ "name": name, "name_fee": name_fee, "title": title, "sent_before": sent_before });
         self.report_as(&info, extra, text)
+    }
+
+    /// Fails if any node shows that `nonce` is used. A payment without a mark may be that very transaction.
+    async fn refuse_if_sent(&self, name: &str, nonce: Nonce) -> anyhow::Result<()> {
+        let client = self.client.allow_stale().with_patience(Duration::ZERO);
+        if let Ok(NonceUse::By(user)) = client.nonce_use(self.signer.address(), nonce).await {
+            bail!(sent_elsewhere(name, &format!("{}: {}", user.id, show::standing(&user))));
+        }
+        Ok(())
     }
 
     /// Whether the sender has the coins that `action` pays, if `client` can tell at once.
