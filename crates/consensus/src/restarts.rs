@@ -32,6 +32,14 @@ impl Restarts {
         Some(Self { pledged, accepted, handovers })
     }
 
+    /// What 0.4.0 would save, unless that cannot say all. A node may yet go back to that release.
+    pub fn in_format_1(&self) -> Option<impl BorshSerialize> {
+        let pledged = self.pledged.as_ref();
+        let pledge = pledged.map(|it| (it.epoch, &it.leavers));
+        let fits = pledged.is_none_or(|it| it.earlier.is_empty());
+        fits.then_some((pledge, &self.accepted, &self.handovers))
+    }
+
     /// Lets the node follow the restart with this `hash`, and says whether that is news.
     pub fn accept(&mut self, hash: Hash) -> bool {
         let is_new = !self.has_accepted(hash);

@@ -141,7 +141,8 @@ impl Signing<'_> {
 
 impl RestartsFile for Home {
     fn save(&self, restarts: &Restarts) -> io::Result<()> {
-        replace_file(&self.restarts_file(), &contents(RESTARTS, restarts))
+        let old = restarts.in_format_1().map(|it| contents(RESTARTS_1, &it));
+        replace_file(&self.restarts_file(), &old.unwrap_or_else(|| contents(RESTARTS, restarts)))
     }
 }
 

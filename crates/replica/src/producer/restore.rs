@@ -162,8 +162,9 @@ impl Producer {
         wait.lacks_first_block &= around.chain.confirmed().block.height == Height::ZERO;
         let known = around.io.committee;
         wait.later_change.take_if(|marked| {
-            marked.roster <= known.roster().len()
-                && (marked.epoch <= known.epoch() || known.size() > 1)
+            // If the mark has no roster, any later change may have added producers.
+            let is_harmless = marked.roster > 0 && known.size() > 1;
+            marked.roster <= known.roster().len() && (marked.epoch <= known.epoch() || is_harmless)
         });
         wait.stalled_ms =
             self.consensus.is_stalled().then(|| wait.stalled_ms.unwrap_or(around.io.uptime_ms));

@@ -37,7 +37,8 @@ pub(crate) struct Era(u64);
 
 type Mark = (Era, Progress);
 
-/// How many keys the producer knew to have had a seat. It follows the mark, and is 0 in one of 0.4.0.
+/// How many keys the producer knew to have had a seat, or 0 in a file of 0.4.0. It follows a copy of the
+/// mark, in a record that 0.4.0 passes over, and holds until the next such record.
 type Roster = u16;
 
 /// How far the chain had changed when a producer last voted.
@@ -71,13 +72,14 @@ impl MarkPlace {
     /// The last mark in the file `name` that is of this key on this chain.
     fn read(&self, name: &str, owner: Hash) -> Result<Option<(Mark, Roster)>, DiskError> {
         let Some(reader) = RecordReader::find(&*self.disk, name, FORMAT)? else { return Ok(None) };
-        let mut last = None;
+        let (mut last, mut roster) = (None, 0);
         reader.scan(|scanned| {
             if let Scanned::Record(_, mut bytes) = scanned
                 && let Ok((of, mark)) = <(Hash, Mark)>::deserialize(&mut bytes)
                 && of == owner
             {
-                last = Some((mark, borsh::from_slice(bytes).unwrap_or(0)));
+                roster = borsh::from_slice(bytes).unwrap_or(roster);
+                last = Some((mark, roster));
             }
         })?;
         Ok(last)
@@ -89,24 +91,38 @@ struct MarkFile {
     place: MarkPlace,
     /// `None` before the first mark of this run, and after a failure.
     writer: Option<RecordWriter>,
+    /// The one that `writer` has written.
+    roster: Roster,
     has_warned: bool,
 }
 
 impl MarkFile {
-    fn write(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        if let Some(mut writer) = self.writer.take().filter(|it| it.size() < COMPACT_BYTES) {
+    fn write(&mut self, bytes: &[u8], roster: Roster) -> Result<(), DiskError> {
+        let open = self.writer.take().filter(|it| it.size() < COMPACT_BYTES);
+        let is_new = open.is_none();
+        let mut writer = open.map_or_else(|| self.begin(bytes), Ok)?;
+        if !is_new {
             writer.append(bytes);
-            writer.flush()?;
-            self.writer = Some(writer);
-            return Ok(());
         }
+        if is_new || roster != self.roster {
+            writer.append(&[bytes, &encode(&roster)].concat());
+        }
+        writer.flush()?;
+        if is_new {
+            self.place.sync().map_err(DiskError::io(&self.place.name))?;
+        }
+        (self.writer, self.roster) = (Some(writer), roster);
+        Ok(())
+    }
+
+    /// Replaces the file by one that holds only this mark.
+    fn begin(&mut self, bytes: &[u8]) -> Result<RecordWriter, DiskError> {
         let MarkPlace { disk, name, earlier_names, .. } = &mut self.place;
         save_record(&**disk, name, FORMAT, bytes)?;
         for name in std::mem::take(earlier_names) {
             disk.remove(&name).map_err(DiskError::io(&name))?;
         }
-        self.writer = Some(RecordWriter::open(&**disk, name, FORMAT, |_| {})?);
-        Ok(())
+        RecordWriter::open(&**disk, name, FORMAT, |_| {})
     }
 }
 
@@ -145,7 +161,7 @@ impl Marks {
                 }
             }
         }
-        let file = |place| MarkFile { place, writer: None, has_warned: false };
+        let file = |place| MarkFile { place, writer: None, roster: 0, has_warned: false };
         let files = places.iter().cloned().map(file).collect();
         Ok(Self { owner, found, roster: 0, files, data: data.clone(), is_kept, is_lost })
     }
@@ -173,9 +189,9 @@ impl Marks {
     }
 
     pub(super) fn note(&mut self, mark: Mark) -> Result<(), StoreError> {
-        let bytes = encode(&(self.owner, mark, self.roster));
+        let bytes = encode(&(self.owner, mark));
         for file in &mut self.files {
-            if let Err(error) = file.write(&bytes)
+            if let Err(error) = file.write(&bytes, self.roster)
                 && !std::mem::replace(&mut file.has_warned, true)
             {
                 tracing::warn!(

@@ -416,7 +416,12 @@ impl<'a> Choice<'a> {
         let count = backlogs.len().max(1);
         // Where a block has room for only a few authors, the next begins with those that it has left out.
         let is_crowded = kind == BatchKind::Waiting && count as u64 > 2 * WAITING_BATCHES;
-        let stride = if is_crowded { WAITING_BATCHES - 1 } else { 1 };
+        let longest = if is_crowded { WAITING_BATCHES - 1 } else { 1 };
+        // Every author must come first in time, so the stride shares no factor with their number.
+        let reaches_all = |stride: &u64| {
+            (2..=*stride).all(|it| !stride.is_multiple_of(it) || !(count as u64).is_multiple_of(it))
+        };
+        let stride = (1..=longest).rfind(reaches_all).unwrap_or(1);
         backlogs.rotate_left((self.turn % count as u64 * stride) as usize % count);
         let mut turns: BinaryHeap<_> =
             (0..backlogs.len()).map(|at| Reverse((Units::ZERO, at))).collect();
