@@ -8,30 +8,35 @@ A call that cannot have its callee yet is undone, and must run later. Five thing
 4. No stranger can hold either contract up.
 5. Nobody gets unpaid runs without end.
 
-Rules 4 kept only the last two.
+Rules 4 kept only the last two. Rules 5 keep the first too, and the second unless a stranger's contract is upgraded. The third is [open](bugs/relayed-call-passes-a-line.md).
 
-## One order
+## A busy callee
 
-At first a call waited only for an upgrade, and a callee was told the present time. Each was right alone. Together they let a relayed call pass a line, and two patches on that made
-timely calls late ([F1721](bugs/relayed-call-passes-a-line.md), [F1882](bugs/relay-makes-a-timely-bid-late.md), [F1883](bugs/early-settlement-shuts-out-a-bid.md)).
-
-Now a contract has one order for all its calls, by when a block first held them, and a callee's time is that of the first call in that order.
+A relayed call waits only for an upgrade. It passes its callee's line, and the callee is told the time of that line's first call. So a relayed settlement is not due while a timely bid waits.
 
 | Weighed | Outcome |
 | --- | --- |
-| Let a relayed call pass, but tell it the time of the line's head | Anyone could bid after a deadline, for as long as a line waits |
+| Pass, and tell the present time | Built first. A settlement shut out timely bids ([F1721](bugs/relayed-call-passes-a-line.md), [F1883](bugs/early-settlement-shuts-out-a-bid.md)) |
 | Wait until the callee's line is empty | A steady stream of calls would starve it |
-| Wait for earlier calls, but hold no place in the callee's order | A flood would make a relayed bid late, which used to run at once |
 | Join the back of the callee's line | Two contracts that call each other could wait in a circle |
-| **Wait only for earlier calls, and hold a place among the callee's by age** | Built. The place is one more key of a sleeping line, so it cannot outlive the wait |
+| Wait only for earlier calls, and hold a place among the callee's by age | Built second, and undone. See below |
+| The same, and tell the callee when the outermost call was held | A relay could wait behind a lock of its own, and choose its bid at any time after the deadline |
+| **Pass, and tell the time of the line's first call** | Built |
 
-It had been feared that a stranger could make bids late by filling their token's line. They cannot, since a bid that waits for earlier calls keeps its place and its time, and that wait has the bound of any other.
-A line that stops moving, for an upgrade or for its own board, has no such bound. So a moving wait is looked at in every block.
+The second design gave each contract one order for direct and relayed calls. A test of it found seven faults within the hour, most of which took only a flood of an unlocked contract:
 
-A generated test of floods, relays and upgrades found one mistake in the first build: a call that began to wait moved its callee's time up to its own, past earlier calls.
+- A waiting call held a place at one callee. It had none at [the contracts on its way](bugs/busy-token-makes-a-relayed-bid-late.md), and [the calls behind it](bugs/second-relayed-bid-is-late.md) had none at all. To mend that, the ledger would have to know whom a call will call before it has run.
+- Unpaid runs must be bounded, so a wait could be used up, by [officers](bugs/officers-calls-make-a-bid-late.md) or by [strangers](bugs/strangers-cancels-make-a-bid-late.md).
+- A line slept for a stranger's contract if that seemed to move. It could [stand still](bugs/unwoken-waiter-freezes-an-exchange.md), or [crawl](bugs/many-waiters-crawl.md).
+- [A board's call moved the callee's time](bugs/officers-call-moves-a-callees-time.md).
 
-**Cost.** A call that finds earlier ones at its callee runs twice, and a flood of a token delays the contracts that use it. A relay that was sent before a deadline can choose its input after it, if the callee's line
-has waited since before then. A direct sender has nearly the same choice, by cancelling all but one of several waiting calls.
+Its generated test had checked the time of direct calls only, and had no boards.
+
+A call that has stepped aside into a callee's line may be of any age, and must not take the callee's time back. So from then on the callee has a clock: one row, with the time that it has reached.
+The time of its latest landing would not do, since a board's call lands ahead of earlier ones.
+
+**Cost.** A contract that goes by order alone, and not by time, can be passed. And [a late relayed call counts as timely](bugs/late-relayed-bid-counts.md) while calls from before the deadline wait in its callee's line.
+A call that passes a line must be told either the line's time or a later one. The first keeps an auction open too long, and the second loses bids that came in time, which is worse.
 
 ## An upgrade
 
@@ -52,6 +57,6 @@ A call that has stepped aside takes the time of the latest call that passed it. 
 That takes one row for each contract that such a wait has ever concerned, and one lookup for each landing.
 
 Unpaid runs are bounded by time instead of by number. After eight tries a line sleeps for an eighth of what its call has waited, so a million blocks bring about a hundred more, and those make no receipts.
-Waking all sleepers whenever an upgrade ends would be prompter, but one transaction could then buy any number of runs.
+Until then the end of the upgrade wakes it. If that always did, one transaction could buy any number of runs.
 
 `crates/ledger/src/world/lines/order.rs` and `crates/ledger/src/engine/scheduler/blocked.rs` have the code.

@@ -6,6 +6,8 @@
 
 **Cause.** A callee runs at once unless it is locked, whatever waits in its line.
 
-**Fix.** Under rules 5 a call waits for its callee's earlier calls, and keeps its place in both contracts meanwhile. See [Waiting for a callee](../blocked-calls.md), which has the cost.
+**Open.** Under rules 5 the callee is told the time of its line's first call, so a settlement that goes by `held_ms` is not due while a timely bid waits. One that goes by no deadline still passes the bid.
 
-**Test.** `calls::order` in the ledger, and `known-bugs/run F1721`.
+**Tried.** A call waited for its callee's earlier calls. That let any flood make timely bids late, and [was undone](../blocked-calls.md).
+
+**Test.** `known-bugs/run F1721`, which is expected to fail. `calls::order::a_relayed_settlement_is_not_due_while_a_timely_bid_waits` in the ledger shows the part that is fixed.

@@ -30,7 +30,7 @@ pub(crate) enum FirstRun {
     Ended,
     /// It has left no trace until [`Block::make_live`].
     Long(Box<Execution>),
-    /// It has left no trace, because it must wait for a contract that it calls.
+    /// It has left no trace, because it calls a contract which an upgrade has locked.
     Blocked(Blocker),
 }
 
@@ -117,13 +117,8 @@ impl Block {
         };
         let nested = if execution.calls_others() {
             let Self { world, code, effort, ledger, .. } = self;
-            Nest::new(
-                (world, ledger.modules()),
-                (code, effort),
-                (request, Some(call.stamp())),
-                max_units,
-            )
-            .first_run(&mut execution, for_size)?
+            Nest::new((world, ledger.modules()), (code, effort), request, max_units)
+                .first_run(&mut execution, for_size)?
         } else {
             let ending = execution.run_in_block(self.first_step, max_units, &mut self.effort)?;
             execution.spend(&mut self.effort, for_size);
@@ -132,7 +127,7 @@ impl Block {
         match nested {
             Nested::Long => Ok(FirstRun::Long(Box::new(execution))),
             Nested::Blocked(blocker)
-                if self.world.rulebook.calls.orders_callees
+                if self.world.rulebook.calls.outwaits_upgrades
                     || call.needs.times_blocked < MOST_PROMPT_TRIES =>
             {
                 Ok(FirstRun::Blocked(blocker))
@@ -304,11 +299,12 @@ impl Block {
         }
         let Staged { storages, payments } = staged;
         let callees = Vec::from_iter(storages.keys().copied());
-        if self.world.rulebook.calls.orders_callees {
+        if self.world.rulebook.calls.outwaits_upgrades {
             self.world.facts.note_landing(call.contract, (call.held, context.held_at))?;
             for &callee in &callees {
                 let told = self.world.callee_time(callee)?;
                 self.world.facts.note_landing(callee, told)?;
+                self.world.advance_clock(callee)?;
             }
         }
         for (callee, storage) in storages {

@@ -36,7 +36,7 @@ pub(crate) fn migrate(
     let succession = &procedures.succession;
     let from = std::mem::replace(&mut world.rulebook, to);
     Arc::make_mut(&mut world.charter).rules = to.rules;
-    if to.calls.orders_callees && !from.calls.orders_callees {
+    if to.calls.outwaits_upgrades && !from.calls.outwaits_upgrades {
         blocked::watch_earlier_calls(world)?;
     }
     if to.sets_namesakes_aside && !from.sets_namesakes_aside {

@@ -328,7 +328,8 @@ impl State {
         let (mut left, mut ended) = (self.params().first_run_units().to_fuel(), None);
         if execution.calls_others() {
             let (code, effort) = (&mut HeldCode::default(), &mut Effort::new(&world, 0));
-            let nest = Nest::new((&mut world, modules), (code, effort), (request, None), max_units);
+            let mut nest = Nest::new((&mut world, modules), (code, effort), request, max_units);
+            nest.is_tried = true;
             if let Nested::Ended(ending, fuel) = nest.first_run(&mut execution, Fuel::ZERO)? {
                 ended = Some((ending, fuel, 1));
             }

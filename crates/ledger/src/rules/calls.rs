@@ -9,9 +9,9 @@ pub(crate) struct CallRules {
     /// Whether a callee has a time of its own and stays within its callers' caps, and whether a view
     /// keeps what its callees do until it ends.
     pub(crate) isolates_callees: bool,
-    /// Whether a call waits for its callees' [earlier calls](crate::world::lines::order) and for any number of their
-    /// upgrades. Otherwise it waits only for upgrades, always leaves its line for that, and fails at the ninth.
-    pub(crate) orders_callees: bool,
+    /// Whether a call waits for its callees' upgrades however many they are, and keeps its place in
+    /// its line where that is safe. Otherwise it always gives that up, and fails at the ninth.
+    pub(crate) outwaits_upgrades: bool,
     /// Whether a turn is lengthened only by loading its line's own module, and the orders of release
     /// remember their effort from one helping to the next.
     pub(crate) evens_turns: bool,
@@ -40,7 +40,7 @@ impl CallRules {
     const fn all(holds: bool) -> Self {
         Self {
             isolates_callees: holds,
-            orders_callees: holds,
+            outwaits_upgrades: holds,
             evens_turns: holds,
             has_large_lane: holds,
             counts_whole_sizes: holds,

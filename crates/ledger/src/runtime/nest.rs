@@ -21,7 +21,6 @@ use crate::runtime::host::{Host, Role};
 use crate::runtime::modules::{HeldCode, Modules};
 use crate::runtime::stores::Stores;
 use crate::world::World;
-use crate::world::prepaid::Stamp;
 use crate::world::request::Request;
 use crate::{Cause, Event, Failure, Limit, Result};
 
@@ -74,11 +73,11 @@ pub(crate) enum Nested {
     Ended(Ending, Fuel),
     /// It has called nobody, and goes on as a computation.
     Long,
-    /// It must wait for a callee. It has left no trace.
+    /// It must wait for an upgrade. It has left no trace.
     Blocked(Blocker),
 }
 
-/// A contract that a call needs, and that is locked or has earlier calls waiting.
+/// A locked contract that a call needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Blocker {
     pub(crate) contract: Address,
@@ -117,8 +116,8 @@ pub(crate) struct Nest<'a> {
     /// That of the outermost call.
     request: &'a Request<'a>,
     max_units: Units,
-    /// A call that is only tried has none. It reads what has landed, and waits for nothing.
-    stamp: Option<Stamp>,
+    /// A call that is only tried reads what has landed, and waits for no lock.
+    pub(crate) is_tried: bool,
     staged: Staged,
     /// The contracts that wait for a callee.
     callers: Vec<Address>,
@@ -132,10 +131,10 @@ impl<'a> Nest<'a> {
     pub(crate) fn new(
         (world, modules): (&'a mut World, &'a Modules),
         (code, effort): (&'a mut HeldCode, &'a mut Effort),
-        (request, stamp): (&'a Request<'a>, Option<Stamp>),
+        request: &'a Request<'a>,
         max_units: Units,
     ) -> Self {
-        let (staged, callers, is_in_view, code_bytes) = Default::default();
+        let (is_tried, staged, callers, is_in_view, code_bytes) = Default::default();
         Self {
             world,
             modules,
@@ -143,7 +142,7 @@ impl<'a> Nest<'a> {
             effort,
             request,
             max_units,
-            stamp,
+            is_tried,
             staged,
             callers,
             is_in_view,
@@ -237,22 +236,20 @@ impl<'a> Nest<'a> {
             return Ok(Nested::Ended(Err(cause.into()), Fuel::ZERO));
         }
         let (was_in_view, is_in_view) = (self.is_in_view, self.is_in_view || is_view);
-        let stamp = self.stamp.filter(|_| !is_in_view);
-        if let Some(call) = stamp
-            && self.world.holds_up(contract, call)?
-        {
+        let may_land = !is_in_view && !self.is_tried;
+        if may_land && self.world.lock(contract)?.is_some() {
             let is_trusted =
-                self.world.rulebook.calls.orders_callees && self.all_trust(contract)?;
+                self.world.rulebook.calls.outwaits_upgrades && self.all_trust(contract)?;
             return Ok(Nested::Blocked(Blocker { contract, is_trusted }));
         }
         if value > Amount::ZERO {
             caller.pay(contract, value);
         }
         self.stage_payments(caller);
-        let (held, held_at) = match stamp {
+        let (held, held_at) = match may_land {
             _ if !is_isolated => (self.request.held, self.request.held_at),
-            Some(_) => self.world.callee_time(contract)?,
-            None => (self.world.height, self.world.time),
+            true => self.world.callee_time(contract)?,
+            false => (self.world.height, self.world.time),
         };
         let request = Request {
             caller: caller.context.contract,

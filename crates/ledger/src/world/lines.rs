@@ -2,7 +2,7 @@
 //!
 //! A line exists only while it has calls. It has four lanes, and each keeps its calls in the order
 //! in which they joined. It is in the queues exactly as its turn and its claim on the pool say, so a block
-//! does no work for calls that cannot run. A call that [waits for a callee](order) may do so in that
+//! does no work for calls that cannot run. A call that [waits for a callee's upgrade](order) may do so in that
 //! contract's line, or in one that is named by the call's own id.
 
 pub(crate) mod order;
@@ -67,8 +67,8 @@ pub(crate) enum Queue {
     HeldUpMemory,
     /// The lines that are asleep, by the height at which they wake.
     ByWaking,
-    /// Those of them that are waiters, by callee and age.
-    Waiters,
+    /// Those of them that wake as soon as their callee is free, by that callee.
+    LightSleepers,
 }
 
 /// What the first call of a lane is ranked by.
@@ -153,7 +153,7 @@ pub(crate) enum Turn {
         ready: Option<(Rank, Share)>,
         claim: Claim,
     },
-    /// Its next call waits for a callee.
+    /// Its next call waits for a callee's upgrade.
     Asleep(Sleep),
 }
 
@@ -163,9 +163,10 @@ impl Turn {
 
     pub(crate) fn wait(self) -> Wait {
         match self {
-            Self::Locked { computation }
-            | Self::Asleep(Sleep { upgrade: Some(computation), .. }) => Wait::Lock { computation },
-            Self::Ready | Self::Asleep(_) | Self::Open { ready: Some(_), .. } => Wait::Line,
+            Self::Locked { computation } | Self::Asleep(Sleep { upgrade: computation, .. }) => {
+                Wait::Lock { computation }
+            }
+            Self::Ready | Self::Open { ready: Some(_), .. } => Wait::Line,
             Self::Place { .. } | Self::Open { ready: None, .. } => Wait::Place,
         }
     }

@@ -287,6 +287,6 @@ impl World {
     pub(crate) fn would_wait(&mut self, contract: Address) -> Result<bool> {
         let turn = self.lines.rows.get(contract.0)?.map(|line| line.turn);
         let is_clear = matches!(turn, None | Some(Turn::Open { ready: None, .. }));
-        Ok(!is_clear || self.lock(contract)?.is_some() || self.first_waiter(contract)?.is_some())
+        Ok(!is_clear || self.lock(contract)?.is_some())
     }
 }

@@ -107,13 +107,6 @@ impl BorshDeserialize for Added {
 /// When a call came: its block, and its position there.
 pub(crate) type Arrival = (Height, u32);
 
-/// The same with that block's time.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Stamp {
-    pub(crate) arrival: Arrival,
-    pub(crate) held_at: Timestamp,
-}
-
 /// A call, without its input, whose value and [`prepayment`] have been taken. Together they are its
 /// *reserve*.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -208,10 +201,6 @@ impl Prepaid {
     /// Whether it has left its contract's line to wait for a callee, so that later calls could pass it.
     pub(crate) fn has_stepped_aside(&self) -> bool {
         self.needs.times_blocked > 0 && !self.has(Flags::KEPT_PLACE)
-    }
-
-    pub(crate) fn stamp(&self) -> Stamp {
-        Stamp { arrival: self.arrival(), held_at: self.held_at }
     }
 
     pub(crate) fn arrival(&self) -> Arrival {

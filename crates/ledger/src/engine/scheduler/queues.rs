@@ -5,7 +5,6 @@ use marrowgate_types::{Address, Amount};
 use super::estimates;
 use crate::Result;
 use crate::world::World;
-use crate::world::lines::order::Sleep;
 use crate::world::lines::{Claim, Lane, PoolClaim, Rank, Share, Turn};
 use crate::world::parked::Parked;
 
@@ -17,20 +16,9 @@ pub(crate) fn reopen(world: &mut World, contract: Address, has_new_head: bool) -
     refile(world, contract, 0)
 }
 
-/// Ends the sleep of a waiter that is next, since the contract may have no line whose turn would run it.
-fn rouse_waiter(world: &mut World, contract: Address) -> Result<()> {
-    if let Some(line) = world.next_waiter(contract)?
-        && let Some(sleep) = world.lines.sleep(line)?
-    {
-        let until = sleep.until.min(world.height);
-        world.lines.set_turn(line, Turn::Asleep(Sleep { until, ..sleep }))?;
-    }
-    Ok(())
-}
-
 /// Gives a contract's line its turn anew unless it is asleep, after it has had `spent` more effort by its share.
 pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result<()> {
-    rouse_waiter(world, contract)?;
+    world.rouse_sleeper(contract)?;
     let Some(turn) = world.lines.turn(contract)? else { return Ok(()) };
     let closed = world.lock(contract)?.map(|computation| Turn::Locked { computation });
     let closed = closed.or(matches!(turn, Turn::Asleep(_)).then_some(turn));

@@ -6,7 +6,7 @@
 
 use marrowgate_types::{Address, Amount, Hash, Units};
 
-use super::blocked::{Spot, sleep_on, wait_for};
+use super::blocked::{Spot, wait_for};
 use super::estimates;
 use super::places::{
     claimants, finds_place, has_open_place, is_kept_free, lane_for_place, next_claimant,
@@ -16,7 +16,7 @@ use crate::engine::block::Block;
 use crate::engine::calls::FirstRun;
 use crate::runtime::nest::Blocker;
 use crate::world::World;
-use crate::world::lines::{Lane, NO_LINE, Queue, Turn};
+use crate::world::lines::{Lane, Queue, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Flags, Pins, Prepaid, Progress};
 use crate::{Entry, Result, Status, Wait};
@@ -25,8 +25,6 @@ use crate::{Entry, Result, Status, Wait};
 const TURN: u64 = 1_000_000;
 /// Finding a line, and putting it back in the queues.
 const TURN_CHANGE: u64 = 30_000;
-/// The same for a line that is asleep.
-const WAKING: u64 = 30_000;
 
 /// Once new calls have had half of their effort, one runs only if this many like it would fit. So
 /// dear calls leave the rest to cheap ones, wherever those lie in the block.
@@ -122,6 +120,7 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
 
 /// Runs the first call of a lane, and says whether it has left that lane. The caller refiles the line.
 fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> Result<bool> {
+    block.world.advance_clock(contract)?;
     let (ticket, parked) = block.head(contract, lane)?;
     let (call, own) = (&parked.call, parked.call.contract);
     let tried = match own != contract && block.world.lock(own)?.is_some() {
@@ -147,34 +146,6 @@ fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> 
         }
     }
     block.world.lines.remove(contract, ticket).map(|_| true)
-}
-
-/// Runs the call that a line sleeps for, while it is still its callee's waiter.
-fn run_waiter(block: &mut Block, line: Address) -> Result<()> {
-    let rulebook = block.world.rulebook;
-    let lane = block.world.lines.line_mut(line)?.ok_or(NO_LINE)?.ready_lane(rulebook)?;
-    block.effort.spend(TURN_CHANGE);
-    let has_left = run_head(block, line, lane.ok_or(NO_LINE)?, false)?;
-    reopen(&mut block.world, line, has_left)
-}
-
-/// Looks at the lines whose sleep is over, as far as effort is on offer.
-pub(super) fn wake(block: &mut Block) -> Result<()> {
-    while block.effort.is_on_offer()
-        && let Some(line) = block.world.lines.first(Queue::ByWaking, &[])?
-        && let Some(sleep) = block.world.lines.sleep(line)?
-        && sleep.until <= block.world.height
-    {
-        block.effort.spend(WAKING);
-        let is_held_up = block.world.holds_up(sleep.callee, sleep.call)?;
-        if !is_held_up && sleep.is_waiter {
-            run_waiter(block, line)?;
-        } else if !is_held_up || !sleep_on(&mut block.world, line, sleep)? {
-            reopen(&mut block.world, line, true)?;
-        }
-        refile(&mut block.world, sleep.callee, 0)?;
-    }
-    Ok(())
 }
 
 /// Whether `next` would have won the turn in this order as `first` did. Otherwise a small call
@@ -214,19 +185,15 @@ fn take_turn(
             .map_or(0, |row| rulebook.rates.loading * block.code.bytes_to_load(&row.code)),
         false => u64::MAX,
     };
-    while block.world.lock(contract)?.is_none() && !block.world.lines.is_asleep(contract)? {
-        if let Some(line) = block.world.next_waiter(contract)? {
-            run_waiter(block, line)?;
-        } else if let Some(line) = block.world.lines.line_mut(contract)?
-            && let Some(lane) = line.ready_lane(rulebook)?
-            && let Some((_, Parked { call, .. })) = line.lane_mut(lane).head()?
-            && let next = (Terms { tip: call.tip, max_units: call.max_units })
-            && shares_turn(order, *first.get_or_insert(next), next, least_step)
-        {
-            run_head(block, contract, lane, false)?;
-        } else {
-            break;
-        }
+    while block.world.lock(contract)?.is_none()
+        && !block.world.lines.is_asleep(contract)?
+        && let Some(line) = block.world.lines.line_mut(contract)?
+        && let Some(lane) = line.ready_lane(rulebook)?
+        && let Some((_, Parked { call, .. })) = line.lane_mut(lane).head()?
+        && let next = (Terms { tip: call.tip, max_units: call.max_units })
+        && shares_turn(order, *first.get_or_insert(next), next, least_step)
+    {
+        run_head(block, contract, lane, false)?;
         *most -= 1;
         block.owed_releases = block.owed_releases.saturating_sub(1);
         let length = length + 2 * (block.effort.loading() - loading).min(most_loading);

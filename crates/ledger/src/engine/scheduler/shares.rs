@@ -10,7 +10,8 @@
 
 use marrowgate_types::{Params, Transaction, Units};
 
-use super::release::{grant_places, release, serve_reserved, wake};
+use super::blocked::wake;
+use super::release::{grant_places, release, serve_reserved};
 use crate::Result;
 use crate::engine::block::Block;
 use crate::rules::Scale;

@@ -11,9 +11,11 @@ use crate::world::table::decode;
 
 const LEADS: [u8; 1] = [10];
 const LATEST_HELD: u8 = 9;
+/// It follows the key of a latest time.
+const CLOCK: u8 = 0;
 
 /// When a block first held a call.
-pub(super) type Held = (Height, Timestamp);
+pub(crate) type Held = (Height, Timestamp);
 
 impl Facts {
     /// The effort by which each order of release is ahead of the one that has had least.
@@ -26,7 +28,7 @@ impl Facts {
     }
 
     /// The latest time that a call which has landed in a contract was held at. It is kept only from
-    /// when a call first waits for it as a callee, or one of its own calls leaves its line.
+    /// when one of its calls first leaves its line to wait for a callee.
     pub(crate) fn latest_held(&self, contract: Address) -> Result<Option<Held>> {
         self.0.get(&encode(&(LATEST_HELD, contract)))?.map(|row| decode(&row.bytes)).transpose()
     }
@@ -44,6 +46,17 @@ impl Facts {
             Some(latest) if latest < held => self.set_latest_held(contract, held),
             _ => Ok(()),
         }
+    }
+
+    /// The least time that a contract is told as a callee. It is kept only from when a call that was held
+    /// earlier first joins its line.
+    pub(super) fn clock(&self, contract: Address) -> Result<Option<Held>> {
+        let row = self.0.get(&encode(&(LATEST_HELD, contract, CLOCK)))?;
+        row.map(|row| decode(&row.bytes)).transpose()
+    }
+
+    pub(super) fn set_clock(&mut self, contract: Address, held: Held) -> Result<()> {
+        Ok(self.0.insert(&encode(&(LATEST_HELD, contract, CLOCK)), Value::new(encode(&held)))?)
     }
 
     fn set_latest_held(&mut self, contract: Address, held: Held) -> Result<()> {

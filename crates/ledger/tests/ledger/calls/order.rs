@@ -1,4 +1,4 @@
-//! However calls reach a contract, it takes them in the order in which they came, and its time never goes back.
+//! However calls reach a contract, its time never goes back, and a busy callee makes none of them late.
 
 use std::collections::BTreeMap;
 
@@ -109,15 +109,20 @@ fn check(moves: &[Move], deployers: [Address; CONTRACTS]) -> TestCaseResult {
         prop_assert_eq!(&receipt.status, &Status::Succeeded);
         let Some(position) = sent.iter().position(|it| it.0 == receipt.id) else { continue };
         for (contract, time) in told(receipt) {
-            prop_assert!(time >= held_ms[&receipt.id], "it is dated back");
             prop_assert!(clocks.insert(contract, time) <= Some(time), "the time goes back");
-            if !may_pass {
+            let is_direct = contract == sent[position].1;
+            if time < held_ms[&receipt.id] {
+                let waited = |it: &(TxId, Address)| !ran.contains(&it.0) && held_ms[&it.0] <= time;
+                prop_assert!(!is_direct, "a direct call is dated back");
+                prop_assert!(
+                    may_pass || sent.iter().any(|it| it.1 == contract && waited(it)),
+                    "it is dated back past every call that waits"
+                );
+            }
+            if is_direct && !may_pass {
                 let mut earlier = sent[..position].iter().filter(|it| it.1 == contract);
                 prop_assert!(earlier.all(|it| ran.contains(&it.0)), "it passes a call");
-                prop_assert!(
-                    contract != sent[position].1 || time == held_ms[&receipt.id],
-                    "it is late"
-                );
+                prop_assert!(time == held_ms[&receipt.id], "it is late");
             }
         }
         ran.push(receipt.id);
@@ -130,23 +135,40 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 24, rng_seed: RngSeed::Fixed(48), ..Default::default() })]
 
     #[test]
-    fn contracts_take_any_calls_in_order_and_their_time_never_goes_back(moves in moves()) {
+    fn contracts_take_direct_calls_in_order_and_their_time_never_goes_back(moves in moves()) {
         check(&moves, [alice(); CONTRACTS])?;
         check(&moves, [alice(), bob(), alice(), bob()])?;
     }
 }
 
 #[test]
-fn a_relayed_call_that_waits_for_a_line_keeps_its_place_and_its_time_there() {
+fn a_flood_of_any_contract_that_it_calls_makes_no_relayed_call_late() {
+    for flooded in 1..3 {
+        let (mut chain, contracts) = slow_chain([alice(), bob(), alice(), bob()]);
+        let crowd = flood(&mut chain, contracts[flooded], 400);
+        chain.block();
+        let bids =
+            [(); 2].map(|()| send(&mut chain, bob(), along(&contracts[..3]).on(contracts[0])));
+        chain.block();
+        let deadline = chain.state().time().0;
+        assert!(!chain.receipt(crowd[399]).unwrap().ended());
+        for bid in bids {
+            let receipt = chain.wait(bid);
+            assert_eq!(told(&receipt).filter(|it| it.1 <= deadline).count(), 3);
+        }
+    }
+}
+
+#[test]
+fn a_relayed_settlement_is_not_due_while_a_timely_bid_waits() {
     let (mut chain, [auction, relay, ..]) = slow_chain([alice(), bob(), bob(), bob()]);
-    flood(&mut chain, auction, 60);
-    let bid = send(&mut chain, bob(), along(&[relay, auction]).on(relay));
+    flood(&mut chain, auction, 400);
+    let bid = send(&mut chain, bob(), along(&[]).on(auction));
     chain.block();
-    let in_time = chain.state().time().0;
-    let settlement = send(&mut chain, bob(), along(&[]).on(auction));
-    chain.wait(settlement);
-    let times = Vec::from_iter(told(chain.receipt(bid).unwrap()));
-    assert_eq!(times, [(relay, in_time), (auction, in_time)]);
+    let deadline = chain.state().time().0;
+    let settlement = chain.call(bob(), along(&[relay, auction]).on(relay));
+    assert!(!chain.receipt(bid).unwrap().ended());
+    assert_eq!(told(&settlement).last(), Some((auction, deadline)));
 }
 
 #[test]
@@ -169,9 +191,10 @@ fn a_strangers_line_that_stalls_holds_up_no_other() {
     let (mut chain, [market, token, inner, _]) = slow_chain([alice(), bob(), bob(), bob()]);
     chain.send(bob(), upgrade(script().forever().on(inner)));
     flood(&mut chain, token, 40);
-    send(&mut chain, bob(), along(&[token, inner]).on(token));
-    let stuck = send(&mut chain, bob(), along(&[market, token]).on(market));
+    let stuck = send(&mut chain, bob(), along(&[token, inner]).on(token));
+    let relayed = send(&mut chain, bob(), along(&[market, token]).on(market));
     let next = send(&mut chain, alice(), along(&[]).on(market));
     (0..20).for_each(|_| _ = chain.block());
-    assert_eq!([stuck, next].map(|it| chain.receipt(it).unwrap().ended()), [false, true]);
+    let ended = [stuck, relayed, next].map(|it| chain.receipt(it).unwrap().ended());
+    assert_eq!(ended, [false, true, true]);
 }
