@@ -23,14 +23,14 @@ A relayed call waits only for an upgrade. It passes its callee's line, and the c
 | The same, and tell the callee when the outermost call was held | A relay could wait behind a lock of its own, and choose its bid at any time after the deadline |
 | **Pass, and tell the time of the line's first call** | Built |
 
-The second design gave each contract one order for direct and relayed calls. A test of it found seven faults within the hour, most of which took only a flood of an unlocked contract:
+The second design gave each contract one order for direct and relayed calls. A test of it found seven faults, some of which took only a flood of an unlocked contract:
 
 - A waiting call held a place at one callee. It had none at [the contracts on its way](bugs/busy-token-makes-a-relayed-bid-late.md), and [the calls behind it](bugs/second-relayed-bid-is-late.md) had none at all. To mend that, the ledger would have to know whom a call will call before it has run.
 - Unpaid runs must be bounded, so a wait could be used up, by [officers](bugs/officers-calls-make-a-bid-late.md) or by [strangers](bugs/strangers-cancels-make-a-bid-late.md).
 - A line slept for a stranger's contract if that seemed to move. It could [stand still](bugs/unwoken-waiter-freezes-an-exchange.md), or [crawl](bugs/many-waiters-crawl.md).
 - [A board's call moved the callee's time](bugs/officers-call-moves-a-callees-time.md).
 
-Its generated test had checked the time of direct calls only, and had no boards.
+Its generated test had checked only that direct calls were not late, and had no boards.
 
 A call that has stepped aside into a callee's line may be of any age, and must not take the callee's time back. So from then on the callee has a clock: one row, with the time that it has reached.
 The time of its latest landing would not do, since a board's call lands ahead of earlier ones.

@@ -6,6 +6,6 @@
 
 **Cause.** A relayed call passes its callee's line, and is told the time of that line's first call. This lasts until the calls from before the deadline have run.
 
-**Open.** With the present time, a relayed settlement shut out timely bids. When the call waited for the line, a flood made timely bids late. Under rules 4 a relay needs no flood to bid late.
+**Open.** With the present time, a relayed settlement shut out timely bids. When the call waited for the line, a flood made timely bids late. Under rules 4 a relay that was called before the deadline can choose its bid at any time after it, with no flood.
 
 **Test.** The case `turns/late_relayed_bid_counts`, which is expected to fail.
