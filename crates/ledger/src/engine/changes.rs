@@ -17,6 +17,7 @@ use marrowgate_types::{
     Warrant,
 };
 
+use super::scheduler::places::idle_reservations;
 use crate::world::World;
 use crate::world::changes::{PROPOSAL_MS, Proposal};
 use crate::world::charter::MAX_RESERVATIONS;
@@ -53,21 +54,21 @@ impl World {
     }
 
     /// Whether the computations and reservations that there are now would keep their promises.
-    fn has_room_after(&self, change: &Change) -> bool {
-        let Change::Params(params) = change else { return true };
+    fn has_room_after(&mut self, change: &Change) -> Result<bool> {
+        let Change::Params(params) = change else { return Ok(true) };
         let reservations = self.charter.reservations.len() as u64;
-        self.schedule.fits(params)
-            && self.schedule.room(params) >= self.kept_room()
-            && reservations <= MAX_RESERVATIONS.min(params.max_live / 2)
+        Ok(self.schedule.fits(params)
+            && self.schedule.room(params) >= self.kept_room()?
+            && reservations <= MAX_RESERVATIONS.min(params.max_live / 2))
     }
 
     /// The computations for which new parameters must leave room, beside those that are live.
-    fn kept_room(&self) -> u64 {
-        if self.rulebook.follows_new_params { self.charter.reservations.len() as u64 } else { 0 }
+    fn kept_room(&mut self) -> Result<u64> {
+        if self.rulebook.follows_new_params { idle_reservations(self) } else { Ok(0) }
     }
 
     pub(crate) fn judge_step(
-        &self,
+        &mut self,
         sender: Address,
         step: &ChangeStep,
         now: Timestamp,
@@ -90,7 +91,7 @@ impl World {
             (None, _) => return refuse(Obstacle::NotOpen),
         };
         let change = &proposal.decision.change;
-        let next = epoch.committee.after(change);
+        let (next, approver) = (epoch.committee.after(change), epoch.committee.id_of(sender));
         let newcomer = change.newcomer().and_then(|key| next.id_of(key));
         if let &ChangeStep::Ready { run, .. } = step {
             let Some(node) = next.id_of(sender) else { return refuse(Obstacle::NoSeat) };
@@ -100,8 +101,8 @@ impl World {
             }
             return Ok(Ok(Allowed { id, proposal, approver: None }));
         }
-        let Some(approver) = epoch.committee.id_of(sender) else { return refuse(Obstacle::NoSeat) };
-        if !self.has_room_after(change) {
+        let Some(approver) = approver else { return refuse(Obstacle::NoSeat) };
+        if !self.has_room_after(change)? {
             return refuse(Obstacle::NoRoom);
         }
         // A newcomer's node speaks only once it has seen the proposal, so the first approval cannot wait.
@@ -131,7 +132,7 @@ impl World {
                 }
             }
         }
-        if self.is_agreed(&proposal) {
+        if self.is_agreed(&proposal)? {
             self.facts.decide(self.epochs.current().number + 1, &proposal.decision)?;
         } else {
             self.facts.set_proposal(id, Some(&proposal))?;
@@ -139,23 +140,23 @@ impl World {
         Ok(Ok(()))
     }
 
-    fn is_agreed(&self, proposal: &Proposal) -> bool {
+    fn is_agreed(&mut self, proposal: &Proposal) -> Result<bool> {
         let (committee, change) = (self.epochs.committee(), &proposal.decision.change);
         let (next, is_ready) = (committee.after(change), |id| proposal.is_ready(id, self.time));
-        proposal.approvals.len() >= committee.final_quorum()
+        Ok(proposal.approvals.len() >= committee.final_quorum()
             && next.ids().filter(|&id| is_ready(id)).count() >= next.final_quorum()
             && change.newcomer().and_then(|key| next.id_of(key)).is_none_or(is_ready)
-            && self.has_room_after(change)
+            && self.has_room_after(change)?)
     }
 
     /// Whether one more computation could be guaranteed its steps under parameters that are decided. Unless
     /// it `is_reserved`, it must leave room for those that are.
-    pub(crate) fn has_room_in_next_epoch(&self, is_reserved: bool) -> Result<bool> {
-        let kept = if is_reserved { 0 } else { self.kept_room() };
-        Ok(match self.decided()? {
-            Some(Decision { change: Change::Params(next), .. }) => self.schedule.room(&next) > kept,
-            _ => true,
-        })
+    pub(crate) fn has_room_in_next_epoch(&mut self, is_reserved: bool) -> Result<bool> {
+        let Some(Decision { change: Change::Params(next), .. }) = self.decided()? else {
+            return Ok(true);
+        };
+        let kept = if is_reserved { 0 } else { self.kept_room()? };
+        Ok(self.schedule.room(&next) > kept)
     }
 
     /// Ends the epoch, as the last thing in the block that carries `handover`.

@@ -86,6 +86,11 @@ fn is_idle(world: &mut World, position: usize) -> Result<bool> {
     Ok(true)
 }
 
+/// How many reservations have no computation in their places.
+pub(crate) fn idle_reservations(world: &mut World) -> Result<u64> {
+    (0..world.charter.reservations.len()).map(|at| is_idle(world, at).map(u64::from)).sum()
+}
+
 /// Whether the place that is kept for a contract is free. A reservation that was made while every
 /// place was held has one beyond `max_live`, unless its guaranteed step would not fit a block.
 pub(crate) fn is_kept_free(world: &mut World, contract: Address) -> Result<bool> {
@@ -113,8 +118,7 @@ pub(crate) fn has_open_place(world: &mut World) -> Result<bool> {
     if free > reservations as u64 {
         return Ok(true);
     }
-    let idle = (0..reservations).map(|position| is_idle(world, position).map(u64::from));
-    Ok(free > idle.sum::<Result<u64>>()?)
+    Ok(free > idle_reservations(world)?)
 }
 
 /// Whether a call that has proved long may become a computation. Unless it has been `granted` an
