@@ -2,9 +2,10 @@
 
 Three of five producers are up, and the clock of one is 60 s slow. That one is stopped for 30 s. Blocks then
 come at the full rate, but each is dated early by the length of the outage. With --control all clocks are
-right.
+right. With --warning it asks only that every status then says that the time is in doubt.
 """
 
+import sys
 import time
 
 from harness.case import CONTROL, say, verdict, wait_for
@@ -35,4 +36,13 @@ net.stop(SLOW)
 time.sleep(OUTAGE)
 net.start(SLOW, *with_clock(SLOW))
 early = earliness(30)
+if "--warning" in sys.argv:
+    warnings = [net.get("/v1/status", i).get("time_warning") for i in range(3)]
+    assert not (CONTROL and any(warnings)), warnings
+    assert not all(warnings) or "time is in doubt" in net.run("status").stdout
+    verdict(
+        early > OUTAGE / 2 and not all(warnings),
+        "blocks are dated early, and no status says so",
+        "it is said",
+    )
 verdict(early > OUTAGE / 2, f"blocks are dated {early:.0f} s early", "blocks have the right time")

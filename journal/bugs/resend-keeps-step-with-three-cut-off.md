@@ -1,0 +1,15 @@
+# F2230: resend keeps step with three cut off
+
+**Found by** an independent, model-run test of the fixes of backups and of the console.
+
+**How it showed.** Behind nginx's round robin over four nodes, three of them cut off, a payment never reaches the sound one.
+
+Those are followers at a site that has lost its link. A look that finds the payment at a cut-off node resets
+the client's count of misses, so its looks and copies repeat in step with the balancer until its time is up.
+With --control only two are cut off, and then the fix works.
+
+**Cause.** web/client/delivery.ts `watch` resets `misses` whenever a look finds the transaction, even at a cut-off node that merely holds it. With one sound node of four, looks and copies fall into step again and `send` ends in OutcomeUnknown, unpaid after 45 s. Two cut off of three, and two of four, work. The commands got through with three of four cut off, though wait.rs has the same reset.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`buckets/resend_keeps_step_with_three_cut_off`](../../known-bugs/cases/buckets/resend_keeps_step_with_three_cut_off.py), which is expected to fail.

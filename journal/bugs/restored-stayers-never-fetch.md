@@ -1,0 +1,16 @@
+# F2226: restored stayers never fetch
+
+**Found by** an independent, model-run test of the fixes of restores, restarts and stalls.
+
+**How it showed.** Restored producers never take a running follower's blocks, if half the backup's producers have left since.
+
+Two of four producers leave, one after the other, and are switched off. The other two lose their disks, are
+restored from a backup of before that, and both get --trust-disk. A follower has every block, and shows them
+the changes. They neither fetch its blocks nor go on, and their logs say to start "the others". With --control
+only one has left.
+
+**Cause.** replica/succession.rs take_handovers (`is_hearsay`) and take_committees (`tree.knows`) no longer give consensus a follower's certificates, so it stays in the backup's epoch. Restart::may_overrule then needs a majority of that OLD committee, so is_about_to_trust is false, restore.rs follows_offers is false, and the blocks that would end the hearsay are never fetched: a circle. The log asks for --trust-disk, which they have, and not for the follower's blocks. Also seen with empty disks and no restore, and with a committee of four of which two were replaced. Way out: `backup --partial` of the follower, and restore that. Fix: let follows_offers count a majority of the latest known committee.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`branching/restored_stayers_never_fetch`](../../known-bugs/cases/branching/restored_stayers_never_fetch.py), which is expected to fail.
