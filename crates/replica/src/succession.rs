@@ -5,7 +5,8 @@
 //! any number of changes can check certificates again after one exchange.
 //!
 //! Once its epoch has a block, a handover is in the state. A producer acts on it before that, and so
-//! saves it ahead of its next vote record.
+//! saves it ahead of its next vote record. It saves all earlier ones with it, since it must know its seat and
+//! its colleagues to mend a damaged state.
 //!
 //! A handover proves that a change was final, but not that its branch still stands. A producer that has
 //! *gone back* to an old disk on its operator's word may have given that change up. So from then on it leaves
@@ -84,10 +85,7 @@ impl Succession {
         };
         // These go first, since a restart takes the place of a change that its signers had not seen.
         this.take(config, config.restarts.handovers().iter().cloned())?;
-        let state = &tree.trunk.confirmed().state;
-        for epoch in 1..=state.epoch().number {
-            this.take(config, state.handover(epoch)?.map(Arc::new))?;
-        }
+        this.take_after(0, config, &tree.trunk.confirmed().state)?;
         // It may have voted on a block that it had yet to see confirmed.
         let logged =
             tree.upward().into_iter().filter_map(|it| tree.get(it)?.block.handover.clone());
@@ -144,11 +142,6 @@ impl Succession {
         &self.handovers
     }
 
-    /// Those to the epochs whose committees may still have work.
-    pub(crate) fn last_two(&self) -> Vec<Arc<Handover>> {
-        self.handovers[self.handovers.len().saturating_sub(2)..].to_vec()
-    }
-
     /// The epoch in which this node got its seat, if that was during this run. It has then never voted.
     pub(crate) fn joined_in(&self) -> Option<u64> {
         self.handovers.iter().find(|it| it.decision.run == Some(self.run)).map(|it| it.epoch())
@@ -198,6 +191,12 @@ impl Succession {
         Ok(())
     }
 
+    /// Takes the handovers that `state` holds to the epochs after `known`.
+    fn take_after(&mut self, known: u64, config: &Config, state: &State) -> Result<(), Halt> {
+        (known + 1..=state.epoch().number)
+            .try_for_each(|epoch| self.take(config, state.handover(epoch)?.map(Arc::new)))
+    }
+
     /// Binds this producer to the restart that it has just taken, if its operator gave only the hash.
     /// Otherwise it could vote in a rival too, once that is accepted or the disk is lost.
     fn bind(&self, config: &Config) -> Result<(), Halt> {
@@ -210,6 +209,8 @@ impl Succession {
 
     /// Takes in what the chain's final blocks have decided.
     pub(crate) fn follow(&mut self, config: &Config, tree: &Tree) -> Result<(), Halt> {
+        // A state that has just been mended could not be read at the start.
+        self.take_after(self.committees.latest().epoch(), config, &tree.trunk.confirmed().state)?;
         // One that knows the change whose place a restart took may get the restart's block first.
         let ours = &tree.trunk.confirmed().state.epoch().committee;
         let known = self.committees.of(Round::first_of(ours.epoch()));

@@ -1,7 +1,8 @@
-//! The last handovers that a producer has acted on.
+//! The handovers that a producer has acted on.
 //!
 //! Its vote record may name an epoch that no block has begun yet. Without this file a power cut could
-//! leave every producer with such a record, and none with the handover that explains it.
+//! leave every producer with such a record, and none with the handover that explains it. Nor would one whose state
+//! is damaged know who its colleagues are.
 //!
 //! A second file names the last epoch in which the producer went on by its operator's word. A third holds
 //! the certificates of final blocks that the node has been shown and lacks, and a fourth an emergency

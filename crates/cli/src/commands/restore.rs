@@ -65,7 +65,7 @@ pub(crate) fn run(
     }
     if !unverified.is_empty() {
         lines.push(format!(
-            "The receipts of blocks {unverified} are marked as unverified. --replay proves them, if no earlier block is lacking."
+            "The receipts of blocks {unverified} are unverified, and are not served until they are computed again. --replay does that, if no earlier block is lacking."
         ));
     }
     if has_pieces_only {

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use marrowgate_disk::{DiskError, FsDisk, if_found, replace_file};
+use marrowgate_disk::{Disk, DiskError, FsDisk, Overlay, if_found, replace_file};
 use marrowgate_state::{Options, Store};
 
 use crate::IndexError;
@@ -26,6 +26,10 @@ fn at<T>(path: &Path, result: std::io::Result<T>) -> Result<T, DiskError> {
     result.map_err(DiskError::io(&path.display().to_string()))
 }
 
+fn store_on(disk: Arc<dyn Disk>) -> Result<Store, IndexError> {
+    Ok(Store::new(disk, Options { cache_bytes: CACHE_BYTES, ..Options::default() })?)
+}
+
 impl Folder {
     pub(super) fn disk(&self, part: &str) -> Result<Arc<FsDisk>, DiskError> {
         let path = self.0.join(part);
@@ -33,8 +37,15 @@ impl Folder {
     }
 
     pub(super) fn store(&self) -> Result<Store, IndexError> {
-        let options = Options { cache_bytes: CACHE_BYTES, ..Options::default() };
-        Ok(Store::new(self.disk(STATE)?, options)?)
+        store_on(self.disk(STATE)?)
+    }
+
+    /// Its store, its hints and its lines, opened so that no file changes.
+    pub(super) fn view(&self) -> Result<(Store, [Arc<dyn Disk>; 2]), IndexError> {
+        let [state, hints, lines] = PARTS.map(|part| -> Arc<dyn Disk> {
+            Arc::new(Overlay::new(Arc::new(FsDisk::read_only(self.0.join(part)))))
+        });
+        Ok((store_on(state)?, [hints, lines]))
     }
 
     pub(super) fn hints(&self) -> Result<Arc<FsDisk>, DiskError> {

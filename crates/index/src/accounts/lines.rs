@@ -309,6 +309,31 @@ pub(super) fn time_of(
     Ok(group(disk, payments, Location { height, ordinal: 0 })?.map(|it| it.0))
 }
 
+/// What has become of a block's lines.
+pub(super) enum Condition {
+    Sound,
+    /// Their file is no longer kept.
+    Dropped,
+    Damaged,
+}
+
+/// Reads all the lines of a block.
+pub(super) fn condition(
+    disk: &dyn Disk,
+    payments: &Tree,
+    height: Height,
+) -> Result<Condition, IndexError> {
+    for place in (0..).step_by(GROUP_LINES).map(|ordinal| Location { height, ordinal }) {
+        let Some(row) = payments.get(&group_key(place))? else { break };
+        if group(disk, payments, place)?.is_none() {
+            let name = file_name(decoded::<(Height, Position)>(&row)?.0);
+            let file = disk.find(&name).map_err(DiskError::io(&name))?;
+            return Ok(file.map_or(Condition::Dropped, |_| Condition::Damaged));
+        }
+    }
+    Ok(Condition::Sound)
+}
+
 /// The group that holds `place`, if it is kept and sound. Its block gives the same lines.
 fn group(disk: &dyn Disk, payments: &Tree, place: Location) -> Result<Option<Lines>, IndexError> {
     let Some(row) = payments.get(&group_key(place))? else { return Ok(None) };

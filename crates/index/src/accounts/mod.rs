@@ -12,6 +12,7 @@ mod entries;
 mod events;
 mod flaws;
 mod folder;
+mod inspect;
 mod keys;
 mod lines;
 mod migrate;
@@ -38,6 +39,7 @@ pub use self::entries::Statements;
 pub use self::events::{EventPosition, EventQuery, ListedEvent};
 use self::flaws::Flaws;
 use self::folder::Folder;
+pub use self::inspect::Inspection;
 use self::migrate::Migration;
 pub use self::page::{EntryPosition, Page, Side};
 pub use self::replay::Rehearsal;
@@ -85,6 +87,11 @@ impl AccountIndex {
     /// Tells the index in `folder`, if there is one, that its stopped node's chain may go on differently.
     pub fn note_restore(folder: PathBuf) -> Result<(), DiskError> {
         Folder(folder).refuse_old_cursors()
+    }
+
+    /// Moves the index in a stopped node's `folder` out of the way of another, and keeps it.
+    pub fn set_aside(folder: PathBuf) -> Result<PathBuf, DiskError> {
+        Folder(folder).set_aside()
     }
 
     /// The index once it has reached `height` on `branch`, or how far it is when `patience` has passed.

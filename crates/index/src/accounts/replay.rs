@@ -90,7 +90,7 @@ fn keys_of(lines: &[Line]) -> Vec<(Key, usize)> {
 }
 
 /// The last tree of payments that was saved in this release's form, with its tip and its flaws.
-fn saved(store: &Store) -> Result<Option<(Tree, BlockRef, Flaws)>, IndexError> {
+pub(super) fn saved(store: &Store) -> Result<Option<(Tree, BlockRef, Flaws)>, IndexError> {
     for payments in store.roots().into_iter().rev().filter_map(|root| store.open(root)) {
         if let Some(row) = payments.get(TIP)? {
             let (tip, flaws) = decoded(&row)?;

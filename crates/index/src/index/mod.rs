@@ -104,6 +104,11 @@ impl Index {
         Ok((index, settled, gaps))
     }
 
+    /// Reads every hint on disk, and fails on any damage.
+    pub(super) fn read_through(&self) -> Result<(), DiskError> {
+        self.catalog.runs().iter().flat_map(|run| run.pages()).try_for_each(|page| page.map(drop))
+    }
+
     /// Forgets the index on `disk`, which must not be open.
     pub(super) fn discard(disk: &dyn Disk) -> Result<(), DiskError> {
         Catalog::discard(disk)

@@ -144,6 +144,14 @@ pub enum BackupError {
     Manifest(PathBuf, BadManifest),
     #[error("{path} is damaged: {} missing or changed", listed(.files))]
     Damaged { path: PathBuf, files: Vec<String> },
+    #[error(
+        "the index by account is damaged ({0}) and cannot be made again, so the backup is incomplete. Keep \
+         the earlier ones. Stop the node and `restore` it from one of them, or copy `data/accounts` from \
+         another archive. Failing both, move that folder elsewhere, which gives up its old histories"
+    )]
+    OwnIndex(String),
+    #[error("{0} is not a sound, full backup: its index by account is damaged ({1})")]
+    DamagedIndex(PathBuf, String),
     #[error("{0} does not hold what its manifest says")]
     Misdescribed(PathBuf),
     #[error("{0} is not a sound, full backup: {1}")]
@@ -259,7 +267,9 @@ fn complete(
         due.into_iter().for_each(|due| source.expect(due, None));
         backup::verify(source, true)
     };
-    completed.and_then(verify).map_err(BackupError::Incomplete)
+    let contents = completed.and_then(verify).map_err(BackupError::Incomplete)?;
+    let damage = snapshot::index_damage(folder, &setup.genesis, &contents.holes)?;
+    damage.map_or(Ok(contents), |cause| Err(BackupError::OwnIndex(cause)))
 }
 
 /// What a backup was found to hold.
@@ -303,6 +313,11 @@ pub fn verify(path: &Path, genesis: Option<Genesis>, may_be_short: bool) -> Resu
     };
     if !promised.flatten().is_none_or(is_kept) {
         return Err(BackupError::Misdescribed(path.into()));
+    }
+    if promised != Some(None)
+        && let Some(cause) = snapshot::index_damage(&place.data, &setup.genesis, &contents.holes)?
+    {
+        return Err(BackupError::DamagedIndex(path.into(), cause));
     }
     if manifest.is_none() && !may_be_short {
         return Err(BackupError::NoManifest { path: path.into(), last: contents.final_height });

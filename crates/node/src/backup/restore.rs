@@ -1,10 +1,12 @@
 //! Restoring a stopped node's home from backups.
 
+use std::cmp::Reverse;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
 use marrowgate_disk::{if_found, replace_file, sync_name};
+use marrowgate_types::{Genesis, Ranges};
 
 use super::continuous::catalog::{heights, number};
 use super::place::Place;
@@ -52,8 +54,8 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
         if_found(fs::remove_dir_all(&index)).map_err(at(&index))?;
         snapshot::note_restore(&home.data())?;
     }
-    if !snapshot::has_index(&home.data())? {
-        newest_index(&places)?.map_or(Ok(()), |from| snapshot::copy_index(from, &home.data()))?;
+    if let Some(from) = better_index(&home.data(), &places, &setup.genesis, &plan.given_up())? {
+        snapshot::copy_index(from, &home.data())?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
     take_addresses(home, &places)?;
@@ -104,16 +106,29 @@ fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<(Source, bool)
     Ok((place.source(setup, manifest.as_ref())?, manifest.is_some()))
 }
 
-/// The data of the newest backup that has an index by account.
-fn newest_index(places: &[Place]) -> Result<Option<&Path>> {
+/// The data of the backup whose index by account lists most, and is the newest such, if that lists more
+/// than the one in `own`. One that cannot be read through comes last.
+fn better_index<'a>(
+    own: &Path,
+    places: &'a [Place],
+    genesis: &Genesis,
+    given_up: &Ranges,
+) -> Result<Option<&'a Path>> {
+    let worth = |data: &Path| {
+        let found = snapshot::inspect_index(data, genesis, given_up).inspect_err(|error| {
+            tracing::warn!(%error, "the index by account in {} is damaged", data.display());
+        });
+        found.ok().map(|it| (Reverse(it.unlisted.count()), it.height))
+    };
     let mut found = Vec::new();
     for place in places {
         if snapshot::has_index(&place.data)? {
-            let contents = place.manifest().ok().flatten().and_then(|it| it.contents);
-            found.push((contents.map(|it| it.final_height), &*place.data));
+            found.push((worth(&place.data), &*place.data));
         }
     }
-    Ok(found.into_iter().max().map(|it| it.1))
+    let Some((best, data)) = found.into_iter().max() else { return Ok(None) };
+    let is_better = !snapshot::has_index(own)? || best.map(|it| it.0) > worth(own).map(|it| it.0);
+    Ok(is_better.then_some(data))
 }
 
 /// Tells a home that has no address book where the producers last were. Each address is signed.

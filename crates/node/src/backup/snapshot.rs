@@ -15,8 +15,9 @@ use marrowgate_disk::{
     COPY_MARK, FsDisk, PACED_SYNC_BYTES, create_folder, if_found, is_folder, replace_file,
     sync_name,
 };
-use marrowgate_index::AccountIndex;
+use marrowgate_index::{AccountIndex, IndexError, Inspection};
 use marrowgate_store::Manifest;
+use marrowgate_types::{Genesis, Ranges};
 
 use super::{BackupError, Result, UNFINISHED_MARK, at};
 
@@ -58,19 +59,58 @@ pub(super) fn has_index(data: &Path) -> Result<bool> {
     list.try_exists().map_err(at(&list))
 }
 
-/// Puts the index by account of one `data` in the place of another's. It appears there whole, or not at all.
+/// Reads through the index by account that `data` has.
+pub(super) fn inspect_index(
+    data: &Path,
+    genesis: &Genesis,
+    given_up: &Ranges,
+) -> std::result::Result<Inspection, IndexError> {
+    Inspection::of(data.join(INDEX), genesis, given_up)
+}
+
+/// What is damaged in the index by account of `data`, if it has one that cannot be made again.
+pub(super) fn index_damage(
+    data: &Path,
+    genesis: &Genesis,
+    given_up: &Ranges,
+) -> Result<Option<String>> {
+    if given_up.is_empty() || !has_index(data)? {
+        return Ok(None);
+    }
+    Ok(match inspect_index(data, genesis, given_up) {
+        Ok(found) if found.damaged.is_empty() => None,
+        Ok(found) => Some(format!("the entries of blocks {} cannot be read", found.damaged)),
+        Err(error) => Some(error.to_string()),
+    })
+}
+
+/// Puts the index by account of one `data` in the place of another's, which is set aside. It counts as
+/// [saved](has_index) there only once it is whole.
 pub(super) fn copy_index(from: &Path, to: &Path) -> Result<()> {
     if !has_index(from)? {
         return Ok(());
     }
     let scratch = to.join("accounts.unfinished");
     let remove = |path: &Path| if_found(fs::remove_dir_all(path)).map_err(at(path));
-    let (made, own) = (scratch.join(INDEX), to.join(INDEX));
+    let own = to.join(INDEX);
     remove(&scratch)?;
     INDEX_PARTS.iter().try_for_each(|part| copy_folder(&from.join(part), &scratch.join(part)))?;
-    note_restore(&scratch)?;
-    remove(&own)?;
-    fs::rename(made, &own).and_then(|()| sync_name(&own)).map_err(at(&own))?;
+    if has_index(to)? {
+        let aside = AccountIndex::set_aside(own.clone()).map_err(io::Error::other);
+        let aside = aside.map_err(at(&own))?;
+        tracing::warn!(
+            "a backup has a better index by account, so this home's is moved to {}",
+            aside.display()
+        );
+    }
+    create_folder(&own).map_err(at(&own))?;
+    note_restore(to)?;
+    for part in INDEX_PARTS[1..].iter().rev() {
+        let path = to.join(part);
+        remove(&path)?;
+        let moved = if_found(fs::rename(scratch.join(part), &path));
+        moved.and_then(|_| sync_name(&path)).map_err(at(&path))?;
+    }
     remove(&scratch).map(drop)
 }
 

@@ -168,7 +168,7 @@ impl Producer {
             unexecuted: None,
             id,
             votes: Arc::new(Mutex::new(votes)),
-            unsaved_handovers: succession.last_two(),
+            unsaved_handovers: succession.all().to_vec(),
             trust,
             asks_followers: config.trust_disk && !config.ignore_followers || is_unproven,
             wait,

@@ -155,7 +155,8 @@ impl Replica {
         if is_new_role {
             self.change_role()?;
         }
-        let (decided, handovers) = (self.succession.last_certificate(), self.succession.last_two());
+        let (decided, handovers) =
+            (self.succession.last_certificate(), self.succession.all().to_vec());
         let decided = decided.filter(|it| self.chain.tree.knows(it.block.hash));
         decided.iter().for_each(|certificate| self.certify(certificate));
         self.with_producer(|producer, around| {

@@ -345,6 +345,21 @@ fn receipts_that_cannot_be_computed_again_are_restored_and_shared_with_their_mar
 }
 
 #[test]
+fn after_blocks_were_given_up_only_receipts_that_the_backups_node_did_not_compute_stay_unverified()
+{
+    let mut net = chain(24);
+    let backup =
+        back_up_through(Node { net: &mut net, gives_seals: false, lies: true }, FOLLOWER).unwrap();
+    backup.remove("whole-000000000").unwrap();
+    backup::forget(&shared(&backup), &net.nodes[0].config.backup_setup(), &(1..=8).into()).unwrap();
+    let fetched = backup::verify(source(&net, &backup), true).unwrap().unverified;
+    let saved = CheckpointList::load(&backup, &net.nodes[0].config.genesis).unwrap().unwrap();
+    assert!(fetched.covers(9..=16) && fetched.last() < Some(saved.finals[0].block.height.0));
+    lose_producers(&mut net);
+    assert_eq!(restore(&net, 0, &[&backup], Choices::default()).unwrap().unverified, fetched);
+}
+
+#[test]
 fn a_hole_fails_every_backup_and_counts_as_lacking_until_the_operator_gives_it_up() {
     let mut net = chain(4);
     (0..FOLLOWER).for_each(|at| net.kill(at));
