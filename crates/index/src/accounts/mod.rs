@@ -30,8 +30,8 @@ use std::time::{Duration, Instant};
 use marrowgate_disk::{Disk, DiskError, FsDisk};
 use marrowgate_ledger::Fault;
 use marrowgate_replica::{BlockStore, Branch, Lookup, Summary, View};
-use marrowgate_state::StateError;
-use marrowgate_types::{Genesis, Height};
+use marrowgate_state::{StateError, Store};
+use marrowgate_types::{Genesis, Hash, Height};
 use tokio::sync::{Notify, watch};
 
 pub use self::cursor::{Cursor, CursorError, Position};
@@ -44,7 +44,7 @@ use self::migrate::Migration;
 pub use self::page::{EntryPosition, Page, Side};
 pub use self::replay::Rehearsal;
 pub(crate) use self::replay::{DIRTY_BYTES, MAX_ADVANCE_TIME, keep_only};
-use self::replay::{Replayer, rewind};
+use self::replay::{Replayer, keep_way_back, rewind};
 use self::survey::{Survey, Verdict};
 use super::permit::ReadPermit;
 use super::{BlockReader, IndexError, blocking};
@@ -87,6 +87,16 @@ impl AccountIndex {
     /// Tells the index in `folder`, if there is one, that its stopped node's chain may go on differently.
     pub fn note_restore(folder: PathBuf) -> Result<(), DiskError> {
         Folder(folder).refuse_old_cursors()
+    }
+
+    /// Lets the index in a stopped node's `folder` go back to a saved `state` of that node, should the blocks
+    /// that it has after `restored` turn out to be lost.
+    pub fn keep_way_back(
+        folder: PathBuf,
+        restored: Height,
+        state: (&Store, Hash),
+    ) -> Result<(), IndexError> {
+        keep_way_back(&Folder(folder), restored, state)
     }
 
     /// Moves the index in a stopped node's `folder` out of the way of another, and keeps it.

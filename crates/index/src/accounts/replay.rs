@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 
 pub use self::rehearsal::Rehearsal;
 use self::resume::reference;
-pub(super) use self::resume::rewind;
+pub(super) use self::resume::{keep_way_back, rewind};
 use super::entries::{Statements, landed};
 use super::events;
 use super::flaws::Flaws;

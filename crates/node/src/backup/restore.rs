@@ -1,12 +1,17 @@
 //! Restoring a stopped node's home from backups.
 
 use std::cmp::Reverse;
+use std::error::Error;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
-use marrowgate_disk::{if_found, replace_file, sync_name};
-use marrowgate_types::{Genesis, Ranges};
+use marrowgate_disk::{Disk, Overlay, if_found, replace_file, sync_name};
+use marrowgate_index::AccountIndex;
+use marrowgate_state::Store;
+use marrowgate_store::CheckpointList;
+use marrowgate_types::{Genesis, Height, Ranges};
 
 use super::continuous::catalog::{heights, number};
 use super::place::Place;
@@ -54,10 +59,17 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
         if_found(fs::remove_dir_all(&index)).map_err(at(&index))?;
         snapshot::note_restore(&home.data())?;
     }
-    if let Some(from) = better_index(&home.data(), &places, &setup.genesis, &plan.given_up())? {
+    let given_up = plan.given_up();
+    if let Some(from) = better_index(&home.data(), &places, &setup.genesis, &given_up)? {
         snapshot::copy_index(from, &home.data())?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
+    if !given_up.is_empty()
+        && snapshot::has_index(&home.data())?
+        && let Err(error) = keep_way_back(home, disk, &setup, restored.final_height)
+    {
+        tracing::warn!(%error, "the index by account could not be given the restored state");
+    }
     take_addresses(home, &places)?;
     for hash in home.accept_restored(restored.restarts.clone())? {
         tracing::warn!(
@@ -129,6 +141,20 @@ fn better_index<'a>(
     let Some((best, data)) = found.into_iter().max() else { return Ok(None) };
     let is_better = !snapshot::has_index(own)? || best.map(|it| it.0) > worth(own).map(|it| it.0);
     Ok(is_better.then_some(data))
+}
+
+/// Lets an index by account that is beyond the block `restored` go back to the restored state.
+fn keep_way_back(
+    home: &Home,
+    disk: Arc<dyn Disk>,
+    setup: &Setup,
+    restored: Height,
+) -> std::result::Result<(), Box<dyn Error>> {
+    let disk = Arc::new(Overlay::new(disk));
+    let list = CheckpointList::load(&*disk, &setup.genesis)?;
+    let Some(saved) = list.and_then(|mut it| it.finals.pop()) else { return Ok(()) };
+    let (states, folder) = (Store::new(disk, setup.state)?, home.data().join(snapshot::INDEX));
+    Ok(AccountIndex::keep_way_back(folder, restored, (&states, saved.block.state_root))?)
 }
 
 /// Tells a home that has no address book where the producers last were. Each address is signed.

@@ -37,7 +37,7 @@ pub(super) const PARTS: [&str; 3] = ["", "history", "chain"];
 /// have been given up, since it can otherwise be made again.
 pub(super) const INDEX_PARTS: [&str; 4] =
     [INDEX, "accounts/state", "accounts/index", "accounts/lines"];
-const INDEX: &str = "accounts";
+pub(super) const INDEX: &str = "accounts";
 
 /// Copies `data` into `folder`, which is marked as unfinished and as a copy first.
 pub(super) fn copy(data: &Path, folder: &Path) -> Result<()> {

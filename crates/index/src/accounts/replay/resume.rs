@@ -1,8 +1,9 @@
 //! Taking up one of the node's own saved states, where the index cannot get to a state by running blocks.
 
-use marrowgate_ledger::State;
+use marrowgate_ledger::{Ledger, State};
 use marrowgate_replica::{BlockStore, Tip};
-use marrowgate_types::{BlockRef, Height, encode};
+use marrowgate_state::Store;
+use marrowgate_types::{BlockRef, Hash, Height, encode};
 
 use super::super::folder::Folder;
 use super::super::keys::{TIP, height_of};
@@ -20,9 +21,20 @@ pub(super) fn reference(
 
 /// The final states on the node's disk, the oldest first, each with its block.
 fn checkpoints(blocks: &BlockStore, last: &Tip) -> Result<Vec<(BlockRef, State)>, IndexError> {
-    let (ledger, mut found) = (last.state.ledger(), Vec::new());
+    let ledger = last.state.ledger();
+    final_among(blocks, last, ledger, ledger.store().roots())
+}
+
+/// The same for some `roots` in the store of `ledger`.
+fn final_among(
+    blocks: &BlockStore,
+    last: &Tip,
+    ledger: &Ledger,
+    roots: Vec<Hash>,
+) -> Result<Vec<(BlockRef, State)>, IndexError> {
+    let mut found = Vec::new();
     // The node may drop any of them meanwhile.
-    for state in ledger.store().roots().into_iter().flat_map(|root| ledger.open_state(root)) {
+    for state in roots.into_iter().flat_map(|root| ledger.open_state(root)) {
         if (Height(1)..=last.block.height).contains(&state.height())
             && let Some(block) = reference(blocks, state.height())?
             && block.state_root == state.root()
@@ -62,8 +74,22 @@ impl Replayer {
     }
 }
 
-/// Takes the saved index back to the latest of the node's states that it has passed through, and says
-/// whether there is one. That mends an index whose last blocks are not the chain's, or whose state is damaged.
+/// Gives the saved index a copy of the state `root`, if it is beyond the block `restored`. It keeps that
+/// until its next save, whereas a node that catches up drops it before the index has seen that it must go back.
+pub(in super::super) fn keep_way_back(
+    folder: &Folder,
+    restored: Height,
+    (states, root): (&Store, Hash),
+) -> Result<(), IndexError> {
+    let store = folder.store()?;
+    if saved(&store)?.is_some_and(|(_, tip, _)| tip.height > restored) {
+        store.copy_from(states, root)?;
+    }
+    Ok(())
+}
+
+/// Takes the saved index back to the latest of the node's states that it has passed through, or to one that
+/// it has [kept](keep_way_back), and says whether there is one. That mends an index whose last blocks are not the chain's, or whose state is damaged.
 pub(in super::super) fn rewind(
     folder: &Folder,
     blocks: &BlockStore,
@@ -71,7 +97,10 @@ pub(in super::super) fn rewind(
 ) -> Result<bool, IndexError> {
     let (candidates, store) = (checkpoints(blocks, last)?, folder.store()?);
     let Some((mut payments, _, mut flaws)) = saved(&store)? else { return Ok(false) };
-    for (block, state) in candidates.into_iter().rev() {
+    let own = Ledger::new(last.state.ledger().genesis(), store.clone());
+    let mut kept = final_among(blocks, last, &own, store.roots())?;
+    kept.retain(|(_, it)| store.whole_among(&[it.root()]).is_ok_and(|whole| !whole.is_empty()));
+    for (block, state) in kept.into_iter().chain(candidates).rev() {
         if stamps::hash_at(&payments, block.height)? != Some(short(block.hash)) {
             continue;
         }
