@@ -9,7 +9,7 @@ Six ways led to that deletion or to a wait for ever: an upgrade, a restore, a ju
 - **Flaws are recorded.** A converted index, or one with unknown heights, says so beside its tip. It is made again once the survey passes, so a block that is missing for a moment costs nothing for good.
 - **The node's states are a second way forward.** The index copies one of the node's checkpoints to pass a gap, to go back after a restore, or to replace its own damaged state.
 - **An index that is ahead is not wrong.** It serves up to the final block while its stamp there is the chain's. That also keeps it while a node mends its state.
-- **A full backup holds it** once blocks have been given up, and `restore` gives it to a home that has none. Any copy from after the gap will do, since later blocks can be run.
+- **A full backup holds it** once blocks have been given up, and `restore` gives the best one to a home that has a worse one or none. Any copy from after the gap will do, since later blocks can be run.
 - **One row for each entry**, so no call makes a row too large, and a page reads only what it gives.
 
 ## What was not taken

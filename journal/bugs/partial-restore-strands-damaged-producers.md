@@ -1,0 +1,16 @@
+# F2177: partial restore strands damaged producers
+
+**Found by** an independent, model-run test of the fixes of indexes and of mending.
+
+**How it showed.** Restoring damaged producers, as their logs advise, leaves a chain that no option starts.
+
+Every producer has lost the same dormant account from its state, for which the remedy is `restore`. Last
+week's backup has that account, and the homes have all else. But `restore` does not mend one state with other
+chunks, so it refuses, and names `--partial`. With that each goes back to the backup's block, and waits there,
+asking for the `--trust-disk` that it has been given. With --control no state is damaged.
+
+**Cause.** `restore` does not fill a home's damaged state with a backup's chunks. Why the producers then wait has not been traced.
+
+**Fix.** None has been tried.
+
+**Test.** [`salvage/partial_restore_strands_damaged_producers`](../../known-bugs/cases/salvage/partial_restore_strands_damaged_producers.py), which is expected to fail.
