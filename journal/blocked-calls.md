@@ -60,3 +60,5 @@ Unpaid runs are bounded by time instead of by number. After eight tries a line s
 Until then the end of the upgrade wakes it. If that always did, one transaction could buy any number of runs.
 
 `crates/ledger/src/world/lines/order.rs` and `crates/ledger/src/engine/scheduler/blocked.rs` have the code.
+
+An independent, model-run reading found that a call is passed during a stranger's upgrade only because a callable contract may be locked without bound. Making its migration fit one run would end that, and has not been tried.

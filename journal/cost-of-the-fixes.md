@@ -31,3 +31,18 @@ Not timed: dividend day, a continuous backup's check of each state, the header t
 | The whole run | 51.3, 51.2, 51.1 | 52.0, 52.5, 52.1 |
 
 Neither cause has been traced.
+
+## Costs that were reasoned, and not timed
+
+| Fix | Cost |
+| --- | --- |
+| Offers of later blocks | A restore that catches up across a change waits 4 to 16 s more |
+| Spare pieces | Adding a producer while another is down may first fetch spares of all history, which stay |
+| An archive that cannot prove its branch | It is out of service for up to 64 blocks, not 20 s |
+| Followers that feed nobody | A newcomer that cannot reach a sound follower for 10 s can take its place |
+| Voters that are catching up | Every fourth block waits for them |
+| No unverified receipts | The first request waits while the chain is run again. Without the earlier blocks, a receipt is refused although it is probably right |
+| An index that cannot be made again | It is saved every 64 blocks, not 1,024 |
+| Slow buckets | Parcels begin at 256 KiB, so a fast link needs five more to reach 8 MiB |
+| Cancels | The ledger keeps a few hundred bytes for each cancelled running call, for good |
+| Payments without a name | Finding the end of a series takes up to 70 reads |

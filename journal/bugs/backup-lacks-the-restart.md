@@ -11,4 +11,6 @@
 **Why the first stays.** The three restored producers hold just what three of five would hold if the other two were only cut off, and had never left. To make blocks final by themselves, they would have to lower
 the final quorum on no evidence, and a mere majority could then always do so. That step is an emergency restart, which needs the operators' word. `restore` prints that it is needed, and it works on such a chain.
 
+An independent, model-run reading found that this argument holds where only the old backup survives.
+
 **Test.** `admitted/backup_lacks_the_restart`. `admitted/backup_before_a_change_never_final` is expected to fail.

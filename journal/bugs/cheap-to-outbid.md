@@ -13,3 +13,5 @@ so what bounds a treasury's payout is its reservation, and a sender can top up o
 
 **Weighed again for rules 5, and not built.** Every eighth block could give its spare units by age or by turns. That would pass the case, which has one rival. But a stranger can fill the other 499 places
 for about a coin, with calls that look like the payout. Even an equal share of all units is then 20 a block, against the 12.5 that are guaranteed today. And a payout that tips most would need over 900 blocks instead of 800.
+
+An independent, model-run reading found that this rules out only equal shares. Nobody has tried to give part of the spare units to the oldest call, while admission gets dearer with the prepaid backlog.

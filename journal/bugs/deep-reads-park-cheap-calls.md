@@ -19,3 +19,5 @@ Under [the truer count of effort](../truer-effort.md) 400 such calls park none, 
 
 **Weighed again for rules 5, and not built.** A lookup could stop at the depth that it can pay for, or each contract could have a share of the new calls' effort. Either would pass the case.
 But by the rates, 5,300 plain calls of 40 units, each to a contract of its own, use that effort up for about 0.5 coins, and nothing tells them from honest ones. So either would only triple the price of one block's delay.
+
+An independent, model-run reading called that a judgement of cost, and no proof.

@@ -16,4 +16,6 @@ restart of all without theirs. Those must go on, so it was undone.
 **Why it stays.** The founder's disk, settings and silent network are just those of a sound lone producer that has lost its mark. No rule can let one go on and stop the other.
 It waits 4 to 16 s for [offers](../offers.md), so a running node that knows better and dials it stops it. In this case none runs.
 
+**Checked** by an independent, model-run reading. The argument holds for what a node has today. Only state outside the rollback would defeat it, such as a required witness or a conditional write to a bucket, and that would cost availability.
+
 **Test.** [`mends/founder_has_no_seeds_to_await`](../../known-bugs/cases/mends/founder_has_no_seeds_to_await.py), which is expected to fail.

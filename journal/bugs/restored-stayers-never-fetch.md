@@ -11,6 +11,6 @@ only one has left.
 
 **Cause.** replica/succession.rs take_handovers (`is_hearsay`) and take_committees (`tree.knows`) no longer give consensus a follower's certificates, so it stays in the backup's epoch. Restart::may_overrule then needs a majority of that OLD committee, so is_about_to_trust is false, restore.rs follows_offers is false, and the blocks that would end the hearsay are never fetched: a circle. The log asks for --trust-disk, which they have, and not for the follower's blocks. Also seen with empty disks and no restore, and with a committee of four of which two were replaced. Way out: `backup --partial` of the follower, and restore that. Fix: let follows_offers count a majority of the latest known committee.
 
-**Fix.** None has been tried yet.
+**Fix.** None yet. The fix of F1921 and F1923 caused this, and stays, since F1921 lost final blocks. Letting `follows_offers` count a majority of the latest known committee looks right, but needs a model check first.
 
 **Test.** [`branching/restored_stayers_never_fetch`](../../known-bugs/cases/branching/restored_stayers_never_fetch.py), which is expected to fail.

@@ -9,4 +9,6 @@
 **Why it stays.** Take a power cut at the moment of the snapshots, after which the same producers start in new containers. Every disk, mark and message is the same, and that chain must go on unattended.
 Waiting whenever the marks are gone [was tried](founder-has-no-seeds-to-await.md), and halted it. A clock does not help, since a power cut can last as long. With the marks kept they wait, as the control shows.
 
+**Checked** by an independent, model-run reading. The argument holds for what a node has today. Only state outside the rollback would defeat it, such as a required witness or a conditional write to a bucket, and that would cost availability.
+
 **Test.** [`returns/rollback_without_marks`](../../known-bugs/cases/returns/rollback_without_marks.py).

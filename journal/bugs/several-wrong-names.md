@@ -9,4 +9,6 @@
 **Why it stays.** Take a chain whose three "lost" producers are only cut off, and have been sent that pledge. With it they restart the chain, and make blocks final without its signer. If the signer could now pledge for the other side, that would do so too.
 The signer's home is the same in both stories. That is why `sign` demands the hash that all operators have compared.
 
+**Checked** by an independent, model-run reading. The argument holds once the pledge is signed. But `sign` could first demand a majority's revocable intents, so this is a fix that was declined, and not an impossible one.
+
 **Test.** [`returns/several_wrong_names`](../../known-bugs/cases/returns/several_wrong_names.py).
