@@ -12,6 +12,7 @@ mod entries;
 mod events;
 mod flaws;
 mod folder;
+mod inspect;
 mod keys;
 mod lines;
 mod migrate;
@@ -29,8 +30,8 @@ use std::time::{Duration, Instant};
 use marrowgate_disk::{Disk, DiskError, FsDisk};
 use marrowgate_ledger::Fault;
 use marrowgate_replica::{BlockStore, Branch, Lookup, Summary, View};
-use marrowgate_state::StateError;
-use marrowgate_types::{Genesis, Height};
+use marrowgate_state::{StateError, Store};
+use marrowgate_types::{Genesis, Hash, Height};
 use tokio::sync::{Notify, watch};
 
 pub use self::cursor::{Cursor, CursorError, Position};
@@ -38,11 +39,12 @@ pub use self::entries::Statements;
 pub use self::events::{EventPosition, EventQuery, ListedEvent};
 use self::flaws::Flaws;
 use self::folder::Folder;
+pub use self::inspect::Inspection;
 use self::migrate::Migration;
 pub use self::page::{EntryPosition, Page, Side};
 pub use self::replay::Rehearsal;
 pub(crate) use self::replay::{DIRTY_BYTES, MAX_ADVANCE_TIME, keep_only};
-use self::replay::{Replayer, rewind};
+use self::replay::{Replayer, keep_way_back, rewind};
 use self::survey::{Survey, Verdict};
 use super::permit::ReadPermit;
 use super::{BlockReader, IndexError, blocking};
@@ -85,6 +87,21 @@ impl AccountIndex {
     /// Tells the index in `folder`, if there is one, that its stopped node's chain may go on differently.
     pub fn note_restore(folder: PathBuf) -> Result<(), DiskError> {
         Folder(folder).refuse_old_cursors()
+    }
+
+    /// Lets the index in a stopped node's `folder` go back to a saved `state` of that node, should the blocks
+    /// that it has after `restored` turn out to be lost.
+    pub fn keep_way_back(
+        folder: PathBuf,
+        restored: Height,
+        state: (&Store, Hash),
+    ) -> Result<(), IndexError> {
+        keep_way_back(&Folder(folder), restored, state)
+    }
+
+    /// Moves the index in a stopped node's `folder` out of the way of another, and keeps it.
+    pub fn set_aside(folder: PathBuf) -> Result<PathBuf, DiskError> {
+        Folder(folder).set_aside()
     }
 
     /// The index once it has reached `height` on `branch`, or how far it is when `patience` has passed.

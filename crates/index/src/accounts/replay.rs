@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 
 pub use self::rehearsal::Rehearsal;
 use self::resume::reference;
-pub(super) use self::resume::rewind;
+pub(super) use self::resume::{keep_way_back, rewind};
 use super::entries::{Statements, landed};
 use super::events;
 use super::flaws::Flaws;
@@ -90,7 +90,7 @@ fn keys_of(lines: &[Line]) -> Vec<(Key, usize)> {
 }
 
 /// The last tree of payments that was saved in this release's form, with its tip and its flaws.
-fn saved(store: &Store) -> Result<Option<(Tree, BlockRef, Flaws)>, IndexError> {
+pub(super) fn saved(store: &Store) -> Result<Option<(Tree, BlockRef, Flaws)>, IndexError> {
     for payments in store.roots().into_iter().rev().filter_map(|root| store.open(root)) {
         if let Some(row) = payments.get(TIP)? {
             let (tip, flaws) = decoded(&row)?;
