@@ -8,7 +8,7 @@ The operator takes a snapshot of the data, upgrades, and stays on rules 4. A pay
 upgrade is then undone: the old program, and the snapshot. The marks are all kept, and should make the
 producer wait. With --four there are four producers. With --control the payment is made under 0.4.0.
 
-**Cause.** store/src/trust/mark.rs Marks::note (9afd47bd) appends the roster to the mark's record under the same FORMAT version. 0.4.0's MarkPlace::read uses borsh::from_slice, which refuses trailing bytes, and silently finds no mark. So undoing an upgrade (old program + snapshot of data) is not seen as a rollback, though every mark is kept. Passes with bin/marrowgate (before the fixes). Fix: write the roster as a record of its own, which 0.4.0 skips.
+**Cause.** store/src/trust/mark.rs Marks::note (9afd47bd) appends the roster to the mark's record under the same FORMAT version. 0.4.0's MarkPlace::read uses borsh::from_slice, which refuses trailing bytes, and silently finds no mark. So undoing an upgrade (old program + snapshot of data) is not seen as a rollback, though every mark is kept. Fix: write the roster as a record of its own, which 0.4.0 skips.
 
 **Fix.** The roster is now a record of its own, which 0.4.0 passes over. The fix of F2001 had caused this. A new file of marks costs one more sync.
 
