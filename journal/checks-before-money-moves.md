@@ -5,7 +5,7 @@ The options that lost were only reasoned about.
 ## Sums of deductions
 
 A rate, an uncomputed 0 and a cut `1,200` are all sound numbers. Rules that look for their signs would miss a CSV file of mixed rates, so each column states its sum, as the amounts do.
-That replaced the search for cut deductions, and also settles a decimal mark that only a deduction has. A column `paid` that agrees in every row does as well, so an export is still read back with no new option.
+That at first replaced the search for cut deductions, [wrongly](bugs/cut-deduction-matches-its-own-sum.md). It also settles a decimal mark that only a deduction has. A column `paid` that agrees in every row does as well, so an export is still read back with no new option.
 
 ## A first payee
 

@@ -99,6 +99,13 @@ fn count_and_sum(wished: &[Wished]) -> Option<&str> {
     (2 * shares(row) == wished.iter().map(shares).sum::<u128>()).then_some(&row.id)
 }
 
+/// Whether a sheet's only row is nothing else. The total of no rows is 0, and an id with digits and signs
+/// may be the date that a spreadsheet has made of a member's, as `02-Jan` is of `1/2`.
+fn is_a_joiners_even_alone(Wished { id, wish, .. }: &Wished) -> bool {
+    let may_be_date = id.contains(char::is_numeric) && !id.chars().all(char::is_alphanumeric);
+    !may_be_date && !matches!(wish, RowWish::Set { shares: Some(0), .. })
+}
+
 /// What it takes to make the rows that are `wished` for, or nothing if they are so. They `are_counted` if the
 /// caller checks the plan against a count of members that the importer has stated.
 pub async fn plan_changes(
@@ -115,8 +122,7 @@ pub async fn plan_changes(
     );
     let Joiners { respelt, mut unlike } = Joiners::read(reader, &joining).await?;
     unlike.extend(count_and_sum(wished).filter(|id| joining.contains(id)));
-    // A row that stands alone is the total of nothing.
-    if are_counted || wished.len() == 1 {
+    if are_counted || matches!(wished, [row] if is_a_joiners_even_alone(row)) {
         unlike.clear();
     }
     let spellings = other_spellings(reader, wished, respelt).await?;

@@ -1,5 +1,5 @@
-//! Finds the ids of a file that may mean another member, because programs drop and add leading zeros,
-//! and change the case of letters.
+//! Finds the ids of a file that may mean another member, because programs drop and add zeros before a
+//! number and at the end of its decimals, and change the case of letters.
 //!
 //! An id's *twin* is another spelling of it in one of those ways, which another member has or had.
 
@@ -13,6 +13,7 @@ use marrowgate_types::Address;
 
 use crate::list::{IDS_PER_VIEW, VIEWS_AT_ONCE};
 use crate::sheet::changes::MAX_PADDED_DIGITS;
+use crate::table::number::{DECIMAL_MARKS, is_digits};
 use crate::{Cause, Error, Payee, Reader};
 
 /// About so many members are read in the time that it takes to look one up.
@@ -21,20 +22,40 @@ const READS_PER_LOOK_UP: u64 = 100;
 const FEW_LOOK_UPS: u64 = 20;
 /// An id with more letters has too many spellings to look up.
 const MAX_LETTERS: usize = 12;
+/// What a spreadsheet drops from a whole number, as from the id of a flat on the ground floor.
+const EMPTY_DECIMALS: [&str; 4] = [".0", ".00", ",0", ",00"];
 
 pub(crate) fn is_number(id: &str) -> bool {
     id.len() <= MAX_PADDED_DIGITS && id.bytes().all(|it| it.is_ascii_digit())
 }
 
-/// What all the spellings of an id have in common.
-fn plain(id: &str) -> Cow<'_, str> {
-    if is_number(id) { id.trim_start_matches('0').into() } else { id.to_lowercase().into() }
+/// What a number is without the zeros that leave its value as it is, so `1.1` for `01.10`.
+fn without_zeros(id: &str) -> Option<&str> {
+    if is_number(id) {
+        return Some(id.trim_start_matches('0'));
+    }
+    let (whole, fraction) = id.split_once(DECIMAL_MARKS)?;
+    if !is_number(whole) || !is_digits(whole) || !is_digits(fraction) {
+        None
+    } else if fraction.bytes().any(|it| it != b'0') {
+        Some(id.trim_matches('0'))
+    } else {
+        let is_usual = !whole.starts_with('0') && EMPTY_DECIMALS.contains(&&id[whole.len()..]);
+        is_usual.then_some(whole)
+    }
 }
 
-/// What tells an id in ASCII from its other spellings: its count of zeros, or where its capitals are.
+/// What all the spellings of an id have in common.
+fn plain(id: &str) -> Cow<'_, str> {
+    without_zeros(id).map_or_else(|| id.to_lowercase().into(), Cow::from)
+}
+
+/// What tells an id in ASCII from its other spellings: where its zeros are, or its capitals.
 fn shape(id: &str) -> Option<u128> {
-    if is_number(id) {
-        return Some((id.len() - plain(id).len()) as u128);
+    if let Some(digits) = without_zeros(id) {
+        let leading = id.len() - id.trim_start_matches('0').len();
+        let trailing = id.len() - digits.len() - leading;
+        return Some((leading | trailing << 8 | usize::from(id.contains(',')) << 16) as u128);
     }
     let capitals = id.bytes().fold(0, |bits, it| bits << 1 | u128::from(it.is_ascii_uppercase()));
     (id.is_ascii() && id.len() <= u128::BITS as usize).then_some(capitals)
@@ -42,10 +63,12 @@ fn shape(id: &str) -> Option<u128> {
 
 /// Every spelling of an id, its own too, unless there are too many.
 fn spellings(id: &str) -> Option<Vec<String>> {
-    if is_number(id) {
-        let digits = plain(id);
+    if let Some(digits) = without_zeros(id) {
         let widths = digits.len().max(1)..=MAX_PADDED_DIGITS;
-        return Some(widths.map(|width| format!("{digits:0>width$}")).collect());
+        let padded = widths.map(|width| format!("{digits:0>width$}"));
+        let decimals = EMPTY_DECIMALS.iter().filter(|_| !digits.is_empty());
+        let decimals = decimals.map(|it| format!("{digits}{it}"));
+        return is_number(digits).then(|| padded.chain(decimals).collect());
     }
     let letters = Vec::from_iter(id.match_indices(char::is_alphabetic).map(|(at, _)| at));
     let spelling = |capitals: u32| {
@@ -179,12 +202,27 @@ mod tests {
 
     use super::*;
 
+    const IDS: &str = "[01aAbB-]{1,3}|[01]{1,2}([.,][01]{1,3})?";
+
+    #[test]
+    fn only_zeros_that_keep_a_numbers_value_make_a_twin() {
+        for (id, twin) in [("1.1", "1.10"), ("1,1", "01,100"), ("2", "2.0"), ("20", "20,00")] {
+            assert_eq!(plain(id), plain(twin));
+        }
+        for (id, other) in [("1.1", "1.01"), ("2", "20.0"), ("1.1", "11"), ("1.1.1", "1.1.10")] {
+            assert_ne!(plain(id), plain(other));
+        }
+    }
+
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(20_000))]
+        #![proptest_config(ProptestConfig::with_cases(40_000))]
         #[test]
-        fn looking_up_and_searching_find_the_same_spellings(id in "[01aAbB-]{1,3}", other in "[01aAbB-]{1,3}") {
+        fn looking_up_and_searching_find_the_same_spellings(id in IDS, other in IDS) {
             let is_alike = plain(&id) == plain(&other);
-            prop_assert_eq!(spellings(&id).unwrap().contains(&other), is_alike);
+            match spellings(&id) {
+                Some(all) => prop_assert_eq!(all.contains(&other), is_alike),
+                None => prop_assert!(plain(&id).contains(DECIMAL_MARKS)),
+            }
             prop_assert_eq!(is_alike && shape(&id) == shape(&other), id == other);
         }
     }

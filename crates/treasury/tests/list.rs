@@ -131,6 +131,7 @@ fn each_mistake_is_named_with_its_line() {
         ("b,#N/A,0,", "line 3: the amount cell holds a spreadsheet's error"),
         ("b,5,6,", "line 3: more is withheld and retained than the amount"),
         ("b,1,200.50,0,x", "line 3: the row has more cells"),
+        ("b,5000,1,200\nc,1", "line 3: 1,200 may be one number"),
         ("b,5,0,\"two\nlines\"", "line 3: the note must be one line"),
         (
             "b,5,0,\nc,,0,",
@@ -207,6 +208,31 @@ fn a_note_is_the_same_however_its_accents_and_spaces_are_stored() {
 }
 
 #[test]
+fn a_deduction_that_may_be_cut_is_refused_whatever_sum_is_stated() {
+    let list = |rows: &str| format!("member,amount,withheld,note\n{rows}\n");
+    for withheld in [100, 120_000] {
+        let options = deducting([withheld, 0], stated(1, 500_000));
+        for (row, number) in [("b,5000,1,200", "1,200"), ("b,5000,$1,200.50", "$1,200.50")] {
+            let words = refusal(&list(row), &options);
+            assert!(words.contains(&format!("line 2: {number} may be one number")), "{words}");
+        }
+    }
+    let retained = refusal("member,amount,retained,note\nb,5000,1,200\n", &stated(1, 500_000));
+    assert!(retained.contains("1,200 may be one number"), "{retained}");
+    let options = deducting([100, 0], stated(1, 500_000));
+    for text in [
+        list("b,5000,1.00,200"),
+        list("b,5000,1,\"200\""),
+        list("b,5000,1,2027"),
+        list("b,5000,1,200").replace(',', ";"),
+        "member,amount,withheld,note,paid\nb,5000,1,200,4999\n".into(),
+    ] {
+        assert_eq!(read(text.as_bytes(), &options).unwrap().deductions()[0], Amount(100));
+    }
+    assert!(read(list("b,5000,6,200").as_bytes(), &deducting([600, 0], options)).is_ok());
+}
+
+#[test]
 fn a_deduction_counts_only_if_a_stated_sum_or_the_rows_own_paid_bears_it_out() {
     let tax = deducting([120_000, 0], stated(1, 480_000));
     let list = |rows| format!("member,amount,withheld,note\n{rows}\n");
@@ -214,7 +240,7 @@ fn a_deduction_counts_only_if_a_stated_sum_or_the_rows_own_paid_bears_it_out() {
     {
         assert_eq!(read(list(rows).as_bytes(), &tax).unwrap().deductions()[0], Amount(120_000));
     }
-    for rows in ["a,4800,25,", "a,4800,0,", "a,4800,0.25,", "a,4800,1,200"] {
+    for rows in ["a,4800,25,", "a,4800,0,", "a,4800,0.25,"] {
         assert!(refusal(&list(rows), &tax).contains("you stated 1200.00 as withheld"));
         assert!(refusal(&list(rows), &stated(1, 480_000)).contains("--total-withheld"));
     }

@@ -180,6 +180,11 @@ pub enum Mistake {
          give every row as many cells as the header, and state the register's new --total-shares"
     )]
     SplitShares(String),
+    #[error(
+        "{0} may be one number that its comma cut in two: write it without the comma. If it is two cells, \
+         write the first with decimals, as in 1.00, or save the list as .xlsx or with semicolons"
+    )]
+    SplitMoney(String),
     #[error("member {} is not in the register, and never was", quoted(.0))]
     UnknownMember(String),
     #[error(

@@ -15,7 +15,7 @@ use marrowgate_types::{Address, Amount};
 
 use super::{BadNumber, BadRows, COLUMNS, Mistake, SheetErrors, id, records};
 use crate::table::number::{self, DECIMAL_MARKS};
-use crate::table::{Column, Flaw, Header, Row, Table};
+use crate::table::{Column, Flaw, Header, Row, Table, shape};
 use crate::{ListRow, Listed, MAX_NOTE_BYTES, NOBODY};
 
 /// The usual headings, and others that can only mean the same. The first two columns must be there.
@@ -185,7 +185,10 @@ impl Rows<'_> {
         }
         let payment =
             ListRow { address: NOBODY, amount, withheld, retained, note: note.as_bytes() };
-        self.note_unread(row, payment.paid().ok_or(Mistake::HoldsBackTooMuch)?);
+        let is_borne_out = self.note_unread(row, payment.paid().ok_or(Mistake::HoldsBackTooMuch)?);
+        if !is_borne_out && let Some(number) = self.cut_deduction(row, amount) {
+            return Err(Mistake::SplitMoney(number));
+        }
         let too_large = || Mistake::Money("amount", amount.to_string(), BadNumber::TooLarge);
         self.listed.total().checked_add(amount).ok_or_else(too_large)?;
         self.listed.push(u32::try_from(row.line).unwrap_or(u32::MAX), &id, payment);
@@ -194,8 +197,21 @@ impl Rows<'_> {
         Ok(())
     }
 
+    /// A deduction that may go on in the next cells, as `1,200` does, and would still fit the `amount`.
+    /// A stated sum does not settle that, since a spreadsheet that adds the column up cuts it too.
+    fn cut_deduction(&self, row: &Row, amount: Amount) -> Option<String> {
+        self.delimiter.filter(|&it| it == ',')?;
+        let fits = |text: &str| {
+            number::parse_money(text, '.', self.options.decimals).is_ok_and(|it| it <= amount.0)
+        };
+        let mut filled =
+            self.header.positions[2..4].iter().filter(|&&at| !row.value(at).is_empty());
+        filled.find_map(|&at| Some(shape::with_cells_joined(row, at, fits)?.value(at).into()))
+    }
+
     /// An export's own columns hide nothing: an address, which must be its member's, and a `paid` that is what the row pays.
-    fn note_unread(&mut self, row: &Row, paid: Amount) {
+    /// Returns whether the row has such a `paid`.
+    fn note_unread(&mut self, row: &Row, paid: Amount) -> bool {
         let is_paid = |at: usize| {
             self.header.row.value(at).eq_ignore_ascii_case("paid")
                 && !self.header.positions.contains(&at)
@@ -215,6 +231,7 @@ impl Rows<'_> {
         let uncomputed = row.flaws.iter().filter(|it| it.1 == Flaw::Uncomputed).map(|it| it.0);
         self.unread.extend(uncomputed.filter(|at| !self.settled.contains(at)));
         self.unread.extend((0..row.cells.len()).filter(is_unread));
+        is_borne_out
     }
 
     /// The value of one of [`LIST_COLUMNS`], which is empty if the list lacks that.

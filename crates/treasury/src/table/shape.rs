@@ -12,13 +12,22 @@ const MOST_GROUPS: usize = 7;
 
 /// The row as it would be if the number in `column` went on in the next cells, as `1,200` does.
 pub(crate) fn with_number_joined(row: &Row, column: usize) -> Option<Row> {
+    with_cells_joined(row, column, is_grouped)
+}
+
+/// The same for the longest run of cells that `is_number` accepts, with commas between them.
+pub(crate) fn with_cells_joined(
+    row: &Row,
+    column: usize,
+    is_number: impl Fn(&str) -> bool,
+) -> Option<Row> {
     let (mut number, mut longest) = (row.value(column).to_owned(), None);
     let unquoted = |at: &usize| !row.quoted.contains(at);
     for at in (column..column + MOST_GROUPS).take_while(unquoted).skip(1) {
         let begins_with_digit = |cell: &&str| cell.starts_with(|c: char| c.is_ascii_digit());
         let Some(group) = row.cells.get(at).filter(begins_with_digit) else { break };
         number.extend([",", group.trim_end()]);
-        if is_grouped(&number) {
+        if is_number(&number) {
             longest = Some((number.clone(), at));
         }
     }

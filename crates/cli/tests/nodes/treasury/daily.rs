@@ -75,6 +75,8 @@ fn what_must_fail_is_refused_when_it_is_proposed() {
         ("m00001,,+5".into(), "line 2: shares \"+5\" look like a change"),
         ("m00001,,1,200".into(), "line 2: the row has more cells"),
         ("m00001,,7\nErgebnis,,8".into(), "line 3: \"Ergebnis\" is no member"),
+        ("Ergebnis,,0".into(), "line 2: \"Ergebnis\" is no member"),
+        ("02-Jan,,7".into(), "line 2: \"02-Jan\" is no member"),
         ("n/a,new,7".into(), "line 2: \"n/a\" stands for a missing value"),
         ("m00001,,7\nTotal,,7".into(), "line 3: this may be a row of totals"),
     ] {
