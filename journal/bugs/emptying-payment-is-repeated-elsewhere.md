@@ -6,6 +6,6 @@
 
 **Cause.** Such a payment may be unable to afford a mark, so it takes a drawn name, which no other machine can look up.
 
-**Fix.** None has been tried yet. Keeping it in its series brings F1905 back, and asking for `--id` breaks each script that empties an account.
+**Fix.** A member's sponsor pays for the mark, which the command had overlooked. So such a payment now has one, and stays in its series. That costs one more read. A sender who pays their own fee is still affected, as [F2330](keys-sweep-is-repeated-elsewhere.md).
 
-**Test.** [`series/emptying_payment_is_repeated_elsewhere`](../../known-bugs/cases/series/emptying_payment_is_repeated_elsewhere.py), which is expected to fail.
+**Test.** [`series/emptying_payment_is_repeated_elsewhere`](../../known-bugs/cases/series/emptying_payment_is_repeated_elsewhere.py).

@@ -6,6 +6,6 @@
 
 **Cause.** crates/cli/src/send/series.rs next_name: a stale node answers 503 for an unused nonce, so the fallback takes shown+1 although the restore lost the shown place; first_free on another machine stops at the gap.
 
-**Fix.** None yet.
+**Fix.** A command goes on from its last shown place only if the node shows that place as used. Otherwise it waits for a node that can tell, and sends nothing if it finds none in time. Taking the earlier place at once leaves no gap either, but behind a node that merely lags, a sound payment would lose its nonce. The case waited for the command to send, and now also goes on once it says that it waits.
 
-**Test.** [`payers/stale_node_leaves_a_gap_in_the_series`](../../known-bugs/cases/payers/stale_node_leaves_a_gap_in_the_series.py), which is expected to fail.
+**Test.** [`payers/stale_node_leaves_a_gap_in_the_series`](../../known-bugs/cases/payers/stale_node_leaves_a_gap_in_the_series.py).

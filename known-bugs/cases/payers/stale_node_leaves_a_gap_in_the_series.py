@@ -29,7 +29,7 @@ if not CONTROL:
 log = WORK / "office.log"
 with open("/dev/full", "w") as full:
     office = spawn(*net.command("transfer", payee, 10), stdout=full, stderr=log.open("w"))
-wait_for(lambda: "sending transaction" in log.read_text())
+wait_for(lambda: any(it in log.read_text() for it in ("sending transaction", "waiting for a node")))
 net.signal(signal.SIGCONT, 1)
 assert office.wait(60) != 0 and net.balance(payee) == 10 * COIN + 1
 os.environ["XDG_STATE_HOME"] = str(WORK / "laptop")

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use marrowgate_client::api::{Level, TransactionInfo};
-use marrowgate_client::{Client, Error, NonceUse};
+use marrowgate_client::{Client, Error, NonceUse, most_fees};
 use marrowgate_treasury::{check_label, check_title};
-use marrowgate_types::{Action, Nonce, Transaction};
+use marrowgate_types::{Action, NONCE_WORD_UNITS, Nonce, Transaction};
 use serde_json::json;
 
 use super::named::{has_lost_its_nonce, is_cancel, paid_nothing};
@@ -90,7 +90,13 @@ impl Session<'_> {
                 let action = complete(terms).await?;
                 let mut transaction =
                     self.sign_under_new_name(&unnamed.name, action.clone()).await?;
-                // One that empties its account has no mark, so only its name can make it this command's own.
+                if transaction.body().expires.is_none() {
+                    let marked = self.sign_marked(&unnamed.name, action.clone())?;
+                    if self.may_be_sponsored(&marked).await {
+                        transaction = marked;
+                    }
+                }
+                // Any other that empties its account has no mark, so only its name can make it this command's own.
                 // But only the series' nonce protects from a like payment that the node has not shown.
                 let is_unmarked = transaction.body().expires.is_none();
                 let current = self.client.at(Level::Confirmed);
@@ -142,6 +148,15 @@ impl Session<'_> {
             bail!(sent_elsewhere(name, &format!("{}: {}", user.id, show::standing(&user))));
         }
         Ok(())
+    }
+
+    /// Whether the sender is a member, and no node shows at once that the sponsor would not pay for `transaction`.
+    async fn may_be_sponsored(&self, transaction: &Transaction) -> bool {
+        let account = self.signer.address();
+        let client = self.client.at(Level::Confirmed).with_patience(Duration::ZERO);
+        let fees = most_fees(transaction, self.params.unit_price, NONCE_WORD_UNITS);
+        account.as_member().is_some()
+            && !matches!(client.account_keys(account, None).await, Ok(it) if Some(it.sponsorship) < fees)
     }
 
     /// Whether the sender has the coins that `action` pays, if `client` can tell at once.

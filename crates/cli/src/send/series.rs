@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use anyhow::{anyhow, bail};
+use anyhow::{Context, anyhow, bail};
 use marrowgate_client::{Client, NonceUse};
 use marrowgate_types::Height;
 
@@ -66,20 +66,35 @@ impl Session<'_> {
     /// It is an error if one may.
     ///
     /// A node that is not current may miss a payment, or not answer. The new payment then has that
-    /// one's nonce, and so only one of the two is made.
+    /// one's nonce, and so only one of the two is made. But the node must show that the place before is
+    /// used: a restore may have freed it, and other machines would not look past that gap.
     pub(super) async fn next_name(
         &self,
         intent: &Intent,
         last_shown: Option<Payment>,
     ) -> anyhow::Result<(String, bool)> {
         let client = self.client.allow_stale().with_patience(Duration::ZERO);
-        let use_of = async |place| {
+        let ask = async |client: &Client, place| {
             client.nonce_use(self.signer.address(), nonce_of(&intent.name_at(place))).await
         };
+        let use_of = async |place| ask(&client, place).await;
         let shown_at = |place| Note::shown_at(self.global, intent, place);
         let is_used = async |place| Ok(!matches!(use_of(place).await?, NonceUse::Unused));
-        let Ok(free) = first_free(is_used).await else {
-            let last = last_shown.and_then(|it| intent.place_of(&it.name?));
+        let last = last_shown.and_then(|it| intent.place_of(&it.name?));
+        let mut free = first_free(is_used).await.ok();
+        if let (None, Some(last)) = (free, last)
+            && !matches!(is_used(last).await, Ok(true))
+        {
+            eprintln!("waiting for a node that can tell whether the last like payment stands");
+            let patient = self.client.allow_stale();
+            let is_used =
+                async |place| Ok(!matches!(ask(&patient, place).await?, NonceUse::Unused));
+            free = Some(first_free(is_used).await.context(
+                "nothing was sent, because no node can tell whether the last like payment stands: \
+                 try again later, or give --id and a new name",
+            )?);
+        }
+        let Some(free) = free else {
             let mut next = last.map_or(0, |place| place.saturating_add(1));
             // The last that was shown may have been an earlier one, which was looked up by its name.
             while next < u32::MAX
