@@ -6,6 +6,6 @@
 
 **Cause.** crates/cli/src/commands/treasury/desk.rs rehearse calls check(), but lacks pay()'s earlier step that follows the same order when it is under way. An earlier fix brought this in.
 
-**Fix.** None yet.
+**Fix.** The dry run and the approval share their checks. So the dry run succeeds if the payment is under way or paid, and it now also fails where a revocation waits in line.
 
-**Test.** [`payers/dry_approval_advises_paying_again`](../../known-bugs/cases/payers/dry_approval_advises_paying_again.py), which is expected to fail.
+**Test.** [`payers/dry_approval_advises_paying_again`](../../known-bugs/cases/payers/dry_approval_advises_paying_again.py).

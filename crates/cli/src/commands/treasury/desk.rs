@@ -133,27 +133,39 @@ impl Desk<'_> {
         if let Some(paid) = paid.filter(|paid| paid.order == *order) {
             return self.report_paid(paid).await;
         }
+        match (attempt, self.payer(&ahead, order)?) {
+            (Attempt::Follow(id), _) | (_, Some(id)) => self.follow_payment(under_way(id)).await,
+            (Attempt::Send(nonce), None) => {
+                self.check_approval(&ahead, order, &call)?;
+                self.report_payment(&self.attempt(nonce, call).await?)
+            }
+        }
+    }
+
+    /// The call under way that pays `order`. With none, it stops if a revocation would void this officer's approval.
+    fn payer(&self, ahead: &Ahead, order: &Order) -> anyhow::Result<Option<TxId>> {
         let payer = ahead.like(order).filter(|(same, _)| same == order).map(|(_, call)| *call);
-        if let (None, Some(revocation)) = (payer, ahead.revocation(order, signer.address())) {
+        let revocation = ahead.revocation(order, self.session.signer.address());
+        if let (None, Some(revocation)) = (payer, revocation) {
             bail!(
                 "nothing was sent: your revocation of this, transaction {revocation}, is still in \
                  line and would void it. Run this again when that has ended"
             );
         }
-        match (attempt, payer) {
-            (Attempt::Follow(id), _) | (_, Some(id)) => self.follow_payment(under_way(id)).await,
-            (Attempt::Send(nonce), None) => {
-                self.check(&ahead, order)?;
-                if ahead.misses_its_proposal(&call) {
-                    bail!(
-                        "nothing was sent: this proposal is being revoked, or has just lapsed. To \
-                         propose it again, run the payment's own command with --id {:?}",
-                        order.id
-                    );
-                }
-                self.report_payment(&self.attempt(nonce, call).await?)
-            }
+        Ok(payer)
+    }
+
+    /// As [`Self::check`], for a `call` that may name a proposal.
+    fn check_approval(&self, ahead: &Ahead, order: &Order, call: &Call) -> anyhow::Result<()> {
+        self.check(ahead, order)?;
+        if ahead.misses_its_proposal(call) {
+            bail!(
+                "nothing was sent: this proposal is being revoked, or has just lapsed. To \
+                 propose it again, run the payment's own command with --id {:?}",
+                order.id
+            );
         }
+        Ok(())
     }
 
     /// Stops if the payments that are under way would make this officer's approval of `order` fail.
@@ -170,7 +182,18 @@ impl Desk<'_> {
 
     /// Fails as sending `call`, which approves `order`, would before it sent anything.
     pub(super) async fn rehearse(&self, order: &Order, call: Call) -> anyhow::Result<()> {
-        self.check(&Ahead::read(&self.books.reader).await?, order)?;
+        let ahead = Ahead::read(&self.books.reader).await?;
+        if let Some(id) = self.payer(&ahead, order)? {
+            eprintln!(
+                "this is already under way, as transaction {id}, and needs no more approvals"
+            );
+            return Ok(());
+        }
+        if self.books.reader.payment(&order.id).await?.is_some_and(|paid| paid.order == *order) {
+            eprintln!("this has been paid, and needs no more approvals");
+            return Ok(());
+        }
+        self.check_approval(&ahead, order, &call)?;
         self.prepare(call).await.map(drop)
     }
 
