@@ -353,12 +353,32 @@ fn write_old_record(office: &Office) -> String {
     })
     .to_string();
     let seal = Hash::of(record.as_bytes()).to_string();
-    let name = format!("bank-run-may-{seal:.8}.json");
-    office.write(&name, &record);
+    office.write(&format!("bank-run-may-{seal:.8}.json"), &record);
     // A block's time may lag the clock, and no later request must seem older than the record.
-    let earlier = std::time::SystemTime::now() - std::time::Duration::from_secs(60);
-    std::fs::File::open(office.dir().join(name)).unwrap().set_modified(earlier).unwrap();
+    let (client, written) = (office.network.client(0), SystemTime::now());
+    crate::support::until("a block that is later than the record", || {
+        let time = block_on(client.status()).ok()?.confirmed?.time;
+        (SystemTime::UNIX_EPOCH + Duration::from_millis(time.0) > written).then_some(())
+    });
     record
+}
+
+#[test]
+fn a_record_of_the_fourth_release_puts_each_request_from_before_it_in_doubt() {
+    let (office, treasury, _, export) = with_a_request();
+    let ask = |coins| office.run("ann", &format!("treasury cash-out {treasury} {coins}"));
+    ask(6);
+    let planned = office.run("ann", &format!("{export} may --dry-run"));
+    let [first, second] = [0, 1].map(|at| planned["cash_outs"][at]["reference"].as_str().unwrap());
+    // A block's time may also be ahead of the clock.
+    let held = block_on(office.network.client(0).status()).unwrap().confirmed.unwrap().time;
+    let held = SystemTime::UNIX_EPOCH + Duration::from_millis(held.0 + 20);
+    crate::support::until("the block's time", || (SystemTime::now() > held).then_some(()));
+    write_old_record(&office);
+    ask(7);
+    let june = format!("{export} june --out a.xml --unpaid {first}");
+    office.refuses("ann", &june, second);
+    assert_eq!(office.export(&format!("{june},{second}"))["total"], "18000000");
 }
 
 #[test]
