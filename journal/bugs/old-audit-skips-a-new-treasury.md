@@ -9,6 +9,6 @@ the dividend. With --control the commands of 0.4.0 create the treasury.
 
 **Cause.** `treasury create` deploys `crates/treasury/wasm/*`, the unreleased modules of rules 5, on a chain of rules 4 too. The audit of 0.4.0 knows a fund only by its own module's hash. By reading, `to_rules_5::successor` and `RELEASED` in `crates/testkit/src/audit/treasuries.rs` will not know such a treasury either, if those modules change before the release.
 
-**Fix.** None has been tried yet.
+**Why it stays open.** The audit of 0.4.0 is released, and cannot learn a later module. `create` could deploy the modules of 0.4.0 while a chain is on rules 4. That was not tried: it would give each new treasury [their faults](../../docs/upgrading.md#what-rules-4-leave-open), which can pay wrongly, for the sake of an old program. Today's `audit` checks both kinds.
 
 **Test.** [`versions/old_audit_skips_a_new_treasury`](../../known-bugs/cases/versions/old_audit_skips_a_new_treasury.py), which is expected to fail.
