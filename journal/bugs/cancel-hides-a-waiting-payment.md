@@ -11,6 +11,6 @@ fails. With --control Ann cancels nothing.
 
 **Cause.** web/client/board.ts `ahead`, `stands` wants `cancels` and `revocations` equal to the present basis, which is the rule of rules 4. Under rules 5 a cancel or revocation of another proposal lapses nothing, so the page drops every waiting payment and shows no shortfall. The commands ask the view `is_cancelled`, and refuse.
 
-**Fix.** None has been tried yet.
+**Fix.** `stands` in line.ts follows the commands' rule: it asks the view `is_cancelled` after a cancel, and tries the approval after a revocation or a change of the register. That costs up to three reads for each call in line.
 
-**Test.** [`buckets/cancel_hides_a_waiting_payment`](../../known-bugs/cases/buckets/cancel_hides_a_waiting_payment.py), which is expected to fail.
+**Test.** [`buckets/cancel_hides_a_waiting_payment`](../../known-bugs/cases/buckets/cancel_hides_a_waiting_payment.py).

@@ -10,6 +10,6 @@ the credit "is being carried out". It is not, and her approval stands. With --co
 
 **Cause.** treasury/src/fate.rs `only_approves` (and by reading line.ts `isLast`): `is_first` wants `given.cancels == now.cancels`, but under rules 5 the cancel of another proposal's call lapses nothing. So a running first approval is called the last, and `revoke` says that it "is being carried out". It is a neighbour of the known issue about a proposal that has lapsed; here nothing has. Without the cancel `revoke` sends nothing either, but does not say that.
 
-**Fix.** None has been tried yet.
+**Fix.** After a cancel, the commands and the client ask the view `fate`. Unless that shows a lapsed proposal, the running call found none, and is the first approval. The modules of 0.4.0 lack the view, and keep the old rule. `revoke` still sends nothing for such a call, and advises `cancel`.
 
-**Test.** [`buckets/cancel_makes_a_first_approval_the_last`](../../known-bugs/cases/buckets/cancel_makes_a_first_approval_the_last.py), which is expected to fail.
+**Test.** [`buckets/cancel_makes_a_first_approval_the_last`](../../known-bugs/cases/buckets/cancel_makes_a_first_approval_the_last.py).

@@ -10,6 +10,6 @@ goes by the account's own balance, says "This key has too little for the fee" an
 
 **Cause.** web/console/board/answer.tsx `isAffordable` goes by the account's balance and leaves out what its sponsor would pay, so the button is disabled where `treasury approve --account` succeeds.
 
-**Fix.** None has been tried yet.
+**Fix.** The page offers the approval if either the account or its sponsor can pay the fee, as the page of a vote does.
 
-**Test.** [`buckets/page_ignores_an_officers_sponsor`](../../known-bugs/cases/buckets/page_ignores_an_officers_sponsor.py), which is expected to fail.
+**Test.** [`buckets/page_ignores_an_officers_sponsor`](../../known-bugs/cases/buckets/page_ignores_an_officers_sponsor.py).

@@ -10,6 +10,6 @@ out", and it fails. With --control Ann does not revoke.
 
 **Cause.** web/client/board.ts `ahead` notes a waiting revocation but tells `#failure` nothing of a proposal that it will remove. The commands have `Ahead::misses_its_proposal`, and refuse.
 
-**Fix.** None has been tried yet.
+**Fix.** `ahead` follows each waiting revocation as the contract will. If one removes the proposal, or voids this officer's approval, the page says so and offers none. That holds for all three contracts.
 
-**Test.** [`buckets/page_overlooks_a_waiting_revocation`](../../known-bugs/cases/buckets/page_overlooks_a_waiting_revocation.py), which is expected to fail.
+**Test.** [`buckets/page_overlooks_a_waiting_revocation`](../../known-bugs/cases/buckets/page_overlooks_a_waiting_revocation.py).

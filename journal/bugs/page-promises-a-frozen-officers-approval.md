@@ -10,6 +10,6 @@ or may not count" and is to be signed again. It never names the freeze. With --c
 
 **Cause.** web/console/actors.ts `isFrozen` knows only accounts that `keysOf` has read, and the board's pages read keys through `adopt`, which bypasses it. The page says "would carry this out", signs, then says "may or may not count ... sign it again", and never names the freeze.
 
-**Fix.** None has been tried yet.
+**Fix.** The page reads a member's keys with `keysOf`, and names a freeze in place of its promise. `adopt` reads them in that way too, so no page that a key file opens signs for an account that it has seen frozen.
 
-**Test.** [`buckets/page_promises_a_frozen_officers_approval`](../../known-bugs/cases/buckets/page_promises_a_frozen_officers_approval.py), which is expected to fail.
+**Test.** [`buckets/page_promises_a_frozen_officers_approval`](../../known-bugs/cases/buckets/page_promises_a_frozen_officers_approval.py).

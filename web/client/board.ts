@@ -9,7 +9,7 @@ import type { Contract } from "./contract.ts";
 import { Refused, WouldFail } from "./errors.ts";
 import { type Excerpt, type ImportTerms, misfit, PublishedImport } from "./imports.ts";
 import type { SigningKey } from "./key.ts";
-import { type Basis, isLast, lineAt, type Officers, type Word } from "./line.ts";
+import { type Basis, isLast, lineAt, type Officers, stands, TRIAL_UNITS } from "./line.ts";
 import { strandsMoney } from "./recipient.ts";
 import type { Signer } from "./transaction.ts";
 import { pause } from "./transport.ts";
@@ -92,6 +92,8 @@ export interface Ahead {
   mustWait: boolean;
   /** The payments that those will try to make, in order. */
   payments: PaymentOrder[];
+  /** Whether one of them is a revocation that removes the proposal, or voids this approval. */
+  isRevoked: boolean;
 }
 
 /** A member's row before and after some changes. It is null where they are no member. */
@@ -105,8 +107,6 @@ export interface RowChange {
 const UNITS = { any: 7_000, row: 11, move: 6, laterMove: 30, change: 200, returned: 80 };
 /** A payout offers at most this many times the unit price as its tip. */
 const TIP_CAP = 10n;
-/** Enough for the checks with which a payout begins. */
-const TRIAL_UNITS = 5_000;
 const IDS_PER_VIEW = 500;
 /** How many of an import's chunks are signed and sent together. */
 const WINDOW_CHUNKS = 1_000;
@@ -183,7 +183,12 @@ export class Board {
     const officers = await this.officers();
     const suffice = (others: Iterable<Address>) =>
       new Set(others).add(officer).size >= officers.threshold;
-    const ahead: Ahead = { mayBeLast: suffice(proposal.approvers), mustWait: false, payments: [] };
+    const ahead: Ahead = {
+      mayBeLast: suffice(proposal.approvers),
+      mustWait: false,
+      payments: [],
+      isRevoked: false,
+    };
     if (proposal.part === "accounts") return ahead;
     const contract = this.#contract(proposal.part);
     const line = await lineAt(this.#client, contract, officers);
@@ -193,29 +198,36 @@ export class Board {
     const approvers = new Map(listed.map((it) => [it.id, it.approvers]));
     const orders = new Map<Hex, PaymentOrder>();
     const revoked = new Set<string>();
-    const stands = ({ basis, proposal, sender }: Word) =>
-      (["term", "cancels", "revocations"] as const).every((it) => basis?.[it] === now[it]) &&
-      !revoked.has(proposal + sender);
+    const removed = new Set<Hex>();
     for (const word of line) {
       const { proposal: id, sender, basis, isRunning } = word;
       const others = approvers.get(id)?.filter((it) => it !== sender) ?? [];
       if (word.method.startsWith("revoke")) {
-        approvers.set(id, others);
+        if (others.length > 0) approvers.set(id, others);
+        else if (approvers.delete(id)) removed.add(id);
         revoked.add(id + sender);
-      } else if (isRunning || stands(word)) {
-        const decides = isRunning
-          ? isLast(word, approvers.get(id), officers, now)
-          : others.length + 1 >= officers.threshold;
-        approvers.set(id, officers.addresses.includes(sender) ? [...others, sender] : others);
-        if (word.order) orders.set(id, word.order);
-        if (!decides || proposal.part !== "fund") continue;
-        // This finds even the order of a payout that runs on after its proposal has lapsed.
-        const args = { term: (basis ?? now).term, proposal: id };
-        const order =
-          orders.get(id) ?? (await view<PaymentOrder | null>(contract, "order_of", args));
-        if (order) ahead.payments.push(order);
+        continue;
       }
+      if (word.order) orders.set(id, word.order);
+      // This finds even the order of a payout that runs on after its proposal has lapsed.
+      const args = { term: (basis ?? now).term, proposal: id };
+      const order =
+        proposal.part === "fund"
+          ? (orders.get(id) ?? (await view<PaymentOrder | undefined>(contract, "order_of", args)))
+          : undefined;
+      if (!isRunning) {
+        const missesItsProposal = word.method.startsWith("approve") && !approvers.has(id);
+        if (missesItsProposal || revoked.has(id + sender)) continue;
+        if (!(await stands(contract, word, order, now))) continue;
+      }
+      const decides = isRunning
+        ? await isLast(contract, word, approvers.get(id), officers, now)
+        : others.length + 1 >= officers.threshold;
+      approvers.set(id, officers.addresses.includes(sender) ? [...others, sender] : others);
+      removed.delete(id);
+      if (decides && order) ahead.payments.push(order);
     }
+    ahead.isRevoked = removed.has(proposal.id) || revoked.has(proposal.id + officer);
     // Any call in line may yet be cancelled, and any that seems to have lapsed may count.
     const senders = line.filter(
       (it) => it.proposal === proposal.id && !it.method.startsWith("revoke"),
@@ -403,9 +415,11 @@ export class Board {
     return this.#strands(arriving.flatMap(({ after }) => after?.address ?? []));
   }
 
-  /** What the approval of a payment, a ballot or a motion would fail with. */
+  /** What an approval would fail with, short of what the register makes of its changes. */
   async #failure(proposal: Proposal, officer: Address): Promise<string | null> {
     if (proposal.part === "accounts") return proposal.obstacle ?? null;
+    const { mayBeLast, payments, isRevoked } = await this.ahead(proposal, officer);
+    if (isRevoked) return "a revocation waits in line before it, and would make it fail";
     if (proposal.part === "register") return null;
     if (await this.#isDead(proposal)) return "its id has been paid";
     const contract = this.#contract(proposal.part);
@@ -416,7 +430,6 @@ export class Board {
     const { failure } = await contract.simulate(officer, "approve_on", args, limit);
     if (failure && !(isPayout && failure.code === "out_of_units")) return failure.message;
     if (proposal.part !== "fund") return null;
-    const { mayBeLast, payments } = await this.ahead(proposal, officer);
     return mayBeLast ? this.#shortfall(proposal.action.order, payments) : null;
   }
 

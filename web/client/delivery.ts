@@ -21,10 +21,11 @@ const HOLD_MS = 3_000;
 /** A browser opens six connections to a node, so further waits on a page do not have theirs held. */
 const holds = { free: "document" in globalThis ? 3 : Number.POSITIVE_INFINITY };
 /**
- * What is lost is sent once for each look in a row that has missed it, up to this many times. With one
- * copy alone, a round robin could give every look to a sound node and every copy to one that is cut off.
+ * What is lost is sent once for each look so far that has missed it, up to this many times. With fewer copies
+ * than a round robin has nodes, all of them can go to nodes that are cut off. A look that finds it proves
+ * nothing, since such a node holds it too.
  */
-const MAX_COPIES = 3;
+const MAX_COPIES = 8;
 const MAX_REMEMBERED = 65_536;
 /** This many calls of 4 KB fit the 1 MB that nginx lets a request have by default. */
 const LIST_LENGTH = 100;
@@ -133,8 +134,8 @@ export class Delivery {
         throw new OutcomeUnknown(id, error);
       }
       if (info) lastKnown = performance.now();
-      misses = info ? 0 : Math.min(misses + 1, MAX_COPIES);
-      for (let copy = 0; resend && copy < misses; copy++)
+      else misses = Math.min(misses + 1, MAX_COPIES);
+      for (let copy = 0; !info && resend && copy < misses; copy++)
         await this.#resend(id, resend, lastKnown, signal);
       await pause(Math.max(0, asked + gapMs - performance.now()), signal).catch((error) =>
         Promise.reject(new OutcomeUnknown(id, error)),
@@ -181,7 +182,8 @@ export class Delivery {
         throw new Error(refusal?.message ?? "the node does not keep what it is sent");
       }
       unknown = open.filter((_, at) => !outcomes[at]);
-      misses = unknown.length === 0 || refusal ? 0 : Math.min(misses + 1, MAX_COPIES);
+      if (refusal) misses = 0;
+      else if (unknown.length > 0) misses = Math.min(misses + 1, MAX_COPIES);
       open = open.filter((_, at) => outcomes[at]?.status !== "succeeded");
     }
   }

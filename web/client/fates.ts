@@ -23,7 +23,7 @@ export async function runningProposals(
     // Read last, so that it shows whatever has lapsed the others.
     const now = await contract.view<Basis>("basis", {}, "confirmed");
     const approvers = listed.find(({ id }) => id === word.proposal)?.approvers;
-    if (isLast(word, approvers, officers, now)) running.set(word.proposal, live);
+    if (await isLast(contract, word, approvers, officers, now)) running.set(word.proposal, live);
   }
   return running;
 }

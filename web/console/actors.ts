@@ -24,7 +24,7 @@ const keyFiles = new Watched<Record<Address, Address>>(recall(ACCOUNTS, JSON.par
 /** Whether `account` is a member's that has `key`. If so, the key acts for it from now on. */
 export async function adopt(key: Key, account: Address): Promise<boolean> {
   if (memberNumber(account) === null) return false;
-  if (!(await confirmed.accountKeys(account)).keys.includes(key.address)) return false;
+  if (!(await keysOf(account)).keys.includes(key.address)) return false;
   keyFiles.value = { ...keyFiles.value, [account]: key.address };
   keep(ACCOUNTS, JSON.stringify(keyFiles.value));
   return true;

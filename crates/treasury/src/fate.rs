@@ -102,7 +102,15 @@ impl Reader {
         if !officers.addresses.contains(&sender) {
             return Ok(true);
         }
-        let is_first = proposes && given.cancels == now.cancels && given.is_current();
+        // The modules of 0.4.0 cannot tell whether a cancel has lapsed a proposal that it found.
+        let has_found_none =
+            async || match view(reader.client(), call.contract, "fate", &proposal).await {
+                Err(error) if error.is_failed_view() => Ok(false),
+                fate => fate.map(|it: Fate| it != Fate::Lapsed),
+            };
+        let is_first = proposes
+            && given.is_current()
+            && (given.cancels == now.cancels || has_found_none().await?);
         Ok(listed.or(is_first.then(Vec::new)).is_some_and(|approvers| {
             approvers.iter().filter(|&&it| it != sender).count() + 1 < officers.threshold.into()
         }))

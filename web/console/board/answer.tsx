@@ -8,8 +8,10 @@ import {
   type Board,
   highestUnitPrice,
   maxFee,
+  memberNumber,
   messageOf,
 } from "../../client/index.ts";
+import { keysOf } from "../actors.ts";
 import { confirmed, SLOW, useChain, useLoad } from "../node.ts";
 import { Coins, Loaded, Notice, Text, TransactionLink } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
@@ -18,6 +20,7 @@ import { type Attempt, signAndSend } from "../sent.ts";
 
 /** What an attempt's `choice` stands for. */
 const [REVOCATION, APPROVAL, REJECTION] = [0, 1, 2];
+const FROZEN = "your account is frozen, because its keys are in dispute";
 const ANSWERS = ["revocation", "approval", "rejection"];
 
 /** Whether an answer was to an earlier proposal with the same id, or has been reversed elsewhere. */
@@ -102,16 +105,19 @@ export function Answer({ board, proposal, officer, subject, busy }: Props) {
   const load = async () => {
     const approval = await board.approval(proposal, officer);
     const { mayBeLast, mustWait } = await board.ahead(proposal, officer);
-    const [obstacle, { balance }, { calls }, loading, loadingNow] = await Promise.all([
+    const [fault, { balance }, keys, { calls }, loading, loadingNow] = await Promise.all([
       hasApproved ? null : board.obstacle(proposal, officer),
       confirmed.account(officer),
+      memberNumber(officer) === null ? null : keysOf(officer),
       confirmed.openCalls(officer),
       mayBeLast ? board.loadingFee(proposal, highestUnitPrice(terms)) : 0n,
       mayBeLast ? board.loadingFee(proposal, terms.params.unit_price) : 0n,
     ]);
     const hasOpenCall =
       approval.type === "call" && calls.some(({ contract }) => contract === approval.contract);
-    return { approval, obstacle, balance, hasOpenCall, loading, loadingNow, mayBeLast, mustWait };
+    const obstacle = keys?.frozen_by?.length ? FROZEN : fault;
+    const purses = [balance, keys?.sponsorship ?? "0"];
+    return { approval, obstacle, purses, hasOpenCall, loading, loadingNow, mayBeLast, mustWait };
   };
   const ready = useLoad(
     load,
@@ -138,7 +144,7 @@ export function Answer({ board, proposal, officer, subject, busy }: Props) {
   const approve = ({
     approval,
     obstacle,
-    balance,
+    purses,
     hasOpenCall,
     loading,
     loadingNow,
@@ -155,7 +161,7 @@ export function Answer({ board, proposal, officer, subject, busy }: Props) {
       approval.type === "call"
         ? BigInt(maxFee(approval, terms.params.unit_price)) + loadingNow
         : 1n;
-    const isAffordable = BigInt(balance) >= due;
+    const isAffordable = purses.some((it) => BigInt(it) >= due);
     return (
       <>
         {obstacle && (
