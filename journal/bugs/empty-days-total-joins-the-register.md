@@ -6,6 +6,6 @@
 
 **Cause.** crates/treasury/src/batch.rs plan_changes: `wished.len() == 1` clears all doubts, also for a total of no rows (and for a lone id that a spreadsheet made a date, such as 02-Jan for 1/2).
 
-**Fix.** A lone row is spared the doubt only if it has shares, and its id is not of digits and signs as a date is. Doubting every lone row was simpler, but would refuse `ann,5`, which has one reading. A lone joiner with 0 shares and an id unlike the members' now needs `new`.
+**Fix.** A lone row is spared the doubt only if it has shares, and its id could not be a date. At first any digits with signs counted as one, which refused `M-17`. Doubting every lone row was simpler, but would refuse `ann,5`, which has one reading. A lone joiner with 0 shares and an id unlike the members' now needs `new`.
 
 **Test.** [`payers/empty_days_total_joins_the_register`](../../known-bugs/cases/payers/empty_days_total_joins_the_register.py).

@@ -99,10 +99,13 @@ fn count_and_sum(wished: &[Wished]) -> Option<&str> {
     (2 * shares(row) == wished.iter().map(shares).sum::<u128>()).then_some(&row.id)
 }
 
-/// Whether a sheet's only row is nothing else. The total of no rows is 0, and an id with digits and signs
-/// may be the date that a spreadsheet has made of a member's, as `02-Jan` is of `1/2`.
+/// Whether a sheet's only row is nothing else. The total of no rows is 0, and a spreadsheet may have
+/// made a date of a member's id, as `02-Jan` is of `1/2`.
 fn is_a_joiners_even_alone(Wished { id, wish, .. }: &Wished) -> bool {
-    let may_be_date = id.contains(char::is_numeric) && !id.chars().all(char::is_alphanumeric);
+    let is_too_short_for_a_month = |word: &str| matches!(word.as_bytes(), [_] | [_, _]);
+    let may_be_date = id.contains(char::is_numeric)
+        && !id.chars().all(|it| it.is_ascii_alphanumeric())
+        && !id.split(|it: char| !it.is_alphabetic()).any(is_too_short_for_a_month);
     !may_be_date && !matches!(wish, RowWish::Set { shares: Some(0), .. })
 }
 
