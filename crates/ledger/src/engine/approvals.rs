@@ -35,7 +35,30 @@ impl Block {
                 && (is_stop
                     || !self.has_withdrawn(body.sender, contract, signed)?
                         && !self.has_settled(contract, signed)?);
+        let holds = holds && dated.map_or(Ok(true), |it| self.follows_sent(body, contract, it))?;
         Ok((!holds).then_some(Cause::Overtaken))
+    }
+
+    /// Whether a word's sender has sent no other upgrade since it was `signed`. Notes it if it is their latest.
+    fn follows_sent(&mut self, body: &Body, contract: Address, signed: Timestamp) -> Result<bool> {
+        let digest = match &body.action {
+            Action::Upgrade { call, replaces, code, .. } => {
+                call.upgrade_digest(*replaces, Hash::of(code))
+            }
+            &Action::ApproveUpgrade { digest: Some(digest), .. } => digest,
+            _ => return Ok(true),
+        };
+        let mut sent =
+            self.world.contract(contract)?.board_log().into_iter().flat_map(|it| &it.sent);
+        if let Some(later) = sent.find(|it| it.0 == body.sender && signed < it.2) {
+            return Ok(later.1 == digest);
+        }
+        if matches!(body.action, Action::Upgrade { .. }) {
+            let sent = &mut self.world.contract_mut(contract)?.board_log_mut().sent;
+            sent.retain(|it| it.0 != body.sender);
+            sent.push((body.sender, digest, signed));
+        }
+        Ok(true)
     }
 
     /// Whether a member has approved another upgrade than `digest`, and not before `since`.

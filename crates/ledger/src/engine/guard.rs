@@ -18,11 +18,17 @@ use crate::{BadKeyChange, Cause, Fault, GuardReceipt, Result};
 type Moved = Vec<(Address, Address, Amount)>;
 
 impl World {
-    /// Whether a replacement of keys has been carried out that was signed later than this one.
+    /// Whether an order has been carried out that takes this one's place, and was signed later.
     pub(crate) fn is_overtaken(&mut self, motion: &Motion) -> Result<bool> {
-        let Order::ReplaceKeys { member, .. } = motion.order else { return Ok(false) };
-        let ring = self.keyrings.get(Address::of_member(motion.guardian, member).0)?;
-        Ok(ring.is_some_and(|it| it.is_replaced_since(signed_at(motion.until))))
+        let (sponsor, signed) = (Address::of_member(motion.guardian, 0), signed_at(motion.until));
+        match motion.order {
+            Order::ReplaceKeys { member, .. } => {
+                let ring = self.keyrings.get(sponsor.with_number(member).0)?;
+                Ok(ring.is_some_and(|it| it.is_replaced_since(signed)))
+            }
+            Order::SetAllowance { .. } => self.guardians.has_later_allowance(sponsor, signed),
+            _ => Ok(false),
+        }
     }
 
     /// Why the order cannot be carried out now, if it cannot.
@@ -217,6 +223,9 @@ impl Block {
             }
             Order::SetAllowance { amount, period_ms } => {
                 world.guardians.set_allowance(sponsor, FeeAllowance { amount, period_ms });
+                if world.rulebook.has_terms {
+                    world.guardians.date_allowance(sponsor, date);
+                }
             }
             Order::EmptySponsor { to } => self.empty(sponsor, to, &mut moved)?,
         }

@@ -81,6 +81,8 @@ pub(crate) struct BoardLog {
     lent: Vec<(BoardPlace, Changes)>,
     /// When each member last withdrew an approval to upgrade it, or replaced one.
     pub(crate) withdrawals: Vec<(Address, Timestamp)>,
+    /// The digest and the date of the latest upgrade of it that each member has sent, whatever came of that.
+    pub(crate) sent: Vec<(Address, Hash, Timestamp)>,
     /// When an upgrade of it last landed, or was stopped.
     pub(crate) settled: Timestamp,
     /// The term of the approvals to upgrade it, and to stop its computation.

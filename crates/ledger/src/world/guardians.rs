@@ -92,6 +92,8 @@ enum Subject {
     Order,
     /// The chain's move to rules 5. This row belongs to no guardian.
     Move,
+    /// When the order that set the allowance was signed.
+    AllowanceDate,
 }
 
 /// The part of a member's address that is before its number.
@@ -139,6 +141,20 @@ impl Guardians {
 
     pub(crate) fn set_allowance(&mut self, member: Address, allowance: FeeAllowance) {
         self.0.set(key(member, Subject::Allowance, [0; 32]), Some(Decision::Allowance(allowance)));
+    }
+
+    pub(crate) fn date_allowance(&mut self, member: Address, date: Proposed) {
+        self.0.set(key(member, Subject::AllowanceDate, [0; 32]), Some(Decision::Proposed(date)));
+    }
+
+    /// Whether the allowance is that of an order which was signed after `signed`.
+    pub(crate) fn has_later_allowance(
+        &mut self,
+        member: Address,
+        signed: Timestamp,
+    ) -> Result<bool> {
+        let date = self.0.get(key(member, Subject::AllowanceDate, [0; 32]))?;
+        Ok(matches!(date, Some(Decision::Proposed(it)) if signed < it.signed))
     }
 
     pub(crate) fn batch(&mut self, member: Address, inviter: Address) -> Result<Option<&Batch>> {

@@ -104,3 +104,50 @@ fn a_distant_expiry_does_not_carry_an_approval_past_its_withdrawal() {
     coop.act(ANN, Action::ApproveUpgrade { contract: coop.fund, digest: None }).unwrap();
     assert!(!coop.succeeds(late.unwrap()));
 }
+
+#[test]
+fn a_late_copy_of_an_upgrade_or_its_approval_yields_to_the_one_sent_in_its_place_though_that_failed()
+ {
+    let mut coop = Coop::under(Rules::CURRENT);
+    let [approval, mistake] = coop.upgrading(script());
+    let [_, correction] = coop.upgrading(script().set(b"key", b"right"));
+    assert!(say_now(&mut coop, ANN, approval.clone()));
+    let copies = [mistake.clone(), approval].map(|it| coop.dated(BEN, it));
+    assert!(!say_now(&mut coop, BEN, correction));
+    for copy in copies {
+        assert!(!coop.succeeds(copy));
+    }
+    assert!(say_now(&mut coop, BEN, mistake));
+}
+
+#[test]
+fn an_allowance_ends_those_that_were_proposed_before_it() {
+    let mut coop = Coop::under(Rules::CURRENT);
+    let allowance = |amount| Order::SetAllowance { amount: Amount(amount), period_ms: 1 };
+    let mistake = coop.propose(allowance(5_000));
+    let late = coop.sign(BEN, &mistake);
+    coop.carry_out(allowance(50));
+    assert_eq!(coop.say(BEN, late), Err(Cause::Overtaken));
+    assert_eq!(coop.fate(&mistake), Fate::Lapsed);
+    coop.carry_out(allowance(5_000));
+}
+
+/// This shows a known issue, F2302.
+#[test]
+#[should_panic = "a lapsed approval counts again"]
+fn an_approval_lapses_for_good_though_strangers_have_named_eight_other_boards_in_its_keeper() {
+    let mut coop = Coop::kept_by(&CODE, Rules::CURRENT);
+    for key in 0..8 {
+        let board = script().set(&[key], &encode(&(&[bob()][..], 1u8)));
+        coop.chain.call(bob(), board.on(coop.keeper));
+        let code = with_section("marrowgate.board", &encode(&(1u8, 0u16, false, vec![key])));
+        let contract = coop.chain.deploy_upgradable(bob(), &code, &[coop.keeper]);
+        let approval = Action::ApproveUpgrade { contract, digest: Some(Hash::ZERO) };
+        outcome(&mut coop.chain, bob(), approval).unwrap();
+    }
+    let [approval, upgrade] = coop.upgrading(script());
+    assert!(say_now(&mut coop, ANN, approval));
+    coop.seat(&[BEN, CAT]);
+    coop.seat(&[ANN, BEN, CAT]);
+    assert!(!say_now(&mut coop, BEN, upgrade), "a lapsed approval counts again");
+}
