@@ -12,7 +12,7 @@ Rules 4 kept only the last two. Rules 5 keep the first too, and the second unles
 
 ## A busy callee
 
-A relayed call waits only for an upgrade. It passes its callee's line, and the callee is told the time of that line's first call. So a relayed settlement is not due while a timely bid waits.
+A relayed call waits only for an upgrade. It passes its callee's line, and the callee is told the time of that line's first call, or the call's own if that is later.
 
 | Weighed | Outcome |
 | --- | --- |
@@ -21,7 +21,8 @@ A relayed call waits only for an upgrade. It passes its callee's line, and the c
 | Join the back of the callee's line | Two contracts that call each other could wait in a circle |
 | Wait only for earlier calls, and hold a place among the callee's by age | Built second, and undone. See below |
 | The same, and tell the callee when the outermost call was held | A relay could wait behind a lock of its own, and choose its bid at any time after the deadline |
-| **Pass, and tell the time of the line's first call** | Built |
+| Pass, and tell the time of the line's first call | Built third. Late bids counted during [a flood](bugs/late-relayed-bid-counts.md), or [a token's upgrade](bugs/sleeping-auction-takes-late-bids.md) |
+| **The same, but never a time before the call was held** | Built |
 
 The second design gave each contract one order for direct and relayed calls. A test of it found seven faults, some of which took only a flood of an unlocked contract:
 
@@ -35,8 +36,22 @@ Its generated test had checked only that direct calls were not late, and had no 
 A call that has stepped aside into a callee's line may be of any age, and must not take the callee's time back. So from then on the callee has a clock: one row, with the time that it has reached.
 The time of its latest landing would not do, since a board's call lands ahead of earlier ones.
 
-**Cost.** A contract that goes by order alone, and not by time, can be passed. And [a late relayed call counts as timely](bugs/late-relayed-bid-counts.md) while calls from before the deadline wait in its callee's line.
-A call that passes a line must be told either the line's time or a later one. The first keeps an auction open too long, and the second loses bids that came in time, which is worse.
+### What can hold together
+
+An author would like three things: a timely call is never told a late time, a late call is never told a timely one, and no call that is told a late time passes a timely one.
+
+Take a late relayed call that finds timely calls in its callee's line. The ledger cannot know whether it is a bid, a settlement or a token's transfer. It has four choices:
+
+- Tell it a late time, and a settlement passes timely bids.
+- Tell it a timely one, and a late bid counts.
+- Have it wait, or fail it. Then a flood of a token holds up or fails the timely bids of every auction that uses it.
+
+Rules 4 chose the first, and so do rules 5. Contracts written for rules 4 rely on it, and a settlement can protect itself by refusing callers that are contracts.
+
+The first two wishes also collide for a call that was held in time, waited for its own contract, and only then chose what to ask. Rules 4 call it timely, so [anyone can bid at any time](bugs/callee-is-told-a-late-call-was-in-time.md).
+Rules 5 call it late unless its callee's line is as old, which an honest relay that has waited pays for. That, and [a bid that sleeps in a trusted wallet](bugs/late-call-passes-own-wallets-bid.md), is where rules 5 tell a later time than rules 4, beside a call that has stepped aside.
+
+The generated test judges each time by what was sent and what had landed, with and without boards.
 
 ## An upgrade
 

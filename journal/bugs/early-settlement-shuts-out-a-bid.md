@@ -6,6 +6,6 @@
 
 **Cause.** A callee is told the present time, while the direct calls in its line keep their earlier ones.
 
-**Fix.** A callee is told the time of [the first call that waits for it](../blocked-calls.md). Telling it when its caller was held would let any relay choose a bid after the deadline.
+**Fix.** A callee is told the time of [the first call that waits for it](../blocked-calls.md), unless the call itself came later. Telling it when its caller was held would let any relay choose a bid after the deadline.
 
 **Test.** `calls::order` in the ledger, and the case `lines/early_settlement_shuts_out_a_bid`.

@@ -6,6 +6,10 @@
 
 **Cause.** A relayed call passes its callee's line, and is told the time of that line's first call. This lasts until the calls from before the deadline have run.
 
-**Open.** With the present time, a relayed settlement shut out timely bids. When the call waited for the line, a flood made timely bids late. Under rules 4 a relay that was called before the deadline can choose its bid at any time after it, with no flood.
+**Fix.** No callee is told a time before a block first held the transaction. See [what can hold together](../blocked-calls.md#what-can-hold-together).
 
-**Test.** The case `turns/late_relayed_bid_counts`, which is expected to fail.
+**Wrong guess.** That an auction which stays open too long is the lesser harm. Rules 4 never dated a call back, so contracts rely on that.
+
+**Cost.** A late relayed settlement is due though timely bids wait, as under rules 4 ([F1721](relayed-call-passes-a-line.md)). A relay that was called in time can still choose its bid while the flood lasts.
+
+**Test.** The case `turns/late_relayed_bid_counts`, and `calls::order` in the ledger.

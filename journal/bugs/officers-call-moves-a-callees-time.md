@@ -6,6 +6,6 @@
 
 **Cause.** A callee was never told less than the time of its latest landing, which a board's call raises past the calls that wait.
 
-**Fix.** The one order for direct and relayed calls, which no release had, [is undone](../blocked-calls.md). A call no longer waits for a callee that is only busy. That reopens [F1721](relayed-call-passes-a-line.md), and costs [F2157](late-relayed-bid-counts.md). A callee's time now has a row of its own, which no landing raises past a waiting call.
+**Fix.** The one order for direct and relayed calls, which no release had, [is undone](../blocked-calls.md). A call no longer waits for a callee that is only busy. That reopens [F1721](relayed-call-passes-a-line.md). A callee's time now has a row of its own, which no landing raises past a waiting call.
 
 **Test.** The case `turns/officers_call_moves_a_callees_time`.

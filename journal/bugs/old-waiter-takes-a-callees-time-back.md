@@ -10,6 +10,8 @@ clock. So the auction is told the bid's first time. With --control the chain mov
 
 **Cause.** blocked.rs `watch_earlier_calls` calls `watch_order` for the call's own contract, but sets no clock for the line that it waits in. So `callee_time` gives that call's first time.
 
-**Fix.** None has been tried yet.
+**Fix.** The move gives a locked line that holds such a call a clock: the time of the call that locks it, or of an earlier one that waits. The time of the move would have made timely calls late.
 
-**Test.** [`seconds/old_waiter_takes_a_callees_time_back`](../../known-bugs/cases/seconds/old_waiter_takes_a_callees_time_back.py), which is expected to fail.
+**Left.** Rules 4 kept no time for a line that is already running again at the move. Its first relayed calls are told what rules 4 would have told them.
+
+**Test.** [`seconds/old_waiter_takes_a_callees_time_back`](../../known-bugs/cases/seconds/old_waiter_takes_a_callees_time_back.py).

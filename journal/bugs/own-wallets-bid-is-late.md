@@ -11,6 +11,8 @@ stranger's, so the bid waits in the auction's line and keeps its time.
 
 **Cause.** crates/ledger/src/world/lines/order.rs `callee_time` looks only at the callee's own lanes. A call whose contract trusts the locked callee sleeps in its own line (blocked.rs `wait_for`, `stays`), so the callee's line is empty when it runs and the callee is told the present. Through a stranger's contract the same bid keeps its time.
 
-**Fix.** None has been tried yet.
+**Fix.** A trusted callee treats the calls that were held before its upgrade ended like its own that have stepped aside. They keep their time unless a later call has passed them, which [can still happen](late-call-passes-own-wallets-bid.md).
 
-**Test.** [`seconds/own_wallets_bid_is_late`](../../known-bugs/cases/seconds/own_wallets_bid_is_late.py), which is expected to fail.
+**Cost.** One more row for a contract that a line has slept for. Its deployer can choose a bid late, through a trusted contract that was called both in time and before an upgrade ended, until a later call lands.
+
+**Test.** [`seconds/own_wallets_bid_is_late`](../../known-bugs/cases/seconds/own_wallets_bid_is_late.py), and `calls::order` in the ledger.

@@ -6,6 +6,6 @@
 
 **Cause.** A relayed call [passes a line](relayed-call-passes-a-line.md), and every call that had waited for a callee took the time of the latest landing.
 
-**Fix.** A relayed call [takes the time of its callee's line](../blocked-calls.md), and only a call that has left its line takes a later time.
+**Fix.** Only a call that [has left its line](../blocked-calls.md) takes a later time.
 
 **Test.** `calls::order` in the ledger, and the case `lines/relay_makes_a_timely_bid_late`.

@@ -6,8 +6,9 @@
 
 **Cause.** A callee runs at once unless it is locked, whatever waits in its line.
 
-**Open.** Under rules 5 the callee is told the time of its line's first call, so a settlement that goes by `held_ms` is not due while a timely bid waits. One that goes by no deadline still passes the bid.
+**Open.** Rules 5 do what rules 4 did. A settlement can refuse callers that are contracts, and then passes no timely bid.
 
-**Tried.** A call waited for its callee's earlier calls. That let any flood make timely bids late, and [was undone](../blocked-calls.md).
+**Tried.** A call waited for its callee's earlier calls. That let any flood make timely bids late. Then it was told the time of the line's first call, so that it was not due. That made [late bids timely](late-relayed-bid-counts.md).
+[No choice is free of all three faults](../blocked-calls.md#what-can-hold-together).
 
-**Test.** `known-bugs/run F1721`, which is expected to fail. `calls::order::a_relayed_settlement_is_not_due_while_a_timely_bid_waits` in the ledger shows the part that is fixed.
+**Test.** `known-bugs/run F1721`, which is expected to fail.

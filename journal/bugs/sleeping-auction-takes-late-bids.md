@@ -10,6 +10,6 @@ their own. That lands at once, and is told the sleeping call's time. With --cont
 
 **Cause.** order.rs `callee_time` gives the time of the line's first call even while that line sleeps for a trusted token's upgrade, and nest.rs `invoke` lets a relayed call land meanwhile, since the auction is not locked. So the auction's time stands still for relayed calls.
 
-**Fix.** None has been tried yet.
+**Fix.** That of [F2157](late-relayed-bid-counts.md): no callee is told a time before a block first held the transaction.
 
-**Test.** [`seconds/sleeping_auction_takes_late_bids`](../../known-bugs/cases/seconds/sleeping_auction_takes_late_bids.py), which is expected to fail.
+**Test.** [`seconds/sleeping_auction_takes_late_bids`](../../known-bugs/cases/seconds/sleeping_auction_takes_late_bids.py), and `calls::order` in the ledger.

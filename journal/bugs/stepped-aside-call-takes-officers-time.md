@@ -11,6 +11,6 @@ takes the officer's time, and runs before the bid. With --control the officer ma
 
 **Cause.** engine/calls.rs `first_run` gives a call that has stepped aside `latest_held`, which `end` also raises for a board's call that has passed the line. It is not capped at the time of the first call still waiting in that contract's line. The stranger chooses when it runs, by ending their own token's upgrade.
 
-**Fix.** None has been tried yet.
+**Fix.** It is told no later time than the first call that waits in its contract's line.
 
-**Test.** [`seconds/stepped_aside_call_takes_officers_time`](../../known-bugs/cases/seconds/stepped_aside_call_takes_officers_time.py), which is expected to fail.
+**Test.** [`seconds/stepped_aside_call_takes_officers_time`](../../known-bugs/cases/seconds/stepped_aside_call_takes_officers_time.py), and `calls::order` in the ledger.

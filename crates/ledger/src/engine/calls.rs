@@ -63,11 +63,9 @@ impl Block {
     pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<FirstRun> {
         if !call.needs.is_upgrade {
             let mut request = call.request(input);
-            // Later calls may have passed it, and its contract must not take it for one that came before them.
-            if call.has_stepped_aside()
-                && let Some(latest) = self.world.facts.latest_held(call.contract)?
-            {
-                (request.held, request.held_at) = latest.max((request.held, request.held_at));
+            if call.has_stepped_aside() {
+                (request.held, request.held_at) =
+                    self.world.time_after_passing(call.contract, (call.held, call.held_at))?;
             }
             return self.run_request(call, &request);
         }
@@ -117,8 +115,9 @@ impl Block {
         };
         let nested = if execution.calls_others() {
             let Self { world, code, effort, ledger, .. } = self;
-            Nest::new((world, ledger.modules()), (code, effort), request, max_units)
-                .first_run(&mut execution, for_size)?
+            let mut nest = Nest::new((world, ledger.modules()), (code, effort), request, max_units);
+            nest.first_held = (call.held, call.held_at);
+            nest.first_run(&mut execution, for_size)?
         } else {
             let ending = execution.run_in_block(self.first_step, max_units, &mut self.effort)?;
             execution.spend(&mut self.effort, for_size);
@@ -266,6 +265,10 @@ impl Block {
     pub(crate) fn unlock(&mut self, live: &Live) -> Result<()> {
         self.world.schedule.leave(live.call.contract, live.group);
         self.world.open_calls.set(live.call.key(), None);
+        if live.call.needs.is_upgrade {
+            let now = (self.world.height, self.world.time);
+            self.world.facts.note_unlocking(live.call.contract, now)?;
+        }
         (self.procedures.refile)(&mut self.world, live.call.contract, false)
     }
 
@@ -297,12 +300,11 @@ impl Block {
                 code_hash,
             )?;
         }
-        let Staged { storages, payments } = staged;
+        let Staged { storages, payments, times } = staged;
         let callees = Vec::from_iter(storages.keys().copied());
         if self.world.rulebook.calls.outwaits_upgrades {
             self.world.facts.note_landing(call.contract, (call.held, context.held_at))?;
-            for &callee in &callees {
-                let told = self.world.callee_time(callee)?;
+            for (callee, told) in times {
                 self.world.facts.note_landing(callee, told)?;
                 self.world.advance_clock(callee)?;
             }

@@ -21,6 +21,7 @@ use crate::runtime::host::{Host, Role};
 use crate::runtime::modules::{HeldCode, Modules};
 use crate::runtime::stores::Stores;
 use crate::world::World;
+use crate::world::lines::order::Held;
 use crate::world::request::Request;
 use crate::{Cause, Event, Failure, Limit, Result};
 
@@ -65,6 +66,8 @@ pub(crate) struct Staged {
     pub(crate) storages: BTreeMap<Address, Tree>,
     /// In order, since a contract may pass on what it has just been paid.
     pub(crate) payments: Vec<Payments>,
+    /// The latest time that each callee has been told.
+    pub(crate) times: BTreeMap<Address, Held>,
 }
 
 /// How a first run ended.
@@ -118,6 +121,8 @@ pub(crate) struct Nest<'a> {
     max_units: Units,
     /// A call that is only tried reads what has landed, and waits for no lock.
     pub(crate) is_tried: bool,
+    /// When a block first held the outermost call, whose own contract may be told a later time.
+    pub(crate) first_held: Held,
     staged: Staged,
     /// The contracts that wait for a callee.
     callers: Vec<Address>,
@@ -143,6 +148,7 @@ impl<'a> Nest<'a> {
             request,
             max_units,
             is_tried,
+            first_held: (request.held, request.held_at),
             staged,
             callers,
             is_in_view,
@@ -248,7 +254,7 @@ impl<'a> Nest<'a> {
         self.stage_payments(caller);
         let (held, held_at) = match may_land {
             _ if !is_isolated => (self.request.held, self.request.held_at),
-            true => self.world.callee_time(contract)?,
+            true => self.tell_time(contract)?,
             false => (self.world.height, self.world.time),
         };
         let request = Request {
@@ -295,6 +301,22 @@ impl<'a> Nest<'a> {
         caller.funds = self.balance(caller.context.contract)?;
         caller.exchange = Some(Exchange::Answered { output, fuel });
         Ok(ended)
+    }
+
+    /// The time that a callee is told. Its caller has only now chosen what to ask, so waiting elsewhere earns
+    /// none before that of the callee's line. But a trusted caller may have slept for the callee's own upgrade.
+    fn tell_time(&mut self, callee: Address) -> Result<Held> {
+        let held = self.first_held;
+        let mut time = self.world.line_time(callee)?.max(held);
+        if held < time
+            && self.world.facts.unlocked(callee)?.is_some_and(|it| held <= it)
+            && self.all_trust(callee)?
+        {
+            time = self.world.time_after_passing(callee, held)?;
+        }
+        let latest = self.staged.times.entry(callee).or_insert(time);
+        *latest = time.max(*latest);
+        Ok(time)
     }
 
     fn all_trust(&mut self, mut callee: Address) -> Result<bool> {

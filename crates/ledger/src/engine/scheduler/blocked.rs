@@ -8,13 +8,13 @@
 //! of its own, and the end of an upgrade no longer wakes it. A line sleeps for an eighth of the time that its call
 //! has waited, so its tries grow ever rarer.
 
-use marrowgate_types::{Address, Height};
+use marrowgate_types::{Address, Height, Timestamp};
 
 use super::queues::{refile, reopen};
 use crate::engine::block::Block;
 use crate::runtime::nest::{Blocker, trusts};
 use crate::world::World;
-use crate::world::lines::order::Sleep;
+use crate::world::lines::order::{Held, Sleep};
 use crate::world::lines::{Lane, Queue, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Flags, Progress};
@@ -24,6 +24,7 @@ use crate::{Entry, Fault, Result, Status, Wait};
 pub(crate) const MOST_PROMPT_TRIES: u8 = 8;
 /// Looking at a line that is asleep, and putting it back in the queues.
 const WAKING: u64 = 30_000;
+const NOTHING_PASSED: Held = (Height::ZERO, Timestamp::ZERO);
 
 /// Where a call was when it was tried.
 #[derive(Clone, Copy)]
@@ -56,8 +57,11 @@ pub(super) fn wait_for(
     let is_prompt = call.needs.times_blocked <= MOST_PROMPT_TRIES;
     if outwaits {
         call.set(Flags::KEPT_PLACE, stays);
-        if !stays {
-            world.facts.watch_order(own)?;
+        if stays {
+            let so_far = world.line_time(callee)?;
+            world.facts.watch_order(callee, so_far)?;
+        } else {
+            world.facts.watch_order(own, NOTHING_PASSED)?;
         }
     }
     // A line of its own would give it no turn among the long calls of its contract.
@@ -122,13 +126,23 @@ pub(super) fn wake(block: &mut Block) -> Result<()> {
 }
 
 /// In the move to rules 5, begins to note what passes the calls that have already waited for a callee.
+/// A locked line that holds one gets a clock: the time of the call that locks it, or of an earlier one that waits.
 pub(crate) fn watch_earlier_calls(world: &mut World) -> Result<()> {
     for line in world.lines.rows.rows(&[]) {
-        for waiting in line?.1.iter() {
+        let (contract, line) = line?;
+        let lock = world.schedule.rows.get(contract)?;
+        let (mut clock, mut needs_clock) = (lock.map(|it| (it.call.held, it.call.held_at)), false);
+        for waiting in line.iter() {
             let (_, Parked { call, .. }) = waiting?;
             if call.has_stepped_aside() {
-                world.facts.watch_order(call.contract)?;
+                world.facts.watch_order(call.contract, NOTHING_PASSED)?;
+                needs_clock = true;
+            } else {
+                clock = clock.min(Some((call.held, call.held_at)));
             }
+        }
+        if let Some(clock) = clock.filter(|_| needs_clock) {
+            world.facts.set_clock(Address(contract), clock)?;
         }
     }
     Ok(())

@@ -1,13 +1,12 @@
 //! The time that a callee is told, and the lines that sleep for its upgrade. From rules 5 on.
 //!
-//! A call that comes through another contract waits only for an upgrade, so it passes its callee's line. The
-//! callee is therefore told the time of the first call in that line, or else the present. So its time does not
-//! pass a call that is yet to run, and a caller that has waited elsewhere gains no earlier time by that.
+//! No contract is told a time before a block first held the transaction. A call that has waited outside the
+//! contract's line may be told a later one, but none past the [time of that line](World::line_time).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Height, TxId, encode};
 
-use super::records::Held;
+pub(crate) use super::records::Held;
 use super::{Lane, Lines, NO_LINE, Queue, Turn};
 use crate::Result;
 use crate::world::World;
@@ -63,16 +62,23 @@ impl World {
         self.lines.set_turn(line, Turn::Asleep(Sleep { until: Height::ZERO, ..sleep }))
     }
 
-    /// When a callee is told that a call which reaches it now was held.
-    pub(crate) fn callee_time(&mut self, callee: Address) -> Result<Held> {
-        let [board, plain] = [Lane::Board, Lane::Plain].map(|it| self.lines.head(callee, it));
+    /// The time of the first call in a contract's line, or else the present.
+    pub(crate) fn line_time(&mut self, contract: Address) -> Result<Held> {
+        let [board, plain] = [Lane::Board, Lane::Plain].map(|it| self.lines.head(contract, it));
         let time = board?.into_iter().chain(plain?).min().unwrap_or((self.height, self.time));
-        Ok(self.facts.clock(callee)?.map_or(time, |clock| clock.max(time)))
+        Ok(self.facts.clock(contract)?.map_or(time, |clock| clock.max(time)))
+    }
+
+    /// The time of a call that later ones may have passed, and that its contract must not take for one that
+    /// came before them. A board's call or a relayed one may have passed the whole line too.
+    pub(crate) fn time_after_passing(&mut self, contract: Address, held: Held) -> Result<Held> {
+        let Some(latest) = self.facts.latest_held(contract)? else { return Ok(held) };
+        Ok(latest.min(self.line_time(contract)?).max(held))
     }
 
     /// Keeps a callee's time from going back, before a call of any age joins its line.
     pub(crate) fn set_clock(&mut self, callee: Address) -> Result<()> {
-        let time = self.callee_time(callee)?;
+        let time = self.line_time(callee)?;
         self.facts.set_clock(callee, time)
     }
 
