@@ -32,6 +32,15 @@ Not timed: dividend day, a continuous backup's check of each state, the header t
 
 Neither cause has been traced.
 
+## With the fixes of branches, salvage and relayed calls
+
+The same method gave these figures.
+
+| Seconds | e834ca3f | 29ab1b2c |
+| --- | --- | --- |
+| A killed producer is ready again | 0.85, 0.86, 0.84 | 1.65, 1.62, 1.82 |
+| The whole run | 53.0, 52.6, 52.6 | 54.3, 52.6, 54.6 |
+
 ## Costs that were reasoned, and not timed
 
 | Fix | Cost |

@@ -11,6 +11,6 @@ upgraded. With --control the follower is upgraded before the move.
 
 **Cause.** the workspace's version is still 0.4.0, and `chain propose --rules` puts that into the change, so 0.4.0 says `install release "0.4.0"`, for good on that chain; `--version` and the start line of the log are also the same for both (F115 again).
 
-**Fix.** None yet. The version is raised at the release, when rules 5 are pinned.
+**Fix.** The version is 0.5.0, so the change names that release. It cost one more build of the modules, whose bytes depend on the version.
 
-**Test.** [`moves/stopped_node_names_its_own_release`](../../known-bugs/cases/moves/stopped_node_names_its_own_release.py), which is expected to fail.
+**Test.** [`moves/stopped_node_names_its_own_release`](../../known-bugs/cases/moves/stopped_node_names_its_own_release.py).

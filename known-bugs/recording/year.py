@@ -1,4 +1,4 @@
-"""A cooperative's year that uses every action of rules 4. It ends amid a dividend, with calls waiting.
+"""A cooperative's year that uses every action of rules 5. It ends amid a dividend, with calls waiting.
 
 It leaves both kinds of backup in the folder that it is given, with the keys and what must come of the open
 calls. Run it by chain.py.
@@ -19,6 +19,7 @@ from harness.modules import SPIN, module, section
 from harness.operating import await_backup, change, name_place, seat
 from harness.operators import Operators
 from harness.signing import COIN, Account, call, cancel, top_up, transfer
+from harness.statements import confirmed
 
 MEMBERS, folder = 3_000, Path(sys.argv[1]).resolve()
 # The blocks are dated in the past, or a restored node would wait for them.
@@ -49,8 +50,11 @@ def members_and_their_keys() -> list[tuple[Path, str]]:
     net.json("transfer", coop.account(1005), 7)
     (key, account), (phone, phone_at) = members[0], coop.new_key("phone.json")
     net.json("account", "add-key", phone_at, "--account", account, key=key)
-    net.json("account", "drop-key", phone_at, "--account", account, key=key)
+    for verb in ("drop-key", "keep-key", "drop-key"):
+        net.json("account", verb, phone_at, "--account", account, key=key)
     net.json("account", "object", "--account", account, key=phone)
+    for side in (key, phone):
+        net.json("account", "end-dispute", "--account", account, key=side)
     net.json("account", "drop-key", phone_at, "--account", account, key=phone)
     return members
 
@@ -69,7 +73,8 @@ def motions() -> None:
 
 def payments() -> None:
     rows = "member,amount,withheld,retained,note\n1001,10,2.5,1,first\n1002,20,5,0,second\n"
-    both("pay", file("refunds.csv", rows), "--id", "refund", "--rows", 2, "--total", 30)
+    totals = ("--rows", 2, "--total", 30, "--total-withheld", 7.5, "--total-retained", 1)
+    both("pay", file("refunds.csv", rows), "--id", "refund", *totals)
     both("dividend", 900, "--id", "q1", "--round-to", "0.01", "--withhold", 25, "--title", "First quarter")
     both("move-shares", 1001, 1002, 5, "--id", "form-1")
     both("move-shares", 1002, 1001, 5, "--id", "form-2")
@@ -78,7 +83,8 @@ def payments() -> None:
         coop.do("cash-out", 20, "--account", account, key=key)
     details = "member,name,iban\n1001,Ada,NL91ABNA0417164300\n1002,Ben,DE02120300000000202051\n"
     terms = ("--id", "may", "--out", WORK / "run.xml", "--payer", "Co-op", "--iban", "DE89370400440532013000")
-    coop.do("bank export", file("details.csv", details), *terms, key=ann[0])
+    export = coop.words("bank export", file("details.csv", details), *terms, "--key", ann[0])
+    net.json(*confirmed(net, *export))
     reference = capture(r"([0-9A-F]{8}-\d+)", net.attempt(*coop.words("bank list")).stdout)
     both("bank return", reference, "--id", "returns")
 

@@ -1,9 +1,7 @@
 """A chain of 0.4.0 moves to rules 5, and a follower that still runs 0.4.0 stops with status 78.
 
-Its log should name the release that it needs. It says to install release "0.4.0", which is the one that has
-just stopped, and an operator who does so gets the same again. The proposal carries the proposer's version,
-and this code still calls itself 0.4.0. For the same reason neither `--version` nor a node's log shows who has
-upgraded. With --control the follower is upgraded before the move.
+Its log should name the release that it needs, and not "0.4.0", which is the one that has just stopped. The
+proposal carries the proposer's version. With --control the follower is upgraded before the move.
 """
 
 import subprocess
