@@ -1,7 +1,7 @@
 """A late call that waits for an auction's upgrade makes a timely bid through the owner's own contract late.
 
-The bid sleeps in the wallet's line, since the wallet trusts the auction. A direct call from after the deadline
-waits in the auction's line, and runs first when the lock ends. The bid then takes its time. With --control the
+The bid sleeps in the line of the wallet, which trusts the auction. A direct call from after the deadline
+waits in the auction's line, and runs first when the lock ends. The bid takes its time. With --control the
 wallet is a stranger's, so the bid waits in the auction's line, ahead of the late call.
 """
 
