@@ -12,7 +12,7 @@ use marrowgate_treasury_types::MAX_PIECE_BYTES;
 use marrowgate_types::{Address, Call, Hash, encode};
 
 use self::joiners::Joiners;
-use crate::accounts::lacks_address;
+use crate::accounts::{account_number, lacks_address};
 use crate::people::{People, Person, Removal, Written};
 use crate::reader::ATTEMPTS;
 use crate::sheet::changes::{RowWish, Wished};
@@ -20,8 +20,8 @@ use crate::sheet::{BadRows, Mistake, stands_for_none};
 use crate::twins::is_number;
 use crate::{
     BadMembers, Batch, Cause, Change, Difference, Digest, Error, Former, ImportPlan,
-    MAX_BATCH_CHANGES, Member, NewAccounts, Payee, Piece, Reader, Register, Replaced, Sender,
-    Totals, Treasury, UNSTATED, Vouched, check_payable,
+    MAX_BATCH_CHANGES, Member, NEW_ACCOUNT, NewAccounts, Payee, Piece, Reader, Register, Replaced,
+    Sender, Totals, Treasury, UNSTATED, Vouched, check_payable,
 };
 
 /// How many ids, or addresses, one view looks up.
@@ -136,6 +136,7 @@ pub async fn plan_changes(
     let addresses = Vec::from_iter(addresses.chain(removed.iter().map(|it| it.1)));
     let (register, totals) = read_excerpt(reader, &ids, &addresses).await?;
     check_removals(&register, wished, &removed)?;
+    check_new_accounts(&register, reader.treasury().register, wished)?;
     let sheet = apply(&register, wished)?;
     let fund = reader.treasury().fund;
     let sheet = match sheet.iter().any(lacks_address) {
@@ -198,6 +199,27 @@ fn check_removals(
                 bad_rows.add(*line, Mistake::StillMember { id: id.clone(), now: now.clone() });
             }
             _ => {}
+        }
+    }
+    Ok(bad_rows.check()?)
+}
+
+/// Refuses each row that says `new` for a member who has one of `guardian`'s accounts, and changes their
+/// shares. It is no rerun, and may be a joiner's who would get that account.
+fn check_new_accounts(
+    register: &Register,
+    guardian: Address,
+    wished: &[Wished],
+) -> Result<(), Error> {
+    let holders =
+        register.members.iter().filter(|it| account_number(guardian, it.address).is_some());
+    let held: HashMap<_, _> = holders.map(|it| (&it.id, it.shares)).collect();
+    let mut bad_rows = BadRows::default();
+    for Wished { line, id, wish } in wished {
+        if let RowWish::Set { address: Some(NEW_ACCOUNT), shares: Some(shares) } = *wish
+            && held.get(id).is_some_and(|&held| held != shares)
+        {
+            bad_rows.add(*line, Mistake::NotNew(id.clone()));
         }
     }
     Ok(bad_rows.check()?)

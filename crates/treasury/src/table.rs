@@ -77,7 +77,7 @@ impl<'a, const N: usize> Table<'a, N> {
             let text = text::decode(bytes);
             let top = |delimiter| text::rows(&text, delimiter).take(MAX_TITLE_ROWS).collect();
             let tops = DELIMITERS.map(|delimiter| (delimiter, top(delimiter)));
-            let (delimiter, header) = Header::find_all(&tops, columns)?.swap_remove(0);
+            let (delimiter, header) = Header::find_in_text(&tops, columns)?;
             return Ok(Self { source: Source::Text { text, delimiter }, header });
         }
         let (mut workbook, mut tops) = (Box::new(Workbook::open(bytes)?), Vec::new());
@@ -102,7 +102,7 @@ impl<'a, const N: usize> Table<'a, N> {
                 rows_of(file, delimiter).take(MAX_TITLE_ROWS).collect::<Result<_, _>>()?,
             ));
         }
-        let (delimiter, header) = Header::find_all(&tops, columns)?.swap_remove(0);
+        let (delimiter, header) = Header::find_in_text(&tops, columns)?;
         Ok(Self { source: Source::Stream { file, delimiter }, header })
     }
 

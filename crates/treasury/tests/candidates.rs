@@ -52,3 +52,16 @@ fn a_note_or_a_count_below_the_names_never_stands() {
         assert_eq!(read(text).unwrap(), ["Ada", "Ben"]);
     }
 }
+
+#[test]
+fn only_the_names_stand_whatever_the_title_and_the_other_headings() {
+    for text in [
+        "Candidate;\nAda;\nBen;private\n",
+        "#|Name\n1|Ada\n2|Ben\n",
+        "Candidates\n\nName\nAda\nBen\n",
+        "Candidates;\n;\nBranch;Name\nNorth;Ada\nSouth;Ben\n",
+    ] {
+        let names = candidates::read(Source::of(text.as_bytes(), None), None, |_| ());
+        assert_eq!(names.unwrap(), ["Ada", "Ben"], "{text}");
+    }
+}

@@ -10,7 +10,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use marrowgate_client::api::{Level, TransactionInfo};
+use marrowgate_client::api::{ErrorCode, Level, TransactionInfo};
 use marrowgate_client::{Client, Error, NonceUse, most_fees};
 use marrowgate_treasury::{check_label, check_title};
 use marrowgate_types::{Action, NONCE_WORD_UNITS, Nonce, Transaction};
@@ -141,13 +141,21 @@ impl Session<'_> {
         self.report_as(&info, extra, text)
     }
 
-    /// Fails if any node shows that `nonce` is used. A payment without a mark may be that very transaction.
+    /// Fails if `nonce` is used, or no node says what it knows of it. A payment without a mark may be that very transaction.
     async fn refuse_if_sent(&self, name: &str, nonce: Nonce) -> anyhow::Result<()> {
         let client = self.client.allow_stale().with_patience(Duration::ZERO);
-        if let Ok(NonceUse::By(user)) = client.nonce_use(self.signer.address(), nonce).await {
-            bail!(sent_elsewhere(name, &format!("{}: {}", user.id, show::standing(&user))));
-        }
-        Ok(())
+        let standing = match client.nonce_use(self.signer.address(), nonce).await {
+            Ok(NonceUse::Unused) => return Ok(()),
+            // A node that is not current says this of a nonce that it has not seen used.
+            Err(error) if error.code() == Some(ErrorCode::NotReady) => return Ok(()),
+            Err(error) => bail!(
+                "nothing was sent, because no node tells whether this was paid before ({error}): \
+                 try again later, or give --id and a new name"
+            ),
+            Ok(NonceUse::By(user)) => format!("{}: {}", user.id, show::standing(&user)),
+            Ok(NonceUse::Forgotten) => "before this node's history begins".into(),
+        };
+        bail!(sent_elsewhere(name, &standing))
     }
 
     /// Whether the sender is a member, and no node shows at once that the sponsor would not pay for `transaction`.

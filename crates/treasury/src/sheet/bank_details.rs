@@ -81,12 +81,14 @@ pub fn read(
         let as_reference = is_reference(&id).then(|| id.to_ascii_uppercase());
         [Some(id), as_reference].into_iter().flatten().find(|id| wanted.contains(&**id))
     };
+    let as_number = |id: &str| number::parse(id, None).ok().map(|it| it.value);
+    let numbered = wanted.iter().filter(|id| number::is_digits(id));
+    let by_number: HashMap<_, _> = numbered.filter_map(|&id| Some((as_number(id)?, id))).collect();
     let is_wanted = |record: &Record<'_>| wanted_id(record).is_some();
     records::read(source, &columns(headings), is_wanted, |record| {
         let Some(id) = wanted_id(&record) else {
             let cell = record.cell(0).unwrap_or_default();
-            let id = number::parse(cell, None).ok().map(|it| it.value.to_string());
-            let id = id.filter(|id| wanted.contains(&**id));
+            let id = as_number(cell).and_then(|it| by_number.get(&it)).map(|&id| id.to_owned());
             rewritten.extend(id.map(|id| (record.line(), cell.to_owned(), id)));
             return Ok(());
         };

@@ -226,6 +226,11 @@ pub enum Mistake {
     )]
     UnlikeId(String),
     #[error(
+        "`new` asks for a new account, but member {} has one, and other shares. Give a joiner an id of \
+         their own, or remove `new` to change this member's shares", quoted(.0)
+    )]
+    NotNew(String),
+    #[error(
         "this row is taken for a total, and has {written}, but the members' shares add up to {sum}: look \
          for missing or changed rows. If there are none, correct this row or remove it"
     )]

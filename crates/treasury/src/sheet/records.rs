@@ -63,7 +63,8 @@ pub(super) struct Record<'a> {
     /// Whether it has one value, and a blank row just above the header sets it apart, which no sorting
     /// does. Or else it is an export's comment, such as `# Exported: today`.
     pub(super) looks_like_title: bool,
-    /// Whether it has one value, and a blank row sets it apart from rows that follow each other closely.
+    /// Whether it has one value, or that and the count of the records, and a blank row sets it apart from
+    /// rows that follow each other closely.
     pub(super) looks_like_note: bool,
 }
 
@@ -103,7 +104,7 @@ pub(super) fn read<const N: usize>(
 ) -> Result<(), SheetErrors> {
     let mut table = source.open(columns)?;
     let (header, delimiter) = (table.header.clone(), table.delimiter());
-    let (mut bad_rows, mut is_empty) = (BadRows::default(), true);
+    let (mut bad_rows, mut count) = (BadRows::default(), 0_usize);
     let (positions, mut above) = (&header.positions, Vec::<Row>::new());
     let (mut next_line, mut least_gap) = (0, usize::MAX);
     table.visit_rows(|row| {
@@ -131,11 +132,12 @@ pub(super) fn read<const N: usize>(
         if row.line == header.row.line || header.is_repeated_by(&row) {
             return;
         }
-        let looks_like_note = gap > least_gap && row.filled().count() == 1;
+        let looks_like_note = gap > least_gap
+            && (row.filled().count() == 1 || row.filled().skip(1).eq([&*count.to_string()]));
         least_gap = least_gap.min(gap);
         let record =
             Record { row: &row, columns, positions, looks_like_title: false, looks_like_note };
-        is_empty = false;
+        count += 1;
         let is_wide = (header.row.cells.len()..row.cells.len()).any(|at| !row.value(at).is_empty());
         let taken = match delimiter {
             _ if row.swallows_cells => Err(Mistake::OpenQuote),
@@ -147,5 +149,5 @@ pub(super) fn read<const N: usize>(
         }
     })?;
     bad_rows.check()?;
-    if is_empty { Err(TableError::Empty.into()) } else { Ok(()) }
+    if count == 0 { Err(TableError::Empty.into()) } else { Ok(()) }
 }

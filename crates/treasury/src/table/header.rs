@@ -28,7 +28,7 @@ impl<const N: usize> Header<N> {
     /// The header of each table that has one, given the first rows of each. At least one has.
     ///
     /// A row that lacks an optional column counts only if no row has them all.
-    pub(super) fn find_all<T: Clone>(
+    fn find_all<T: Clone>(
         tables: &[(T, Vec<Row>)],
         columns: &[Column<'_>; N],
     ) -> Result<Vec<(T, Self)>, TableError> {
@@ -38,7 +38,19 @@ impl<const N: usize> Header<N> {
         }
     }
 
-    /// The same for worksheets, of which one with fewer optional columns is as likely to be meant.
+    /// The delimiter and the header of a CSV file, given its first rows as each delimiter cuts them.
+    ///
+    /// A heading's signs do not count, so the wrong one finds a lone heading in `#;Name`.
+    pub(super) fn find_in_text(
+        readings: &[(u8, Vec<Row>)],
+        columns: &[Column<'_>; N],
+    ) -> Result<(u8, Self), TableError> {
+        let mut found = Self::find_all(readings, columns)?;
+        let cut = found.iter().position(|(_, header)| header.row.cells.len() > 1);
+        Ok(found.swap_remove(cut.unwrap_or(0)))
+    }
+
+    /// As [`Self::find_all`], for worksheets, of which one with fewer optional columns is as likely to be meant.
     pub(super) fn find_in_each<T: Clone>(
         worksheets: &[(T, Vec<Row>)],
         columns: &[Column<'_>; N],
@@ -62,7 +74,13 @@ impl<const N: usize> Header<N> {
         let names = columns.each_ref().map(|column| column.name);
         let (mut found, mut closest) = (Vec::new(), (names.to_vec(), Vec::new()));
         for (table, rows) in tables {
-            for row in rows {
+            for (at, row) in rows.iter().enumerate() {
+                // A title such as "Candidates" names the only column too, but so does the row below it.
+                let is_title = matches!(&columns[..], [only] if row.filled().count() == 1
+                    && rows.get(at + 1).is_some_and(|next| !candidates(next, only).is_empty()));
+                if is_title {
+                    continue;
+                }
                 let matches = columns.each_ref().map(|column| {
                     if column.is_optional && column.chosen == Some("") {
                         return vec![ABSENT];

@@ -140,6 +140,11 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
         bail!("nothing was sent: {address} is {what}, and money that is paid to it is stranded");
     }
     ensure!(address != desk.treasury.fund, "a member cannot have the treasury's own address");
+    let is_sponsors = address.as_member().is_some_and(|(_, number)| number == 0);
+    ensure!(
+        !is_sponsors,
+        "a member cannot have a sponsor's address, where their money is stranded"
+    );
     let who = Who::Id(id.clone());
     let is_so = async || Ok(reader.member(&who).await?.is_some_and(|it| it.address == address));
     if stays(&desk, is_so).await? {
