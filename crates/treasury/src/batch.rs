@@ -150,6 +150,7 @@ pub async fn plan_changes(
     match ImportPlan::between(&register, &sheet, replaced) {
         Ok(plan) => {
             check_people(&plan, &register, wished, &spellings, &unlike, vouched)?;
+            check_earlier_ids(&register, wished, &payees)?;
             Ok(Some(plan.within(totals)).filter(|it| it.difference() != Difference::default()))
         }
         Err(BadMembers::Retired(retired)) => {
@@ -220,6 +221,24 @@ fn check_new_accounts(
             && held.get(id).is_some_and(|&held| held != shares)
         {
             bad_rows.add(*line, Mistake::NotNew(id.clone()));
+        }
+    }
+    Ok(bad_rows.check()?)
+}
+
+/// Refuses each bare row that would admit someone under a known id which no former address shows. An
+/// address keeps only its last id, so a move or a correction hides the earlier ones.
+fn check_earlier_ids(
+    register: &Register,
+    wished: &[Wished],
+    payees: &[Payee],
+) -> Result<(), Error> {
+    let former = register.former.iter().map(|it| &it.id);
+    let shown = BTreeSet::from_iter(register.members.iter().map(|it| &it.id).chain(former));
+    let mut bad_rows = BadRows::default();
+    for (row, &payee) in wished.iter().zip(payees) {
+        if payee != Payee::Unknown && row.is_bare() && !row.removes() && !shown.contains(&row.id) {
+            bad_rows.add(row.line, Mistake::EarlierId(row.id.clone()));
         }
     }
     Ok(bad_rows.check()?)

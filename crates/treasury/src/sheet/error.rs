@@ -231,6 +231,11 @@ pub enum Mistake {
     )]
     NotNew(String),
     #[error(
+        "{} is an earlier id of someone whom `treasury statement` shows: write their present id. For a \
+         joiner, write `new` as their address", quoted(.0)
+    )]
+    EarlierId(String),
+    #[error(
         "this row is taken for a total, and has {written}, but the members' shares add up to {sum}: look \
          for missing or changed rows. If there are none, correct this row or remove it"
     )]
