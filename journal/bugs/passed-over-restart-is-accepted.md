@@ -12,6 +12,6 @@ backup.
 
 **Cause.** the same `latest` in `Restore::plan`. `Source::end_at` cuts a rival backup's blocks, checkpoints and certificates, but not its succession. So `Restored.restarts` has the abandoned branch's emergency restart, node/src/backup/restore.rs writes it to the home's `restarts` without --partial, and the command says "the restored chain has had" it and names three producers of five. The backup must end in the segment in which the branches part.
 
-**Fix.** None has been tried yet.
+**Fix.** That of [F2234](short-restore-goes-by-later-producers.md): a backup that is read only in part does not reach the tip, so its committees do not count.
 
-**Test.** [`buckets/passed_over_restart_is_accepted`](../../known-bugs/cases/buckets/passed_over_restart_is_accepted.py), which is expected to fail.
+**Test.** [`buckets/passed_over_restart_is_accepted`](../../known-bugs/cases/buckets/passed_over_restart_is_accepted.py).

@@ -12,6 +12,9 @@ that the node had all along. With --control the gap is given up before the bucke
 
 **Cause.** continuous/claim.rs `of_parcels` copies the given-up blocks into the manifest's holes only once. Later only the sender adds holes, and only ahead of itself. scrubber.rs `mend` ends its `while let Some(..) = packer.pack(..)` at the first block that is gone or given up, so it neither sends the rest of that range nor hands over a hole. The metric stays 0 and `verify` fails for good, even after restarts, and a restore lacks all blocks from the gap to the emptying (65 to 474, where 65 to 128 were gone). A lost parcel whose blocks are given up afterwards also keeps the metric at 0 (run, with the older binary too).
 
-**Fix.** None has been tried yet.
+**Fix.** The scrubber passes over a block that is given up, as the sender does, sends the rest, and hands the sender the hole for the next manifest.
+A lost parcel whose blocks are given up leaves the manifest.
 
-**Test.** [`buckets/refill_stops_at_a_gap_for_good`](../../known-bugs/cases/buckets/refill_stops_at_a_gap_for_good.py), which is expected to fail.
+**Cost.** A damaged parcel that is still there may be the last trace of its blocks, so it is never deleted. The backup then counts as damaged until the operator deletes it.
+
+**Test.** [`buckets/refill_stops_at_a_gap_for_good`](../../known-bugs/cases/buckets/refill_stops_at_a_gap_for_good.py).

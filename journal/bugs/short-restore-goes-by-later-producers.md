@@ -11,6 +11,6 @@ not leave.
 
 **Cause.** archive/src/backup/restore.rs `Restore::plan` takes `setup.among(latest)` from the latest committees of any source before `choose_base` has cut the tip back. A restore that ends before a gap so names producers and a quorum from after it (one, where two are needed), and gives a producer who left later no history ("Wrote 0 segments"). It should drop the committees after the tip.
 
-**Fix.** None has been tried yet.
+**Fix.** The committees are chosen after the tip, from the sources that reach it, and end at its epoch. Those of the home's own data stay, since a node is never taken back.
 
-**Test.** [`buckets/short_restore_goes_by_later_producers`](../../known-bugs/cases/buckets/short_restore_goes_by_later_producers.py), which is expected to fail.
+**Test.** [`buckets/short_restore_goes_by_later_producers`](../../known-bugs/cases/buckets/short_restore_goes_by_later_producers.py).

@@ -157,12 +157,22 @@ impl Archive {
                 // To claim a gap here would let a follower delete what may be the last copy.
                 segment_store.set_shared(shared.ranges().rev().take(MAX_RANGES).collect());
             }
-            Some(_) => {}
+            Some(_) => return,
             None => {
                 let heard = upstream.and_then(|it| self.holders.0.get(&it));
                 segment_store.set_shared(heard.map(|it| it.shared.clone()).unwrap_or_default());
             }
         }
+        if self.signer.is_none() || self.has_heard_all() {
+            let shared = segment_store.shared();
+            let past: Ranges = shared.last().map(|last| 0..=last).into_iter().collect();
+            self.thinned.extend(past.without(&shared).ranges());
+        }
+    }
+
+    /// Whether every other producer has told this one what it holds.
+    fn has_heard_all(&self) -> bool {
+        self.holders.producers().count() + 1 >= self.store.segment_store.seating().committee.size()
     }
 
     /// The final segments of which this node has neither its share nor all the blocks.
@@ -187,9 +197,7 @@ impl Archive {
     /// Those of the `absent` segments that every producer has said that it cannot give.
     fn missing(&self, absent: &Ranges) -> Ranges {
         let segment_store = &self.store.segment_store;
-        let has_heard_all =
-            self.holders.producers().count() + 1 >= segment_store.seating().committee.size();
-        match segment_store.is_producer() && has_heard_all && !absent.is_empty() {
+        match segment_store.is_producer() && self.has_heard_all() && !absent.is_empty() {
             true => absent.clone().without(&self.obtainable()),
             false => Ranges::default(),
         }

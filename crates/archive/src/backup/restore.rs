@@ -15,10 +15,11 @@ use marrowgate_disk::Disk;
 use marrowgate_state::Store;
 use marrowgate_store::trust::mark_as_copy;
 use marrowgate_store::{BlockLog, Checkpoint, CheckpointList, LoggedBlock, Window, intact};
-use marrowgate_types::{Certificate, Committee, Hash, Height, Phase, Ranges};
+use marrowgate_types::{Certificate, Committee, Committees, Hash, Height, Phase, Ranges};
 
 use super::merge::{Found, Inventory, Merged};
 use super::replay::Replay;
+use super::succession::Succession;
 use super::{Flaw, Setup, Source};
 use crate::Options;
 use crate::blocks::{Packed, TIGHT_BYTES};
@@ -100,13 +101,10 @@ impl Restore {
         if merged.relate(&inventory, choices.is_partial)? {
             inventory = merged.inventory()?;
         }
-        let known = merged.sources.iter().map(|it| &it.setup.archive.committees);
-        let latest = known.max_by_key(|it| it.latest().epoch()).expect("its own data is a source");
-        let setup = setup.among(latest.clone());
         let mut restore = Self {
             inventory,
             disk: disk.clone(),
-            setup,
+            setup: setup.clone(),
             base: None,
             replays_all: choices.replays_all,
             merged,
@@ -114,6 +112,7 @@ impl Restore {
         };
         let newest = restore.merged.last();
         restore.choose_base()?;
+        restore.setup = setup.among(restore.committees());
         match restore.check_complete(newest) {
             Err(flaw) if choices.is_partial => tracing::warn!("going on although {flaw}"),
             checked => checked?,
@@ -166,6 +165,16 @@ impl Restore {
         }
         self.merged.tip = None;
         Ok(())
+    }
+
+    /// The committees up to the tip, or as far as the node's own data goes. A backup may know later ones,
+    /// from blocks that are passed over.
+    fn committees(&self) -> Committees {
+        let epoch = self.merged.tip.as_ref().map_or(0, |it| it.block.round.epoch());
+        let reaching = self.merged.reaching(self.merged.last()).map(|it| &it.1.succession);
+        let known = reaching.map(|it| it.up_to(&self.setup, epoch));
+        let all = known.chain([self.merged.sources[0].succession.clone()]);
+        all.max_by_key(Succession::epoch).expect("its own data is a source").committees
     }
 
     /// The latest whole state at `most` or before, from which every block up to `last` is here.

@@ -52,6 +52,17 @@ impl Succession {
         Ok(succession)
     }
 
+    /// The same without the changes after `epoch`.
+    pub(super) fn up_to(&self, setup: &Setup, epoch: u64) -> Self {
+        if self.epoch() <= epoch {
+            return self.clone();
+        }
+        let mut earlier = Self::new(setup);
+        let handovers = self.handovers.iter().filter(|it| it.epoch() <= epoch);
+        handovers.for_each(|it| earlier.offer(setup, it));
+        earlier
+    }
+
     /// The last epoch that is known.
     pub(super) fn epoch(&self) -> u64 {
         self.committees.latest().epoch()

@@ -90,35 +90,38 @@ pub(crate) fn open_copy(folder: &str) -> (TempDir, Devnet) {
 
 #[test]
 fn a_node_finishes_the_payout_and_the_line_in_a_folder_of_format_1() {
-    assert_eq!(carries_on(start_copy(FOLDER)), None);
+    assert_eq!(carries_on(start_copy(FOLDER)), Vec::<u64>::new());
 }
 
-/// The folder is older than release 0.1.0, whose rules do not give its block 7. So corrected receipts can be
-/// computed again only before that.
+/// Flips one bit in each record of a home's chain.
+pub(crate) fn flip_every_record(home: &Path) {
+    for file in fs::read_dir(home.join("data/chain")).unwrap() {
+        let path = file.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        // A file's header and each record's frame have 12 bytes, and a frame begins with a length.
+        let mut at = 12;
+        while let Some(&len) = bytes.get(at..).and_then(|rest| rest.first_chunk()) {
+            let len = u32::from_le_bytes(len) as usize;
+            bytes
+                .get_mut(at + 12 + at % len.max(1))
+                .into_iter()
+                .for_each(|it| *it ^= 1 << (at % 8));
+            at += 12 + len;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+/// The folder is older than release 0.1.0, whose rules do not give its block 7. So no corrected receipt can be
+/// computed again from there to its last saved state. In [a released folder](crate::upgrade) flips cost nothing.
 #[test]
 fn a_flipped_bit_in_every_record_of_format_1_costs_only_receipts_that_cannot_be_computed_again() {
-    let first_refused = carries_on(start_changed_copy(FOLDER, |devnet| {
-        for file in fs::read_dir(devnet.join("node0/data/chain")).unwrap() {
-            let path = file.unwrap().path();
-            let mut bytes = fs::read(&path).unwrap();
-            // A file's header and each record's frame have 12 bytes, and a frame begins with a length.
-            let mut at = 12;
-            while let Some(&len) = bytes.get(at..).and_then(|rest| rest.first_chunk()) {
-                let len = u32::from_le_bytes(len) as usize;
-                bytes
-                    .get_mut(at + 12 + at % len.max(1))
-                    .into_iter()
-                    .for_each(|it| *it ^= 1 << (at % 8));
-                at += 12 + len;
-            }
-            fs::write(path, bytes).unwrap();
-        }
-    }));
-    assert_eq!(first_refused, Some(Height(7)));
+    let refused = carries_on(start_changed_copy(FOLDER, |it| flip_every_record(&it.join("node0"))));
+    assert_eq!(refused, Vec::from_iter(7..=24));
 }
 
-/// Gives the first block whose receipts the node refuses.
-fn carries_on((scratch, devnet): (TempDir, Devnet)) -> Option<Height> {
+/// Gives the heights of the blocks whose receipts the node refuses.
+fn carries_on((scratch, devnet): (TempDir, Devnet)) -> Vec<u64> {
     let story: Story = read_json(&scratch.path().join("story.json"));
     let node = devnet.node(0);
     let client = client(node.api());
@@ -147,11 +150,11 @@ fn carries_on((scratch, devnet): (TempDir, Devnet)) -> Option<Height> {
         expected.chain([(PAYEE, withdrawn), (story.treasury, left)]).unzip();
     block_on(async {
         assert_eq!(client.balances(&addresses).await.unwrap().balances, amounts);
-        let (mut steps, mut included, mut first_refused) = (Vec::new(), Vec::new(), None);
+        let (mut steps, mut included, mut refused) = (Vec::new(), Vec::new(), Vec::new());
         for height in (1..=withdrawals[withdrawals.len() - 1].ended_height.unwrap().0).map(Height) {
             let continuations = match client.block_outcomes(height).await {
                 Err(error) if error.code() == Some(ErrorCode::HistoryUnavailable) => {
-                    first_refused.get_or_insert(height);
+                    refused.push(height.0);
                     client.raw_block(height).await.unwrap().block.continuations
                 }
                 outcomes => {
@@ -164,7 +167,7 @@ fn carries_on((scratch, devnet): (TempDir, Devnet)) -> Option<Height> {
         }
         assert!(steps.into_iter().eq(1..=landed.0 - first.0));
         assert_eq!(included, story.waiting);
-        first_refused
+        refused
     })
 }
 

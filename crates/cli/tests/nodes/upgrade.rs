@@ -16,7 +16,7 @@ use marrowgate_types::{Address, Amount, Height, TxId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::old_data::{open_copy, read_json, start_copy};
+use crate::old_data::{flip_every_record, open_copy, read_json, start_changed_copy, start_copy};
 use crate::program::{Ran, command};
 use crate::support::{self, PATIENCE, block_on, client, until};
 
@@ -109,6 +109,14 @@ fn upgrade(folder: &str) {
 #[test]
 fn four_producers_with_different_tails_end_their_work_exactly_and_serve_their_past() {
     upgrade("format-1-four-producers");
+}
+
+#[test]
+fn so_do_four_of_format_1_with_a_flipped_bit_in_every_record_of_each() {
+    let (scratch, devnet) = start_changed_copy(&format!("{DATA}/format-1-four-producers"), |dir| {
+        (0..4).for_each(|node| flip_every_record(&dir.join(format!("node{node}"))));
+    });
+    carry_on(&devnet, scratch.path(), &old_blocks(scratch.path()));
 }
 
 #[test]

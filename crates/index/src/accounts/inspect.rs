@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use marrowgate_types::{Genesis, Height, Ranges};
 
+use super::flaws::Flaws;
 use super::folder::Folder;
 use super::lines::{Condition, condition};
-use super::migrate::Migration;
+use super::migrate::{lines_in, old_index};
 use super::replay::saved;
 use crate::IndexError;
 use crate::index::Index;
@@ -32,15 +33,16 @@ impl Inspection {
             unlisted: given_up.clone().without(&(0..=height.0).into()),
             damaged: Ranges::default(),
         };
-        if let Some(old) = Migration::begin(store.clone(), lines.clone(), genesis)? {
-            return Ok(up_to(old.tip.height));
-        }
-        let Some((payments, tip, flaws)) = saved(&store)? else {
+        let (root, payments, tip, flaws) = if let Some((old, tip)) = old_index(&store)? {
+            (old.root(), lines_in(&old, given_up)?, tip, Flaws::default())
+        } else if let Some((payments, tip, flaws)) = saved(&store)? {
+            (payments.root(), payments, tip, flaws)
+        } else {
             let is_new = store.stats().chunks == 0;
             return is_new.then(|| up_to(Height::ZERO)).ok_or(IndexError::Unusable);
         };
         let (index, hinted, _) = Index::open(hints, genesis.chain())?;
-        let roots = [payments.root(), tip.state_root];
+        let roots = [root, tip.state_root];
         if hinted < tip.height || store.whole_among(&roots)? != roots {
             return Err(IndexError::Unusable);
         }

@@ -18,7 +18,7 @@ use marrowgate_disk::{
     Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter,
 };
 use marrowgate_ledger::{CallReceipt, Kind, Receipt, State, Status};
-use marrowgate_replica::LoggedBlock;
+use marrowgate_replica::{LoggedBlock, Summary};
 use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Action, Address, Amount, Height, Timestamp, TxId, encode};
 
@@ -307,6 +307,29 @@ pub(super) fn time_of(
     height: Height,
 ) -> Result<Option<Timestamp>, IndexError> {
     Ok(group(disk, payments, Location { height, ordinal: 0 })?.map(|it| it.0))
+}
+
+/// Whether the index may have run this very `block`. Its first lines show that by their time and their
+/// transactions, and a block without receipts has none.
+pub(super) fn may_be_of(
+    disk: &dyn Disk,
+    payments: &Tree,
+    block: &Summary,
+) -> Result<bool, IndexError> {
+    let (height, receipts) = (block.reference.height, &block.outcome.receipts);
+    let place = Location { height, ordinal: 0 };
+    let Some((time, lines)) = group(disk, payments, place)? else {
+        return Ok(match payments.get(&group_key(place))? {
+            None => receipts.is_empty(),
+            Some(_) => !receipts.is_empty(),
+        });
+    };
+    let noted = lines.iter().filter_map(|it| match it {
+        Line::Ended { id, .. } => Some(*id),
+        _ => None,
+    });
+    let ended = receipts.iter().take(GROUP_LINES).filter(|it| it.ended()).map(|it| it.id);
+    Ok(time == block.block.time && noted.eq(ended))
 }
 
 /// What has become of a block's lines.

@@ -3,6 +3,9 @@
 //! Its rows are copied to a new tree, and its state, hints and lines stay as they are. That tree gets its
 //! tip last, so a restart begins anew. Only running the chain says which of a callee's memos belongs
 //! to which payment, so those are left out.
+//!
+//! If a restore has lost its last block, it is stamped only as far as it agrees with the chain. It then goes
+//! back to one of those blocks, as any other index does.
 
 #[cfg(test)]
 mod tests;
@@ -16,11 +19,11 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::{EventLog, Ledger};
 use marrowgate_replica::Summary;
 use marrowgate_state::{Store, Tree, Value};
-use marrowgate_types::{Address, BlockRef, Genesis, Hash, Height, Timestamp, encode};
+use marrowgate_types::{Address, BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode};
 
 use super::entries::Moved;
 use super::events::{self, Row};
-use super::flaws::Flaws;
+use super::flaws::{Flaws, start_of};
 use super::keys::{Rows, TIP, decoded, payment_key, place_of};
 use super::replay::{DIRTY_BYTES, MAX_ADVANCE_TIME};
 use super::{lines, payouts, stamps};
@@ -30,6 +33,7 @@ use crate::index::Location;
 /// The index of 0.3.0 has only the rows of payments.
 const THIRD_TIP: &[u8] = b"tip 2";
 const FOURTH_TIP: &[u8] = b"tip 5";
+const LINES: &[u8] = b"lines";
 /// A row of events may take 16 KiB.
 const SLICE_ROWS: usize = 2_048;
 
@@ -49,6 +53,16 @@ pub(super) struct Migration {
     new: Tree,
     flaws: Flaws,
     stage: Stage,
+    course: Course,
+}
+
+/// How the old index stands to the chain, at the block that is being stamped.
+#[derive(PartialEq)]
+enum Course {
+    Same,
+    /// Its last block is not the chain's, but no block so far has differed.
+    Parting,
+    Parted,
 }
 
 /// Each stage has done all that comes before its key or height.
@@ -62,6 +76,35 @@ fn events_prefix(contract: Address) -> [u8; 32] {
     Hash::of(&encode(&("events", contract))).0
 }
 
+/// The last index that was saved in `store` and its last block, if that is of one of those releases.
+pub(super) fn old_index(store: &Store) -> Result<Option<(Tree, BlockRef)>, IndexError> {
+    for old in store.roots().into_iter().rev().filter_map(|root| store.open(root)) {
+        if old.get(TIP)?.is_some() {
+            break;
+        }
+        if let Some(tip) = old.get(FOURTH_TIP)?.or(old.get(THIRD_TIP)?) {
+            return Ok(Some((old, decoded(&tip)?)));
+        }
+    }
+    Ok(None)
+}
+
+/// The rows of an `old` index that say where the lines of some `heights` lie, in this release's form.
+pub(super) fn lines_in(old: &Tree, heights: &Ranges) -> Result<Tree, IndexError> {
+    let mut tree = old.store().tree();
+    for heights in heights.ranges() {
+        for row in old.range(LINES, &[LINES, &start_of(*heights.start()).to_be_bytes()].concat()) {
+            let (key, value) = row?;
+            match place_of(&key).filter(|_| key.len() == LINES.len() + size_of::<u64>()) {
+                Some(place) if place.height.0 > *heights.end() => break,
+                Some(place) => tree.update([(Rows::Lines.key(place), Some(value))])?,
+                None => {}
+            }
+        }
+    }
+    Ok(tree)
+}
+
 impl Migration {
     /// Nothing, unless the last index that was saved in `store` is of one of those releases.
     pub(super) fn begin(
@@ -69,18 +112,15 @@ impl Migration {
         lines: Arc<dyn Disk>,
         genesis: &Genesis,
     ) -> Result<Option<Self>, IndexError> {
-        for old in store.roots().into_iter().rev().filter_map(|root| store.open(root)) {
-            if old.get(TIP)?.is_some() {
-                break;
-            }
-            let Some(tip) = old.get(FOURTH_TIP)?.or(old.get(THIRD_TIP)?) else { continue };
-            let tip: BlockRef = decoded(&tip)?;
-            store.retain(&[tip.state_root, old.root()]);
-            let state = Ledger::new(genesis, store.clone()).open_state(tip.state_root)?;
-            let contracts = state.contracts(None, usize::MAX)?;
-            return Self::of(old, (tip, state.time()), &contracts, lines).map(Some);
-        }
-        Ok(None)
+        let Some((old, tip)) = old_index(&store)? else { return Ok(None) };
+        let ledger = Ledger::new(genesis, store.clone());
+        let state = ledger.open_state(tip.state_root)?;
+        // A restore may have given it a state to go back to.
+        let mut kept = store.roots();
+        kept.retain(|&it| it == old.root() || ledger.open_state(it).is_ok());
+        store.retain(&kept);
+        let contracts = state.contracts(None, usize::MAX)?;
+        Self::of(old, (tip, state.time()), &contracts, lines).map(Some)
     }
 
     fn of(
@@ -96,6 +136,7 @@ impl Migration {
             new: old.store().tree(),
             flaws: Flaws { is_converted: true, ..Flaws::default() },
             stage: Stage::Memos(Vec::new()),
+            course: Course::Same,
             old,
             tip,
             tip_time,
@@ -128,6 +169,10 @@ impl Migration {
             }
             &Stage::Blocks(mut height) if height <= self.tip.height => {
                 let start = Instant::now();
+                let is_other = |it: Summary| it.reference.hash != self.tip.hash;
+                if height == Height(1) && read(self.tip.height)?.is_some_and(is_other) {
+                    self.course = Course::Parting;
+                }
                 while height <= self.tip.height
                     && rows.len() < SLICE_ROWS
                     && start.elapsed() < MAX_ADVANCE_TIME
@@ -182,6 +227,13 @@ impl Migration {
         rows: &mut NewRows,
     ) -> Result<(), IndexError> {
         let is_tip = height == self.tip.height;
+        if self.course == Course::Parting
+            && let Some(block) = &block
+            && (is_tip || !lines::may_be_of(&*self.lines, &self.new, block)?)
+        {
+            self.course = Course::Parted;
+        }
+        let block = block.filter(|_| self.course != Course::Parted);
         let hash = block.as_ref().map(|it| it.reference.hash);
         if is_tip && hash.is_some_and(|it| it != self.tip.hash) {
             return Err(IndexError::OtherChain(height));
@@ -217,7 +269,7 @@ impl Migration {
         let Some((address, _)) = key.split_first_chunk().filter(|it| it.1.len() == 8) else {
             let listing = || payouts::listing(late.map(|it| &*it.1));
             let (kind, prefix, value) = match key {
-                _ if key.starts_with(b"lines") => (Rows::Lines, 5, value),
+                _ if key.starts_with(LINES) => (Rows::Lines, LINES.len(), value),
                 _ if key.starts_with(b"payouts") => (Rows::Payouts, 7, listing()),
                 _ if key.starts_with(&[0xff; 33]) => (Rows::Credits, 33, value),
                 _ => return Err(IndexError::Unreadable),

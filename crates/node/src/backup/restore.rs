@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
 use marrowgate_disk::{Disk, Overlay, if_found, replace_file, sync_name};
-use marrowgate_index::AccountIndex;
+use marrowgate_index::{AccountIndex, Inspection};
 use marrowgate_state::Store;
 use marrowgate_store::CheckpointList;
 use marrowgate_types::{Genesis, Height, Ranges};
@@ -60,7 +60,8 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
         snapshot::note_restore(&home.data())?;
     }
     let given_up = plan.given_up();
-    if let Some(from) = better_index(&home.data(), &places, &setup.genesis, &given_up)? {
+    let last = plan.final_height();
+    if let Some(from) = better_index(&home.data(), &places, &setup.genesis, &given_up, last)? {
         snapshot::copy_index(from, &home.data())?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
@@ -118,19 +119,24 @@ fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<(Source, bool)
     Ok((place.source(setup, manifest.as_ref())?, manifest.is_some()))
 }
 
-/// The data of the backup whose index by account lists most, and is the newest such, if that lists more
+/// The data of the backup whose index by account will list most blocks up to `last`, and is the newest such, if that lists more
 /// than the one in `own`. One that cannot be read through comes last.
 fn better_index<'a>(
     own: &Path,
     places: &'a [Place],
     genesis: &Genesis,
     given_up: &Ranges,
+    last: Height,
 ) -> Result<Option<&'a Path>> {
     let worth = |data: &Path| {
         let found = snapshot::inspect_index(data, genesis, given_up).inspect_err(|error| {
             tracing::warn!(%error, "the index by account in {} is damaged", data.display());
         });
-        found.ok().map(|it| (Reverse(it.unlisted.count()), it.height))
+        let Inspection { height, mut unlisted, .. } = found.ok()?;
+        // One that has yet to cross a gap can go on only from the restored state.
+        let ahead = given_up.clone().without(&(0..=height.0).into());
+        unlisted.extend(ahead.first().map(|gap| gap..=last.0));
+        Some((Reverse(unlisted.count()), height))
     };
     let mut found = Vec::new();
     for place in places {

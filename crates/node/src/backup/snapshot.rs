@@ -95,7 +95,9 @@ pub(super) fn copy_index(from: &Path, to: &Path) -> Result<()> {
     let own = to.join(INDEX);
     remove(&scratch)?;
     INDEX_PARTS.iter().try_for_each(|part| copy_folder(&from.join(part), &scratch.join(part)))?;
-    if has_index(to)? {
+    // An index that has lost its state, or was being moved, may still have the only lines of some blocks.
+    let has = |part: &&str| is_folder(&to.join(part)).map_err(at(&own));
+    if INDEX_PARTS[1..].iter().map(has).collect::<Result<Vec<_>>>()?.contains(&true) {
         let aside = AccountIndex::set_aside(own.clone()).map_err(io::Error::other);
         let aside = aside.map_err(at(&own))?;
         tracing::warn!(
@@ -107,7 +109,6 @@ pub(super) fn copy_index(from: &Path, to: &Path) -> Result<()> {
     note_restore(to)?;
     for part in INDEX_PARTS[1..].iter().rev() {
         let path = to.join(part);
-        remove(&path)?;
         let moved = if_found(fs::rename(scratch.join(part), &path));
         moved.and_then(|_| sync_name(&path)).map_err(at(&path))?;
     }
@@ -207,4 +208,26 @@ pub(super) fn open_recent(folder: &Path) -> Result<(BTreeMap<String, File>, Vec<
         }
     }
     Err(BackupError::Restless(folder.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_left_of_an_index_is_set_aside_and_not_deleted() {
+        let dir = tempfile::tempdir().unwrap();
+        let write = |name: &str| {
+            let path = dir.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, name).unwrap();
+        };
+        write("backup/accounts/state/state-manifest");
+        write("backup/accounts/lines/from-1");
+        write("home/accounts/lines/from-1");
+        copy_index(&dir.path().join("backup"), &dir.path().join("home")).unwrap();
+        let read = |name| fs::read_to_string(dir.path().join("home/accounts").join(name)).unwrap();
+        assert_eq!(read("lines/from-1"), "backup/accounts/lines/from-1");
+        assert_eq!(read("aside/1/lines/from-1"), "home/accounts/lines/from-1");
+    }
 }

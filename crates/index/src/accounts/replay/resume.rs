@@ -7,6 +7,7 @@ use marrowgate_types::{BlockRef, Hash, Height, encode};
 
 use super::super::folder::Folder;
 use super::super::keys::{TIP, height_of};
+use super::super::migrate::old_index;
 use super::super::stamps::{self, short};
 use super::super::summary;
 use super::{DIRTY_BYTES, Replayer, SLICE_ROWS, saved};
@@ -82,7 +83,8 @@ pub(in super::super) fn keep_way_back(
     (states, root): (&Store, Hash),
 ) -> Result<(), IndexError> {
     let store = folder.store()?;
-    if saved(&store)?.is_some_and(|(_, tip, _)| tip.height > restored) {
+    let tip = old_index(&store)?.map(|it| it.1).or(saved(&store)?.map(|it| it.1));
+    if tip.is_some_and(|it| it.height > restored) {
         store.copy_from(states, root)?;
     }
     Ok(())

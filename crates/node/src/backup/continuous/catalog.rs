@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use marrowgate_archive::backup::Item;
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
-use marrowgate_types::{BlockRef, Certificate, Height};
+use marrowgate_types::{BlockRef, Certificate, Genesis, Height};
 
 use crate::backup::objects::{Listing, Objects};
 use crate::backup::{BackupError, Result};
@@ -44,9 +44,9 @@ pub(super) struct Names {
 }
 
 impl Names {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(genesis: &Genesis) -> Self {
         let random = getrandom::u64().expect("the system gives random bytes");
-        Self { sender: format!("_{random:016x}."), count: 0.into() }
+        Self { sender: format!("{}{random:016x}.", chain_mark(genesis)), count: 0.into() }
     }
 
     pub(super) fn tagged(&self, stem: &str) -> String {
@@ -67,6 +67,11 @@ impl Names {
     pub(super) fn is_own(&self, name: &str) -> bool {
         name.contains(&self.sender)
     }
+}
+
+/// What the tags of a chain's objects begin with. Those that release 0.4.0 made lack it.
+pub(super) fn chain_mark(genesis: &Genesis) -> String {
+    format!("_{:016x}", u64::from_be_bytes(genesis.hash().0.as_chunks().0[0]))
 }
 
 /// A name without its tag.

@@ -132,19 +132,20 @@ fn claim(origin: &Origin, objects: &Objects) -> Result<()> {
 }
 
 /// Waits until the node has come as far as a `block` of the place, and fails if it has another there.
+/// It says whether the node has that block, and has not given it up.
 pub(super) fn check_branch(
     origin: &Origin,
     progress: &Progress,
     block: BlockRef,
     mut contents: Contents,
-) -> Result<()> {
+) -> Result<bool> {
     let mut packer = Packer::new(origin, progress, Height(block.height.0 - 1), None);
     loop {
         if origin.views.borrow().finalized.block.height < block.height {
             progress.warn(&BackupError::Ahead(progress.place()));
         } else if packer.pack(block.height, &mut contents)?.is_some() || packer.is_given_up()? {
             return match packer.parent.is_none_or(|own| own == block.hash) {
-                true => Ok(()),
+                true => Ok(packer.parent.is_some()),
                 false => Err(BackupError::OtherBranch(progress.place())),
             };
         }
@@ -162,7 +163,11 @@ fn begin(
 ) -> Result<(String, Manifest)> {
     let occupied = || BackupError::Occupied(objects.place.clone());
     let is_known = |name: &String| name.split('/').any(is_clutter) || is_content(name);
-    let is_leftover = |found: Listing| !found.is_empty() && found.keys().all(is_known);
+    let (mark, mut is_all_marked) = (catalog::chain_mark(&origin.genesis), true);
+    let mut is_leftover = |found: Listing| {
+        is_all_marked &= found.keys().all(|it| !is_content(it) || it.contains(&mark));
+        !found.is_empty() && found.keys().all(is_known)
+    };
     for name in objects.top()? {
         let is_own = match &*name {
             "" | GENESIS | MANIFESTS | WRITER => true,
@@ -174,15 +179,19 @@ fn begin(
         }
     }
     let json = origin.genesis_json();
-    if objects.get(GENESIS)?.is_some_and(|found| found != json) {
+    let genesis = objects.get(GENESIS)?;
+    if genesis.as_ref().is_some_and(|found| *found != json) {
         return Err(occupied());
     }
     let (manifest, Beyond { certified, unread, .. }) = of_parcels(origin, objects)?;
     if unread > certified.map_or(Height::ZERO, |it| it.height) {
         return Err(occupied());
     }
-    if let Some((block, contents)) = certified.zip(manifest.contents.clone()) {
-        check_branch(origin, progress, block, contents)?;
+    let check = |(block, contents)| check_branch(origin, progress, block, contents);
+    let has_own_block = certified.zip(manifest.contents.clone()).map_or(Ok(false), check)?;
+    // What is left will be deleted, so something must show that it is this chain's.
+    if genesis.is_none() && !has_own_block && !is_all_marked {
+        return Err(occupied());
     }
     claim(origin, objects)?;
     objects.put(GENESIS, &json)?;

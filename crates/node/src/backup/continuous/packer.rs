@@ -89,6 +89,15 @@ impl<'a> Packer<'a> {
         Ok(has_heard && self.origin.blocks.given_up()?.contains(self.next.0))
     }
 
+    /// Passes over the next block if it is gone for good, and gives its height then.
+    pub(super) fn skip_given_up(&mut self) -> Result<Option<Height>> {
+        let skipped = self.is_given_up()?.then_some(self.next);
+        if skipped.is_some() {
+            (self.next, self.parent) = (self.next.next(), None);
+        }
+        Ok(skipped)
+    }
+
     fn read_next(&mut self, contents: &mut Contents) -> Result<Option<Item>> {
         let (began, height) = (Instant::now(), self.next);
         let (block, item) = loop {

@@ -45,12 +45,15 @@ pub(super) struct Committed {
 }
 
 /// What has been sent again, if anything. The sender drops it once it has put a new manifest.
+#[derive(Default)]
 pub(super) struct Repair {
     pub(super) added: Vec<FileHash>,
     /// The damaged objects that those make up for in full.
     pub(super) obsolete: BTreeSet<String>,
     pub(super) unverified: Ranges,
-    _pending: mpsc::Sender<()>,
+    /// The blocks that were to be sent again, and have been given up.
+    pub(super) holes: Ranges,
+    _pending: Option<mpsc::Sender<()>>,
 }
 
 impl Repair {
@@ -132,7 +135,7 @@ impl<'a> Scrubber<'a> {
             self.progress.checked(false, known);
             self.progress.warn(&BackupError::Manifest(self.progress.place(), BadManifest::Damaged));
             if is_own_branch {
-                self.hand_over(Vec::new(), BTreeSet::new(), Ranges::default());
+                self.hand_over(Repair::default());
             }
             // Another manifest costs little.
             self.backoff = self.backoff.min(PAUSE);
@@ -213,13 +216,17 @@ impl<'a> Scrubber<'a> {
         if obsolete.contains(GENESIS) {
             added.push(self.objects.put(GENESIS, &self.origin.genesis_json())?);
         }
+        let mut holes = Ranges::default();
         for wanted in lacking.clone().with(returned).ranges() {
             let mut packer =
                 Packer::new(self.origin, self.progress, Height(wanted.start() - 1), None);
-            while self.has_sender()
-                && let Some((heights, parcel)) =
-                    packer.pack(Height(*wanted.end()), &mut contents)?
-            {
+            let last = Height(*wanted.end());
+            while self.has_sender() && packer.next <= last {
+                let Some((heights, parcel)) = packer.pack(last, &mut contents)? else {
+                    let Some(skipped) = packer.skip_given_up()? else { break };
+                    holes.set(skipped.0, true);
+                    continue;
+                };
                 let began = Instant::now();
                 // What has been sent by then is kept.
                 let sent =
@@ -230,21 +237,28 @@ impl<'a> Scrubber<'a> {
                 lacking.remove(heights);
             }
         }
+        let awaited = lacking.clone().without(&holes);
+        // A damaged parcel may be all that is left of blocks that were given up, so it is never deleted.
+        let is_gone = |name: &str| matches!(self.objects.get(name), Ok(None));
         obsolete.retain(|name| match heights(name) {
-            Some(heights) => !lacking.overlaps(heights),
-            None => name == GENESIS || stem(name) == BLOCK_LIST && lacking.is_empty(),
+            Some(heights) => {
+                !lacking.overlaps(heights.clone()) || !awaited.overlaps(heights) && is_gone(name)
+            }
+            None => name == GENESIS || stem(name) == BLOCK_LIST && awaited.is_empty(),
         });
-        if added.is_empty() && obsolete.is_empty() {
+        let holes = holes.without(&contents.holes);
+        if added.is_empty() && obsolete.is_empty() && holes.is_empty() {
             return Ok(false);
         }
-        self.hand_over(added, obsolete, contents.unverified);
+        let unverified = contents.unverified;
+        self.hand_over(Repair { added, obsolete, unverified, holes, _pending: None });
         Ok(true)
     }
 
     /// Gives the sender a repair, and waits for its manifest.
-    fn hand_over(&self, added: Vec<FileHash>, obsolete: BTreeSet<String>, unverified: Ranges) {
-        let (_pending, taken) = mpsc::channel();
-        _ = self.repairs.send(Repair { added, obsolete, unverified, _pending });
+    fn hand_over(&self, repair: Repair) {
+        let (pending, taken) = mpsc::channel();
+        _ = self.repairs.send(Repair { _pending: Some(pending), ..repair });
         _ = taken.recv();
     }
 }

@@ -86,7 +86,7 @@ impl Sender<'_> {
         objects: &Objects,
         progress: &Progress,
     ) -> Result<Infallible> {
-        let names = &Names::new();
+        let names = &Names::new(&origin.genesis);
         let (committed_name, committed) = claim::adopt(origin, objects, progress, names)?;
         let contents = committed
             .contents
@@ -148,6 +148,7 @@ impl Sender<'_> {
                 self.take_state(state);
             }
             let repair = helpers.repairs.try_recv().ok();
+            self.contents.holes.extend(repair.iter().flat_map(|it| it.holes.ranges()));
             if let Some(repair) = repair.as_ref().filter(|it| it.changes_files()) {
                 self.take_repair(repair)?;
             }
@@ -215,9 +216,8 @@ impl Sender<'_> {
             self.packer.adapt(bytes, began.elapsed());
             return Ok(true);
         }
-        if self.packer.is_given_up()? {
-            self.contents.holes.set(self.packer.next.0, true);
-            (self.packer.next, self.packer.parent) = (self.packer.next.next(), None);
+        if let Some(height) = self.packer.skip_given_up()? {
+            self.contents.holes.set(height.0, true);
             self.loose.clear();
         }
         Ok(false)
