@@ -113,11 +113,11 @@ pub(crate) fn flip_every_record(home: &Path) {
 }
 
 /// The folder is older than release 0.1.0, whose rules do not give its block 7. So no corrected receipt can be
-/// computed again from there to its last saved state. In [a released folder](crate::upgrade) flips cost nothing.
+/// computed again from there to its last final block. In [a released folder](crate::upgrade) flips cost nothing.
 #[test]
 fn a_flipped_bit_in_every_record_of_format_1_costs_only_receipts_that_cannot_be_computed_again() {
     let refused = carries_on(start_changed_copy(FOLDER, |it| flip_every_record(&it.join("node0"))));
-    assert_eq!(refused, Vec::from_iter(7..=24));
+    assert_eq!(refused, Vec::from_iter(7..=28));
 }
 
 /// Gives the heights of the blocks whose receipts the node refuses.
