@@ -28,5 +28,5 @@ for file in [] if CONTROL else net.files(0, "from-*"):
             opened.write(bytes(32))
 done = net.run("backup", "--home", net.home(0), WORK / "backup")
 say(done.stderr)
-assert not done.returncode or not CONTROL and "index by account" in done.stderr
+assert not done.returncode or (not CONTROL and "index by account" in done.stderr)
 verdict(not CONTROL and not done.returncode, "a damaged index is backed up as sound", "the report is true")
