@@ -160,7 +160,9 @@ fn sentence(Contents { final_height, holes, unverified, .. }: &Contents) -> Stri
         unless_none(holes, format!(", but for {holes}")),
         unless_none(
             unverified,
-            format!(" The receipts of blocks {unverified} are unverified, and are not served until they are computed again.")
+            format!(
+                " The receipts of blocks {unverified} are unverified, and are not served until they are computed again."
+            )
         ),
     )
 }

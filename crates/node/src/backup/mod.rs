@@ -256,7 +256,8 @@ fn complete(
         remote
             .block(ends)
             .map_err(|cause| BackupError::Incomplete(Flaw::Unfetched { height, cause }))?;
-        for part in snapshot::PARTS[1..].iter().chain([&snapshot::INDEX]).map(|it| folder.join(it)) {
+        for part in snapshot::PARTS[1..].iter().chain([&snapshot::INDEX]).map(|it| folder.join(it))
+        {
             if_found(fs::remove_dir_all(&part)).map_err(at(&part))?;
         }
         snapshot::copy(data, folder)?;
