@@ -40,7 +40,7 @@ plant skipped-step P5Steps ledger/src/engine/steps.rs 's/live.progress.steps + 1
 plant repeated-step P5Steps ledger/src/engine/steps.rs 's/live.progress.steps + 1)/live.progress.steps)/'
 plant early-write P2Landing ledger/src/engine/calls.rs \
     's/self.stage_credits(&mut execution.host.effects)?;/self.world.accounts.credit_all(std::mem::take(\&mut execution.host.effects.credits).merged())?;/'
-plant dropped-waiting-call WaitingCalls ledger/src/engine/scheduler/release.rs '/block.park(parked, Lane::Long/d'
+plant dropped-waiting-call WaitingCalls ledger/src/engine/scheduler/release.rs '/block.park(parked, lane, Turn::UNFILED/d'
 plant unkept-place WaitingCalls ledger/src/engine/scheduler/places.rs 's/if has_own_place(world, call.contract, call.sender)? {/if granted {/'
 plant outbid-reservation P4Pace ledger/src/engine/scheduler/places.rs 's/is_unreserved: !is_reserved/is_unreserved: true/'
 plant forgotten-contract-lock P3Lock ledger/src/world/mod.rs 's/Ok(!is_clear || self.lock(contract)?.is_some())/Ok(!is_clear)/'
