@@ -118,23 +118,23 @@ mod methods {
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(action: BallotAction) -> Decision<Ballot> {
-        decide(action, None)
+        decide(action, None, None)
     }
 
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(action: BallotAction, basis: Basis) -> Decision<Ballot> {
-        decide(action, Some(basis))
+        decide(action, Some(basis), None)
     }
 
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Ballot> {
-        decide(APPROVALS.action(proposal, None), None)
+        decide(APPROVALS.action(proposal, None), None, None)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Ballot> {
-        decide(APPROVALS.action(proposal, Some(basis)), Some(basis))
+        decide(APPROVALS.action(proposal, Some(basis)), Some(basis), Some(true))
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -352,7 +352,7 @@ fn take_vote(ballot: &String, marks: Vec<u16>, replaces: Replaces) {
     votes::record(&poll.roll(ballot), marks, replaces);
 }
 
-fn decide(action: BallotAction, basis: Option<Basis>) -> Decision<Ballot> {
+fn decide(action: BallotAction, basis: Option<Basis>, stands: Option<bool>) -> Decision<Ballot> {
     let done = match &action {
         BallotAction::Open { id, question } => check_opening(id, question, &BallotRules::PLAIN),
         BallotAction::OpenWith { id, question, rules } => {
@@ -378,7 +378,7 @@ fn decide(action: BallotAction, basis: Option<Basis>) -> Decision<Ballot> {
     };
     match done {
         Some(ballot) => Decision::AlreadyDone(ballot),
-        None => APPROVALS.decide(action, basis, |action, mandate| {
+        None => APPROVALS.decide(action, basis, stands, |action, mandate| {
             TAKEN.insert(&mandate.proposal, &());
             take(action, mandate.record.register)
         }),

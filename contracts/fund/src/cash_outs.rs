@@ -5,14 +5,17 @@
 //!
 //! The fund holds a cash-out's coins until its run is *settled*, so neither a cancel nor a return lacks them.
 //! The runs that release 0.4.0 closed count as settled.
+//!
+//! The coins are those of whoever had the key that asked. The register shows only whom its sheets gave that
+//! key, and a mistake looks just like its correction. So where two could be meant, the office must say who is.
 
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BankRun, CashOut, CashOutStage, Digest, MAX_RETURNS, Payee, Stamp, Who,
+    BankRun, CashOut, CashOutStage, Digest, MAX_RETURNS, Payee, Stamp,
 };
 use treasury_core::Added;
-use treasury_core::layout::{HANDOVERS, HOLDINGS, LATEST, MOVES};
+use treasury_core::layout::{HANDOVERS, LATEST, MOVED_FROM, MOVES};
 
 use crate::REGISTER;
 
@@ -31,6 +34,9 @@ const LAST_NUMBER: Value<u64> = Value::new(b'N');
 /// By a member's number and a cash-out's.
 #[collection]
 const BY_MEMBER: Map<(u64, u64), ()> = Map::new(b'B');
+/// Whom the office has assigned a cash-out to: their number, if they have one, and their address then.
+#[collection]
+const ASSIGNED: Map<u64, (Option<u64>, Address)> = Map::new(b'A');
 /// By their last number.
 #[collection]
 const RUNS: Map<u64, BankRun> = Map::new(b'R');
@@ -100,28 +106,45 @@ impl Found {
         Self(cash_out, member, stamp)
     }
 
-    /// The present address of a `member` who has had that of the request.
-    fn address_of(&self, member: u64) -> Address {
-        MOVES.at(REGISTER.0).get(&(member, LATEST)).unwrap_or(self.0.address)
+    /// The present address of the member whom the register named when it was asked for.
+    fn members_address(&self) -> Address {
+        moved_to(self.1).unwrap_or(self.0.address)
     }
 
-    /// Where its coins go back to: its member, unless their address proves to have been another's. That is so if
-    /// it has gone back to someone who had left it before the request, while another member has it, or if one
-    /// who was moved to it has left with it. Anyone else may have had it just by mistake.
-    fn owner(&self) -> Address {
-        let (from, present) = (self.0.address, self.address_of(self.1));
-        let holder = (present != from).then(|| REGISTER.person(&Who::Address(from))).flatten();
-        match holder.map(|it| it.number).filter(|&it| it != self.1) {
-            Some(other) if self.had_its_address_before(other) => self.address_of(other),
-            Some(other) if MOVES.at(REGISTER.0).get(&(other, LATEST)) == Some(from) => from,
-            Some(_) if HOLDINGS.at(REGISTER.0).contains(&from) => from,
-            _ => present,
+    /// Whether anyone but that member may have asked. It is not so while they have the key. After that it is,
+    /// if another has ever had it, or if their next address has been left before, as when a mistake is undone.
+    fn is_in_doubt(&self) -> bool {
+        let holder = REGISTER.owner_of(&self.0.address).map(|it| it.0);
+        holder != Some(self.1)
+            && (self.has_holder(&|it| it != self.1)
+                || MOVED_FROM.at(REGISTER.0).contains(&self.members_address()))
+    }
+
+    /// Whether anyone whose number `fits` has the key that asked, or is known to have had it.
+    fn has_holder(&self, fits: &dyn Fn(u64) -> bool) -> bool {
+        let key = &self.0.address;
+        REGISTER.owner_of(key).is_some_and(|it| fits(it.0))
+            || REGISTER.departure(key).is_some_and(|it| fits(it.number()))
+            || HANDOVERS.at(REGISTER.0).iter_under(key).any(|it| fits(it.1.number()))
+    }
+
+    /// Where its coins go back to, unless that is in doubt.
+    fn owner(&self) -> Option<Address> {
+        match ASSIGNED.get(&self.0.number) {
+            Some((number, then)) => Some(number.and_then(moved_to).unwrap_or(then)),
+            None => (!self.is_in_doubt()).then(|| self.members_address()),
         }
     }
 
-    fn had_its_address_before(&self, other: u64) -> bool {
-        let mut leavers = HANDOVERS.at(REGISTER.0).iter_under(&self.0.address).map(|it| it.1);
-        leavers.any(|it| it.number() == other && it.time_ms() <= Some(self.0.time_ms))
+    fn certain_owner(&self) -> Address {
+        let number = self.0.number;
+        self.owner().unwrap_or_else(|| {
+            fail!(
+                "it is in doubt whose cash-out {number} is, since the register may have had its address \
+                 in the wrong row. An officer or a clerk must first say whose key that was, with \
+                 `treasury bank assign`"
+            )
+        })
     }
 
     fn credit(self, to: &Address, stage: CashOutStage) {
@@ -129,6 +152,11 @@ impl Found {
         transfer(to, cash_out.amount);
         CASH_OUTS.insert(&{ cash_out.number }, &(CashOut { stage, ..cash_out }, member, stamp));
     }
+}
+
+/// The present address of a member who has had another since rules 4.
+fn moved_to(member: u64) -> Option<Address> {
+    MOVES.at(REGISTER.0).get(&(member, LATEST))
 }
 
 /// Records the coins that came with the call, and returns their number.
@@ -154,15 +182,31 @@ pub(crate) fn ask(currency: String) -> u64 {
 
 pub(crate) fn cancel(number: u64) -> (Address, Amount) {
     let (context, found) = (context(), Found::of(number));
-    let (stage, amount, owner) = (found.0.stage, found.0.amount, found.owner());
+    let CashOut { stage, amount, .. } = found.0;
+    require!(stage == CashOutStage::Asked, "it is already cancelled, or in a file for the bank");
+    REGISTER.settled();
+    let owner = found.certain_owner();
     if context.caller != owner {
         REGISTER.require_officer_or_staff();
     }
-    require!(stage == CashOutStage::Asked, "it is already cancelled, or in a file for the bank");
-    REGISTER.settled();
     adjust(number, Amount::ZERO, amount);
     found.credit(&owner, CashOutStage::Cancelled);
     (owner, amount)
+}
+
+pub(crate) fn assign(number: u64, to: Address) {
+    let found = Found::of(number);
+    let is_open = matches!(found.0.stage, CashOutStage::Asked | CashOutStage::Exported);
+    require!(is_open, "its coins have gone back already");
+    REGISTER.settled();
+    let needs_a_word = found.is_in_doubt() || ASSIGNED.contains(&number);
+    require!(needs_a_word, "there is no doubt whose this cash-out is");
+    let owner = REGISTER.owner_of(&to).map(|it| it.0);
+    require!(
+        to == found.0.address || found.has_holder(&|it| Some(it) == owner),
+        "give the present address of a member who has had the one that asked, or else that one itself"
+    );
+    ASSIGNED.insert(&number, &(owner, to));
 }
 
 pub(crate) fn close_run(id: String, first: u64, last: u64, seal: Digest) {
@@ -209,7 +253,7 @@ pub(crate) fn credit_returns(hash: &Digest) {
     REGISTER.settled();
     for number in RETURNS.get(hash).unwrap_or_default() {
         let found = Found::of(number);
-        let owner = found.owner();
+        let owner = found.certain_owner();
         found.credit(&owner, CashOutStage::Returned);
     }
 }
@@ -218,8 +262,10 @@ pub(crate) fn page(after: u64) -> Vec<(CashOut, Option<String>)> {
     let mut page = Vec::new();
     for number in (after..LAST_NUMBER.get().unwrap_or(0)).take(PER_PAGE) {
         let found = Found::of(number + 1);
-        let (present, Found(cash_out, member, _)) = (found.address_of(found.1), found);
-        let id = REGISTER.owner_of(&present).filter(|it| it.0 == member).map(|it| it.1.id);
+        let present = found.members_address();
+        let (is_theirs, Found(cash_out, member, _)) = (found.owner() == Some(present), found);
+        let id =
+            REGISTER.owner_of(&present).filter(|it| is_theirs && it.0 == member).map(|it| it.1.id);
         let id = id.filter(|id| *id == cash_out.member && !REGISTER.was_anothers(id, member));
         page.push((cash_out, id.filter(|id| REGISTER.payee(id) == Payee::At(present))));
     }

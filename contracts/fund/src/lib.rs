@@ -68,12 +68,12 @@ mod methods {
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(order: Order) -> Decision<Payment> {
-        decide(order, None, None)
+        decide(order, None, None, false)
     }
 
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(order: Order, basis: Basis) -> Decision<Payment> {
-        decide(order, None, Some(basis))
+        decide(order, None, Some(basis), false)
     }
 
     /// The same with a title for people to read. Only that of the call which proposes the order is kept.
@@ -82,18 +82,18 @@ mod methods {
         if let Err(why) = check_title(&title) {
             fail!("a title {why}");
         }
-        decide(order, Some(title), Some(basis))
+        decide(order, Some(title), Some(basis), false)
     }
 
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Payment> {
-        decide(APPROVALS.action(proposal, None).order, None, None)
+        decide(APPROVALS.action(proposal, None).order, None, None, true)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Payment> {
-        decide(APPROVALS.action(proposal, Some(basis)).order, None, Some(basis))
+        decide(APPROVALS.action(proposal, Some(basis)).order, None, Some(basis), true)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -145,6 +145,12 @@ mod methods {
         cash_outs::cancel(number)
     }
 
+    /// Says whose a cash-out is, where that is in doubt. Its coins then go back to whoever has the address `to`.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    fn assign_cash_out(number: u64, to: Address) {
+        cash_outs::assign(number, to);
+    }
+
     /// Puts the next cash-outs into a bank run. From then on only the board can credit them again.
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn close_bank_run(id: String, first: u64, last: u64, seal: Digest) {
@@ -168,7 +174,12 @@ mod methods {
         cash_outs::note_returns(&numbers);
     }
 
-    fn decide(order: Order, title: Option<String>, basis: Option<Basis>) -> Decision<Payment> {
+    fn decide(
+        order: Order,
+        title: Option<String>,
+        basis: Option<Basis>,
+        joins: bool,
+    ) -> Decision<Payment> {
         if let Some(payment) = PAYMENTS.get(&order.id).filter(|paid| paid.order == order) {
             return Decision::AlreadyDone(payment);
         }
@@ -178,13 +189,14 @@ mod methods {
         let is_old_payout = current.is_none() && order.kind.pays_members();
         let revision = is_old_payout.then(|| REGISTER.settled().revision);
         let (key, action) = (hash_of(&order), FundAction { order, revision });
-        if current.is_some() && !APPROVALS.is_pending(&action) {
+        let stands = current.map(|_| joins || APPROVALS.is_pending(&action));
+        if stands == Some(false) {
             match title {
                 Some(title) => TITLES.insert(&key, &title),
                 None => TITLES.remove(&key),
             }
         }
-        APPROVALS.decide(action, basis, |action, mandate| {
+        APPROVALS.decide(action, basis, stands, |action, mandate| {
             let FundAction { order, .. } = action;
             let record = lists::record_of(&order).unwrap_or(mandate.record);
             let (payment, particulars) = payout::pay(order, record, mandate.approvers);
@@ -216,7 +228,8 @@ mod methods {
     }
 
     /// A page of the cash-outs after a number, or else of those that no run covers. Each has its member's
-    /// id, unless that has changed since or another member has had it. An empty page is the end.
+    /// id, unless that has changed since, another member has had it, or the cash-out may be another's. An
+    /// empty page is the end.
     #[view]
     fn cash_outs(after: Option<u64>) -> Vec<(CashOut, Option<String>)> {
         cash_outs::page(after.unwrap_or_else(cash_outs::last_exported))

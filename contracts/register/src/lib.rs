@@ -59,23 +59,23 @@ mod methods {
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(action: RegisterAction) -> Decision<Summary> {
-        decide(action, None)
+        decide(action, None, None)
     }
 
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(action: RegisterAction, basis: Basis) -> Decision<Summary> {
-        decide(action, Some(basis))
+        decide(action, Some(basis), None)
     }
 
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Summary> {
-        decide(APPROVALS.action(proposal, None), None)
+        decide(APPROVALS.action(proposal, None), None, None)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Summary> {
-        decide(APPROVALS.action(proposal, Some(basis)), Some(basis))
+        decide(APPROVALS.action(proposal, Some(basis)), Some(basis), Some(true))
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -366,11 +366,11 @@ fn is_done(action: &RegisterAction) -> bool {
     false
 }
 
-fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
+fn decide(action: RegisterAction, basis: Option<Basis>, stands: Option<bool>) -> Decision<Summary> {
     if is_done(&action) {
         return Decision::AlreadyDone(REGISTER.summary());
     }
-    let decision = APPROVALS.decide(action, basis, |action, mandate| {
+    let decision = APPROVALS.decide(action, basis, stands, |action, mandate| {
         TAKEN.insert(&mandate.proposal, &());
         take(action)
     });

@@ -84,6 +84,7 @@ impl Edit {
             Change::Retire { address } => {
                 require!(!HOLDINGS.contains(&address), "a member's address cannot be retired");
                 mark(&address, Cause::Replaced);
+                self.give_back(&address);
             }
             Change::Restore { address } => mark(&address, Cause::Removed),
             Change::Link { id: Some(id), old_id, old_address } => {
@@ -152,6 +153,7 @@ impl Edit {
         }
         if address != trace.address {
             self.note_move(trace.number, trace.address, address);
+            self.give_back(&trace.address);
         }
         Some(trace.number)
     }
@@ -254,7 +256,6 @@ impl Edit {
     fn move_back(&mut self, id: &str, from: Address, to: Address) {
         let (present, holding) = find(id);
         require!(present == from, "member {id} has moved since this was proposed");
-        let mut leaver = None;
         if let Some(last) = &FORMER.get(&to).filter(|it| it.cause.retires()) {
             require!(
                 last.number() == holding.number()
@@ -264,17 +265,32 @@ impl Edit {
             );
             hand_over(&to, self.time_ms, last);
             FORMER.remove(&to);
-            leaver = holding.came_ms.0.and(FORMER.get(&from));
         }
         self.relocate(id, to);
-        // The undone move took over a leaver's address, which is now theirs again and is not retired.
-        if let Some(leaver) = &leaver
-            && leaver.cause_in(|| self.counts.spell) == Cause::Left
-            && let Some(passing) = &FORMER.get(&from)
-        {
-            hand_over(&from, self.time_ms, passing);
-            FORMER.insert(&from, leaver);
+    }
+
+    /// Undoes the retirement of a leaver's address, if the member who took it over has gone back to an
+    /// earlier one. An import moves them and retires it in either order, so both try this.
+    #[inline(never)]
+    fn give_back(&self, address: &Address) -> Option<()> {
+        // An import from before rules 4 prepaid no units for this.
+        self.counts.moves.0?;
+        let passing = FORMER.get(address).filter(|it| it.cause.retires())?;
+        let (number, mut before) = (passing.number(), None);
+        for (_, it) in HANDOVERS.iter_under(address) {
+            if it.number() != number {
+                before = Some(it);
+            }
         }
+        let leaver = before.filter(|it| it.cause_in(|| self.counts.spell) == Cause::Left)?;
+        let present = MOVES.get(&(number, LATEST))?;
+        let (_, first) =
+            MOVES.iter_under(&number).find(|it| it.1 == present || it.1 == *address)?;
+        if first != *address {
+            hand_over(address, self.time_ms, &passing);
+            FORMER.insert(address, &leaver);
+        }
+        Some(())
     }
 
     fn relocate(&mut self, id: &str, to: Address) {
@@ -286,6 +302,7 @@ impl Edit {
             ADDRESSES.insert(&key_of(id), &to);
             let (number, changed) = (Added(Some(number)), self.stamp());
             HOLDINGS.insert(&to, &Holding { number, came_ms, changed, ..holding });
+            self.give_back(&from);
         }
     }
 

@@ -249,10 +249,14 @@ impl<A: Action> Approvals<A> {
 
     /// Adds the caller's approval of `action` on the basis `given`, and takes the action if that
     /// makes enough. A call by the staff only records the proposal.
+    ///
+    /// A caller who knows whether its recorded proposal `stands` says so, since a call prepays for reading
+    /// the cancels since then only once.
     pub fn decide<T>(
         &self,
         action: A,
         given: Option<Basis>,
+        stands: Option<bool>,
         take: impl FnOnce(A, Mandate) -> T,
     ) -> Decision<T> {
         let (context, present) = (context(), Present::of(self.register));
@@ -261,7 +265,9 @@ impl<A: Action> Approvals<A> {
         let known = self.proposals.get(&key);
         let was_known = known.is_some();
         let standing = known.filter(|(_, then)| {
-            self.lapse_of_recorded(&present, &action, *then, Some(basis)).is_none()
+            stands.unwrap_or_else(|| {
+                self.lapse_of_recorded(&present, &action, *then, Some(basis)).is_none()
+            })
         });
         let needs_record = action.has_record_date() && basis.is_current();
         let fixed = (needs_record && was_known).then(|| record_dates::of(&id)).flatten();

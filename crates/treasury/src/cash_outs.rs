@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use borsh::BorshDeserialize;
-use marrowgate_types::{Amount, Call, Hash, encode};
+use marrowgate_types::{Address, Amount, Call, Hash, encode};
 
 use crate::batch::NAMES_PER_VIEW;
 use crate::calls::call;
@@ -33,8 +33,8 @@ pub struct Request {
     pub stamp: Option<Stamp>,
 }
 
-/// A cash-out, with its member's id if that can mean nobody else: it has not changed since they asked, and
-/// no other member has had it.
+/// A cash-out, with its member's id if that can mean nobody else: it has not changed since they asked, no
+/// other member has had it, and the cash-out is known to be theirs.
 pub type Traced = (CashOut, Option<String>);
 
 /// The order that credits these cash-outs again. Their numbers must rise.
@@ -93,6 +93,11 @@ impl Treasury {
     /// Gives back the coins of a cash-out that is in no bank run.
     pub fn cancel_cash_out(&self, number: u64) -> Call {
         call(self.fund, "cancel_cash_out", &number, units::CASH_OUT)
+    }
+
+    /// Says that a cash-out whose owner is in doubt is that of whoever has the address `to`.
+    pub fn assign_cash_out(&self, number: u64, to: Address) -> Call {
+        call(self.fund, "assign_cash_out", &(number, to), units::PROPOSAL)
     }
 
     /// Puts the cash-outs from `first` to `last` into a bank run.

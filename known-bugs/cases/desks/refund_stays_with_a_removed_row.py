@@ -10,6 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, WORK, capture, say, verdict
 from harness.coop import COIN, file
 from harness.net import Net
+from harness.refunds import refund
 from harness.statements import confirmed
 
 net = Net()
@@ -24,7 +25,7 @@ for more in [""] if CONTROL else [f"ada (old),{old},10\n", ""]:
     rows = file("sheet.csv", f"member,address,shares\nada,{new},10\nben,{bens},10\n{more}")
     assert net.run("treasury", "import", treasury, rows, "--yes", "--same-people").returncode == 0
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-assert net.run("treasury", "bank", "return", treasury, reference, "--id", "returns").returncode == 0
+refund(net, treasury, reference, new, is_exported=True)
 net.run("treasury", "statement", treasury, "ada")
 say("her new key has", net.balance(new) // COIN, "and the lost one", net.balance(old) // COIN)
 verdict(net.balance(new) < 1300 * COIN, "the return went to the lost key", "it went to her new key")

@@ -10,6 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, WORK, capture, say, verdict
 from harness.coop import COIN, file
 from harness.net import Net
+from harness.refunds import refund
 from harness.statements import confirmed
 
 net = Net()
@@ -25,7 +26,8 @@ for ada, ben in [faulty, last, right] if CONTROL else [faulty, last, faulty, rig
     rows = file("sheet.csv", f"member,address,shares\nada,{ada},10\nben,{ben},10\n")
     net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-assert net.run("treasury", "bank", "return", treasury, reference, "--id", "returns").returncode == 0
+refund(net, treasury, reference, new, is_exported=True)
 to_ada, to_ben = (net.balance(it) // COIN - 1000 for it in (new, bens))
 say("Ada got", to_ada, "coins back, and Ben", to_ben)
+assert to_ben > 0 or to_ada == 300
 verdict(to_ben > 0, "Ada's returned cash-out was credited to Ben", "it was credited to Ada")

@@ -10,6 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, capture, say, verdict
 from harness.coop import COIN, file
 from harness.net import Net
+from harness.refunds import refund
 
 net = Net()
 (key, zoes), (_, adas), (_, bens), (_, typo) = net.user(), net.user(), net.user(), net.user()
@@ -27,7 +28,8 @@ net.json("treasury", "cash-out", treasury, 300, key=key)
 load(f"ben,{bens},10\nzoe,{zoes},10\n", "--restore")
 before = [net.balance(it) for it in (zoes, bens)]
 reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
-assert net.run("treasury", "cash-out", treasury, "--cancel", reference).returncode == 0
+refund(net, treasury, reference, zoes)
 to_zoe, to_ben = ((net.balance(it) - old) // COIN for it, old in zip((zoes, bens), before, strict=True))
 say("Zoe got", to_zoe, "coins back, and Ben", to_ben)
+assert to_ben > 0 or to_zoe == 300
 verdict(to_ben > 0, "Zoe's cancelled cash-out was credited to Ben", "it was credited to Zoe")

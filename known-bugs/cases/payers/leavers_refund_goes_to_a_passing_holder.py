@@ -7,6 +7,7 @@ in. The treasurer imports the right sheet with `--restore`, and cancels the requ
 
 from harness.case import CONTROL, capture, verdict
 from harness.coop import Coop, file
+from harness.refunds import refund
 
 coop = Coop()
 coop.do("dividend", 1800, "--id", "dividend-2026")
@@ -27,5 +28,6 @@ give_ben(adas)
 coop.do("cash-out", 600, "--account", adas, key=ada)
 give_ben(bens, "--restore")
 reference = capture(r"([0-9A-F]{8}-1)\b", coop.run("bank list").stdout)
-assert coop.run("cash-out", "--cancel", reference).returncode == 0
+refund(coop.net, coop.at, reference, adas)
+assert coop.coins(bens) > 600 or coop.coins(adas) == 600
 verdict(coop.coins(bens) > 600, "Ada's cancelled cash-out was credited to Ben", "it was credited to Ada")

@@ -9,6 +9,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, capture, say, verdict
 from harness.coop import COIN, file
 from harness.net import Net
+from harness.refunds import refund
 
 net = Net()
 (key, adas), (_, new), (_, bens) = net.user(), net.user(), net.user()
@@ -20,7 +21,10 @@ net.json("treasury", "import", treasury, right, "--yes", "--same-people", "--res
 if not CONTROL:
     net.json("treasury", "move", treasury, "ada", new)
 reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
-assert net.run("treasury", "cash-out", treasury, "--cancel", reference).returncode == 0
+present = adas if CONTROL else new
+before = net.balance(present)
+refund(net, treasury, reference, present)
 to_ben = net.balance(bens) // COIN - 1000
 say("Ben got", to_ben, "coins")
+assert to_ben > 0 or net.balance(present) == before + 300 * COIN
 verdict(to_ben > 0, "Ada's cancelled cash-out was credited to Ben", "it was credited to Ada")

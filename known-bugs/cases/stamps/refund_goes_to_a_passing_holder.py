@@ -10,6 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, WORK, capture, say, verdict
 from harness.coop import COIN, file
 from harness.net import Net
+from harness.refunds import refund
 from harness.statements import confirmed
 
 net = Net()
@@ -33,8 +34,9 @@ else:
     load(old)
     load(bens, "--restore")
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-assert net.run("treasury", "bank", "return", treasury, reference, "--id", "returns").returncode == 0
+refund(net, treasury, reference, new, is_exported=True)
 net.run("treasury", "statement", treasury, "ada")
 ada, ben = (net.balance(it) // COIN - 1000 for it in (new, bens))
 say("Ada got", ada, "coins back, and Ben", ben)
+assert ben > 0 or ada == 300
 verdict(ben > 0, "Ada's returned cash-out was credited to Ben", "it was credited to Ada")

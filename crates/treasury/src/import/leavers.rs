@@ -4,11 +4,12 @@
 //! Nothing records which change was the mistake. So the importer must vouch for them, unless the sheet just
 //! takes the register's latest change back.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use borsh::BorshDeserialize;
 use marrowgate_types::Address;
 
+use crate::pairing::Pair;
 use crate::people::{People, Removal};
 use crate::{
     BadMembers, Error, ImportPlan, Member, Reader, Roster, Totals, UNSTATED, Unsure, Vouched,
@@ -16,6 +17,8 @@ use crate::{
 
 /// The prefix under which the register stores the last member to be taken out under each id.
 const TRACES: &[u8] = b"l";
+/// The same for its members, by address.
+const HOLDINGS: &[u8] = b"h";
 /// The same for its totals before each change, by the revision that it had then.
 const TOTALS: &[u8] = b"S";
 
@@ -56,9 +59,12 @@ impl Leavers {
         let change_of = |address| changes.range(..*removed_at.get(address)?).next_back();
         let left = self.0.iter().map(|(&row, at)| (change_of(at).map(|it| *it.0), row, *at));
         let last = left.clone().map(|it| it.0).max().flatten();
-        let is_taken_back = changes
-            .last_key_value()
-            .is_some_and(|(&at, &before)| Some(at) == last && before == plan.review().after);
+        let is_taken_back = match changes.last_key_value() {
+            Some((&at, &before)) if Some(at) == last && before == plan.review().after => {
+                touches_only_what_changed(reader, plan, at, &removed_at).await?
+            }
+            _ => false,
+        };
         // A word that the importer had to give for members who move says nothing of leavers.
         let moves_nobody = plan.check_people(Vouched { same_people: false, ..vouched }).is_ok();
         let id = |row| plan.review().rows.sides().sheet().id(row).to_owned();
@@ -74,6 +80,39 @@ impl Leavers {
         };
         Err(BadMembers::Unsure { first, others }.into())
     }
+}
+
+/// Whether each row that `plan` changes or adds was written or taken out after the revision `since`.
+async fn touches_only_what_changed(
+    reader: &Reader,
+    plan: &ImportPlan,
+    since: u64,
+    removed_at: &HashMap<Address, u64>,
+) -> Result<bool, Error> {
+    let (rows, mut unchanged) = (&plan.review().rows, HashSet::new());
+    for pair in rows.pairs() {
+        match pair {
+            Pair::Added { row }
+                if removed_at.get(&rows.sides().new_address(row)) <= Some(&since) =>
+            {
+                return Ok(false);
+            }
+            _ => unchanged.extend(pair.holder().map(|it| rows.sides().old_address(it))),
+        }
+    }
+    if !unchanged.is_empty() {
+        each_stored(reader, HOLDINGS, |key, mut value| {
+            <(u64, String)>::deserialize(&mut value).ok()?;
+            // A row of an earlier release ends before its revision.
+            let added = <[Option<u64>; 3]>::deserialize(&mut value).ok();
+            if added.and_then(|[.., changed]| changed) > Some(since) {
+                unchanged.remove(&Address(*key.last_chunk()?));
+            }
+            Some(())
+        })
+        .await?;
+    }
+    Ok(unchanged.is_empty())
 }
 
 /// The revision and the totals before each change. An import is one change, and makes a revision with each

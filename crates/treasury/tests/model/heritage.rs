@@ -38,7 +38,7 @@ impl Story {
     fn new() -> Self {
         let sheet = [1, 2, 3].map(|n| member(&format!("m{n}"), Address([n; 32]), n.into()));
         let mut register = Register::default();
-        register.is_first_release = true;
+        (register.is_first_release, register.is_earlier_release) = (true, true);
         register.import(&sheet);
         let (chain, rng) = (released(&sheet), ChaCha8Rng::seed_from_u64(0));
         let (rolls, revisions, seats, log) = Default::default();

@@ -9,6 +9,7 @@ mod cash_outs;
 mod chain;
 mod heritage;
 mod model;
+mod refunds;
 mod register;
 mod story;
 mod terms;

@@ -383,8 +383,7 @@ impl Model {
                 require(fits, Rule::OnlyAsOffered)?;
                 let person = self.register.owner_of(at.sender).ok_or(Rule::MembersCashOut)?;
                 let (from, stage) = (at.sender, CashOutStage::Asked);
-                let stints = self.register.stint_count();
-                let asked = CashOut { person, from, stints, amount, currency, stage };
+                let asked = CashOut { person, from, amount, currency, stage };
                 self.fund.cash_outs.all.push(asked);
                 Ok((Verdict::Done, Rule::MembersCashOut))
             }
@@ -392,7 +391,7 @@ impl Model {
                 let cash_out @ CashOut { stage, .. } =
                     self.fund.cash_outs.get(number).ok_or(Rule::MembersCashOut)?;
                 may_propose.or(require(
-                    self.register.refund_address(cash_out) == at.sender,
+                    self.register.refund_address(cash_out) == Some(at.sender),
                     Rule::OnlyOfficers,
                 ))?;
                 require(stage == CashOutStage::Asked, Rule::CreditedOnce)?;
@@ -750,7 +749,7 @@ impl Model {
         require(!self.is_half_loaded, Rule::HalfLoaded)?;
         let cash_out = &mut self.fund.cash_outs.all[number as usize - 1];
         cash_out.stage = stage;
-        let to = self.register.refund_address(*cash_out);
+        let to = self.register.refund_address(*cash_out).ok_or(Rule::RefundIsCertain)?;
         *self.fund.credits.entry(to).or_default() += cash_out.amount;
         Ok(())
     }

@@ -27,8 +27,6 @@ pub(crate) struct Register {
     stints: Vec<(Address, Person)>,
     /// Who last gave up each address.
     givers: BTreeMap<Address, Person>,
-    /// The addresses that someone left the register with, and who that was.
-    left_with: BTreeMap<Address, Person>,
     /// Everyone who has left, in order.
     exits: Vec<Person>,
     pub(crate) retired: BTreeMap<Address, Retired>,
@@ -37,7 +35,9 @@ pub(crate) struct Register {
     people: usize,
     /// Whether the first release runs, whose client retires a leaver's address when their id comes back.
     pub(crate) is_first_release: bool,
-    /// Those of whom that release recorded too little to be sure of their past.
+    /// Whether any release before the present one runs.
+    pub(crate) is_earlier_release: bool,
+    /// Those of whom the first release recorded too little to be sure of their past.
     pub(crate) doubted: BTreeSet<Person>,
     /// Each retired address that the running release brought back, which erases the record of who had left it.
     brought_back: BTreeSet<Address>,
@@ -65,19 +65,31 @@ impl Register {
         self.members.get(&person).unwrap_or_else(|| &self.leavers[&person]).address
     }
 
-    pub(crate) fn stint_count(&self) -> usize {
-        self.stints.len()
+    /// Where the coins of a cash-out go back to, unless it may be another's than its member's. Which person
+    /// is right is tested in [`crate::refunds`], whose stories know who has each key.
+    pub(crate) fn refund_address(&self, CashOut { person, from, .. }: CashOut) -> Option<Address> {
+        let present = self.address_of(person);
+        let was_anothers = self.stints.iter().any(|it| it.0 == from && it.1 != person);
+        let was_left = self.stints.iter().enumerate().any(|(at, &(key, mover))| {
+            key == present && self.stints[at..].iter().any(|it| it.1 == mover && it.0 != key)
+        });
+        (self.owner_of(from) == Some(person) || !was_anothers && !was_left).then_some(present)
     }
 
-    /// Where the coins of a cash-out go back to. If its key is now another's, or has gone back to one who
-    /// had it before the request, so have the coins.
-    pub(crate) fn refund_address(&self, CashOut { person, from, stints, .. }: CashOut) -> Address {
-        let holder = self.holders[&from];
-        let came_back = self.stints[..stints].contains(&(from, holder));
-        let was_moved = self.stints.iter().any(|it| it.1 == holder && it.0 != from);
-        let may_have_asked = was_moved || self.members.contains_key(&holder);
-        let is_theirs = came_back || may_have_asked && self.address_of(holder) == from;
-        self.address_of(if is_theirs { holder } else { person })
+    /// Gives `from` back to the leaver who had it before `person`, if that one has gone back to `to`.
+    fn give_back(&mut self, person: Person, from: Address, to: Address) {
+        let first = self.stints.iter().find(|it| it.1 == person && [from, to].contains(&it.0));
+        let before = self.stints.iter().rfind(|it| it.0 == from && it.1 != person);
+        if let (Some(&(first, _)), Some(&(_, leaver))) = (first, before)
+            && first == to
+            && !self.is_earlier_release
+            && self.leavers.get(&leaver).is_some_and(|it| it.address == from)
+        {
+            self.retired.remove(&from);
+            self.holders.insert(from, leaver);
+            self.givers.insert(from, leaver);
+            self.stints.push((from, leaver));
+        }
     }
 
     /// Earlier releases recorded no moves.
@@ -175,14 +187,9 @@ impl Register {
         if from != to {
             let goes_back = self.retired.remove(&to).is_some();
             self.brought_back.extend(goes_back.then_some(to));
-            let leaver = self.givers.get(&from).filter(|&it| self.left_with.get(&from) == Some(it));
-            match leaver.filter(|&&it| goes_back && it != person && !self.is_first_release) {
-                Some(&leaver) => _ = self.holders.insert(from, leaver),
-                None => {
-                    self.retired.insert(from, Retired::ByMove);
-                    self.givers.insert(from, person);
-                }
-            }
+            self.retired.insert(from, Retired::ByMove);
+            self.givers.insert(from, person);
+            self.give_back(person, from, to);
             self.seat(person, Member { address: to, ..self.members[&person].clone() });
         }
     }
@@ -208,6 +215,7 @@ impl Register {
             known.remove(&id);
         }
         let staying: BTreeSet<_> = sheet.iter().filter_map(|row| known.get(&row.id)).collect();
+        let mut moves = Vec::new();
         for (person, old) in std::mem::take(&mut self.members) {
             if listed.get(&old.address) != Some(&&old.id) {
                 self.givers.insert(old.address, person);
@@ -216,11 +224,12 @@ impl Register {
             }
             if !staying.contains(&person) {
                 self.last_with_id.insert(old.id.clone(), person);
-                self.left_with.insert(old.address, person);
                 self.leavers.insert(person, old);
                 self.exits.push(person);
             } else if !listed.contains_key(&old.address) {
                 self.retired.insert(old.address, Retired::ByImport);
+                let row = sheet.iter().find(|row| row.id == old.id).unwrap();
+                moves.push((person, old.address, row.address));
             }
         }
         for (address, person) in self.givers.iter().filter(|_| self.is_first_release) {
@@ -248,6 +257,7 @@ impl Register {
             self.brought_back.extend(self.retired.remove(&row.address).map(|_| row.address));
             self.seat(person, row.clone());
         }
+        moves.into_iter().for_each(|(person, from, to)| self.give_back(person, from, to));
     }
 
     /// The ids that pass to other members, on the chain that `first` begins if its id is new.

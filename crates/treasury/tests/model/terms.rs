@@ -208,6 +208,7 @@ pub(crate) enum Rule {
     AtMostTheSeats,
     MembersCashOut,
     CancelledBeforeItsRun,
+    RefundIsCertain,
     InOneRun,
     CreditedOnce,
     ReturnIsCredited,

@@ -159,6 +159,7 @@ impl World {
         let (open, proposals, reached, log) = Default::default();
         let mut model = Model::new(ANN, &sheet);
         model.register.is_first_release = contracts == Contracts::Old(Rules::FIRST);
+        model.register.is_earlier_release = contracts != Contracts::Current;
         match contracts {
             Contracts::Current => model.upgraded_ms = 0,
             Contracts::Old(rules) => chain.sandbox.go_on_under(rules),
@@ -219,7 +220,7 @@ impl World {
         for model in coming.chain([&mut self.model]) {
             model.end_release(ended);
             model.register.forget_stints();
-            model.fund.cash_outs.all.iter_mut().for_each(|it| it.stints = 0);
+            model.register.is_earlier_release = rules != Rules::CURRENT;
             model.upgraded_ms = last_ms;
         }
     }
@@ -403,6 +404,10 @@ impl World {
                 Verdict::Nothing,
                 _,
             ) => self.handed_on.is_some() && why.contains("a retired address of member"),
+            // The model has forgotten who had each key before the upgrade.
+            (_, Verdict::Nothing, Verdict::Done) if why.contains("in doubt whose cash-out") => {
+                self.is_upgraded()
+            }
             (Request::Vote { .. }, Verdict::Nothing, _) if why.contains("unknown") => {
                 has_waited || self.handed_on.is_some()
             }
@@ -419,6 +424,10 @@ impl World {
             }
             _ => false,
         }
+    }
+
+    fn is_upgraded(&self) -> bool {
+        !self.inherited.members.is_empty()
     }
 
     fn verdict(&mut self, request: &Request, receipt: &Receipt) -> Verdict {
@@ -546,6 +555,9 @@ impl World {
             // A leaver may have no id, but never that of a member.
             let holder = id.and_then(|id| register.with_id(&id));
             let member = Some(right.person).filter(|&it| register.is_only(it, &found.member));
+            let may_be_doubted = self.is_upgraded() && register.owner_of(right.from) != member;
+            let is_certain = register.refund_address(*right).is_some();
+            let member = member.filter(|_| is_certain && (holder.is_some() || !may_be_doubted));
             self.expect(
                 Rule::CreditedOnce,
                 (found.amount, found.stage, holder),

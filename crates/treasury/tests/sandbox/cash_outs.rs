@@ -166,8 +166,16 @@ fn coins_go_back_to_the_key_that_gave_them_after_a_mistaken_import_is_undone() {
     chain.import(&chain.plan(&[member("ada", CAT, 1), member("ben", BOB, 1)]));
     chain.run_all([50, 70].map(|it| (BOB, treasury.cash_out(Amount(it), "EUR"))));
     chain.import(&chain.plan(&right));
+    chain.refuses(ANN, treasury.cancel_cash_out(1), "in doubt whose cash-out 1 is");
+    assert_eq!(all(&chain)[0].1, None);
+    chain.refuses(CAT, treasury.assign_cash_out(1, CAT), "only an officer");
+    chain.refuses(ANN, treasury.assign_cash_out(1, STRANGER), "a member who has had");
+    chain.run_all([1, 2].map(|it| (ANN, treasury.assign_cash_out(it, BOB))));
     chain.refuses(CAT, treasury.cancel_cash_out(1), "only an officer");
     assert_eq!((BOB, Amount(50)), chain.run(BOB, treasury.cancel_cash_out(1)));
+    chain.refuses(ANN, treasury.assign_cash_out(1, BOB), "gone back already");
+    chain.run::<u64>(BOB, treasury.cash_out(Amount(90), "EUR"));
+    chain.refuses(ANN, treasury.assign_cash_out(3, CAT), "no doubt");
 
     chain.run::<()>(ANN, treasury.close_bank_run("r", 1, 2, [0; 32]));
     chain.amend(&[Change::Move { id: "ada".into(), address: NEWER }]);
@@ -175,6 +183,26 @@ fn coins_go_back_to_the_key_that_gave_them_after_a_mistaken_import_is_undone() {
     chain.run::<()>(ANN, treasury.note_returns(&returned));
     chain.done::<Payment>(ANN, chain.paying(&returns_order("back", &returned)));
     assert_eq!(chain.sandbox.balance(NEWER), Amount(70));
+}
+
+#[test]
+fn a_request_of_the_fourth_release_follows_its_member_unless_that_is_in_doubt() {
+    let mut chain = of_release_4(&[member("ada", BOB, 1), member("ben", OLD, 1)]);
+    let treasury = chain.treasury;
+    offer(&mut chain);
+    for key in [BOB, OLD] {
+        chain.run::<u64>(key, treasury.cash_out(Amount(50), "EUR"));
+    }
+    chain.import(&chain.plan(&[
+        member("ada", NEWER, 1),
+        member("ben", NEW, 1),
+        member("cy", OLD, 1),
+    ]));
+    chain.sandbox.upgrade();
+    assert_eq!((NEWER, Amount(50)), chain.run(ANN, treasury.cancel_cash_out(1)));
+    chain.refuses(OLD, treasury.cancel_cash_out(2), "in doubt");
+    chain.run::<()>(ANN, treasury.assign_cash_out(2, NEW));
+    assert_eq!((NEW, Amount(50)), chain.run(NEW, treasury.cancel_cash_out(2)));
 }
 
 #[test]

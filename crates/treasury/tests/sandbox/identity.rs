@@ -197,6 +197,23 @@ fn an_undone_move_gives_a_leaver_their_address_back_but_no_vote_that_waited() {
 }
 
 #[test]
+fn an_undone_import_gives_a_leaver_their_address_back_in_any_order_of_its_changes() {
+    let mut chain = Chain::with(&[member("007", OLD, 90), member("ada", NEW, 7)]);
+    chain.amend(&[Change::Leave { id: "ada".into() }]);
+    chain.import(&chain.plan(&[member("007", NEW, 90)]));
+    for (to, cause) in [(OLD, Cause::Left), (NEWER, Cause::Replaced)] {
+        let mut changes = Vec::from_iter(chain.plan(&[member("007", to, 90)]).changes().1);
+        let last = changes.len() - 1;
+        for _ in 0..2 {
+            let mut chain = chain.clone();
+            chain.amend(&changes);
+            assert_eq!(identity(&chain, Who::Address(NEW)).left, Some(cause), "{changes:?}");
+            changes.swap(last - 1, last);
+        }
+    }
+}
+
+#[test]
 fn a_waiting_vote_counts_if_its_key_was_the_members_when_a_block_held_it() {
     let others = [vec![member("007", OLD, 90)], members(20_000, 8)].concat();
     let mut chain = Chain::with(&others);

@@ -265,3 +265,28 @@ fn the_board_stops_the_payout_of_an_officer_whom_it_has_removed() {
     assert_eq!(chain.sandbox.wait(computation).failure().unwrap().cause.code(), "stopped");
     assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH);
 }
+
+#[test]
+fn an_approval_can_read_the_most_cancels_within_what_it_prepays() {
+    let mut chain = Chain::with(&members(COUNT, 8)).with_officers(2);
+    let (treasury, rent) =
+        (chain.treasury, chain.treasury.withdraw(&"r".repeat(64), NEWER, Amount(5)));
+    let proposal = first_approval::<Payment>(&mut chain, ANN, rent.clone());
+    let approval = treasury.approve(Part::Fund, proposal, 0);
+    let signed_early = [rent, approval].map(|it| chain.bound(it));
+    for count in 0..64 {
+        let grant = treasury.grant(&format!("g{count}"), Amount(1), COUNT);
+        first_approval::<Payment>(&mut chain, ANN, grant.clone());
+        let running = chain.send(CAT, grant);
+        chain.sandbox.block();
+        let nonce = chain.sandbox.receipt(running).unwrap().nonce;
+        chain.sandbox.send(CAT, Action::Cancel { nonce });
+        chain.fails(running, "cancel");
+    }
+    for approval in signed_early {
+        let mut chain = chain.clone();
+        let receipt = chain.call(BOB, approval);
+        println!("{:?}", receipt.call().unwrap().used);
+        assert_eq!((receipt.failure(), chain.sandbox.balance(NEWER)), (None, Amount(5)));
+    }
+}

@@ -276,8 +276,8 @@ impl Export {
         let advice = match missing.iter().any(|(_, id)| id.is_none()) {
             true => {
                 ". An id that has changed, or that two members have had but for zeros or case, \
-                may mean someone else in your file. `treasury statement` shows whose an address is. Give them a row with the \
-                reference in place of the id"
+                may mean someone else in your file. So may one whose address was in another's row. `treasury statement` \
+                shows whose an address is. Give them a row with the reference in place of the id"
             }
             false => "",
         };
