@@ -12,10 +12,10 @@
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BankRun, CashOut, CashOutStage, Digest, MAX_RETURNS, Payee, Stamp,
+    BankRun, CashOut, CashOutStage, Cause, Digest, MAX_RETURNS, Payee, Stamp,
 };
 use treasury_core::Added;
-use treasury_core::layout::{HANDOVERS, LATEST, MOVED_FROM, MOVES};
+use treasury_core::layout::{HANDOVERS, HOLDINGS, LATEST, MOVED_FROM, MOVES};
 
 use crate::REGISTER;
 
@@ -113,26 +113,30 @@ impl Found {
 
     /// Whether anyone but that member may have asked. It is not so while they have the key. After that it is,
     /// if another has ever had it, or if their next address has been left before, as when a mistake is undone.
-    fn is_in_doubt(&self) -> bool {
-        let holder = REGISTER.owner_of(&self.0.address).map(|it| it.0);
-        holder != Some(self.1)
-            && (self.has_holder(&|it| it != self.1)
-                || MOVED_FROM.at(REGISTER.0).contains(&self.members_address()))
+    fn is_in_doubt(&self, members_address: &Address) -> bool {
+        let &Self(CashOut { ref address, .. }, member, _) = self;
+        // A return prepays few units, so this reads each record once.
+        let last = match HOLDINGS.at(REGISTER.0).get(address) {
+            Some(holding) => return holding.number() != member,
+            None => REGISTER.departure(address).filter(|it| it.number() == member),
+        };
+        last.is_none_or(|last| {
+            REGISTER.cause(&last) != Cause::Left
+                && (self.earlier_holders().any(|it| it != member)
+                    || MOVED_FROM.at(REGISTER.0).contains(members_address))
+        })
     }
 
-    /// Whether anyone whose number `fits` has the key that asked, or is known to have had it.
-    fn has_holder(&self, fits: &dyn Fn(u64) -> bool) -> bool {
-        let key = &self.0.address;
-        REGISTER.owner_of(key).is_some_and(|it| fits(it.0))
-            || REGISTER.departure(key).is_some_and(|it| fits(it.number()))
-            || HANDOVERS.at(REGISTER.0).iter_under(key).any(|it| fits(it.1.number()))
+    /// The numbers of those who had the key that asked before the last to give it up.
+    fn earlier_holders(&self) -> impl Iterator<Item = u64> {
+        HANDOVERS.at(REGISTER.0).iter_under(&self.0.address).map(|it| it.1.number())
     }
 
     /// Where its coins go back to, unless that is in doubt.
     fn owner(&self) -> Option<Address> {
         match ASSIGNED.get(&self.0.number) {
             Some((number, then)) => Some(number.and_then(moved_to).unwrap_or(then)),
-            None => (!self.is_in_doubt()).then(|| self.members_address()),
+            None => Some(self.members_address()).filter(|it| !self.is_in_doubt(it)),
         }
     }
 
@@ -199,11 +203,12 @@ pub(crate) fn assign(number: u64, to: Address) {
     let is_open = matches!(found.0.stage, CashOutStage::Asked | CashOutStage::Exported);
     require!(is_open, "its coins have gone back already");
     REGISTER.settled();
-    let needs_a_word = found.is_in_doubt() || ASSIGNED.contains(&number);
+    let needs_a_word = found.owner().is_none() || ASSIGNED.contains(&number);
     require!(needs_a_word, "there is no doubt whose this cash-out is");
     let owner = REGISTER.owner_of(&to).map(|it| it.0);
+    let last = REGISTER.departure(&found.0.address).map(|it| it.number());
     require!(
-        to == found.0.address || found.has_holder(&|it| Some(it) == owner),
+        to == found.0.address || found.earlier_holders().chain(last).any(|it| Some(it) == owner),
         "give the present address of a member who has had the one that asked, or else that one itself"
     );
     ASSIGNED.insert(&number, &(owner, to));

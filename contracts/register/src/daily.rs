@@ -8,7 +8,7 @@ use marrowgate_treasury_types::{
     BEYOND_REGISTRAR, Batch, Change, Digest, Excerpt, MAX_BATCH_CHANGES, Member, Piece, Post,
     Quota, RegisterAction, Role, ShareTransfer, Summary, Who, check_new_name,
 };
-use treasury_core::layout::{FORMER, STAFF, TRACES, key_of, member};
+use treasury_core::layout::{FORMER, STAFF, Seat, TRACES, key_of, member};
 
 use crate::members::Edit;
 use crate::{REGISTER, as_former};
@@ -177,15 +177,30 @@ fn beyond(why: &str) -> ! {
 }
 
 pub(crate) fn excerpt(ids: &[String], mut addresses: Vec<Address>) -> Excerpt {
-    let mut members =
-        Vec::from_iter(addresses.iter().filter_map(|it| REGISTER.member(&Who::Address(*it))));
+    // Plain loops make a smaller module, which every call pays for.
+    let (mut members, mut former) = (Vec::new(), Vec::new());
+    let mut keep = |seat: Option<Seat>| {
+        if let Some(seat) = seat {
+            members.push(member(seat));
+        }
+    };
+    for address in &addresses {
+        keep(REGISTER.holding(&Who::Address(*address)));
+    }
     for id in ids {
         let seat = REGISTER.holding_of(id);
-        let left = TRACES.get(&key_of(id)).map(|trace| trace.address);
-        addresses.extend(seat.iter().map(|seat| seat.0).chain(left));
-        members.extend(seat.map(member));
+        if let Some((address, _)) = &seat {
+            addresses.push(*address);
+        }
+        if let Some(trace) = TRACES.get(&key_of(id)) {
+            addresses.push(trace.address);
+        }
+        keep(seat);
     }
-    let former =
-        addresses.into_iter().filter_map(|it| Some(as_former(it, FORMER.get(&it)?))).collect();
+    for address in &addresses {
+        if let Some(last) = FORMER.get(address) {
+            former.push(as_former(*address, last));
+        }
+    }
     Excerpt { revision: REGISTER.summary().revision, members, former }
 }

@@ -213,10 +213,9 @@ mod methods {
     #[view]
     fn totals_at(since: u64, height: u64) -> Option<(u64, u64, u128)> {
         let now = REGISTER.summary();
-        let mut ended = TOTALS.iter_from(&since).peekable();
         // An earlier release recorded none.
-        (since == now.revision || ended.peek()?.0 == since).then_some(())?;
-        match ended.find(|(_, (.., until))| *until >= height) {
+        (since == now.revision || TOTALS.contains(&since)).then_some(())?;
+        match TOTALS.iter_from(&since).find(|(_, (.., until))| *until >= height) {
             Some((revision, (members, shares, until))) => {
                 (until > height).then_some((revision, members, shares))
             }

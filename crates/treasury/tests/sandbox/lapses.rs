@@ -286,7 +286,6 @@ fn an_approval_can_read_the_most_cancels_within_what_it_prepays() {
     for approval in signed_early {
         let mut chain = chain.clone();
         let receipt = chain.call(BOB, approval);
-        println!("{:?}", receipt.call().unwrap().used);
         assert_eq!((receipt.failure(), chain.sandbox.balance(NEWER)), (None, Amount(5)));
     }
 }
