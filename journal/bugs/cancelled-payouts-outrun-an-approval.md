@@ -6,6 +6,7 @@
 
 **Cause.** contracts/treasury-core/src/cancels.rs end now costs about 28 units for each cancel of a running call, and a withdrawal's approval prepays a fixed 2,000, so about 60 exhaust it. An earlier fix brought this in.
 
-**Fix.** None yet.
+**Fix.** The fund went through the cancels three times for one recorded proposal, and the other contracts twice. Each now does so once, and once more for a call that was signed before them.
+With 64 cancels in both, a withdrawal takes under 1,500 units, so no client needs to prepay more. `an_approval_can_read_the_most_cancels_within_what_it_prepays` holds that.
 
-**Test.** [`payers/cancelled_payouts_outrun_an_approval`](../../known-bugs/cases/payers/cancelled_payouts_outrun_an_approval.py), which is expected to fail.
+**Test.** [`payers/cancelled_payouts_outrun_an_approval`](../../known-bugs/cases/payers/cancelled_payouts_outrun_an_approval.py).

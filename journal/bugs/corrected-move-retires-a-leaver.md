@@ -6,6 +6,7 @@
 
 **Cause.** contracts/register/src/members.rs move_back: the leaver comes back only if the very next move is the one back; a move onward retires the address, and coming back to it clears came_ms, so undoing step by step fails too.
 
-**Fix.** None yet.
+**Fix.** `give_back` (F2193) goes by the register's records of moves and handovers, so the moves can be taken back one by one, at any time.
+A move onward alone still retires the address. It looks just like that of a member whose key was stolen, and a thief could then use the leaver's rights.
 
-**Test.** [`payers/corrected_move_retires_a_leaver`](../../known-bugs/cases/payers/corrected_move_retires_a_leaver.py), which is expected to fail.
+**Test.** [`payers/corrected_move_retires_a_leaver`](../../known-bugs/cases/payers/corrected_move_retires_a_leaver.py).

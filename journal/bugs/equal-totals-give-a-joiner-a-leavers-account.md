@@ -6,6 +6,7 @@
 
 **Cause.** crates/treasury/src/import/leavers.rs Leavers::check: is_taken_back compares only the totals, which a joiner who takes over a leaver's id and shares also restores, though the sheet changes other rows that the latest change never touched.
 
-**Fix.** None yet.
+**Fix.** The sheet counts as taking the latest change back only if that change also wrote or removed every row that the sheet touches. Otherwise the importer is asked.
+The cost is one more reading of the members, for such an undoing only.
 
-**Test.** [`payers/equal_totals_give_a_joiner_a_leavers_account`](../../known-bugs/cases/payers/equal_totals_give_a_joiner_a_leavers_account.py), which is expected to fail.
+**Test.** [`payers/equal_totals_give_a_joiner_a_leavers_account`](../../known-bugs/cases/payers/equal_totals_give_a_joiner_a_leavers_account.py).

@@ -9,4 +9,6 @@
 **Fix.** Any present member who has the address counts, as before that fix. A row that was added there and removed again still does not.
 So while a stale row of a member who has a new key is in the register, it draws her refund: the chain then holds just what it would after a true correction. A joiner who has left again is still passed over.
 
+This rule has since been replaced: see [refunds in doubt](../refunds-in-doubt.md).
+
 **Test.** [`payers/joiners_refund_goes_to_another_member`](../../known-bugs/cases/payers/joiners_refund_goes_to_another_member.py).

@@ -6,6 +6,6 @@
 
 **Cause.** contracts/register/src/members.rs: only move_back returns a leaver's address; an import's undoing leaves FORMER naming the passing holder, so Found::owner finds no other holder.
 
-**Fix.** None yet.
+**Fix.** As for F2191: see [refunds in doubt](../refunds-in-doubt.md). The leaver also gets her address back, by the fix of F2193.
 
-**Test.** [`payers/leavers_refund_goes_to_a_passing_holder`](../../known-bugs/cases/payers/leavers_refund_goes_to_a_passing_holder.py), which is expected to fail.
+**Test.** [`payers/leavers_refund_goes_to_a_passing_holder`](../../known-bugs/cases/payers/leavers_refund_goes_to_a_passing_holder.py).

@@ -6,6 +6,6 @@
 
 **Cause.** contracts/fund/src/cash_outs.rs Found::owner: the true holder counts only while she stays at the address, or if she had it before the request; after a `move` the refund falls back to the mistaken member.
 
-**Fix.** None yet.
+**Fix.** The fund no longer guesses. Where two people could be meant, it refuses until the office has said who is: see [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`payers/new_key_sends_a_refund_to_another_member`](../../known-bugs/cases/payers/new_key_sends_a_refund_to_another_member.py), which is expected to fail.
+**Test.** [`payers/new_key_sends_a_refund_to_another_member`](../../known-bugs/cases/payers/new_key_sends_a_refund_to_another_member.py).

@@ -13,4 +13,6 @@ her key. Her statement calls them returned. With --control the first sheet is ri
 **Fix.** The fix of F1740 had caused this. Coins now go to the address that they came from if that is another member's present one. They follow that member further only if it had come back to them.
 Never following them was tried first, and failed F1740's test. If the mistake still stands at the credit, the coins go to Ada's old key.
 
+This rule has since been replaced: see [refunds in doubt](../refunds-in-doubt.md).
+
 **Test.** [`stamps/refund_goes_to_a_passing_holder`](../../known-bugs/cases/stamps/refund_goes_to_a_passing_holder.py).

@@ -8,4 +8,6 @@
 
 **Fix.** The address counts as another member's only if they are still in the register (F2190), were moved to it, or had it before. A present member who is moved to it by mistake still draws the refund until that is corrected: the chain then holds just what it would after a true correction.
 
+This rule has since been replaced: see [refunds in doubt](../refunds-in-doubt.md).
+
 **Test.** [`desks/refund_stays_with_a_removed_row`](../../known-bugs/cases/desks/refund_stays_with_a_removed_row.py).

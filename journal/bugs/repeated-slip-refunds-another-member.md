@@ -8,4 +8,6 @@
 
 **Fix.** The comparison of revisions is gone. The fund asks the register's record of handovers whether he had left the address before the request. Paying only the member whom the request recorded was the other choice, but during a mistaken import that is the wrong member.
 
+This rule has since been replaced: see [refunds in doubt](../refunds-in-doubt.md).
+
 **Test.** [`desks/repeated_slip_refunds_another_member`](../../known-bugs/cases/desks/repeated_slip_refunds_another_member.py).

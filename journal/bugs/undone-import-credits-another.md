@@ -10,4 +10,6 @@ return then paid her coins to Ben, and only he could cancel.
 **Fix.** If that member has given the address up and another has it now, the coins go to the other, since they came from that key.
 The request is still listed in the statement of the member that the mistake named.
 
+This rule has since been replaced: see [refunds in doubt](../refunds-in-doubt.md).
+
 **Test.** `coins_go_back_to_the_key_that_gave_them_after_a_mistaken_import_is_undone`, and the model.

@@ -1,0 +1,32 @@
+# Refunds in doubt
+
+Five fixes (F1740, F1900, F2025, F2029, F2190) each changed the rule by which the fund guessed whose a cash-out is, and each moved the fault. The model copied that rule, so it found none of them.
+
+## Why no rule can be right
+
+A request comes from the address X, which the register has for member A. An import then gives A a new address, and gives X to B.
+
+- Either X was always B's key, and the import corrects a slip. The coins are B's.
+- Or A has lost X, and the import has a slip. The coins are A's.
+
+The chain holds the same bytes in both stories. Recording more at the request does not help, since the register may be wrong at that moment.
+Always paying X never pays another person, but it pays a lost key in the second story.
+
+## What the fund does
+
+It refunds by itself only if the member still has X, or if nobody else has ever had X and nobody has been moved away from the member's present address. The last condition catches a move that was undone.
+Otherwise it refuses, until an officer or a clerk has named the owner with `assign_cash_out`. They can name only someone who has had X, or X itself. The bank's file asks in the same cases.
+No stored request changes, so those of 0.4.0 are treated alike.
+
+An undone import could be told from a correction in most stories, by whether a member went back to an earlier address. That was left out, because an undoing can be the mistake too.
+
+One story stays unknowable, and raises no doubt: X was the key of someone whose own row has never had it, and A is corrected to an address that nobody has left. That is exactly a member who has lost a key.
+
+## Cost
+
+After a mistaken import, such a refund takes one more command, and the member cannot cancel alone until then. A batch of returns fails as a whole for one such request.
+The fund grew by 4 KB. My first version read the address's records twice, and 500 returns ran out of the 80 units that each prepays.
+
+## Tests
+
+`crates/treasury/tests/model/refunds.rs` tells stories in which it is known who really has each key. It demands only that the coins reach that person, at once or after the office's word.
