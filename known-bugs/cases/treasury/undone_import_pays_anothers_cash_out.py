@@ -29,7 +29,7 @@ load(ada, ben, "--restore")
 details = file("details.csv", f"member,name,iban\n1001,Ada Obi,{ADAS}\n1002,Ben Roy,{BENS}\n")
 out, payer = WORK / "run.xml", ("--payer", "Valley Co-op", "--iban", "DE89370400440532013000")
 said = coop.export(details, "--id", "2027-05", "--out", out, *payer).stderr
-assert ADAS in out.read_text() if CONTROL else out.exists() or "has since been given to" in said
+assert ADAS in out.read_text() if CONTROL else out.exists() or (ada in said and "with the reference" in said)
 pays_ben = out.exists() and BENS in out.read_text()
 say("Ada has", coop.coins(ada), "coins and Ben", coop.coins(ben), "; the bank's file pays Ben:", pays_ben)
 verdict(pays_ben, "the bank pays Ben for Ada's coins", "Ben is not paid")
