@@ -59,23 +59,23 @@ mod methods {
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(action: RegisterAction) -> Decision<Summary> {
-        decide(action, None)
+        decide(action, None, None)
     }
 
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(action: RegisterAction, basis: Basis) -> Decision<Summary> {
-        decide(action, Some(basis))
+        decide(action, Some(basis), None)
     }
 
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Summary> {
-        decide(APPROVALS.action(proposal, None), None)
+        decide(APPROVALS.action(proposal, None), None, None)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Summary> {
-        decide(APPROVALS.action(proposal, Some(basis)), Some(basis))
+        decide(APPROVALS.action(proposal, Some(basis)), Some(basis), Some(true))
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -213,10 +213,9 @@ mod methods {
     #[view]
     fn totals_at(since: u64, height: u64) -> Option<(u64, u64, u128)> {
         let now = REGISTER.summary();
-        let mut ended = TOTALS.iter_from(&since).peekable();
         // An earlier release recorded none.
-        (since == now.revision || ended.peek()?.0 == since).then_some(())?;
-        match ended.find(|(_, (.., until))| *until >= height) {
+        (since == now.revision || TOTALS.contains(&since)).then_some(())?;
+        match TOTALS.iter_from(&since).find(|(_, (.., until))| *until >= height) {
             Some((revision, (members, shares, until))) => {
                 (until > height).then_some((revision, members, shares))
             }
@@ -366,11 +365,11 @@ fn is_done(action: &RegisterAction) -> bool {
     false
 }
 
-fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
+fn decide(action: RegisterAction, basis: Option<Basis>, stands: Option<bool>) -> Decision<Summary> {
     if is_done(&action) {
         return Decision::AlreadyDone(REGISTER.summary());
     }
-    let decision = APPROVALS.decide(action, basis, |action, mandate| {
+    let decision = APPROVALS.decide(action, basis, stands, |action, mandate| {
         TAKEN.insert(&mandate.proposal, &());
         take(action)
     });
