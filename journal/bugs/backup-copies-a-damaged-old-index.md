@@ -1,6 +1,6 @@
 # F2361: a damaged index of 0.4.0 is backed up as sound
 
-**Found by** reading the code.
+**Found by** reading the code, and by an independent, model-run test of upgrades and restores.
 
 **How it showed.** An archive of 0.4.0 had given up blocks, and a sector of its index was bad. This release's `backup` succeeded.
 
@@ -8,4 +8,4 @@
 
 **Fix.** It reads the old tree, the state, the hints and the lines of the given-up blocks, as for a new index.
 
-**Test.** [`salvage/backup_copies_a_damaged_old_index`](../../known-bugs/cases/salvage/backup_copies_a_damaged_old_index.py).
+**Tests.** [`crossings/old_index_is_backed_up_unread`](../../known-bugs/cases/crossings/old_index_is_backed_up_unread.py) and [`salvage/backup_copies_a_damaged_old_index`](../../known-bugs/cases/salvage/backup_copies_a_damaged_old_index.py).

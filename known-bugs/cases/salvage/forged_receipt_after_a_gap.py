@@ -17,7 +17,7 @@ place = WORK / "place"
 net = Net(block_time="20ms", settings=["chain.archive=true", "chain.keep_blocks=16"])
 assert net.reach(260)
 paid = net.json("transfer", someone("ann"), 5)
-assert net.reach(paid["height"] + 200)
+assert net.reach(paid["ended_height"] + 200)
 net.stop()
 if not CONTROL:
     net.files(0, "whole-*")[1].unlink()
@@ -26,7 +26,7 @@ net.up()
 if not CONTROL:
     net.forget_missing(0)
 await_backup(net, 0, net.height())
-digest, fee = bytes.fromhex(net.block(paid["height"])[1]["hash"]), int(paid["fee"])
+digest, fee = bytes.fromhex(net.block(paid["ended_height"])[1]["hash"]), int(paid["fee"])
 lose_disks(net)
 for parcel in list(place.glob("blocks/*/*")):
     data = bytearray(parcel.read_bytes())

@@ -33,7 +33,7 @@ net.up()
 assert until(lambda: http(history)[0] == 200, 60)
 hole_ends = net.height()
 give_up(second := hole_ends // 64 + 2)
-height = net.json("transfer", someone("ann"), 5)["height"]
+height = net.json("transfer", someone("ann"), 5)["ended_height"]
 history += f"?from_time={net.block(height - 1)[1]['time']}"
 assert net.reach(max(net.height() + 130, 64 * second + hole_ends + 64))
 assert http(history)[1]["entries"]

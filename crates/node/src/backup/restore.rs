@@ -61,7 +61,9 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
     }
     let given_up = plan.given_up();
     let last = plan.final_height();
-    if let Some(from) = better_index(&home.data(), &places, &setup.genesis, &given_up, last)? {
+    if setup.archive.is_archive
+        && let Some(from) = better_index(&home.data(), &places, &setup.genesis, &given_up, last)?
+    {
         snapshot::copy_index(from, &home.data())?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
