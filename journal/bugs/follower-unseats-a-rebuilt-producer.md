@@ -12,6 +12,11 @@ follower stays off.
 
 **Cause.** replica/succession.rs `believes` guards only producers that themselves went back (`gone_back_to`). One that was rebuilt from an empty disk (or joined later) believes a plain follower's lost change of seats while it is stalled, and `take_handovers` gives it to consensus and saves it. That follower is shown the final block but does not compare it (produce.rs hear_producer: only keys in the roster). The producer then does not vote in the real epoch, even after its restart, so 3 of 4 make no block. With --leaver it gives up its seat, and then even all four together make no block.
 
-**Fix.** None has been tried yet.
+**Fix.** Every node compares the final block that a producer shows it, and after a conflict shows that producer no handover. The exception for plain followers is gone.
+Such a follower does not stop for the conflict. Otherwise a producer that returns from the lost branch could stop the followers of the branch that stands.
 
-**Test.** [`branching/follower_unseats_a_rebuilt_producer`](../../known-bugs/cases/branching/follower_unseats_a_rebuilt_producer.py), which is expected to fail.
+**Other ways.** Marking a rebuilt producer as having gone back would miss one that merely lagged, and would strand it if it slept while all its colleagues were replaced.
+
+**Left,** by reading. A follower of 0.4.0 compares nothing, and one that has jumped past the producer's height cannot.
+
+**Test.** [`branching/follower_unseats_a_rebuilt_producer`](../../known-bugs/cases/branching/follower_unseats_a_rebuilt_producer.py).

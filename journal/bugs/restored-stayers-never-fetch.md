@@ -9,8 +9,10 @@ restored from a backup of before that, and both get --trust-disk. A follower has
 the changes. They neither fetch its blocks nor go on, and their logs say to start "the others". With --control
 only one has left.
 
-**Cause.** replica/succession.rs take_handovers (`is_hearsay`) and take_committees (`tree.knows`) no longer give consensus a follower's certificates, so it stays in the backup's epoch. Restart::may_overrule then needs a majority of that OLD committee, so is_about_to_trust is false, restore.rs follows_offers is false, and the blocks that would end the hearsay are never fetched: a circle. The log asks for --trust-disk, which they have, and not for the follower's blocks. Also seen with empty disks and no restore, and with a committee of four of which two were replaced. Way out: `backup --partial` of the follower, and restore that. Fix: let follows_offers count a majority of the latest known committee.
+**Cause.** replica/succession.rs take_handovers (`is_hearsay`) and take_committees (`tree.knows`) no longer give consensus a follower's certificates, so it stays in the backup's epoch. Restart::may_overrule then needs a majority of that OLD committee, so is_about_to_trust is false, restore.rs follows_offers is false, and the blocks that would end the hearsay are never fetched: a circle. The log asks for --trust-disk, which they have, and not for the follower's blocks. Also seen with empty disks and no restore, and with a committee of four of which two were replaced. Way out: `backup --partial` of the follower, and restore that.
 
-**Fix.** None yet. The fix of F1921 and F1923 caused this, and stays, since F1921 lost final blocks. Letting `follows_offers` count a majority of the latest known committee looks right, but needs a model check first.
+**Fix.** A producer also fetches once a majority of the latest committee that it knows has replied. The fix of F1921 and F1923 had caused this, and stays, since F1921 lost final blocks.
+Only fetching changes. Consensus still hears of a block once it is held, and the operator's word still needs a majority of the epoch that the producer has entered.
+The model has no followers, so it checks only that last rule. The simulator's `emptied_producers_take_a_followers_blocks_though_half_the_founders_have_left` checks the fetching.
 
-**Test.** [`branching/restored_stayers_never_fetch`](../../known-bugs/cases/branching/restored_stayers_never_fetch.py), which is expected to fail.
+**Test.** [`branching/restored_stayers_never_fetch`](../../known-bugs/cases/branching/restored_stayers_never_fetch.py).

@@ -307,9 +307,14 @@ impl Restart {
     /// That includes the wait for votes above the horizon. Witnesses that have restarted too may
     /// need this producer's answer before they vote, and it gives none while it is behind.
     pub(crate) fn may_overrule(&self) -> bool {
+        self.may_overrule_in(&self.committee)
+    }
+
+    /// The same, if it had entered the epoch of `committee`.
+    pub(crate) fn may_overrule_in(&self, committee: &Committee) -> bool {
         let is_recovering = matches!(self.state, State::Bounding(_) | State::Waiting(_));
-        let has_heard = || self.with_itself(&self.replied) >= self.committee.majority();
-        self.trust_disk && is_recovering && has_heard()
+        let heard = || members(committee, &self.replied) + usize::from(committee.has(self.me));
+        self.trust_disk && is_recovering && heard() >= committee.majority()
     }
 
     /// Gives up the recovery. It will vote only above `round`, and above all that it knows of.

@@ -271,6 +271,7 @@ impl Succession {
             if link.wants_handovers
                 && knows_less
                 && link.comparisons == 0
+                && !link.is_on_other_branch
                 && io.reached(link.handovers_ms)
             {
                 (link.wants_handovers, link.handovers_ms) = (false, io.uptime_ms + SHOW_GAP_MS);

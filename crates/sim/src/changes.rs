@@ -5,7 +5,7 @@
 
 use marrowgate_ledger::State;
 use marrowgate_types::{
-    Action, Body, Change, ChangeStep, Committee, Nonce, Params, Producer, ProducerId,
+    Action, Body, Change, ChangeStep, Committee, Nonce, Params, Producer, ProducerId, Rules,
 };
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::check::demand;
 use crate::faults::{Fault, Repair};
 use crate::setup::{address, pick};
-use crate::{Checked, Cluster, Report, Run, Seen, Setup};
+use crate::{Checked, Cluster, FIRST_SEED_WITH_NEW_RULES, Report, Run, Seen, Setup};
 
 /// The faults that lose nothing which has been synced.
 pub(crate) const FAULTS: [Fault; 13] = [
@@ -106,7 +106,10 @@ struct Goal {
 impl Run {
     pub(crate) fn of_changing_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let setup = Setup::draw_changing(&mut random, producers);
+        let mut setup = Setup::draw_changing(&mut random, producers);
+        if seed >= FIRST_SEED_WITH_NEW_RULES {
+            setup.rules = Rules::FOURTH;
+        }
         let mut run = Self::new(setup, random.random())?;
         let (founders, slot_ms) = (run.cluster.setup.producers, run.cluster.slot_ms());
         let kinds = random.random_range(1..=5);
@@ -177,6 +180,9 @@ impl Run {
             cluster.slot_ms() / if params.block_time_ms < cluster.slot_ms() { 1 } else { 2 };
         let faster = Change::Params(Box::new(Params { block_time_ms, ..params.clone() }));
         match kind {
+            0..=3 if state.rules() < Rules::FIFTH => {
+                Change::Rules { rules: Rules::FIFTH, release: "0.5.0".into() }
+            }
             0 => Change::Steward(address("user", cluster.random.random_range(0..3))),
             1..=3 if committee.size() > least => cluster.unseat(leaver.index()),
             1..=6 => cluster.next_seat().unwrap_or(faster),

@@ -19,10 +19,12 @@ pub const FIRST_SEED_WITH_STARVATION: u64 = 1_250_000;
 pub const FIRST_SEED_WITH_LARGE_RIVALS: u64 = 1_500_000;
 /// From this seed on, up to those with an upgrade, most of the traffic concerns members' accounts.
 pub const FIRST_SEED_WITH_MEMBERS: u64 = 1_750_000;
-/// From this seed on, a chain begins under the rules of the last release, and is upgraded among its faults.
+/// From this seed on, a chain begins under rules 3, and is upgraded to rules 4 among its faults.
 pub const FIRST_SEED_WITH_UPGRADE: u64 = 2_000_000;
 /// From this seed on, the operators change seats and parameters among a narrower set of faults.
 pub const FIRST_SEED_WITH_CHANGES: u64 = 3_000_000;
+/// From this seed to the next kind, such a chain begins under rules 4, and one of its changes brings rules 5.
+pub const FIRST_SEED_WITH_NEW_RULES: u64 = 3_500_000;
 /// From this seed on, a site is lost and the other operators restart the chain without it.
 pub const FIRST_SEED_WITH_EMERGENCY: u64 = 4_000_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a

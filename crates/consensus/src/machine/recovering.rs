@@ -54,6 +54,12 @@ impl Consensus {
         self.restart.may_overrule() && self.is_stalled()
     }
 
+    /// Whether it would be, once it had the blocks that lead to the latest committee that it knows.
+    /// Too many of its own epoch's producers may have left since.
+    pub fn would_trust_after_changes(&self) -> bool {
+        self.restart.may_overrule_in(self.committees.latest()) && self.is_stalled()
+    }
+
     /// Whether the chain stands still, and this producer's unproven disk may yet pass for sound.
     pub fn is_awaiting_proof(&self) -> bool {
         self.record.unproven && !self.record.behind && self.is_stalled()

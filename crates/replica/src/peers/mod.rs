@@ -86,6 +86,8 @@ pub(crate) struct Link {
     pub(crate) handovers_ms: u64,
     /// How many of its final blocks are being compared with this node's.
     pub(crate) comparisons: usize,
+    /// Whether one of them conflicts with this node's.
+    pub(crate) is_on_other_branch: bool,
     /// What the driver was last told, if anything.
     pub(crate) pace: Option<Option<Pace>>,
 }

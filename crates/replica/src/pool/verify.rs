@@ -59,6 +59,16 @@ fn join(parts: impl Iterator<Item = Claims>) -> Claims {
     Ok(parts.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
+/// Whether `message` shows a final block of an epoch that, for all this node knows, has yet to have one.
+fn may_be_of_restart(committees: &Committees, message: &marrowgate_consensus::Message) -> bool {
+    let marrowgate_consensus::Message::Proofs { entry: None, certificates } = message else {
+        return false;
+    };
+    let epoch = committees.latest().epoch();
+    !committees.is_settled()
+        && matches!(&certificates[..], [it] if it.phase == Phase::Finalize && it.block.round.epoch() == epoch)
+}
+
 impl Verifier {
     /// The verifier that this node would have if it knew just the committees that `other`'s does.
     #[must_use]
@@ -230,11 +240,17 @@ impl Verifier {
         if !is_producer && let marrowgate_consensus::Message::Anchor(offer) = message {
             return Self::certificate(committees, offer, None);
         }
-        // In a halt a producer shows its final block to every peer, since they may disagree on the seats.
+        // A producer shows its final block to every peer, since any may know a change of another branch.
         let is_proof = matches!(message, marrowgate_consensus::Message::Proofs { .. });
         let allowed = (is_producer || is_proof) && from.producer().is_some();
         require_seats(allowed, "only producers take part in consensus")?;
-        let mut claims = message.claims(committees)?;
+        let mut claims = match message.claims(committees) {
+            // The link must last until this node is shown the restart that has taken its last change's place.
+            Err(_) if may_be_of_restart(committees, message) => {
+                return Err(BadMessage::Misplaced("a final block may be of an emergency restart"));
+            }
+            claims => claims?,
+        };
         self.verified.sift(&mut claims);
         Ok(claims)
     }

@@ -132,7 +132,9 @@ impl Producer {
     }
 
     fn is_about_to_go_on(&self) -> bool {
-        self.consensus.is_about_to_trust() || self.consensus.is_awaiting_proof()
+        self.consensus.is_about_to_trust()
+            || self.consensus.would_trust_after_changes()
+            || self.consensus.is_awaiting_proof()
     }
 
     /// Once the others have gone on, a later block may be of a branch that they gave up.

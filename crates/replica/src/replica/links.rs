@@ -10,11 +10,9 @@ impl Replica {
         if !self.is_known_as(peer) {
             self.peers.disconnect(&mut self.port.io(), peer, "a seat has changed hands");
         } else if self.peers.open(&self.port.io(), peer) {
-            // This goes first, since the status makes a peer show its handovers. In a halt a producer may
-            // believe one who has a seat only by those.
-            if peer.producer().is_some() || self.stands_still() {
-                self.show_final(vec![peer]);
-            }
+            // This goes first, since the status makes a peer show its handovers. Any peer gets it, since
+            // the link may last until a halt, in which those are believed.
+            self.show_final(vec![peer]);
             self.send_status(vec![peer]);
         }
         if let Some(endpoint) = dialled {

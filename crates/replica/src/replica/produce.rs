@@ -49,10 +49,7 @@ impl Replica {
     }
 
     pub(super) fn hear_producer(&mut self, from: ProducerId, message: consensus::Message) {
-        // A leaver compares too, since it may still have its seat on a restored chain.
-        if let consensus::Message::Proofs { certificates, .. } = &message
-            && self.port.committees.latest().roster().contains(&self.config.key.address())
-        {
+        if let consensus::Message::Proofs { certificates, .. } = &message {
             for certificate in certificates {
                 self.with_syncer(|syncer, around| {
                     syncer.compare_final(around, certificate, Some(Peer::Producer(from)))

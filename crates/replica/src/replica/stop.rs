@@ -91,7 +91,7 @@ impl Replica {
         true
     }
 
-    /// Shows other producers this one's final block, for them to compare with theirs.
+    /// Shows peers this producer's final block, for them to compare with theirs.
     pub(super) fn show_final(&mut self, to: Vec<Peer>) {
         let ours = self.chain.finalized().certificate.clone();
         if let Some(ours) = ours.filter(|_| self.role.is_producer()) {

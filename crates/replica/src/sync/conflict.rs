@@ -1,7 +1,7 @@
 //! Noticing that two final blocks conflict.
 //!
 //! The tree finds a conflict with a later final block that it has fetched. This finds the others:
-//! - with a certificate. Producers show each other their final block whenever they link;
+//! - with a certificate. A producer shows its final block to every peer that it links to;
 //! - with the ancestors of a final block, as they are fetched;
 //! - with a state that the node would jump to. A jump keeps the node's final blocks as history, and
 //!   they may belong to a branch that was lost when the producers were restored. So it waits until
@@ -60,7 +60,7 @@ impl Syncer {
     }
 
     /// Compares a verified certificate with this node's final blocks. The peer that it comes `from` is
-    /// shown no handover meanwhile, since those may be of a branch that the peer has given up.
+    /// shown no handover meanwhile, nor after a conflict, since those may be of a branch that the peer has given up.
     pub(crate) fn compare_final(
         &mut self,
         around: &mut Around<'_>,
@@ -74,7 +74,7 @@ impl Syncer {
         // Along one chain, heights and rounds rise together.
         let order = theirs.height.cmp(&ours.height);
         if order.is_eq() || order != theirs.round.cmp(&ours.round) {
-            self.conflicts(around, theirs.height, theirs.hash);
+            self.differs(around, theirs, from);
         } else if order.is_lt() && self.conflict.lookups < MAX_LOOKUPS {
             let count = move |around: &mut Around<'_>, more| {
                 if let Some(link) = from.and_then(|it| around.peers.links.get_mut(&it)) {
@@ -89,7 +89,7 @@ impl Syncer {
                 syncer.conflict.lookups -= 1;
                 count(around, -1);
                 if logged.is_some_and(|ours| ours != theirs.hash) {
-                    syncer.conflicts(around, theirs.height, theirs.hash);
+                    syncer.differs(around, theirs, from);
                 }
             });
         }
@@ -216,6 +216,17 @@ impl Syncer {
             self.conflicts(around, ours.height, theirs);
         }
         ours.hash == theirs
+    }
+
+    /// A plain follower does not stop at a block that it is only shown, since its own branch may be the one
+    /// that stands. A leaver does, since it may still have its seat on the other.
+    fn differs(&mut self, around: &mut Around<'_>, theirs: BlockRef, from: Option<Peer>) {
+        if let Some(link) = from.and_then(|it| around.peers.links.get_mut(&it)) {
+            link.is_on_other_branch = true;
+        }
+        if from.is_none() || around.io.committee.roster().contains(&around.config.key.address()) {
+            self.conflicts(around, theirs.height, theirs.hash);
+        }
     }
 
     fn conflicts(&mut self, around: &mut Around<'_>, height: Height, hash: BlockHash) {

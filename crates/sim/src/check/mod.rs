@@ -248,8 +248,11 @@ impl Audit {
     /// Whether there are as many of those as two majorities have in common.
     fn may_fork(&self) -> bool {
         // Majorities of two committees in a row may have just one in common.
+        let moves = [Seen::SeatAdded, Seen::SeatRemoved, Seen::Restart];
+        let have_seats_moved = self.seats_change
+            && (moves.iter().any(|&it| self.counts[it] > 0) || self.is_handing_over());
         let common =
-            if self.seats_change { 1 } else { 2 * (self.producers / 2 + 1) - self.producers };
+            if have_seats_moved { 1 } else { 2 * (self.producers / 2 + 1) - self.producers };
         self.unreliable() >= common
     }
 

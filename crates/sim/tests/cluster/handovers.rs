@@ -2,9 +2,10 @@
 
 use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{Activity, ArchiveMessage, Message, Supply};
+use marrowgate_replica::{Activity, ArchiveMessage, Event, Message, Status, Supply};
 use marrowgate_types::{Address, Change, Params};
 
+use crate::ALICE;
 use crate::archive::recall_all;
 use crate::net::Net;
 
@@ -214,18 +215,76 @@ fn producers_that_make_blocks_final_take_no_change_of_another_branch() {
     // From a producer, before and after its height, and from a follower to a producer that has just started.
     for (from, slots) in [(3, 4), (3, 60), (4, 4)] {
         let mut net = Net::set_up(4, 1, |setup| (setup.seats_change, setup.seeds) = (true, 4));
-        net.pay(0, crate::ALICE, 1);
+        net.pay(0, ALICE, 1);
         net.run_slots(slots);
         if from == 4 {
             net.replace_disk(0, MemDisk::new());
             net.start(0);
             let peer = net.peer(from);
-            net.hand(0, marrowgate_replica::Event::Connected { peer, dialled: None });
+            net.hand(0, Event::Connected { peer, dialled: None });
         }
         net.deliver(from, 0, lost.clone());
         net.run_slots(20);
         assert_eq!(net.replica(0).committees().latest().epoch(), 0);
-        net.pay(0, crate::ALICE, 1);
-        net.until_paid(crate::ALICE, 2);
+        net.pay(0, ALICE, 1);
+        net.until_paid(ALICE, 2);
+    }
+}
+
+#[test]
+fn emptied_producers_take_a_followers_blocks_though_half_the_founders_have_left() {
+    let mut net = Net::set_up(4, 1, |setup| (setup.seats_change, setup.seeds) = (true, 4));
+    net.run_slots(4);
+    for (leaver, epoch) in [(3, 1), (2, 2)] {
+        let removal = net.unseat(leaver);
+        net.approve(&removal, 0);
+        net.until("the removal", 60_000, |net| net.final_state().epoch().number == epoch);
+        net.run_slots(8);
+    }
+    net.pay(0, ALICE, 1);
+    net.until_paid(ALICE, 1);
+    net.mid_slot();
+    (0..4).for_each(|at| net.kill(at));
+    for at in 0..2 {
+        net.replace_disk(at, MemDisk::new());
+        net.nodes[at].config.trust_disk = true;
+        net.start(at);
+    }
+    net.until("they vote", 120_000, |net| (0..2).all(|at| net.view(at).voting));
+    net.pay(0, ALICE, 1);
+    net.until_paid(ALICE, 2);
+}
+
+#[test]
+fn a_follower_shows_no_change_to_a_producer_of_another_branch_and_does_not_stop_for_it() {
+    for is_other in [false, true] {
+        let chain = || Net::set_up(4, 1, |setup| (setup.seats_change, setup.seeds) = (true, 4));
+        let (mut net, mut other) = (chain(), chain());
+        if is_other {
+            other.pay(0, ALICE, 1);
+        }
+        other.run_slots(4);
+        net.run_slots(8);
+        net.approve(&Change::Steward(Address([7; 32])), 1);
+        net.until("the change", 60_000, |net| net.view(4).finalized.block.round.epoch() == 1);
+        let upstream = net.view(4).peers[0].peer;
+        let from = (0..4).find(|&at| net.peer(at) == upstream).unwrap();
+        let certificates = other.view(0).finalized.certificate.into_iter().collect();
+        let proofs = consensus::Message::Proofs { entry: None, certificates };
+        let is_shown = std::rc::Rc::new(std::cell::Cell::new(false));
+        let note = is_shown.clone();
+        net.tamper = Some(Box::new(move |sender, to, message| match message {
+            Message::Handovers { .. } if (sender, to) == (4, from) => {
+                note.set(true);
+                None
+            }
+            Message::Status(status) if (sender, to) == (from, 4) => {
+                Some(Message::Status(Status { epoch: 0, ..status }))
+            }
+            _ => Some(message),
+        }));
+        net.deliver(from, 4, Message::Consensus(proofs));
+        net.run_slots(8);
+        assert_eq!(is_shown.get(), !is_other);
     }
 }

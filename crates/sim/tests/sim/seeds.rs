@@ -2,8 +2,8 @@
 
 use marrowgate_sim::{
     FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY, FIRST_SEED_WITH_LARGE_RIVALS,
-    FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION,
-    FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
+    FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_NEW_RULES, FIRST_SEED_WITH_READ_ERRORS,
+    FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -53,7 +53,7 @@ fn seeds_with_members_accounts_let_only_their_keys_spend_and_conserve_money() {
 }
 
 #[test]
-fn chains_cross_to_the_current_rules_among_their_faults() {
+fn chains_cross_to_rules_4_among_their_faults() {
     let sweep = passes((FIRST_SEED_WITH_UPGRADE..).take(400), None);
     for seen in Seen::OF_UPGRADES.into_iter().chain([Seen::Dividend, Seen::StateSync]) {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
@@ -66,6 +66,15 @@ fn chains_cross_to_the_current_rules_among_their_faults() {
 fn seats_and_parameters_change_among_the_faults() {
     let sweep = passes((FIRST_SEED_WITH_CHANGES..).take(150), None);
     for seen in Seen::OF_CHANGES.into_iter().chain([Seen::StateSync, Seen::Recalled]) {
+        assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
+    }
+}
+
+#[test]
+fn chains_cross_to_rules_5_among_their_faults() {
+    let sweep = passes((FIRST_SEED_WITH_NEW_RULES..).take(40), None);
+    assert!(sweep.seeds[Seen::Migration] >= 20, "too few crossed:\n{sweep}");
+    for seen in [Seen::MigrationUnderComputation, Seen::MigrationUnderLine] {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
 }
