@@ -9,7 +9,7 @@ week's backup has that account, and the homes have all else. But `restore` does 
 chunks, so it refuses, and names `--partial`. With that each goes back to the backup's block, and waits there,
 asking for the `--trust-disk` that it has been given. With --control no state is damaged.
 
-**Cause.** `restore` does not fill a home's damaged state with a backup's chunks. Why the producers then wait has not been traced.
+**Cause.** `restore` does not fill a home's damaged state with a backup's chunks. `--partial` takes the state back to the backup's block, but the log keeps its later final blocks, with a gap before them. So the producers know of a final block that none can reach, and rightly do not replace it.
 
 **Fix.** None has been tried.
 

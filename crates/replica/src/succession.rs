@@ -248,20 +248,22 @@ impl Succession {
     /// Shows each peer the handovers that it says it lacks, and that the last is over. One that was
     /// cut off while it left would otherwise go on taking itself for a producer, whom nobody feeds.
     ///
-    /// A producer's word is believed, so it shows only what it holds.
+    /// A producer's word is believed, so it shows only what it holds. A follower shows no more than that to
+    /// a producer, since only its own blocks tell whether they are on one branch. The exception is a producer
+    /// that seeks the chain, which must be able to check every offer.
     pub(crate) fn show(&self, io: &mut Io<'_>, peers: &mut Peers, tree: &Tree) -> Result<(), Halt> {
         if self.handovers.is_empty() {
             return Ok(());
         }
         let latest = self.committees.latest().epoch();
-        let (shown, last_final) = match io.is_producer() {
-            true => {
-                (self.held(&tree.trunk.confirmed().state)?, &tree.trunk.finalized().certificate)
-            }
-            false => (self.handovers.len(), &tree.best_final),
-        };
-        let settled = last_final.as_ref().filter(|it| it.block.round.epoch() == latest);
+        let held = self.held(&tree.trunk.confirmed().state)?;
         for (&peer, link) in &mut peers.links {
+            let is_for_voter = peer.producer().is_some() && !link.status.seeks_chain;
+            let (shown, last_final) = match io.is_producer() || is_for_voter {
+                true => (held, &tree.trunk.finalized().certificate),
+                false => (self.handovers.len(), &tree.best_final),
+            };
+            let settled = last_final.as_ref().filter(|it| it.block.round.epoch() == latest);
             let Status { mut epoch, is_handing_over, .. } = link.status;
             // Its last handover may be one whose place a restart has taken.
             let is_restart = self.handover(epoch).is_some_and(|it| it.pledges().is_some());
