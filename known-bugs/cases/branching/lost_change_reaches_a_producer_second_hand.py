@@ -1,8 +1,8 @@
 """A follower of the restored chain passes on a given-up change, and a rebuilt producer believes it.
 
-As in follower_unseats_a_rebuilt_producer, but a second follower is on the restored chain, and has the first among
-its seeds. In the halt it takes the lost change from that one, and shows it to the producer, whose final block it
-shares. With --control the first follower stays off.
+As in follower_unseats_a_rebuilt_producer, but a second follower is on the restored chain, and has the first
+among its seeds. In the halt it takes the lost change from that one, and shows it to the producer, whose final
+block it shares. With --control the first follower stays off.
 """
 
 from harness.case import CONTROL, WORK, say, until, verdict
