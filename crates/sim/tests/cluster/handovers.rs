@@ -2,7 +2,7 @@
 
 use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{Activity, ArchiveMessage, Event, Message, Status, Supply};
+use marrowgate_replica::{Activity, ArchiveMessage, Event, Message, Relation, Status, Supply};
 use marrowgate_types::{Address, Change, Params};
 
 use crate::ALICE;
@@ -267,7 +267,10 @@ fn a_follower_shows_no_change_to_a_producer_of_another_branch_and_does_not_stop_
         net.run_slots(8);
         net.approve(&Change::Steward(Address([7; 32])), 1);
         net.until("the change", 60_000, |net| net.view(4).finalized.block.round.epoch() == 1);
-        let upstream = net.view(4).peers[0].peer;
+        net.run_slots(4);
+        net.mid_slot();
+        let peers = net.view(4).peers;
+        let upstream = peers.iter().find(|it| it.relation == Relation::Upstream).unwrap().peer;
         let from = (0..4).find(|&at| net.peer(at) == upstream).unwrap();
         let certificates = other.view(0).finalized.certificate.into_iter().collect();
         let proofs = consensus::Message::Proofs { entry: None, certificates };
