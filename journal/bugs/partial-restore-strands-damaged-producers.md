@@ -11,6 +11,8 @@ asking for the `--trust-disk` that it has been given. With --control no state is
 
 **Cause.** `restore` does not fill a home's damaged state with a backup's chunks. `--partial` takes the state back to the backup's block, but the log keeps its later final blocks, with a gap before them. So the producers know of a final block that none can reach, and rightly do not replace it.
 
-**Fix.** None has been tried.
+**Fix.** Where no whole state leads to the last block, `restore` fills a damaged one with the chunks of every source's states. Hashes prove them.
 
-**Test.** [`salvage/partial_restore_strands_damaged_producers`](../../known-bugs/cases/salvage/partial_restore_strands_damaged_producers.py), which is expected to fail.
+**Left.** By reading, a part that has changed since every backup cannot be mended so. `--partial` then still leaves producers that wait, though it says that `--trust-disk` gives the later blocks up. Their `data` must be moved aside first.
+
+**Test.** [`salvage/partial_restore_strands_damaged_producers`](../../known-bugs/cases/salvage/partial_restore_strands_damaged_producers.py).
