@@ -1,9 +1,9 @@
-"""`restore` copies an archive's index by account into a node that is no archive, and fails if that lacks room.
+"""`restore` copies an index by account into a node that is no archive, and fails if that lacks room.
 
-A chain has given up a segment, so the full backup of its archive holds the index. A producer that is no archive
-loses its disk, and gets a new one with room for one and a half times what it had. `restore` first copies the
-index, which this node would never open, and fills the disk. Every further try does the same, and the node does
-not start meanwhile. With --control the backup is the producer's own, which has no index.
+A chain has given up a segment, so the full backup of its archive holds the index. A producer that is no
+archive loses its disk, and gets a new one with room for one and a half times what it had. `restore` first
+copies the index, which this node would never open, and fills the disk. Every further try does the same, and
+the node does not start meanwhile. With --control the backup is the producer's own, which has no index.
 """
 
 import shutil
