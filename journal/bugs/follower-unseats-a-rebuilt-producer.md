@@ -14,6 +14,7 @@ follower stays off.
 
 **Fix.** Every node compares the final block that a producer shows it, and after a conflict shows that producer no handover. The exception for plain followers is gone.
 Such a follower does not stop for the conflict. Otherwise a producer that returns from the lost branch could stop the followers of the branch that stands.
+The first attempt missed `--leaver`, where the follower takes the producer for a follower and passed its block over. So the block of anyone who has had a seat is compared.
 
 **Other ways.** Marking a rebuilt producer as having gone back would miss one that merely lagged, and would strand it if it slept while all its colleagues were replaced.
 

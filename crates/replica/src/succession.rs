@@ -70,6 +70,11 @@ pub(crate) fn moves_seats(change: &Change) -> bool {
     matches!(change, Change::AddProducer(_) | Change::RemoveProducer(_) | Change::Restart(_))
 }
 
+/// Whether `peer` has a seat or has had one, which it may still have on another branch.
+pub(crate) fn has_had_seat(committees: &Committees, peer: Peer) -> bool {
+    committees.key(peer).is_some_and(|key| committees.latest().roster().contains(&key))
+}
+
 impl Succession {
     pub(crate) fn open(config: &Config, disk: &dyn Disk, tree: &Tree) -> Result<Self, Halt> {
         let mut this = Self {
@@ -258,7 +263,7 @@ impl Succession {
         let latest = self.committees.latest().epoch();
         let held = self.held(&tree.trunk.confirmed().state)?;
         for (&peer, link) in &mut peers.links {
-            let is_for_voter = peer.producer().is_some() && !link.status.seeks_chain;
+            let is_for_voter = has_had_seat(&self.committees, peer) && !link.status.seeks_chain;
             let (shown, last_final) = match io.is_producer() || is_for_voter {
                 true => (held, &tree.trunk.finalized().certificate),
                 false => (self.handovers.len(), &tree.best_final),

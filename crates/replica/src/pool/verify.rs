@@ -17,6 +17,7 @@ use crate::limits::{
     MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HANDOVERS, MAX_HOLDS,
     MAX_RECEIPTS, MAX_REFERRALS, batch_weight,
 };
+use crate::succession::has_had_seat;
 use crate::wire::piece::Piece;
 use crate::{
     BadMessage, Endpoint, Exchange, HeldBatch, Message, Peer, Pool, Refusal, Request, Response,
@@ -242,7 +243,8 @@ impl Verifier {
         }
         // A producer shows its final block to every peer, since any may know a change of another branch.
         let is_proof = matches!(message, marrowgate_consensus::Message::Proofs { .. });
-        let allowed = (is_producer || is_proof) && from.producer().is_some();
+        let allowed =
+            is_producer && from.producer().is_some() || is_proof && has_had_seat(committees, from);
         require_seats(allowed, "only producers take part in consensus")?;
         let mut claims = match message.claims(committees) {
             // The link must last until this node is shown the restart that has taken its last change's place.

@@ -305,11 +305,7 @@ impl Replica {
             {
                 self.hear_offer(from, &offer);
             }
-            Message::Consensus(message) => {
-                if let Some(from) = from.producer() {
-                    self.hear_producer(from, message);
-                }
-            }
+            Message::Consensus(message) => self.hear_producer(from, message),
             Message::Abridged(abridged) => {
                 self.with_producer(|it, around| it.hear_abridged(around, from, abridged));
             }

@@ -1,7 +1,6 @@
 //! Where a producer's part meets the rest of the node.
 
 use marrowgate_consensus as consensus;
-use marrowgate_types::ProducerId;
 
 use super::Replica;
 use crate::chain::Naming;
@@ -48,15 +47,18 @@ impl Replica {
         self.with_producer(|producer, _| producer.consensus.saved());
     }
 
-    pub(super) fn hear_producer(&mut self, from: ProducerId, message: consensus::Message) {
+    /// Takes a message from one that has a seat, or takes itself to have one.
+    pub(super) fn hear_producer(&mut self, from: Peer, message: consensus::Message) {
         if let consensus::Message::Proofs { certificates, .. } = &message {
             for certificate in certificates {
                 self.with_syncer(|syncer, around| {
-                    syncer.compare_final(around, certificate, Some(Peer::Producer(from)))
+                    syncer.compare_final(around, certificate, Some(from))
                 });
             }
         }
-        self.with_producer(|producer, around| producer.hear(around, from, message));
+        if let Some(from) = from.producer() {
+            self.with_producer(|producer, around| producer.hear(around, from, message));
+        }
     }
 
     pub(super) fn produce(&mut self) -> Result<(), Halt> {

@@ -219,12 +219,13 @@ impl Syncer {
     }
 
     /// A plain follower does not stop at a block that it is only shown, since its own branch may be the one
-    /// that stands. A leaver does, since it may still have its seat on the other.
+    /// that stands. A leaver does, since it may still have its seat on the other. Nobody stops on a leaver's word.
     fn differs(&mut self, around: &mut Around<'_>, theirs: BlockRef, from: Option<Peer>) {
         if let Some(link) = from.and_then(|it| around.peers.links.get_mut(&it)) {
             link.is_on_other_branch = true;
         }
-        if from.is_none() || around.io.committee.roster().contains(&around.config.key.address()) {
+        let has_had_seat = around.io.committee.roster().contains(&around.config.key.address());
+        if from.is_none_or(|it| has_had_seat && it.producer().is_some()) {
             self.conflicts(around, theirs.height, theirs.hash);
         }
     }
