@@ -1,9 +1,9 @@
 """`backup` and `backup verify` call an index by account of 0.4.0 sound without reading it.
 
-An archive of 0.4.0 has given up a segment, and its index has a bad sector. Its operator stops it, installs this
-release, and makes the full backup that the changelog asks for, which is to fail if the index is damaged. Both
-commands succeed. An archive that is restored from that backup cannot list Ann's payment. With --control the
-sector goes bad after the node has converted the index, and `backup` fails as it should.
+An archive of 0.4.0 has given up a segment, and its index has a bad sector. Its operator stops it, installs
+this release, and makes the full backup that the changelog asks for, which is to fail if the index is
+damaged. Both commands succeed. An archive that is restored from that backup cannot list Ann's payment. With
+--control the sector goes bad after the node has converted the index, and `backup` fails as it should.
 """
 
 from harness.addresses import someone
