@@ -119,11 +119,14 @@ mod methods {
         lists::load(&order, &chunk);
     }
 
-    /// Removes a list that is neither paid nor proposed.
+    /// Removes a list that is neither paid nor proposed, or whose id has gone to another payment.
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn discard_list(order: Order) {
         require!(!is_paid(&order), "this list has been paid");
         let action = FundAction { order, revision: None };
+        if PAYMENTS.contains(&action.order.id) {
+            APPROVALS.drop_futile(&action);
+        }
         require!(!APPROVALS.is_pending(&action), "this list is proposed: revoke that first");
         lists::discard(&action.order);
     }

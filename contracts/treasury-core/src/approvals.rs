@@ -429,6 +429,16 @@ impl<A: Action> Approvals<A> {
         true
     }
 
+    /// Ends the proposal, if there is one, of an `action` that can never be taken and has no record date.
+    pub fn drop_futile(&self, action: &A) {
+        let term = self.register.term().number;
+        let key = (term, proposal_id(context().contract, term, action));
+        if self.proposals.contains(&key) {
+            self.proposals.remove(&key);
+            self.abandon(&key.1);
+        }
+    }
+
     /// Records that the board has given up an action which it had begun.
     pub fn abandon(&self, id: &ProposalId) {
         ABANDONED.insert(id, &());

@@ -3,6 +3,7 @@
 //! It can be interrupted anywhere. Importing the same sheet again sends only what is missing.
 
 mod leavers;
+mod moved;
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
@@ -280,6 +281,9 @@ pub async fn plan_import(
     check_each_payable(client, sheet.iter()).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
     let (mut plan, mut unfinished) = compare(&reader, sheet, replaced, &mut progress).await?;
+    if replaced == Replaced::Restore && unfinished.is_none() {
+        moved::check(&reader, sheet).await?;
+    }
     let leavers = (replaced == Replaced::Restore).then(|| Leavers::of(&plan)).flatten();
     if let Some(leavers) = &leavers {
         (plan, unfinished) =

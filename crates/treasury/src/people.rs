@@ -56,6 +56,11 @@ pub enum Unsure {
     )]
     MayHaveLeft(String),
     #[error(
+        "an import has moved member {id:?} from {earlier}, and a row with no address would leave them at \
+         {present}. That may be the mistake which you are undoing, so write the right address in the row"
+    )]
+    MayBeMisplaced { id: String, earlier: Address, present: Address },
+    #[error(
         "member {id:?} is not in the register, but {twin:?} is: write the id as it is there. For a new \
          member with this id, give an address, or write `new` as their address"
     )]

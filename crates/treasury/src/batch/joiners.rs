@@ -62,7 +62,8 @@ impl<'a> Search<'a> {
         let regrouped = self.by_unbroken.get(&unbroken(known)).into_iter().flatten();
         let regrouped = regrouped.filter(|id| signs(id) != signs(known));
         let shortened = as_decimal(known).and_then(|it| self.by_spelling.get(&spelling(it)));
-        let all = respelt.chain(regrouped).chain(shortened.into_iter().flatten());
+        let rounded = as_rounded(known).filter_map(|it| self.by_unbroken.get(&it)).flatten();
+        let all = respelt.chain(regrouped).chain(shortened.into_iter().flatten()).chain(rounded);
         self.found.respelt.extend(all.map(|&id| (id, known.to_owned())));
         if !self.by_series.is_empty()
             && let Some(series) = Series::of(known)
@@ -83,6 +84,16 @@ fn as_decimal(id: &str) -> Option<&str> {
     let (whole, fraction) = id.split_once(['.', ','])?;
     let is_number = whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit());
     (is_number && fraction.ends_with('0')).then(|| id.trim_end_matches('0'))
+}
+
+/// What a spreadsheet saves of a number of over 15 digits. Some cut it off, and others round it.
+fn as_rounded(id: &str) -> impl Iterator<Item = String> {
+    let number = id.parse::<u128>().ok();
+    let step = number.and_then(|it| it.checked_ilog10()?.checked_sub(14)).map(|it| 10u128.pow(it));
+    let lossy = number.zip(step).filter(|(number, step)| number % step != 0);
+    lossy.into_iter().flat_map(|(number, step)| {
+        [0, step / 2].map(|half| (number.saturating_add(half) / step * step).to_string())
+    })
 }
 
 fn signs(id: &str) -> String {
@@ -156,6 +167,7 @@ mod tests {
             ("M-17", &["M\u{2011}17", "M–17", "m 17", "M17", "M-017"]),
             ("1234 0678", &["12340678", "1234-0678", "12 340 678"]),
             ("1.10", &["1.1", "1,1"]),
+            ("6011000990139457", &["6011000990139450", "6011000990139460"]),
             ("O'Brien", &["OBrien", "O Brien"]),
         ] {
             for id in forms {
