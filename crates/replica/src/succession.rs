@@ -70,6 +70,11 @@ pub(crate) fn moves_seats(change: &Change) -> bool {
     matches!(change, Change::AddProducer(_) | Change::RemoveProducer(_) | Change::Restart(_))
 }
 
+/// Whether `peer` has a seat or has had one, which it may still have on another branch.
+pub(crate) fn has_had_seat(committees: &Committees, peer: Peer) -> bool {
+    committees.key(peer).is_some_and(|key| committees.latest().roster().contains(&key))
+}
+
 impl Succession {
     pub(crate) fn open(config: &Config, disk: &dyn Disk, tree: &Tree) -> Result<Self, Halt> {
         let mut this = Self {
@@ -248,20 +253,22 @@ impl Succession {
     /// Shows each peer the handovers that it says it lacks, and that the last is over. One that was
     /// cut off while it left would otherwise go on taking itself for a producer, whom nobody feeds.
     ///
-    /// A producer's word is believed, so it shows only what it holds.
+    /// A producer's word is believed, so it shows only what it holds. A follower shows no more than that to
+    /// a producer, since only its own blocks tell whether they are on one branch. The exception is a producer
+    /// that seeks the chain, which must be able to check every offer.
     pub(crate) fn show(&self, io: &mut Io<'_>, peers: &mut Peers, tree: &Tree) -> Result<(), Halt> {
         if self.handovers.is_empty() {
             return Ok(());
         }
         let latest = self.committees.latest().epoch();
-        let (shown, last_final) = match io.is_producer() {
-            true => {
-                (self.held(&tree.trunk.confirmed().state)?, &tree.trunk.finalized().certificate)
-            }
-            false => (self.handovers.len(), &tree.best_final),
-        };
-        let settled = last_final.as_ref().filter(|it| it.block.round.epoch() == latest);
+        let held = self.held(&tree.trunk.confirmed().state)?;
         for (&peer, link) in &mut peers.links {
+            let is_for_voter = has_had_seat(&self.committees, peer) && !link.status.seeks_chain;
+            let (shown, last_final) = match io.is_producer() || is_for_voter {
+                true => (held, &tree.trunk.finalized().certificate),
+                false => (self.handovers.len(), &tree.best_final),
+            };
+            let settled = last_final.as_ref().filter(|it| it.block.round.epoch() == latest);
             let Status { mut epoch, is_handing_over, .. } = link.status;
             // Its last handover may be one whose place a restart has taken.
             let is_restart = self.handover(epoch).is_some_and(|it| it.pledges().is_some());
@@ -271,6 +278,7 @@ impl Succession {
             if link.wants_handovers
                 && knows_less
                 && link.comparisons == 0
+                && !link.is_on_other_branch
                 && io.reached(link.handovers_ms)
             {
                 (link.wants_handovers, link.handovers_ms) = (false, io.uptime_ms + SHOW_GAP_MS);

@@ -17,6 +17,7 @@ use crate::limits::{
     MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HANDOVERS, MAX_HOLDS,
     MAX_RECEIPTS, MAX_REFERRALS, batch_weight,
 };
+use crate::succession::has_had_seat;
 use crate::wire::piece::Piece;
 use crate::{
     BadMessage, Endpoint, Exchange, HeldBatch, Message, Peer, Pool, Refusal, Request, Response,
@@ -57,6 +58,16 @@ fn short<'a>(endpoints: impl IntoIterator<Item = &'a Endpoint>) -> Result<(), Ba
 
 fn join(parts: impl Iterator<Item = Claims>) -> Claims {
     Ok(parts.collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+/// Whether `message` shows a final block of an epoch that, for all this node knows, has yet to have one.
+fn may_be_of_restart(committees: &Committees, message: &marrowgate_consensus::Message) -> bool {
+    let marrowgate_consensus::Message::Proofs { entry: None, certificates } = message else {
+        return false;
+    };
+    let epoch = committees.latest().epoch();
+    !committees.is_settled()
+        && matches!(&certificates[..], [it] if it.phase == Phase::Finalize && it.block.round.epoch() == epoch)
 }
 
 impl Verifier {
@@ -230,11 +241,18 @@ impl Verifier {
         if !is_producer && let marrowgate_consensus::Message::Anchor(offer) = message {
             return Self::certificate(committees, offer, None);
         }
-        // In a halt a producer shows its final block to every peer, since they may disagree on the seats.
+        // A producer shows its final block to every peer, since any may know a change of another branch.
         let is_proof = matches!(message, marrowgate_consensus::Message::Proofs { .. });
-        let allowed = (is_producer || is_proof) && from.producer().is_some();
+        let allowed =
+            is_producer && from.producer().is_some() || is_proof && has_had_seat(committees, from);
         require_seats(allowed, "only producers take part in consensus")?;
-        let mut claims = message.claims(committees)?;
+        let mut claims = match message.claims(committees) {
+            // The link must last until this node is shown the restart that has taken its last change's place.
+            Err(_) if may_be_of_restart(committees, message) => {
+                return Err(BadMessage::Misplaced("a final block may be of an emergency restart"));
+            }
+            claims => claims?,
+        };
         self.verified.sift(&mut claims);
         Ok(claims)
     }
