@@ -40,7 +40,7 @@ These had been open bugs in 0.3.0, and left its known issues in 0.4.0 (a9). They
 
 | | The promise | Today | What shows it |
 | --- | --- | --- | --- |
-| a6 | A wiped producer recovers by itself while half are up on their own disks. | Not in a bare majority of an even number, if another of it has restarted. An odd number always needed one more. | `admitted/wiped_in_a_bare_majority`, run, shows the odd case |
+| a6 | A wiped producer recovers by itself while half are up on their own disks. | Not in a bare majority of an even number, if another of it has restarted. An odd number always needed one more. | Run with three of four: no blocks for 25 s after such a restart, and a recovery without it. `admitted/wiped_in_a_bare_majority` has the odd case |
 | a7 | A minority of wrong clocks cannot move the chain's time. | In a bare majority, one wrong clock misdates blocks. | `record/slow_clock_dates_blocks_early`, run: 31 s early. No case shows a late date |
 | a8 | An unmarked answer is always fresh. | Not for three slots after a pause that no clock shows. | No test |
 | a8 | A second node with one key exits. | The two may vote twice until one sees the other's vote. | The manual; not tried |
