@@ -351,10 +351,24 @@ pub(super) fn condition(
         if group(disk, payments, place)?.is_none() {
             let name = file_name(decoded::<(Height, Position)>(&row)?.0);
             let file = disk.find(&name).map_err(DiskError::io(&name))?;
-            return Ok(file.map_or(Condition::Dropped, |_| Condition::Damaged));
+            let is_dropped = file.is_none() && may_have_dropped(disk, &name)?;
+            return Ok(if is_dropped { Condition::Dropped } else { Condition::Damaged });
         }
     }
     Ok(Condition::Sound)
+}
+
+/// Whether the missing file `name` can have been deleted for room. Only the oldest go, and only while the
+/// rest are nearly too large.
+fn may_have_dropped(disk: &dyn Disk, name: &str) -> Result<bool, DiskError> {
+    let mut bytes = 0;
+    for kept in disk.list().map_err(DiskError::io("lines"))? {
+        if kept.starts_with("from-") && *kept < *name {
+            return Ok(false);
+        }
+        bytes += disk.open(&kept).and_then(|it| it.size()).map_err(DiskError::io(&kept))?;
+    }
+    Ok(bytes > KEPT_BYTES / 2)
 }
 
 /// The group that holds `place`, if it is kept and sound. Its block gives the same lines.

@@ -1,0 +1,11 @@
+# F2368: refused restore upgrades a home
+
+**Found by** an independent, model-run test of upgrades and restores.
+
+**How it showed.** After a `restore` that refused, release 0.3.0 no longer started on its home.
+
+**Cause.** `restore` opens the home's disk, which writes the new format, before it has checked the backups.
+
+**Fix.** None has been tried.
+
+**Test.** [`crossings/refused_restore_upgrades_a_home`](../../known-bugs/cases/crossings/refused_restore_upgrades_a_home.py), which is expected to fail.
