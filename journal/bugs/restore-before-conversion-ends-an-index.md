@@ -15,5 +15,6 @@ Only the blocks before the first difference are stamped, and the index then goes
 [A second case](../../known-bugs/cases/salvage/converted_index_drops_a_lost_branch.py) has payments on both branches.
 
 **Cost.** The conversion still waits until the chain is as long as the old index, and histories wait with it. Branches that part within the given-up blocks, with no transaction on either since, cannot be told apart.
+An index of 0.3.0 has no lines, so it is still set aside.
 
 **Test.** [`salvage/restore_before_conversion_ends_an_index`](../../known-bugs/cases/salvage/restore_before_conversion_ends_an_index.py).

@@ -170,7 +170,11 @@ impl Migration {
             &Stage::Blocks(mut height) if height <= self.tip.height => {
                 let start = Instant::now();
                 let is_other = |it: Summary| it.reference.hash != self.tip.hash;
-                if height == Height(1) && read(self.tip.height)?.is_some_and(is_other) {
+                // The index of 0.3.0 has no lines either, so nothing would show where it parts.
+                if height == Height(1)
+                    && self.has_events
+                    && read(self.tip.height)?.is_some_and(is_other)
+                {
                     self.course = Course::Parting;
                 }
                 while height <= self.tip.height
