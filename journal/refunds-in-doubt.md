@@ -14,8 +14,8 @@ Always paying X never pays another person, but it pays a lost key in the second 
 
 ## What the fund does
 
-It refunds by itself only if the member still has X, or if nobody else has ever had X and nobody has been moved away from the member's present address. The last condition catches a move that was undone.
-Otherwise it refuses, until an officer or a clerk has named the owner with `assign_cash_out`. They can name only someone who has had X, or X itself. The bank's file asks in the same cases.
+It refunds by itself only if the member has X and nobody else has had it since the request, or if nobody else has ever had X and nobody has been moved away from the member's present address. The last condition catches a move that was undone.
+Otherwise it refuses, until an officer or a clerk has named the owner with `assign_cash_out`. They can name only someone who has had X, or X itself. The bank's file asks in the same cases, unless the member has X again.
 No stored request changes, so those of 0.4.0 are treated alike.
 
 An undone import could be told from a correction in most stories, by whether a member went back to an earlier address. That was left out, because an undoing can be the mistake too.
@@ -30,3 +30,4 @@ The fund grew by 4 KB. My first version read the address's records twice, and 50
 ## Tests
 
 `crates/treasury/tests/model/refunds.rs` tells stories in which it is known who really has each key. It demands only that the coins reach that person, at once or after the office's word.
+My first rule trusted any member who had X again. It passed 40 stories, but 400 more showed a second slip that gives a lost key back to the same wrong member.

@@ -15,7 +15,7 @@ use marrowgate_treasury_types::{
     BankRun, CashOut, CashOutStage, Cause, Digest, MAX_RETURNS, Payee, Stamp,
 };
 use treasury_core::Added;
-use treasury_core::layout::{HANDOVERS, HOLDINGS, LATEST, MOVED_FROM, MOVES};
+use treasury_core::layout::{Departure, HANDOVERS, HOLDINGS, LATEST, MOVED_FROM, MOVES};
 
 use crate::REGISTER;
 
@@ -111,25 +111,27 @@ impl Found {
         moved_to(self.1).unwrap_or(self.0.address)
     }
 
-    /// Whether anyone but that member may have asked. It is not so while they have the key. After that it is,
-    /// if another has ever had it, or if their next address has been left before, as when a mistake is undone.
+    /// Whether anyone but that member may have asked. While they have the key, it is so if another has had it
+    /// since. After that it is, if another has ever had it, or if their next address has been left before, as
+    /// when a mistake is undone.
     fn is_in_doubt(&self, members_address: &Address) -> bool {
-        let &Self(CashOut { ref address, .. }, member, _) = self;
+        let &Self(CashOut { ref address, time_ms, .. }, member, _) = self;
         // A return prepays few units, so this reads each record once.
-        let last = match HOLDINGS.at(REGISTER.0).get(address) {
-            Some(holding) => return holding.number() != member,
-            None => REGISTER.departure(address).filter(|it| it.number() == member),
-        };
-        last.is_none_or(|last| {
-            REGISTER.cause(&last) != Cause::Left
-                && (self.earlier_holders().any(|it| it != member)
-                    || MOVED_FROM.at(REGISTER.0).contains(members_address))
-        })
+        let holder = HOLDINGS.at(REGISTER.0).get(address).map(|it| it.number());
+        let Some(last) = REGISTER.departure(address) else { return holder != Some(member) };
+        let has_it = holder.is_some() || REGISTER.cause(&last) == Cause::Left;
+        let since = has_it.then_some(time_ms);
+        holder.unwrap_or_else(|| last.number()) != member
+            || self
+                .earlier_holders()
+                .chain([last])
+                .any(|it| it.number() != member && it.time_ms() >= since)
+            || !has_it && MOVED_FROM.at(REGISTER.0).contains(members_address)
     }
 
-    /// The numbers of those who had the key that asked before the last to give it up.
-    fn earlier_holders(&self) -> impl Iterator<Item = u64> {
-        HANDOVERS.at(REGISTER.0).iter_under(&self.0.address).map(|it| it.1.number())
+    /// Those who had the key that asked before the last to give it up.
+    fn earlier_holders(&self) -> impl Iterator<Item = Departure> {
+        HANDOVERS.at(REGISTER.0).iter_under(&self.0.address).map(|it| it.1)
     }
 
     /// Where its coins go back to, unless that is in doubt.
@@ -206,9 +208,10 @@ pub(crate) fn assign(number: u64, to: Address) {
     let needs_a_word = found.owner().is_none() || ASSIGNED.contains(&number);
     require!(needs_a_word, "there is no doubt whose this cash-out is");
     let owner = REGISTER.owner_of(&to).map(|it| it.0);
-    let last = REGISTER.departure(&found.0.address).map(|it| it.number());
+    let last = REGISTER.departure(&found.0.address);
     require!(
-        to == found.0.address || found.earlier_holders().chain(last).any(|it| Some(it) == owner),
+        to == found.0.address
+            || found.earlier_holders().chain(last).any(|it| Some(it.number()) == owner),
         "give the present address of a member who has had the one that asked, or else that one itself"
     );
     ASSIGNED.insert(&number, &(owner, to));
@@ -268,7 +271,9 @@ pub(crate) fn page(after: u64) -> Vec<(CashOut, Option<String>)> {
     for number in (after..LAST_NUMBER.get().unwrap_or(0)).take(PER_PAGE) {
         let found = Found::of(number + 1);
         let present = found.members_address();
-        let (is_theirs, Found(cash_out, member, _)) = (found.owner() == Some(present), found);
+        // Undoing one mistaken import must not put every waiting payment in doubt.
+        let is_theirs = found.owner().unwrap_or(found.0.address) == present;
+        let Found(cash_out, member, _) = found;
         let id =
             REGISTER.owner_of(&present).filter(|it| is_theirs && it.0 == member).map(|it| it.1.id);
         let id = id.filter(|id| *id == cash_out.member && !REGISTER.was_anothers(id, member));

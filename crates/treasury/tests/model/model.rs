@@ -383,7 +383,8 @@ impl Model {
                 require(fits, Rule::OnlyAsOffered)?;
                 let person = self.register.owner_of(at.sender).ok_or(Rule::MembersCashOut)?;
                 let (from, stage) = (at.sender, CashOutStage::Asked);
-                let asked = CashOut { person, from, amount, currency, stage };
+                let stints = self.register.stint_count();
+                let asked = CashOut { person, from, stints, amount, currency, stage };
                 self.fund.cash_outs.all.push(asked);
                 Ok((Verdict::Done, Rule::MembersCashOut))
             }

@@ -118,6 +118,6 @@ fn a_refund_reaches_whoever_really_asked() {
         (0..town.waiting.len()).for_each(|_| town.refund());
         town.counts
     };
-    let counts: Vec<_> = crate::seeds(0..40).into_par_iter().map(tell).collect();
+    let counts: Vec<_> = crate::seeds(0..160).into_par_iter().map(tell).collect();
     assert!([0, 1].iter().all(|&kind| counts.iter().any(|it| it[kind] > 0)), "{counts:?}");
 }

@@ -65,15 +65,24 @@ impl Register {
         self.members.get(&person).unwrap_or_else(|| &self.leavers[&person]).address
     }
 
+    pub(crate) fn stint_count(&self) -> usize {
+        self.stints.len()
+    }
+
     /// Where the coins of a cash-out go back to, unless it may be another's than its member's. Which person
     /// is right is tested in [`crate::refunds`], whose stories know who has each key.
-    pub(crate) fn refund_address(&self, CashOut { person, from, .. }: CashOut) -> Option<Address> {
+    pub(crate) fn refund_address(
+        &self,
+        CashOut { person, from, stints, .. }: CashOut,
+    ) -> Option<Address> {
         let present = self.address_of(person);
-        let was_anothers = self.stints.iter().any(|it| it.0 == from && it.1 != person);
+        let has_it = self.owner_of(from) == Some(person);
+        let since = if has_it { stints } else { 0 };
+        let was_anothers = self.stints[since..].iter().any(|it| it.0 == from && it.1 != person);
         let was_left = self.stints.iter().enumerate().any(|(at, &(key, mover))| {
             key == present && self.stints[at..].iter().any(|it| it.1 == mover && it.0 != key)
         });
-        (self.owner_of(from) == Some(person) || !was_anothers && !was_left).then_some(present)
+        (!was_anothers && (has_it || !was_left)).then_some(present)
     }
 
     /// Gives `from` back to the leaver who had it before `person`, if that one has gone back to `to`.

@@ -556,7 +556,8 @@ impl World {
             let holder = id.and_then(|id| register.with_id(&id));
             let member = Some(right.person).filter(|&it| register.is_only(it, &found.member));
             let may_be_doubted = self.is_upgraded() && register.owner_of(right.from) != member;
-            let is_certain = register.refund_address(*right).is_some();
+            let is_certain = register.refund_address(*right).is_some()
+                || register.owner_of(right.from) == member;
             let member = member.filter(|_| is_certain && (holder.is_some() || !may_be_doubted));
             self.expect(
                 Rule::CreditedOnce,
