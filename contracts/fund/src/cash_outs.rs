@@ -7,7 +7,7 @@
 //! The runs that release 0.4.0 closed count as settled.
 //!
 //! The coins are those of whoever had the key that asked. The register shows only whom its sheets gave that
-//! key, and a mistake looks just like its correction. So where two could be meant, the office must say who is.
+//! key, and a mistake looks just like its correction. So where two could be meant, an officer names an address.
 
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
@@ -34,9 +34,9 @@ const LAST_NUMBER: Value<u64> = Value::new(b'N');
 /// By a member's number and a cash-out's.
 #[collection]
 const BY_MEMBER: Map<(u64, u64), ()> = Map::new(b'B');
-/// Whom the office has assigned a cash-out to: their number, if they have one, and their address then.
+/// The address that an officer has assigned a cash-out to, and when anyone had last given that up.
 #[collection]
-const ASSIGNED: Map<u64, (Option<u64>, Address)> = Map::new(b'A');
+const ASSIGNED: Map<u64, (Address, Option<u64>)> = Map::new(b'A');
 /// By their last number.
 #[collection]
 const RUNS: Map<u64, BankRun> = Map::new(b'R');
@@ -112,8 +112,8 @@ impl Found {
     }
 
     /// Whether anyone but that member may have asked. While they have the key, it is so if another has had it
-    /// since. After that it is, if another has ever had it, or if their next address has been left before, as
-    /// when a mistake is undone.
+    /// since. After that it is, if another has ever had it, or if anyone has ever been moved away from their
+    /// next address, as when a mistake is undone. No later move ends that.
     fn is_in_doubt(&self, members_address: &Address) -> bool {
         let &Self(CashOut { ref address, time_ms, .. }, member, _) = self;
         // A return prepays few units, so this reads each record once.
@@ -122,22 +122,18 @@ impl Found {
         let has_it = holder.is_some() || REGISTER.cause(&last) == Cause::Left;
         let since = has_it.then_some(time_ms);
         holder.unwrap_or_else(|| last.number()) != member
-            || self
-                .earlier_holders()
+            || earlier_holders(address)
                 .chain([last])
                 .any(|it| it.number() != member && it.time_ms() >= since)
-            || !has_it && MOVED_FROM.at(REGISTER.0).contains(members_address)
+            || !has_it
+                && (MOVED_FROM.at(REGISTER.0).contains(members_address)
+                    || has_moved_on(member, address))
     }
 
-    /// Those who had the key that asked before the last to give it up.
-    fn earlier_holders(&self) -> impl Iterator<Item = Departure> {
-        HANDOVERS.at(REGISTER.0).iter_under(&self.0.address).map(|it| it.1)
-    }
-
-    /// Where its coins go back to, unless that is in doubt.
+    /// Where its coins go back to, unless that is in doubt. An assignment lapses if its address is given up.
     fn owner(&self) -> Option<Address> {
         match ASSIGNED.get(&self.0.number) {
-            Some((number, then)) => Some(number.and_then(moved_to).unwrap_or(then)),
+            Some((to, then)) => (given_up_ms(&to) == then).then_some(to),
             None => Some(self.members_address()).filter(|it| !self.is_in_doubt(it)),
         }
     }
@@ -147,7 +143,7 @@ impl Found {
         self.owner().unwrap_or_else(|| {
             fail!(
                 "it is in doubt whose cash-out {number} is, since the register may have had its address \
-                 in the wrong row. An officer or a clerk must first say whose key that was, with \
+                 in the wrong row. An officer must first say whose key that was, with \
                  `treasury bank assign`"
             )
         })
@@ -163,6 +159,27 @@ impl Found {
 /// The present address of a member who has had another since rules 4.
 fn moved_to(member: u64) -> Option<Address> {
     MOVES.at(REGISTER.0).get(&(member, LATEST))
+}
+
+/// Whether a member has been moved again since the last move from `address`.
+fn has_moved_on(member: u64, address: &Address) -> bool {
+    let Some(revision) = MOVED_FROM.at(REGISTER.0).get(address) else { return false };
+    let next = MOVES.at(REGISTER.0).iter_from(&(member, revision + 1)).next();
+    next.is_some_and(|it| it.0 != (member, LATEST))
+}
+
+/// Those who had an address before the last to give it up.
+fn earlier_holders(address: &Address) -> impl Iterator<Item = Departure> {
+    HANDOVERS.at(REGISTER.0).iter_under(address).map(|it| it.1)
+}
+
+/// The numbers of all who have given up an address.
+fn past_holders(address: &Address) -> Vec<u64> {
+    earlier_holders(address).chain(REGISTER.departure(address)).map(|it| it.number()).collect()
+}
+
+fn given_up_ms(address: &Address) -> Option<u64> {
+    REGISTER.departure(address)?.time_ms()
 }
 
 /// Records the coins that came with the call, and returns their number.
@@ -200,21 +217,28 @@ pub(crate) fn cancel(number: u64) -> (Address, Amount) {
     (owner, amount)
 }
 
-pub(crate) fn assign(number: u64, to: Address) {
+/// Returns whether this changes whom it was assigned to.
+pub(crate) fn assign(number: u64, to: Address) -> bool {
     let found = Found::of(number);
     let is_open = matches!(found.0.stage, CashOutStage::Asked | CashOutStage::Exported);
     require!(is_open, "its coins have gone back already");
     REGISTER.settled();
-    let needs_a_word = found.owner().is_none() || ASSIGNED.contains(&number);
+    let earlier = ASSIGNED.get(&number).map(|it| it.0);
+    let needs_a_word = earlier.is_some() || found.owner().is_none();
     require!(needs_a_word, "there is no doubt whose this cash-out is");
-    let owner = REGISTER.owner_of(&to).map(|it| it.0);
-    let last = REGISTER.departure(&found.0.address);
-    require!(
-        to == found.0.address
-            || found.earlier_holders().chain(last).any(|it| Some(it.number()) == owner),
-        "give the present address of a member who has had the one that asked, or else that one itself"
-    );
-    ASSIGNED.insert(&number, &(owner, to));
+    if to != found.0.address {
+        let owner = REGISTER.owner_of(&to).map(|it| it.0);
+        let owner = owner.filter(|it| past_holders(&found.0.address).contains(it)).or_fail(
+            "give the address that asked, or the present one of a member who has had that",
+        );
+        require!(
+            past_holders(&to).iter().all(|it| *it == owner),
+            "another member has had that address, so it may be in the wrong row: give the address \
+             that asked or, if that key is lost, first move its member to a new one"
+        );
+    }
+    ASSIGNED.insert(&number, &(to, given_up_ms(&to)));
+    earlier != Some(to)
 }
 
 pub(crate) fn close_run(id: String, first: u64, last: u64, seal: Digest) {
@@ -231,9 +255,26 @@ pub(crate) fn note_returns(numbers: &Vec<u64>) {
     RETURNS.insert(&hash_of(numbers), numbers);
 }
 
-pub(crate) fn returns(hash: &Digest) -> Vec<CashOut> {
+fn returns(hash: &Digest) -> Vec<CashOut> {
     let numbers = RETURNS.get(hash).or_fail("these returns have not been noted");
     all(&mut numbers.into_iter())
+}
+
+pub(crate) fn is_among(number: u64, returns: &Digest) -> bool {
+    RETURNS.get(returns).is_some_and(|it| it.contains(&number))
+}
+
+/// The same returns as the board must see them: one that is assigned names whom it would credit.
+pub(crate) fn returns_as_assigned(hash: &Digest) -> Vec<CashOut> {
+    let mut all = returns(hash);
+    for cash_out in all.iter_mut().filter(|it| it.stage == CashOutStage::Exported) {
+        if let Some((to, _)) = ASSIGNED.get(&cash_out.number) {
+            cash_out.address = to;
+            cash_out.member =
+                REGISTER.owner_of(&to).map_or_else(|| "(in no row)".into(), |it| it.1.id);
+        }
+    }
+    all
 }
 
 /// Fails the call unless these returns can be credited, and are what their order states.

@@ -148,10 +148,22 @@ mod methods {
         cash_outs::cancel(number)
     }
 
-    /// Says whose a cash-out is, where that is in doubt. Its coins then go back to whoever has the address `to`.
-    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    /// Says to which address a cash-out's coins go back, where that is in doubt. That ends any proposal to
+    /// credit it, since its approvers meant another.
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn assign_cash_out(number: u64, to: Address) {
-        cash_outs::assign(number, to);
+        if !cash_outs::assign(number, to) {
+            return;
+        }
+        let mut outdated = Vec::new();
+        for (_, (Proposal { action, .. }, _)) in PROPOSALS.iter_under(&REGISTER.term().number) {
+            if let PaymentKind::Returns { hash, .. } = &action.order.kind
+                && cash_outs::is_among(number, hash)
+            {
+                outdated.push(action);
+            }
+        }
+        outdated.iter().for_each(|action| APPROVALS.drop_futile(action));
     }
 
     /// Puts the next cash-outs into a bank run. From then on only the board can credit them again.
@@ -251,10 +263,11 @@ mod methods {
         cash_outs::run_of(number)
     }
 
-    /// The cash-outs that an order of returns credits.
+    /// The cash-outs that an order of returns credits. Until then, one that is assigned has the address and
+    /// the member that it is assigned to.
     #[view]
     fn returns(hash: Digest) -> Vec<CashOut> {
-        cash_outs::returns(&hash)
+        cash_outs::returns_as_assigned(&hash)
     }
 
     /// The title of an order that is pending or paid.

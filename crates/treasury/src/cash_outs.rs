@@ -95,7 +95,7 @@ impl Treasury {
         call(self.fund, "cancel_cash_out", &number, units::CASH_OUT)
     }
 
-    /// Says that a cash-out whose owner is in doubt is that of whoever has the address `to`.
+    /// An officer's word that the coins of a cash-out whose owner is in doubt go back to the address `to`.
     pub fn assign_cash_out(&self, number: u64, to: Address) -> Call {
         call(self.fund, "assign_cash_out", &(number, to), units::PROPOSAL)
     }

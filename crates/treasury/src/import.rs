@@ -34,6 +34,8 @@ const WINDOW_CHUNKS: usize = 10_000;
 const WINDOWS: usize = 2;
 /// A released register returns 200 pieces at once, and runs out of memory at 512 KB of them.
 const PIECE_BYTES: usize = MAX_PIECE_BYTES / 2;
+/// How many times its usual units a chunk prepays, in each attempt to load an import.
+const PREPAID_TIMES: [u64; 4] = [1, 4, 16, 64];
 
 /// A key, the node that it sends through, and how long to wait.
 #[derive(Clone, Copy)]
@@ -106,6 +108,11 @@ impl Sender<'_> {
             open.try_collect::<()>().await?;
         }
         Ok(())
+    }
+
+    async fn ran_out(&self, id: TxId) -> Result<bool, Error> {
+        let failure = self.client.transaction(id).await?.and_then(|info| info.failure);
+        Ok(failure.is_some_and(|it| it.code == "out_of_units"))
     }
 
     async fn failure_of(&self, id: TxId) -> Result<Error, Error> {
@@ -281,7 +288,8 @@ pub async fn plan_import(
     check_each_payable(client, sheet.iter()).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
     let (mut plan, mut unfinished) = compare(&reader, sheet, replaced, &mut progress).await?;
-    if replaced == Replaced::Restore && unfinished.is_none() {
+    let is_half_loaded = unfinished.is_some();
+    if replaced == Replaced::Restore && !is_half_loaded {
         moved::check(&reader, sheet).await?;
     }
     let leavers = (replaced == Replaced::Restore).then(|| Leavers::of(&plan)).flatten();
@@ -309,6 +317,9 @@ pub async fn plan_import(
     };
     // An import that is being resumed was approved as a whole.
     if !plan.is_resumed() {
+        if replaced == Replaced::Restore && is_half_loaded {
+            moved::check(&reader, sheet).await?;
+        }
         plan.check_people(vouched)?;
         check_unclaimed(&reader, &plan).await?;
         if let Some(leavers) = leavers {
@@ -462,12 +473,25 @@ pub async fn load_import(
     sender: Sender<'_>,
     treasury: Treasury,
     plan: &ImportPlan,
-    progress: impl FnMut(u64, u64),
+    mut progress: impl FnMut(u64, u64),
 ) -> Result<Summary, Error> {
     let reader = |level| Reader::new(&sender.client.at(level), treasury);
     let pieces = reader(Level::Confirmed).published(plan.root()).await?.len();
     let clearing = (0..pieces as u32).map(|index| treasury.publish(plan.root(), index, &[]));
     let stages = [plan.removals().len(), plan.additions().len(), pieces];
-    sender.send_stages(&stages, treasury.chunks(plan).chain(clearing), progress).await?;
+    // A long history of moves makes a change dearer than a plan can know. A repeated chunk changes nothing.
+    for times in PREPAID_TIMES {
+        let chunks =
+            treasury.chunks(plan).map(|it| Call { max_units: Units(it.max_units.0 * times), ..it });
+        let sent = sender.send_stages(&stages, chunks.chain(clearing.clone()), &mut progress).await;
+        match sent {
+            Err(Error::Failed { id, .. })
+                if PREPAID_TIMES.last() != Some(&times) && sender.ran_out(id).await? => {}
+            sent => {
+                sent?;
+                break;
+            }
+        }
+    }
     reader(sender.wait.level).summary().await
 }

@@ -6,10 +6,12 @@
 
 use marrowgate_types::Units;
 
-use crate::{BallotRules, Order, PaymentKind, Prospect, RegisterAction};
+use crate::{BallotRules, MAX_RETURNS, Order, PaymentKind, Prospect, RegisterAction};
 
 /// Enough to get past every check in a method, and too few to wait for a payout.
 pub const TRIAL: Units = Units(5_000);
+/// The most that an order of returns takes. Each return has checks of its own, which only a whole run passes.
+pub const MOST_RETURNS: Units = Units(PROPOSAL.0 + MAX_RETURNS as u64 * PER_RETURN);
 
 /// The default least step. A call that prepays no more never takes the lock.
 pub(crate) const SHORT: Units = Units(250);

@@ -82,7 +82,9 @@ impl Register {
         let was_left = self.stints.iter().enumerate().any(|(at, &(key, mover))| {
             key == present && self.stints[at..].iter().any(|it| it.1 == mover && it.0 != key)
         });
-        (!was_anothers && (has_it || !was_left)).then_some(present)
+        let later_keys = self.stints.iter().rev().filter(|it| it.1 == person).map(|it| it.0);
+        let has_moved_on = later_keys.take_while(|it| *it != from).any(|it| it != present);
+        (!was_anothers && (has_it || !(was_left || has_moved_on))).then_some(present)
     }
 
     /// Gives `from` back to the leaver who had it before `person`, if that one has gone back to `to`.

@@ -1,7 +1,7 @@
 //! What cash-outs cost, and whose they are. The model covers their stages.
 
 use marrowgate_treasury::{
-    CashOutTerms, Change, MAX_RETURNS, Member, Order, Payment, PaymentKind, RegisterAction,
+    CashOut, CashOutTerms, Change, Decision, MAX_RETURNS, Member, Order, Payment, PaymentKind, RegisterAction,
     Summary, Traced, returns_order,
 };
 use marrowgate_types::{Address, Amount, Call, Hash};
@@ -181,8 +181,37 @@ fn coins_go_back_to_the_key_that_gave_them_after_a_mistaken_import_is_undone() {
     chain.amend(&[Change::Move { id: "ada".into(), address: NEWER }]);
     let returned = [all(&chain).remove(1).0];
     chain.run::<()>(ANN, treasury.note_returns(&returned));
+    chain.refuses(ANN, chain.paying(&returns_order("back", &returned)), "in doubt");
+    chain.run::<()>(ANN, treasury.assign_cash_out(2, NEWER));
     chain.done::<Payment>(ANN, chain.paying(&returns_order("back", &returned)));
     assert_eq!(chain.sandbox.balance(NEWER), Amount(70));
+}
+
+#[test]
+fn the_board_sees_an_assignment_and_approves_anew_when_it_changes() {
+    let mut chain = Chain::with(&[member("ada", CAT, 1), member("ben", OLD, 1)]);
+    let treasury = chain.treasury;
+    offer(&mut chain);
+    chain.run::<u64>(CAT, treasury.cash_out(Amount(50), "EUR"));
+    chain.run::<()>(ANN, treasury.close_bank_run("r", 1, 1, [0; 32]));
+    for ben in [CAT, NEW] {
+        chain.import(&chain.plan(&[member("ada", NEWER, 1), member("ben", ben, 1)]));
+    }
+    let mut chain = chain.with_officers(2);
+    let returned = [all(&chain).remove(0).0];
+    chain.run::<()>(ANN, treasury.note_returns(&returned));
+    let order = returns_order("back", &returned);
+    let PaymentKind::Returns { hash, .. } = order.kind else { unreachable!() };
+    for (officer, to, id) in [(ANN, NEW, "ben"), (BOB, NEWER, "ada")] {
+        chain.run::<()>(officer, treasury.assign_cash_out(1, to));
+        let shown: Vec<CashOut> = chain.view(treasury.fund, "returns", hash);
+        assert_eq!((shown[0].address, &*shown[0].member), (to, id));
+        let decision: Decision<Payment> = chain.run(officer, chain.paying(&order));
+        assert!(matches!(decision, Decision::Pending { approvals: 1, .. }), "{decision:?}");
+    }
+    chain.run::<()>(ANN, treasury.assign_cash_out(1, NEWER));
+    chain.done::<Payment>(ANN, chain.paying(&order));
+    assert_eq!(chain.sandbox.balance(NEWER), Amount(50));
 }
 
 #[test]

@@ -68,8 +68,8 @@ enum Command {
         send: SendArgs,
         /// Its reference
         reference: String,
-        /// The present address of the member whose key asked, which `treasury statement` shows. Leave it
-        /// out to see which key that was
+        /// Where its coins go back to: the address that asked or, if that key is lost, its member's new
+        /// one. Leave it out to see which key asked
         address: Option<Address>,
     },
     /// Say that the bank will return no more of a run, so that the board may spend its coins
@@ -170,7 +170,8 @@ async fn assign(desk: &Desk<'_>, reference: &str, to: Option<Address>) -> anyhow
             found.with_context(|| format!("nothing was sent: no cash-out is {reference}"))?;
         bail!(
             "nothing was sent: {reference} was asked for from {address}, which the register then had for \
-             member {member:?}. Find out whose key that was, and add their present address to this command"
+             member {member:?}. Find out whose key that was. If they still have it, add that address to \
+             this command. If it is lost, correct the register, and add the address of their new key"
         );
     };
     let describe = |(), notes: &mut Notes| {

@@ -35,15 +35,22 @@ impl Trial {
             max_units: Some(fewer.unwrap_or(units::TRIAL)),
             ..CallRequest::new(&call.method, call.input.clone())
         };
-        let Simulation { failure, units, output, .. } =
+        let Simulation { mut failure, units, output, .. } =
             books.client.simulate(call.contract, &request).await?;
         let ran_out = failure.as_ref().is_some_and(|failure| failure.code == "out_of_units");
+        let is_of_fund = call.contract == books.reader.treasury().fund;
+        if ran_out && fewer.is_none() && is_of_fund && enough <= units::MOST_RETURNS {
+            let whole = CallRequest { max_units: Some(enough), ..request };
+            failure = books.client.simulate(call.contract, &whole).await?.failure;
+        }
         // Other approvals may run before this one, which then pays what its trial did not.
-        let may_pay = call.contract == books.reader.treasury().fund
+        let may_pay = is_of_fund
             && matches!(borsh::from_slice(&output), Ok(Decision::<Payment>::Pending { .. }))
             && enough > units::payout(0);
         let obstacle = match (failure, fewer) {
-            (Some(failure), _) if !ran_out => Some(show::printable(&failure.to_string())),
+            (Some(failure), _) if failure.code != "out_of_units" => {
+                Some(show::printable(&failure.to_string()))
+            }
             (_, Some(fewer)) if ran_out || may_pay => Some(format!(
                 "--max-units {fewer} is too few, and the call could spend them all \
                  for nothing: leave it out to prepay {enough}"

@@ -1,0 +1,11 @@
+# F2324: undoing an interrupted import keeps a mistaken address
+
+**Found by** an independent, model-run test of refunds in doubt.
+
+**How it showed.** A faulty import stopped half way. The right sheet had no addresses, `--restore` took it, and the next dividend went to strangers.
+
+**Cause.** The check for rows that keep a mistaken address was skipped while any import was unfinished.
+
+**Fix.** It is skipped only for the import that is being resumed.
+
+**Test.** [`doubts/interrupted_mistake_keeps_its_address`](../../known-bugs/cases/doubts/interrupted_mistake_keeps_its_address.py).

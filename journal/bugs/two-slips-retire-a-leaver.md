@@ -1,0 +1,11 @@
+# F2326: two slips retire a leaver's address
+
+**Found by** an independent, model-run test of refunds in doubt.
+
+**How it showed.** Mistaken imports passed a leaver's address from one member straight to another. It stayed retired after both had gone back, so she could not cash out.
+
+**Cause.** `give_back` looks only at the last other holder.
+
+**Fix.** None yet. Skipping every holder who is no leaver would also bring back a key that its owner has since lost, so the register would have to check that each went back.
+
+**Test.** [`doubts/two_slips_retire_a_leaver`](../../known-bugs/cases/doubts/two_slips_retire_a_leaver.py).
