@@ -97,13 +97,17 @@ pub(crate) fn last_exported() -> u64 {
 struct Found(CashOut, u64, Added<Stamp>);
 
 impl Found {
-    fn of(number: u64) -> Self {
-        let (mut cash_out, member, stamp) =
-            CASH_OUTS.get(&number).or_fail("there is no such cash-out");
-        if cash_out.stage == CashOutStage::Asked && number <= last_exported() {
-            cash_out.stage = CashOutStage::Exported;
-        }
+    fn as_stored(number: u64) -> Self {
+        let (cash_out, member, stamp) = CASH_OUTS.get(&number).or_fail("there is no such cash-out");
         Self(cash_out, member, stamp)
+    }
+
+    fn of(number: u64) -> Self {
+        let mut found = Self::as_stored(number);
+        if found.0.stage == CashOutStage::Asked && number <= last_exported() {
+            found.0.stage = CashOutStage::Exported;
+        }
+        found
     }
 
     /// The present address of the member whom the register named when it was asked for.
@@ -288,20 +292,28 @@ pub(crate) fn check_returns(hash: &Digest, count: u32, total: Amount) {
     require!(found == (count, total), "the returns have another count or total");
 }
 
+/// Returns that [`check_returns`] has passed. Each prepays few units, so paying reads it only once.
+#[derive(Default)]
+pub(crate) struct Freed(Vec<Found>);
+
 /// Frees the coins that these returns still have set aside, so that they can pay for their own credit.
-pub(crate) fn free_returns(hash: &Digest) {
-    let mut rest = &returns(hash)[..];
-    while let Some(BankRun { last, .. }) = rest.first().and_then(|it| run_of(it.number)) {
-        let (of_run, later) = rest.split_at(rest.partition_point(|it| it.number <= last));
-        free(last, Some(Amount(of_run.iter().map(|it| it.amount.0).sum())));
+pub(crate) fn free_returns(hash: &Digest) -> Freed {
+    let mut all = Vec::new();
+    for number in RETURNS.get(hash).unwrap_or_default() {
+        all.push(Found::as_stored(number));
+    }
+    let mut rest = &all[..];
+    while let Some(BankRun { last, .. }) = rest.first().and_then(|it| run_of(it.0.number)) {
+        let (of_run, later) = rest.split_at(rest.partition_point(|it| it.0.number <= last));
+        free(last, Some(Amount(of_run.iter().map(|it| it.0.amount.0).sum())));
         rest = later;
     }
+    Freed(all)
 }
 
-pub(crate) fn credit_returns(hash: &Digest) {
+pub(crate) fn credit_returns(Freed(all): Freed) {
     REGISTER.settled();
-    for number in RETURNS.get(hash).unwrap_or_default() {
-        let found = Found::of(number);
+    for found in all {
         let owner = found.certain_owner();
         found.credit(&owner, CashOutStage::Returned);
     }

@@ -20,9 +20,10 @@ pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Pay
     let (context, summary) = (context(), record.register.summary());
     let (members, total_shares, cost) =
         (summary.members, summary.total_shares, order.cost(summary.members));
-    if let PaymentKind::Returns { hash, .. } = &order.kind {
-        cash_outs::free_returns(hash);
-    }
+    let freed = match &order.kind {
+        PaymentKind::Returns { hash, .. } => cash_outs::free_returns(hash),
+        _ => cash_outs::Freed::default(),
+    };
     // Without this, an overdraft would show only at the end of a long payout, with its fee spent.
     require!(cost <= context.balance, "the treasury holds too little: transfer more to it first");
     require!(
@@ -40,7 +41,7 @@ pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Pay
     let mut paid = cost;
     match order.kind {
         PaymentKind::Withdrawal { to } => transfer(&to, order.amount),
-        PaymentKind::Returns { hash, .. } => cash_outs::credit_returns(&hash),
+        PaymentKind::Returns { .. } => cash_outs::credit_returns(freed),
         PaymentKind::Grant => payout().grant(),
         PaymentKind::Dividend => paid = payout().dividend(),
         PaymentKind::DividendWith(terms) => {
