@@ -43,6 +43,10 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
 pub(crate) fn check(bytes: &[u8]) -> bool {
     static SAMPLE: LazyLock<(Hash, Vec<SignedPledge>)> = LazyLock::new(sample);
     let Some(given) = canonical::<Vec<SignedPledge>>(bytes) else { return false };
+    // An operator may accept a restart by its hash alone. The node then checks the pledges that a peer brings.
+    if given.is_empty() {
+        return false;
+    }
     let is_accepted = CONFIG.clone().accept_restart(SAMPLE.0, &given).is_ok();
     let is_given = |pledge| given.iter().any(|it| it.pledges.signed.contains(pledge));
     assert!(!is_accepted || SAMPLE.1.iter().flat_map(|it| &it.pledges.signed).all(is_given));
