@@ -1,8 +1,8 @@
 //! What cash-outs cost, and whose they are. The model covers their stages.
 
 use marrowgate_treasury::{
-    CashOut, CashOutTerms, Change, Decision, MAX_RETURNS, Member, Order, Payment, PaymentKind, RegisterAction,
-    Summary, Traced, returns_order,
+    CashOut, CashOutTerms, Change, Decision, MAX_RETURNS, Member, Order, Payment, PaymentKind,
+    RegisterAction, Summary, Traced, returns_order,
 };
 use marrowgate_types::{Address, Amount, Call, Hash};
 
