@@ -15,9 +15,10 @@ follower stays off.
 **Fix.** Every node compares the final block that a producer shows it, and after a conflict shows that producer no handover. The exception for plain followers is gone.
 Such a follower does not stop for the conflict. Otherwise a producer that returns from the lost branch could stop the followers of the branch that stands.
 The first attempt missed `--leaver`, where the follower takes the producer for a follower and passed its block over. So the block of anyone who has had a seat is compared.
+Withholding without exception caused [F2346](abandoned-backup-gets-no-offer.md), a loss, and [F2347](removed-stray-is-never-told.md).
 
 **Other ways.** Marking a rebuilt producer as having gone back would miss one that merely lagged, and would strand it if it slept while all its colleagues were replaced.
 
-**Left,** by reading. A follower of 0.4.0 compares nothing, and one that has jumped past the producer's height cannot.
+**Left.** By reading, a follower of 0.4.0 compares nothing. One that has jumped past the producer's height cannot ([F2350](jumped-follower-unseats-a-producer.md)), and a producer may have no block that conflicts ([F2351](lost-follower-unseats-a-sleeper.md)).
 
 **Test.** [`branching/follower_unseats_a_rebuilt_producer`](../../known-bugs/cases/branching/follower_unseats_a_rebuilt_producer.py).

@@ -256,7 +256,16 @@ impl Succession {
     /// A producer's word is believed, so it shows only what it holds. A follower shows no more than that to
     /// a producer, since only its own blocks tell whether they are on one branch. The exception is a producer
     /// that seeks the chain, which must be able to check every offer.
-    pub(crate) fn show(&self, io: &mut Io<'_>, peers: &mut Peers, tree: &Tree) -> Result<(), Halt> {
+    ///
+    /// After a conflict either branch may be the lost one. So the peer is shown none, unless it seeks the
+    /// chain and must not go on in ignorance, or this node `is_making_blocks`, which shows that its own stands.
+    pub(crate) fn show(
+        &self,
+        io: &mut Io<'_>,
+        peers: &mut Peers,
+        tree: &Tree,
+        is_making_blocks: bool,
+    ) -> Result<(), Halt> {
         if self.handovers.is_empty() {
             return Ok(());
         }
@@ -275,10 +284,12 @@ impl Succession {
             epoch -= u64::from(is_restart && !link.status.is_restarted);
             let knows_less =
                 epoch < shown as u64 || epoch == latest && is_handing_over && settled.is_some();
+            let may_mislead =
+                link.is_on_other_branch && !link.status.seeks_chain && !is_making_blocks;
             if link.wants_handovers
                 && knows_less
                 && link.comparisons == 0
-                && !link.is_on_other_branch
+                && !may_mislead
                 && io.reached(link.handovers_ms)
             {
                 (link.wants_handovers, link.handovers_ms) = (false, io.uptime_ms + SHOW_GAP_MS);

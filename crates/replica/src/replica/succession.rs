@@ -88,7 +88,14 @@ impl Replica {
         let has_seat = !matches!(from, Peer::Follower(key) if !is_newcomer(key));
         let link = self.peers.links.get(&from);
         let Some(producer) = self.role.producer() else {
-            return has_seat || link.is_some_and(|it| it.is_dialled || it.gets != Place::None);
+            // A producer that was restored from before it had its seat seeks the chain as the others do.
+            let seeks_seat = self.config.trust_disk
+                && !self.config.ignore_followers
+                && self.stands_still()
+                && is_newcomer(self.config.key.address());
+            return has_seat
+                || seeks_seat
+                || link.is_some_and(|it| it.is_dialled || it.gets != Place::None);
         };
         let (ours, confirmed) = (self.chain.finalized().block, self.chain.confirmed().block);
         let is_finalizing = !self.stands_still() && confirmed.height <= ours.height.next();
@@ -136,7 +143,7 @@ impl Replica {
             .links
             .values_mut()
             .for_each(|it| (it.wants_handovers, it.handovers_ms) = (it.has_spoken, 0));
-        self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree)?;
+        self.show_handovers()?;
         self.send_status(self.peers.matching(|_, _| true));
         let me = committees.peer(self.config.key.address());
         let is_new_role = me != std::mem::replace(&mut self.port.me, me);
@@ -165,6 +172,12 @@ impl Replica {
             decided.into_iter().for_each(|it| producer.consensus.learn(around.io.now, it));
         });
         Ok(())
+    }
+
+    fn show_handovers(&mut self) -> Result<(), Halt> {
+        let is_making_blocks = self.role.is_producer() && !self.stands_still();
+        let tree = &self.chain.tree;
+        self.succession.show(&mut self.port.io(), &mut self.peers, tree, is_making_blocks)
     }
 
     /// Whether `peer` is still what its key stands for.
@@ -219,7 +232,7 @@ impl Replica {
     /// Shows handovers to those who lack them, and says so if this node is ready for a change.
     pub(super) fn tend_changes(&mut self) -> Result<(), Halt> {
         self.note_going_back();
-        self.succession.show(&mut self.port.io(), &mut self.peers, &self.chain.tree)?;
+        self.show_handovers()?;
         let is_current = self.activity() == Activity::Current
             && self.role.producer().is_none_or(|it| it.consensus.is_sure());
         let state = &self.chain.confirmed().state;

@@ -60,7 +60,7 @@ impl Syncer {
     }
 
     /// Compares a verified certificate with this node's final blocks. The peer that it comes `from` is
-    /// shown no handover meanwhile, nor after a conflict, since those may be of a branch that the peer has given up.
+    /// shown no handover meanwhile, since those may be of a branch that the peer has given up.
     pub(crate) fn compare_final(
         &mut self,
         around: &mut Around<'_>,

@@ -257,7 +257,8 @@ fn emptied_producers_take_a_followers_blocks_though_half_the_founders_have_left(
 
 #[test]
 fn a_follower_shows_no_change_to_a_producer_of_another_branch_and_does_not_stop_for_it() {
-    for is_other in [false, true] {
+    // One that seeks the chain is shown them all the same, or it could check no offer.
+    for (is_other, seeks_chain) in [(false, false), (true, false), (true, true)] {
         let chain = || Net::set_up(4, 1, |setup| (setup.seats_change, setup.seeds) = (true, 4));
         let (mut net, mut other) = (chain(), chain());
         if is_other {
@@ -282,12 +283,12 @@ fn a_follower_shows_no_change_to_a_producer_of_another_branch_and_does_not_stop_
                 None
             }
             Message::Status(status) if (sender, to) == (from, 4) => {
-                Some(Message::Status(Status { epoch: 0, ..status }))
+                Some(Message::Status(Status { epoch: 0, seeks_chain, ..status }))
             }
             _ => Some(message),
         }));
         net.deliver(from, 4, Message::Consensus(proofs));
         net.run_slots(8);
-        assert_eq!(is_shown.get(), !is_other);
+        assert_eq!(is_shown.get(), !is_other || seeks_chain);
     }
 }

@@ -1,0 +1,11 @@
+# F2350: a follower that has jumped unseats a producer
+
+**Found by** an independent, model-run test of nodes from lost branches.
+
+**How it showed.** As [F2225](follower-unseats-a-rebuilt-producer.md), but the follower of the lost branch had joined by a state sync. The rebuilt producer believed its change in a halt, and three of four producers made no block final.
+
+**Cause.** The follower has no hash at the height of the producer's final block, so it finds no conflict.
+
+**Open.** Withholding handovers whenever no comparison can be made would strand a producer that slept while its colleagues were replaced.
+
+**Test.** [`strays/jumped_follower_unseats_a_producer`](../../known-bugs/cases/strays/jumped_follower_unseats_a_producer.py), which is expected to fail.
