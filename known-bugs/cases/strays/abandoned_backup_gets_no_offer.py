@@ -1,9 +1,10 @@
 """Producers that are restored from an abandoned branch's backup go on past a running follower's later blocks.
 
 After a first loss the producers go on from an older backup, since the newer one is out of reach. They change
-the price, and a payment becomes final. After a second loss they are restored from the newer backup. A follower
-has every block. It finds the conflict, and so shows them no handover, without which they can check none of its
-offers. They go on without the payment, and nobody logs a conflict. With --control the price stays.
+the price, and a payment becomes final. After a second loss they are restored from the newer backup. A
+follower has every block. It finds the conflict, and so shows them no handover, without which they can check
+none of its offers. They go on without the payment, and nobody logs a conflict. With --control the price
+stays.
 """
 
 from harness.addresses import someone

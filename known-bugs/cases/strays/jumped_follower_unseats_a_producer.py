@@ -1,4 +1,4 @@
-"""A follower of a given-up branch that joined by a state sync still takes a rebuilt producer out of the chain.
+"""A follower of a given-up branch that joined by a state sync takes a rebuilt producer out of the chain.
 
 As in branching/follower_unseats_a_rebuilt_producer, but the follower joined late, so it has no hash at the
 producer's height and finds no conflict. With --control it has run every block.

@@ -1,9 +1,9 @@
-"""A newcomer that joined by a state sync, and whose seat a restore has lost, still stops the restored producers.
+"""A newcomer that joined by a state sync, and whose seat a restore has lost, stops the restored producers.
 
-As in branching/idle_newcomer_stops_restored_producers, but the newcomer's node was set up after the backup, as
-is usual. It is shown the producers' final block, has no hash at that height, and stays linked. At the next short
-stall they believe its change, and vote no more, even after a restart without it. With --control it has run every
-block.
+As in branching/idle_newcomer_stops_restored_producers, but the newcomer's node was set up after the backup,
+as is usual. It is shown the producers' final block, has no hash at that height, and stays linked. At the next
+short stall they believe its change, and vote no more, even after a restart without it. With --control it has
+run every block.
 """
 
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for

@@ -1,4 +1,4 @@
-"""Restored producers still never take a running follower's blocks, if half of them were seated after the backup.
+"""Restored producers never take a running follower's blocks, if half of them were seated after the backup.
 
 Two of four producers are replaced. All four lose their disks, are restored from a backup of before that, and
 get --trust-disk. A follower has every block. The two founders learn the changes from it, but are no majority

@@ -1,4 +1,4 @@
-"""Restored producers give up their own final blocks for the lost branch of a newcomer that joined by a state sync.
+"""Restored producers give up their final blocks for the lost branch of a newcomer that has jumped.
 
 As in jumped_newcomer_stops_restored_producers, but the newcomer keeps running, and the restored chain has not
 yet completed a segment of its own. A payment is final on it. One producer is restarted. They all believe the
