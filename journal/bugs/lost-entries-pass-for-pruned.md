@@ -6,8 +6,6 @@
 
 **Cause.** Any missing file of lines was taken to have been deleted for room.
 
-**Fix.** That is believed only if no older file is there, and the rest fill over half of the room.
-
-**Left.** By reading, an index whose lines pass 12 GiB does delete those of given-up blocks, which are their only copy.
+**Fix.** That is believed only if the rest fill over half of the room.
 
 **Test.** [`crossings/lost_entries_pass_for_pruned`](../../known-bugs/cases/crossings/lost_entries_pass_for_pruned.py).

@@ -6,6 +6,6 @@
 
 **Cause.** `restore` opens the home's disk, which writes the new format, before it has checked the backups.
 
-**Fix.** None has been tried.
+**Fix.** Opening the disk only after the checks was tried, and was not enough: `Home::is_upgraded`, on which the node's configuration depends, writes the format too.
 
 **Test.** [`crossings/refused_restore_upgrades_a_home`](../../known-bugs/cases/crossings/refused_restore_upgrades_a_home.py), which is expected to fail.

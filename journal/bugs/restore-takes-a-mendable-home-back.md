@@ -6,6 +6,6 @@
 
 **Cause.** `Source::open` knows states only from that file, and does not make it again as a start does.
 
-**Fix.** None has been tried.
+**Fix.** Where that file is lost, a source takes its last stored state that its log calls final, as a start does.
 
-**Test.** [`crossings/restore_takes_a_mendable_home_back`](../../known-bugs/cases/crossings/restore_takes_a_mendable_home_back.py), which is expected to fail.
+**Test.** [`crossings/restore_takes_a_mendable_home_back`](../../known-bugs/cases/crossings/restore_takes_a_mendable_home_back.py).

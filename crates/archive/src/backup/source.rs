@@ -79,6 +79,13 @@ pub fn is_whole(states: &Store, root: Hash) -> Result<bool, Flaw> {
     Ok(states.roots().contains(&root) && states.whole_among(&[root])? == [root])
 }
 
+/// The last stored state that the log calls final. It stands in for a list that is lost, as at a node's start.
+fn unlisted_checkpoint(disk: &Arc<dyn Disk>, setup: &Setup, log: &BlockLog) -> Option<Checkpoint> {
+    let entry = log.final_with_root(&Store::new(disk.clone(), setup.state).ok()?.roots())?;
+    let certificate = Some(log.final_certificate(entry).ok()??);
+    Some(Checkpoint { block: entry.block, certificate, segment: entry.body.segment })
+}
+
 impl Source {
     /// Opens the files on `disk`. Errors call it `name`.
     pub fn open(name: String, disk: Arc<dyn Disk>, setup: &Setup) -> Result<Self, Flaw> {
@@ -88,7 +95,8 @@ impl Source {
         let (saved, needed_file) = list
             .as_ref()
             .map_or_else(Default::default, |it| (it.final_height(), it.needed_segment()));
-        let checkpoints = list.map(|it| it.finals).unwrap_or_default();
+        let unlisted = || Vec::from_iter(unlisted_checkpoint(&disk, setup, &log));
+        let checkpoints = list.map_or_else(unlisted, |it| it.finals);
         let succession = Succession::of_files(setup, &disk, &checkpoints, &log)?;
         let last = log.entry(log.finalized())?.map(|it| log.final_certificate(it)).transpose()?;
         let certificates = checkpoints.iter().filter_map(|it| it.certificate.clone());

@@ -6,7 +6,7 @@
 //! is saved, so the saved tree never names a group that is lost.
 //!
 //! Lines are as large as the blocks themselves, so only the latest files are kept. Older lines are
-//! made again from their blocks when a page needs them.
+//! made again from their blocks when a page needs them. So those of blocks that were given up stay.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -20,7 +20,7 @@ use marrowgate_disk::{
 use marrowgate_ledger::{CallReceipt, Kind, Receipt, State, Status};
 use marrowgate_replica::{LoggedBlock, Summary};
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Action, Address, Amount, Height, Timestamp, TxId, encode};
+use marrowgate_types::{Action, Address, Amount, Height, Ranges, Timestamp, TxId, encode};
 
 use super::entries::Moved;
 use super::keys::{Rows, decoded};
@@ -196,6 +196,8 @@ pub(super) struct LineWriter {
     file: Option<(Height, RecordWriter)>,
     /// The sizes of the other files, by their first blocks.
     saved: BTreeMap<Height, u64>,
+    /// The blocks that no longer give their lines.
+    pub(super) given_up: Ranges,
     pub(super) kept_bytes: u64,
     pub(super) file_blocks: u64,
 }
@@ -212,12 +214,33 @@ impl LineWriter {
                 _ => disk.remove(&name).map_err(DiskError::io(&name))?,
             }
         }
-        Ok(Self { disk, file: None, saved, kept_bytes: KEPT_BYTES, file_blocks: FILE_BLOCKS })
+        let given_up = Ranges::default();
+        Ok(Self {
+            disk,
+            file: None,
+            saved,
+            given_up,
+            kept_bytes: KEPT_BYTES,
+            file_blocks: FILE_BLOCKS,
+        })
     }
 
-    /// The first block whose lines are kept, if any are.
+    /// The first block from which all lines are kept, if any are.
     pub(super) fn kept_from(&self) -> Option<Height> {
-        self.saved.keys().next().copied().or(self.file.as_ref().map(|it| it.0))
+        let open = self.file.as_ref().map(|it| it.0);
+        let first = match self.saved.values().sum::<u64>() > self.kept_bytes / 2 {
+            true => self.replaceable(open.unwrap_or(Height(u64::MAX))).next().map(|it| it.0),
+            false => self.saved.keys().next().copied(),
+        };
+        first.or(open)
+    }
+
+    /// The saved files that have no block that was given up, with their sizes. They end before `next`.
+    fn replaceable(&self, next: Height) -> impl Iterator<Item = (Height, u64)> {
+        let ends = self.saved.keys().copied().skip(1).chain([next]);
+        let files = self.saved.iter().zip(ends);
+        let free = files.filter(|((first, _), end)| !self.given_up.overlaps(first.0..=end.0 - 1));
+        free.map(|((&first, &bytes), _)| (first, bytes))
     }
 
     /// Appends a block's lines, and notes in `payments` where they are.
@@ -255,9 +278,11 @@ impl LineWriter {
             tip.next().0 >= first.0 + self.file_blocks || file.size() >= FILE_BYTES
         };
         let Some((first, file)) = self.file.take_if(is_full) else { return Ok(()) };
-        while self.saved.values().sum::<u64>() + file.size() > self.kept_bytes
-            && let Some((oldest, _)) = self.saved.pop_first()
+        let mut replaceable: BTreeMap<_, _> = self.replaceable(first).collect();
+        while replaceable.values().sum::<u64>() + file.size() > self.kept_bytes
+            && let Some((oldest, _)) = replaceable.pop_first()
         {
+            self.saved.remove(&oldest);
             let name = file_name(oldest);
             self.disk.remove(&name).map_err(DiskError::io(&name))?;
         }
@@ -351,21 +376,17 @@ pub(super) fn condition(
         if group(disk, payments, place)?.is_none() {
             let name = file_name(decoded::<(Height, Position)>(&row)?.0);
             let file = disk.find(&name).map_err(DiskError::io(&name))?;
-            let is_dropped = file.is_none() && may_have_dropped(disk, &name)?;
+            let is_dropped = file.is_none() && may_have_dropped(disk)?;
             return Ok(if is_dropped { Condition::Dropped } else { Condition::Damaged });
         }
     }
     Ok(Condition::Sound)
 }
 
-/// Whether the missing file `name` can have been deleted for room. Only the oldest go, and only while the
-/// rest are nearly too large.
-fn may_have_dropped(disk: &dyn Disk, name: &str) -> Result<bool, DiskError> {
+/// Whether a missing file can have been deleted for room, which leaves the rest nearly too large.
+fn may_have_dropped(disk: &dyn Disk) -> Result<bool, DiskError> {
     let mut bytes = 0;
     for kept in disk.list().map_err(DiskError::io("lines"))? {
-        if kept.starts_with("from-") && *kept < *name {
-            return Ok(false);
-        }
         bytes += disk.open(&kept).and_then(|it| it.size()).map_err(DiskError::io(&kept))?;
     }
     Ok(bytes > KEPT_BYTES / 2)

@@ -162,13 +162,14 @@ impl Replayer {
             self.checked = self.is_borne_out(blocks, last, shared)?.then_some(shared);
         }
         let from = self.tip.height;
+        self.lines.given_up = blocks.given_up()?;
         self.run(blocks, target)?;
         self.is_save_due |=
             (from.0 + 1..=self.tip.height.0).any(|it| blocks.ends_segment(Height(it)));
         if self.tip.height == target && self.is_save_due {
             self.save()?;
         }
-        if self.tip.height == from && from < target && blocks.given_up()?.contains(from.0 + 1) {
+        if self.tip.height == from && from < target && self.lines.given_up.contains(from.0 + 1) {
             let is_lacking = reference(blocks, from.next())?.is_none();
             is_lacking.then(|| self.skip(blocks, last)).transpose()?;
         }

@@ -24,6 +24,8 @@ pub(crate) const RESTORE_MARK: &str = "RESTORE-UNFINISHED";
 
 const ADD_A_BACKUP: &str = "Name a further backup that has what is lacking. To go on without that, add \
     --partial: the node then gets it from its peers, if they have it";
+const ADD_AN_INDEX: &str = "It cannot be made again, so name a further full backup of an archive. To go on \
+    without what it has lost, add --partial";
 const CHOOSE_A_BRANCH: &str = "Name only backups of the branch that is to stand, and add any that lie between \
     them. If this home's own data is not of it, move the folder `data` aside first";
 
@@ -45,6 +47,17 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
         let remedy = if is_branch { CHOOSE_A_BRANCH } else { ADD_A_BACKUP };
         BackupError::Unrestorable { cause: flaw.to_string(), remedy }
     })?;
+    let (given_up, mut index) = (plan.given_up(), None);
+    if setup.archive.is_archive {
+        index =
+            better_index(&home.data(), &places, &setup.genesis, &given_up, plan.final_height())?;
+    }
+    if let Some(from) = index.filter(|_| !choices.is_partial)
+        && let Some(damage) = snapshot::index_damage(from, &setup.genesis, &given_up)?
+    {
+        let cause = format!("the index by account in {} is damaged ({damage})", from.display());
+        return Err(BackupError::Unrestorable { cause, remedy: ADD_AN_INDEX });
+    }
     // This comes last, so that whoever adds --partial for it has first heard of all else that is lacking.
     if let Some(at) = have_manifests.iter().position(|has| !has && !choices.is_partial) {
         return Err(BackupError::NoManifest { path: paths[at].clone(), last: plan.final_height() });
@@ -59,11 +72,7 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
         if_found(fs::remove_dir_all(&index)).map_err(at(&index))?;
         snapshot::note_restore(&home.data())?;
     }
-    let given_up = plan.given_up();
-    let last = plan.final_height();
-    if setup.archive.is_archive
-        && let Some(from) = better_index(&home.data(), &places, &setup.genesis, &given_up, last)?
-    {
+    if let Some(from) = index {
         snapshot::copy_index(from, &home.data())?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;

@@ -181,6 +181,20 @@ fn lines_that_no_longer_fit_are_deleted_and_then_come_from_a_bounded_number_of_b
 }
 
 #[test]
+fn the_lines_of_blocks_that_were_given_up_are_never_deleted() {
+    let mut rig = Rig::new(150);
+    let lines = &mut rig.replayer.lines;
+    (lines.kept_bytes, lines.file_blocks, lines.given_up) = (2 << 20, 50, (60..=70).into());
+    for _ in 0..8 {
+        (0..50).for_each(|_| rig.block());
+        rig.replayer.save().unwrap();
+    }
+    let kept = [51, 301, 351].map(|first| format!("from-{first:012}"));
+    assert_eq!(rig.disk("lines").list().unwrap(), kept);
+    assert_eq!(rig.replayer.lines.kept_from(), Some(Height(301)));
+}
+
+#[test]
 #[ignore = "a measurement, which writes 120 MB for each of $MILLIONS of transfers"]
 fn time_the_latest_100_entries() {
     let millions: usize = std::env::var("MILLIONS").map_or(1, |it| it.parse().unwrap());
