@@ -93,11 +93,12 @@ pub(crate) fn check_message(bytes: &[u8]) -> bool {
                 .verifier()
         })
     });
-    // Its set may come in any order, since nothing hashes or signs this message.
-    if let Ok(Message::Flush { .. }) = borsh::from_slice(bytes) {
-        return true;
-    }
-    let Some(message) = canonical::<Message>(bytes) else { return false };
+    let message = match borsh::from_slice(bytes) {
+        // Their sets may come in any order, since nothing hashes or signs these messages.
+        Ok(it @ (Message::Flush { .. } | Message::Archive(_))) => Some(it),
+        _ => canonical(bytes),
+    };
+    let Some(message) = message else { return false };
     for verifier in &*VERIFIERS {
         let claims = verifier.claims(Peer::Producer(ProducerId::ZERO), &message);
         assert!(claims.unwrap_or_default().len() <= bytes.len() / size_of::<Signature>());

@@ -1,0 +1,12 @@
+# The longer checks before 0.5.0
+
+Three of them had not run since 0.4.0 changed the code beneath them, and had gone stale. None then found a fault in the product.
+
+| Check | What was wrong with it | Result |
+| --- | --- | --- |
+| Planted bugs | One pattern no longer matched its line, which ended the script | All are caught |
+| libFuzzer | Its driver had no lock file, so it drew a newer macro crate that does not compile with its own library | All twelve targets ran for 120 s |
+| The target `pledges` | It took an empty list for forged pledges, but an operator may accept a restart by its hash alone | It passes over that one input |
+| The target `message` | It demanded one encoding of every message. Flushes and the archive's messages hold sets, which borsh reads in any order | Those two may have several, since nothing hashes them |
+
+Making borsh strict would also have ended the last alarm. It would change how stored blocks' inputs are read too, so it was left.
