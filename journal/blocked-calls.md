@@ -49,7 +49,20 @@ Take a late relayed call that finds timely calls in its callee's line. The ledge
 Rules 4 chose the first, and so do rules 5. Contracts written for rules 4 rely on it, and a settlement can protect itself by refusing callers that are contracts.
 
 The first two wishes also collide for a call that was held in time, waited for its own contract, and only then chose what to ask. Rules 4 call it timely, so [anyone can bid at any time](bugs/callee-is-told-a-late-call-was-in-time.md).
-Rules 5 call it late unless its callee's line is as old, which an honest relay that has waited pays for. That, and [a bid that sleeps in a trusted wallet](bugs/late-call-passes-own-wallets-bid.md), is where rules 5 tell a later time than rules 4, beside a call that has stepped aside.
+Rules 5 call it late unless its callee's line is as old, which an honest relay that has waited pays for. That is where rules 5 tell a later time than rules 4, beside a call that has stepped aside.
+
+### A callee of the same deployer
+
+A call that waits in a trusted contract has no place in its callee's line, so later calls to the callee can pass it. Then it must be told either a late time, or one that goes back.
+
+| Weighed | Outcome |
+| --- | --- |
+| The time of the callee's line, as for a stranger | Built first. [The callee's own upgrade made a bid late](bugs/own-wallets-bid-is-late.md) |
+| The time of the latest call that passed it, if it was held before the callee's upgrade ended | Built second, and deleted. It missed [other upgrades](bugs/tokens-upgrade-makes-a-routed-bid-late.md) and [the first call to sleep](bugs/first-sleeper-loses-its-time.md), and still let the time go back |
+| The same, with the latest time kept for every callable contract from its start | Not tried. Each landing would write a row, and [a late call would still make timely bids late](bugs/late-call-passes-own-wallets-bid.md) |
+| **Its own time, as under rules 4** | Built. It needs no row. [The callee's time can go back](bugs/own-wallets-bid-follows-the-settlement.md) |
+
+A call that has stepped aside is left out, since a stranger may have chosen when it goes on.
 
 The generated test judges each time by what was sent and what had landed, with and without boards.
 

@@ -11,7 +11,7 @@ own, waits until bidding is over, writes a higher bid where that contract will r
 
 **Cause.** A callee was given the time at which the outermost call was first held, although its caller chooses the input only when it runs.
 
-**Fix.** Under rules 5 a callee is told the present block and time.
+**Fix.** Under rules 5 a callee is told the time of its own line, or the present if none waits. [Contracts of its own deployer](../blocked-calls.md#a-callee-of-the-same-deployer) are still believed.
 
 **Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `known-bugs/run F1069`.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The bids sleep in the wallet's line, and nothing orders that against the auction's. Under rules 4 they waited in the auction's line, which let later calls to the wallet pass them ([F1217](settlement-passes-a-timely-bid.md)).
 
-**Open.** A place in both lines is [the design that was undone](../blocked-calls.md). Telling the bids their own time would have an auction take them after its settlement.
+**Fix.** A callee that each caller on the way trusts is told the call's own time.
 
-**Test.** The case `seconds/late_call_passes_own_wallets_bid`, which is expected to fail.
+**Cost.** The late call still runs first. If it is a settlement, [the bids follow it](own-wallets-bid-follows-the-settlement.md). A place in both lines is [the design that was undone](../blocked-calls.md).
+
+**Test.** The case `seconds/late_call_passes_own_wallets_bid`.

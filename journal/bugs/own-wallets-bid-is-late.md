@@ -11,8 +11,8 @@ stranger's, so the bid waits in the auction's line and keeps its time.
 
 **Cause.** crates/ledger/src/world/lines/order.rs `callee_time` looks only at the callee's own lanes. A call whose contract trusts the locked callee sleeps in its own line (blocked.rs `wait_for`, `stays`), so the callee's line is empty when it runs and the callee is told the present. Through a stranger's contract the same bid keeps its time.
 
-**Fix.** A trusted callee treats the calls that were held before its upgrade ended like its own that have stepped aside. They keep their time unless a later call has passed them, which [can still happen](late-call-passes-own-wallets-bid.md).
+**Fix.** A callee that each caller on the way trusts is told the call's own time, as under rules 4. A first fix, which gave it the time of the latest call that had passed it, [was deleted](../blocked-calls.md#a-callee-of-the-same-deployer).
 
-**Cost.** One more row for a contract that a line has slept for. Its deployer can choose a bid late, through a trusted contract that was called both in time and before an upgrade ended, until a later call lands.
+**Cost.** A deployer's own contract can choose a bid late, and [bring it after a later call](own-wallets-bid-follows-the-settlement.md).
 
 **Test.** [`seconds/own_wallets_bid_is_late`](../../known-bugs/cases/seconds/own_wallets_bid_is_late.py), and `calls::order` in the ledger.

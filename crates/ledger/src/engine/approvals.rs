@@ -35,7 +35,8 @@ impl Block {
                 && (is_stop
                     || !self.has_withdrawn(body.sender, contract, signed)?
                         && !self.has_settled(contract, signed)?);
-        let holds = holds && dated.map_or(Ok(true), |it| self.follows_sent(body, contract, it))?;
+        let has_time = dated.is_some() || matches!(body.action, Action::Upgrade { .. });
+        let holds = holds && (!has_time || self.follows_sent(body, contract, signed)?);
         Ok((!holds).then_some(Cause::Overtaken))
     }
 
@@ -59,6 +60,15 @@ impl Block {
             sent.push((body.sender, digest, signed));
         }
         Ok(true)
+    }
+
+    /// Ends the copies of a member's upgrades that are still on their way, because they have cancelled one.
+    pub(super) fn take_back_sent(&mut self, member: Address, contract: Address) -> Result<()> {
+        let (now, log) = (self.world.time, self.world.contract(contract)?.board_log());
+        if let Some(at) = log.and_then(|log| log.sent.iter().position(|it| it.0 == member)) {
+            self.world.contract_mut(contract)?.board_log_mut().sent[at] = (member, Hash::ZERO, now);
+        }
+        Ok(())
     }
 
     /// Whether a member has approved another upgrade than `digest`, and not before `since`.

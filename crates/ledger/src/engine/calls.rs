@@ -62,12 +62,7 @@ impl Block {
     /// Prepares and runs a call whose contract is unlocked, and commits it if it ends.
     pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<FirstRun> {
         if !call.needs.is_upgrade {
-            let mut request = call.request(input);
-            if call.has_stepped_aside() {
-                (request.held, request.held_at) =
-                    self.world.time_after_passing(call.contract, (call.held, call.held_at))?;
-            }
-            return self.run_request(call, &request);
+            return self.run_request(call, call.request(input));
         }
         let (change, progress) = (decode::<Change>(input)?, self.starting());
         match self.judge_upgrade(call, &change)? {
@@ -79,7 +74,7 @@ impl Block {
             }
             Ok(code) => self.run_request(
                 call,
-                &Request { upgrade: Some(&code), ..call.request(&change.input) },
+                Request { upgrade: Some(&code), ..call.request(&change.input) },
             ),
             Err(cause) => self.fail_at_once(call, progress, cause),
         }
@@ -98,7 +93,12 @@ impl Block {
         self.fail(call, Entry::Included, progress, None, cause.into()).map(|()| FirstRun::Ended)
     }
 
-    fn run_request(&mut self, call: &Prepaid, request: &Request<'_>) -> Result<FirstRun> {
+    fn run_request(&mut self, call: &Prepaid, mut request: Request<'_>) -> Result<FirstRun> {
+        if call.has_stepped_aside() {
+            (request.held, request.held_at) =
+                self.world.time_after_passing(call.contract, (call.held, call.held_at))?;
+        }
+        let request = &request;
         let (mut progress, mut for_size) = (self.starting(), Fuel::ZERO);
         let prepared = Execution::start(&mut self.world, request, |code, rulebook| {
             for_size = code.least_fuel();
@@ -117,6 +117,7 @@ impl Block {
             let Self { world, code, effort, ledger, .. } = self;
             let mut nest = Nest::new((world, ledger.modules()), (code, effort), request, max_units);
             nest.first_held = (call.held, call.held_at);
+            nest.has_stepped_aside = call.has_stepped_aside();
             nest.first_run(&mut execution, for_size)?
         } else {
             let ending = execution.run_in_block(self.first_step, max_units, &mut self.effort)?;
@@ -183,6 +184,9 @@ impl Block {
                         let (parked, ahead) = lane.with_those_ahead(ticket, MOST_AHEAD)?;
                         Ok(Some(Cancelled::new(&call, &parked.start_of_input()?, Some(&ahead))))
                     })?;
+                }
+                if call.needs.is_upgrade {
+                    self.take_back_sent(sender, call.contract)?;
                 }
                 let was_first = self.world.lines.remove(contract, ticket)?;
                 (self.procedures.refile)(&mut self.world, contract, was_first)?;
@@ -265,10 +269,6 @@ impl Block {
     pub(crate) fn unlock(&mut self, live: &Live) -> Result<()> {
         self.world.schedule.leave(live.call.contract, live.group);
         self.world.open_calls.set(live.call.key(), None);
-        if live.call.needs.is_upgrade {
-            let now = (self.world.height, self.world.time);
-            self.world.facts.note_unlocking(live.call.contract, now)?;
-        }
         (self.procedures.refile)(&mut self.world, live.call.contract, false)
     }
 

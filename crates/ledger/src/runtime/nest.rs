@@ -123,6 +123,8 @@ pub(crate) struct Nest<'a> {
     pub(crate) is_tried: bool,
     /// When a block first held the outermost call, whose own contract may be told a later time.
     pub(crate) first_held: Held,
+    /// Whether it has left its line for an upgrade, which a stranger may have ended when it suited them.
+    pub(crate) has_stepped_aside: bool,
     staged: Staged,
     /// The contracts that wait for a callee.
     callers: Vec<Address>,
@@ -149,6 +151,7 @@ impl<'a> Nest<'a> {
             max_units,
             is_tried,
             first_held: (request.held, request.held_at),
+            has_stepped_aside: false,
             staged,
             callers,
             is_in_view,
@@ -304,15 +307,12 @@ impl<'a> Nest<'a> {
     }
 
     /// The time that a callee is told. Its caller has only now chosen what to ask, so waiting elsewhere earns
-    /// none before that of the callee's line. But a trusted caller may have slept for the callee's own upgrade.
+    /// none before that of the callee's line, unless the call has only ever been in trusted hands.
     fn tell_time(&mut self, callee: Address) -> Result<Held> {
         let held = self.first_held;
         let mut time = self.world.line_time(callee)?.max(held);
-        if held < time
-            && self.world.facts.unlocked(callee)?.is_some_and(|it| held <= it)
-            && self.all_trust(callee)?
-        {
-            time = self.world.time_after_passing(callee, held)?;
+        if held < time && !self.has_stepped_aside && self.all_trust(callee)? {
+            time = held;
         }
         let latest = self.staged.times.entry(callee).or_insert(time);
         *latest = time.max(*latest);

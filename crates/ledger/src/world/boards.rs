@@ -82,6 +82,7 @@ pub(crate) struct BoardLog {
     /// When each member last withdrew an approval to upgrade it, or replaced one.
     pub(crate) withdrawals: Vec<(Address, Timestamp)>,
     /// The digest and the date of the latest upgrade of it that each member has sent, whatever came of that.
+    /// Their cancel of a waiting upgrade takes its place, with a digest of zero.
     pub(crate) sent: Vec<(Address, Hash, Timestamp)>,
     /// When an upgrade of it last landed, or was stopped.
     pub(crate) settled: Timestamp,

@@ -8,13 +8,13 @@
 //! of its own, and the end of an upgrade no longer wakes it. A line sleeps for an eighth of the time that its call
 //! has waited, so its tries grow ever rarer.
 
-use marrowgate_types::{Address, Height, Timestamp};
+use marrowgate_types::{Address, Height};
 
 use super::queues::{refile, reopen};
 use crate::engine::block::Block;
 use crate::runtime::nest::{Blocker, trusts};
 use crate::world::World;
-use crate::world::lines::order::{Held, Sleep};
+use crate::world::lines::order::{EARLIEST, Sleep};
 use crate::world::lines::{Lane, Queue, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Flags, Progress};
@@ -24,7 +24,6 @@ use crate::{Entry, Fault, Result, Status, Wait};
 pub(crate) const MOST_PROMPT_TRIES: u8 = 8;
 /// Looking at a line that is asleep, and putting it back in the queues.
 const WAKING: u64 = 30_000;
-const NOTHING_PASSED: Held = (Height::ZERO, Timestamp::ZERO);
 
 /// Where a call was when it was tried.
 #[derive(Clone, Copy)]
@@ -57,11 +56,8 @@ pub(super) fn wait_for(
     let is_prompt = call.needs.times_blocked <= MOST_PROMPT_TRIES;
     if outwaits {
         call.set(Flags::KEPT_PLACE, stays);
-        if stays {
-            let so_far = world.line_time(callee)?;
-            world.facts.watch_order(callee, so_far)?;
-        } else {
-            world.facts.watch_order(own, NOTHING_PASSED)?;
+        if !stays {
+            world.facts.watch_order(own)?;
         }
     }
     // A line of its own would give it no turn among the long calls of its contract.
@@ -126,22 +122,24 @@ pub(super) fn wake(block: &mut Block) -> Result<()> {
 }
 
 /// In the move to rules 5, begins to note what passes the calls that have already waited for a callee.
-/// A locked line that holds one gets a clock: the time of the call that locks it, or of an earlier one that waits.
+/// A line that holds one gets a clock: the time of the call that locks it, or of an earlier one that waits.
+/// That of a moving line is set by the next call that it runs.
 pub(crate) fn watch_earlier_calls(world: &mut World) -> Result<()> {
     for line in world.lines.rows.rows(&[]) {
         let (contract, line) = line?;
         let lock = world.schedule.rows.get(contract)?;
-        let (mut clock, mut needs_clock) = (lock.map(|it| (it.call.held, it.call.held_at)), false);
+        let mut clock = lock.map_or(EARLIEST, |it| (it.call.held, it.call.held_at));
+        let mut needs_clock = false;
         for waiting in line.iter() {
             let (_, Parked { call, .. }) = waiting?;
             if call.has_stepped_aside() {
-                world.facts.watch_order(call.contract, NOTHING_PASSED)?;
+                world.facts.watch_order(call.contract)?;
                 needs_clock = true;
             } else {
-                clock = clock.min(Some((call.held, call.held_at)));
+                clock = clock.min((call.held, call.held_at));
             }
         }
-        if let Some(clock) = clock.filter(|_| needs_clock) {
+        if needs_clock {
             world.facts.set_clock(Address(contract), clock)?;
         }
     }

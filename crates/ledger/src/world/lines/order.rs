@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Height, TxId, encode};
 
-pub(crate) use super::records::Held;
+pub(crate) use super::records::{EARLIEST, Held};
 use super::{Lane, Lines, NO_LINE, Queue, Turn};
 use crate::Result;
 use crate::world::World;

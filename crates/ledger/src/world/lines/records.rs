@@ -11,12 +11,12 @@ use crate::world::table::decode;
 
 const LEADS: [u8; 1] = [10];
 const LATEST_HELD: u8 = 9;
-/// These follow the key of a latest time.
+/// This follows the key of a latest time.
 const CLOCK: u8 = 0;
-const UNLOCKED: u8 = 1;
 
 /// When a block first held a call.
 pub(crate) type Held = (Height, Timestamp);
+pub(crate) const EARLIEST: Held = (Height::ZERO, Timestamp::ZERO);
 
 impl Facts {
     /// The effort by which each order of release is ahead of the one that has had least.
@@ -29,15 +29,15 @@ impl Facts {
     }
 
     /// The latest time that a call which has landed in a contract was held at. It is kept only from
-    /// when one of its calls first leaves its line to wait for a callee, or a line first sleeps for it.
+    /// when one of its calls first leaves its line to wait for a callee.
     pub(crate) fn latest_held(&self, contract: Address) -> Result<Option<Held>> {
         self.0.get(&encode(&(LATEST_HELD, contract)))?.map(|row| decode(&row.bytes)).transpose()
     }
 
-    /// Begins to keep [`Self::latest_held`], which is taken to be `so_far`.
-    pub(crate) fn watch_order(&mut self, contract: Address, so_far: Held) -> Result<()> {
+    /// Begins to keep [`Self::latest_held`].
+    pub(crate) fn watch_order(&mut self, contract: Address) -> Result<()> {
         match self.latest_held(contract)? {
-            None => self.set_latest_held(contract, so_far),
+            None => self.set_latest_held(contract, EARLIEST),
             Some(_) => Ok(()),
         }
     }
@@ -47,19 +47,6 @@ impl Facts {
             Some(latest) if latest < held => self.set_latest_held(contract, held),
             _ => Ok(()),
         }
-    }
-
-    /// When a contract's last long upgrade ended, if that was since [`Self::latest_held`] is kept.
-    pub(crate) fn unlocked(&self, contract: Address) -> Result<Option<Held>> {
-        let row = self.0.get(&encode(&(LATEST_HELD, contract, UNLOCKED)))?;
-        row.map(|row| decode(&row.bytes)).transpose()
-    }
-
-    pub(crate) fn note_unlocking(&mut self, contract: Address, now: Held) -> Result<()> {
-        if self.latest_held(contract)?.is_some() {
-            self.0.insert(&encode(&(LATEST_HELD, contract, UNLOCKED)), Value::new(encode(&now)))?;
-        }
-        Ok(())
     }
 
     /// The least time that a contract is told as a callee. It is kept only from when a call that was held

@@ -16,6 +16,8 @@ use crate::puppet::*;
 const TOIL_UNITS: u64 = 700;
 /// That of each contract's method. No cap can allow more than a first run.
 const CAPS: [u64; 5] = [1_350, 690, 1_350, 2_000, 2_000];
+/// The contracts from this one on have another deployer.
+const FIRST_STRANGERS: usize = 3;
 
 #[derive(Debug, Clone)]
 enum Order {
@@ -77,7 +79,7 @@ fn scripted(orders: &[Order], contracts: &[Address]) -> Script {
 /// What the orders do, worked out with none of the ledger's code.
 #[derive(Debug, Clone, PartialEq)]
 struct Model {
-    /// Under rules 4 a callee has its caller's time, and each call beneath a view is a view.
+    /// Under rules 4 even a stranger's callee has its caller's time, and each call beneath a view is a view.
     is_isolated: bool,
     balances: [u128; 5],
     stored: BTreeMap<usize, u8>,
@@ -121,8 +123,11 @@ impl Model {
                 Order::Invoke(to, value, inner) => {
                     pay(self, *to, value.unwrap_or(0))?;
                     let stack = [stack, &[*to]].concat();
+                    let keeps_time = held_ms > 0 && stack.iter().all(|&it| it < FIRST_STRANGERS);
                     let callee = match value {
-                        Some(_) if self.is_isolated => self.obey(&stack, [now_ms; 2], inner),
+                        Some(_) if self.is_isolated && !keeps_time => {
+                            self.obey(&stack, [now_ms; 2], inner)
+                        }
                         // Only a view is told 0.
                         Some(_) if held_ms > 0 => self.obey(&stack, [held_ms, now_ms], inner),
                         _ => self.clone().obey(&stack, [0, now_ms], inner),
@@ -176,7 +181,8 @@ fn check([rules, expected]: [Rules; 2], orders: &[Order], cut: u64) -> TestCaseR
     let contracts: [Address; 5] = std::array::from_fn(|at| {
         let code = if at == 0 { LATER_CODE.clone() } else { callable(1) };
         let cap = with_section("marrowgate.caps", &encode(&(CAPS[at], 3u8, *b"run")));
-        chain.deploy(alice(), &[&code[..], &cap[CODE.len()..]].concat(), &[])
+        let deployer = if at < FIRST_STRANGERS { alice() } else { bob() };
+        chain.deploy(deployer, &[&code[..], &cap[CODE.len()..]].concat(), &[])
     });
     contracts.iter().for_each(|&contract| chain.fund(contract, Amount(START)));
     let (call, mut locked) = (scripted(orders, &contracts).on(contracts[0]), chain.clone());

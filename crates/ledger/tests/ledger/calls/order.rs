@@ -107,6 +107,8 @@ struct Sent {
     id: TxId,
     path: Vec<Address>,
     is_officers: bool,
+    /// How many contracts at the start of its path have one deployer.
+    trusted: usize,
 }
 
 /// What the blocks have shown.
@@ -134,14 +136,15 @@ fn check(moves: &[Move], deployers: [Address; CONTRACTS], has_boards: bool) -> T
         match *next {
             Move::Call(ref path) | Move::OfficersCall(ref path) => {
                 let is_officers = matches!(next, Move::OfficersCall(_));
+                let trusted = path.iter().take_while(|&&at| deployers[at] == deployers[path[0]]).count();
                 let path = Vec::from_iter(path.iter().map(|&at| contracts[at]));
                 let sender = if is_officers { officer() } else { customer() };
                 let id = send(&mut chain, sender, along(&path).on(path[0]));
-                sent.push(Sent { id, path, is_officers });
+                sent.push(Sent { id, path, is_officers, trusted });
             }
             Move::Flood(at) => {
                 for id in flood(&mut chain, contracts[at], 20) {
-                    sent.push(Sent { id, path: vec![contracts[at]], is_officers: false });
+                    sent.push(Sent { id, path: vec![contracts[at]], is_officers: false, trusted: 1 });
                 }
             }
             Move::Upgrade(at) => {
@@ -185,6 +188,12 @@ fn judge(
             prop_assert!(time >= held, "it is dated back");
             prop_assert!(time <= now, "it is dated ahead");
             let (is_direct, was_locked) = (contract == call.path[0], upgraded.contains(&contract));
+            if !is_direct && call.path[..call.trusted].contains(&contract) {
+                prop_assert!(may_pass || time == held, "a trusted callee is told another time");
+                if time == held {
+                    continue;
+                }
+            }
             if !is_direct {
                 let due = earliest(&|it| it.path[0] == contract).max(held);
                 prop_assert!(was_locked || time >= due, "it gains by having waited elsewhere");
@@ -285,12 +294,12 @@ fn a_timely_bid_through_any_wallet_keeps_its_time_while_the_auction_is_upgraded(
         assert_eq!(bids.map(|it| last_told(&mut chain, it)), [deadline; 2]);
         assert_eq!(last_told(&mut chain, late), late_ms);
 
-        // Once the upgrade is over, waiting for the wallet's own lock earns nothing.
+        // Waiting for the wallet's own lock earns nothing, unless the auction trusts it.
         let lock = chain.send(deployer, upgrade(script().forever().on(wallet)));
         let parked = send(&mut chain, bob(), bid);
         let deadline = blocks(&mut chain, 3);
         cancel(&mut chain, lock);
-        assert!(last_told(&mut chain, parked) > deadline);
+        assert_eq!(last_told(&mut chain, parked) > deadline, deployer == bob());
     }
 }
 
@@ -321,6 +330,19 @@ fn a_relay_that_has_waited_elsewhere_gains_no_earlier_time_from_its_callees_upgr
         cancel(&mut chain, ended);
     }
     assert!(told(&chain.wait(bid)).last().is_some_and(|it| it.0 == auction && it.1 > deadline));
+}
+
+#[test]
+fn a_trusted_callee_is_told_a_calls_own_time_unless_that_has_waited_for_a_stranger() {
+    for deployer in [alice(), bob()] {
+        let (mut chain, contracts) = slow_chain([alice(), alice(), deployer, bob()]);
+        let lock = chain.send(deployer, upgrade(script().forever().on(contracts[2])));
+        let bid = send(&mut chain, bob(), along(&contracts[..3]).on(contracts[0]));
+        let deadline = blocks(&mut chain, 3);
+        chain.call(alice(), along(&[]).on(contracts[1]));
+        cancel(&mut chain, lock);
+        assert_eq!(told(&chain.wait(bid)).nth(1).unwrap().1 > deadline, deployer == bob());
+    }
 }
 
 #[test]

@@ -1,0 +1,11 @@
+# F2312: a slow disk costs slots for good
+
+**Found by** an independent, model-run check of a record under faults.
+
+**How it showed.** One of five producers was down, and another's disk took 2.5 s for each sync. Nothing became final, and 38% of slots had a block, against 94% in 0.4.0.
+
+**Cause.** `crates/replica/src/replica/laggards.rs` takes a producer whose height rises for one that is catching up, so the others wait for it after every few blocks, though it never votes in time.
+
+**Open.** No fix has been built. Asking that it gets closer would not do by itself: a producer that is slower than the chain gets closer only while the others wait, so they would never begin to. Stopping that producer ends the waits.
+
+**Test.** [`watches/slow_disk_costs_slots_for_good`](../../known-bugs/cases/watches/slow_disk_costs_slots_for_good.py), which is expected to fail.
