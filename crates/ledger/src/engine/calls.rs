@@ -72,10 +72,8 @@ impl Block {
                 self.settle(call, Entry::Included, Status::Succeeded, progress)?;
                 Ok(FirstRun::Ended)
             }
-            Ok(code) => self.run_request(
-                call,
-                Request { upgrade: Some(&code), ..call.request(&change.input) },
-            ),
+            Ok(code) => self
+                .run_request(call, Request { upgrade: Some(&code), ..call.request(&change.input) }),
             Err(cause) => self.fail_at_once(call, progress, cause),
         }
     }

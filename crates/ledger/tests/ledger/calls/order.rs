@@ -136,7 +136,8 @@ fn check(moves: &[Move], deployers: [Address; CONTRACTS], has_boards: bool) -> T
         match *next {
             Move::Call(ref path) | Move::OfficersCall(ref path) => {
                 let is_officers = matches!(next, Move::OfficersCall(_));
-                let trusted = path.iter().take_while(|&&at| deployers[at] == deployers[path[0]]).count();
+                let trusted =
+                    path.iter().take_while(|&&at| deployers[at] == deployers[path[0]]).count();
                 let path = Vec::from_iter(path.iter().map(|&at| contracts[at]));
                 let sender = if is_officers { officer() } else { customer() };
                 let id = send(&mut chain, sender, along(&path).on(path[0]));
@@ -144,7 +145,12 @@ fn check(moves: &[Move], deployers: [Address; CONTRACTS], has_boards: bool) -> T
             }
             Move::Flood(at) => {
                 for id in flood(&mut chain, contracts[at], 20) {
-                    sent.push(Sent { id, path: vec![contracts[at]], is_officers: false, trusted: 1 });
+                    sent.push(Sent {
+                        id,
+                        path: vec![contracts[at]],
+                        is_officers: false,
+                        trusted: 1,
+                    });
                 }
             }
             Move::Upgrade(at) => {
