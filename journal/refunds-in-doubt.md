@@ -14,13 +14,14 @@ Always paying X never pays another person, but it pays a lost key in the second 
 
 ## What the fund does
 
-It refunds by itself only if the member has X and nobody else has had it since the request, or if nobody else has ever had X and the member has moved just once since, to an address that nobody has been moved away from. The last condition catches a move that was undone.
+It refunds by itself only if the member has X and nobody else has had it since the request, or if nobody else has ever had X and the member has moved just once since, to an address that nobody has been moved away from. The last condition catches a move that was undone by going back to an earlier address.
 Otherwise it refuses, until an officer has named an address with `assign_cash_out`. The bank's file asks in the same cases, unless the member has X again.
 No stored request changes, so those of 0.4.0 are treated alike.
 
 An undone import could be told from a correction in most stories, by whether a member went back to an earlier address. That was left out, because an undoing can be the mistake too.
 
-One story stays unknowable, and raises no doubt: X was the key of someone whose own row has never had it, and A is corrected to an address that nobody has left. That is exactly a member who has lost a key.
+Some stories raise no doubt and still end wrongly. In one, X was the key of someone whose own row has never had it, and A is corrected to an address that nobody has left. That is exactly a member who has lost a key.
+In another, a slip gives A an address that no member has had, and the refund goes there like any payment while that stands. There may be more.
 
 ## An assignment is a plain address
 

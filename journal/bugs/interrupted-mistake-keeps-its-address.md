@@ -1,6 +1,6 @@
 # F2324: undoing an interrupted import keeps a mistaken address
 
-**Found by** an independent, model-run test of refunds in doubt.
+**Found by** an independent, model-run test of refunds in doubt, and by one of sheets.
 
 **How it showed.** A faulty import stopped half way. The right sheet had no addresses, `--restore` took it, and the next dividend went to strangers.
 
@@ -8,4 +8,4 @@
 
 **Fix.** It is skipped only for the import that is being resumed.
 
-**Test.** [`doubts/interrupted_mistake_keeps_its_address`](../../known-bugs/cases/doubts/interrupted_mistake_keeps_its_address.py).
+**Test.** [`doubts/interrupted_mistake_keeps_its_address`](../../known-bugs/cases/doubts/interrupted_mistake_keeps_its_address.py) and [`cells/unfinished_import_keeps_its_addresses`](../../known-bugs/cases/cells/unfinished_import_keeps_its_addresses.py).

@@ -25,7 +25,7 @@ for more in [""] if CONTROL else [f"ada (old),{old},10\n", ""]:
     rows = file("sheet.csv", f"member,address,shares\nada,{new},10\nben,{bens},10\n{more}")
     assert net.run("treasury", "import", treasury, rows, "--yes", "--same-people").returncode == 0
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-refund(net, treasury, reference, new, is_exported=True)
+refund(net, treasury, reference, new, is_exported=True, is_certain=CONTROL)
 net.run("treasury", "statement", treasury, "ada")
 say("her new key has", net.balance(new) // COIN, "and the lost one", net.balance(old) // COIN)
 verdict(net.balance(new) < 1300 * COIN, "the return went to the lost key", "it went to her new key")

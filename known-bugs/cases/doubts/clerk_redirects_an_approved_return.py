@@ -24,7 +24,7 @@ net.json(*confirmed(net, "treasury", "bank", "export", treasury, details, *terms
 for ben in old, bens:
     rows = sheet([("ada", new, 10), ("ben", ben, 10)])
     net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
-(ann, _), (bob, _) = net.board(treasury, 2, 2)
+ann, bob = (it[0] for it in net.board(treasury, 2, 2))
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
 net.run("treasury", "bank", "assign", treasury, reference, new, key=ann)
 proposal = net.json("treasury", "bank", "return", treasury, reference, "--id", "returns", key=ann)["proposal"]

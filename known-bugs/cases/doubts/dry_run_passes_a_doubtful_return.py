@@ -31,7 +31,7 @@ net.json(*confirmed(net, "treasury", "bank", "export", treasury, details, *terms
 for ben in [bens] if CONTROL else [old, bens]:
     rows = sheet([("ada", new, 10), ("ben", ben, 10)])
     net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
-(ann, _), (bob, _) = net.board(treasury, 2, 2)
+ann, bob = (it[0] for it in net.board(treasury, 2, 2))
 references = re.findall("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
 proposed = net.attempt("--json", "treasury", "bank", "return", treasury, *references, "--id", "r", key=ann)
 if "in doubt" in proposed.stderr:

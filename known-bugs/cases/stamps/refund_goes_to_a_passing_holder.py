@@ -34,7 +34,7 @@ else:
     load(old)
     load(bens, "--restore")
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-refund(net, treasury, reference, new, is_exported=True)
+refund(net, treasury, reference, new, is_exported=True, is_certain=CONTROL)
 net.run("treasury", "statement", treasury, "ada")
 ada, ben = (net.balance(it) // COIN - 1000 for it in (new, bens))
 say("Ada got", ada, "coins back, and Ben", ben)
