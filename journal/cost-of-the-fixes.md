@@ -57,6 +57,6 @@ The same method gave these figures.
 | Payments without a name | Finding the end of a series takes up to 70 reads |
 | Marks of the chain in a backup's names | Each object's name is 16 characters longer. A damaged parcel of given-up blocks stays until the operator deletes it |
 | Entries of given-up blocks | An archive keeps about one more file of 256 MiB for each gap |
-| Refunds in doubt | They take one more command, and one of them fails a whole batch of returns |
+| Refunds in doubt | They take one more command by an officer, also after two moves of their member, and one of them fails a whole batch of returns |
 | Ids with decimals | A list that has one searches the whole register |
 | A round robin with few sound nodes | The TypeScript client sends up to 8 copies, not 3 |
