@@ -6,6 +6,12 @@
 
 **Cause.** The newcomer has no hash at the height of their final block, and `compare_final` takes that for no conflict. `believes` takes a newcomer's word even at a producer that has gone back.
 
-**Open.** Withholding handovers whenever no comparison can be made would strand a producer that slept while its colleagues were replaced. A narrower way is for a producer that has gone back to believe only a newcomer that it has dialled.
+**Fix.** A producer that has gone back believes a newcomer only if that one is among its seeds. The first attempt asked whether it had dialled the newcomer. But the mesh does not report its dials, so no seed would have counted.
 
-**Test.** [`strays/jumped_newcomer_stops_restored_producers`](../../known-bugs/cases/strays/jumped_newcomer_stops_restored_producers.py), which is expected to fail.
+**Other ways.** Withholding handovers whenever no comparison can be made would strand every producer that slept while its colleagues were replaced.
+
+**Cost.** A producer that has once gone back, and then sleeps while all its running colleagues are replaced, needs one of the new ones in `peers.seeds`, under the address that it advertises.
+
+**Open, as F2353.** If the lost newcomer is among their seeds, the producers still believe it and stop. They keep their blocks ([F2352](restored-producers-jump-to-a-lost-branch.md)), and go on from them once it is stopped and they get `--trust-disk --ignore-followers`.
+
+**Test.** [`strays/jumped_newcomer_stops_restored_producers`](../../known-bugs/cases/strays/jumped_newcomer_stops_restored_producers.py). With `--seed` it is expected to fail.

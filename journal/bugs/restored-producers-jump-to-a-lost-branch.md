@@ -6,6 +6,12 @@
 
 **Cause.** They believe the lost change as in F2349. The restored chain has no complete segment of its own yet, so nobody can show whether the newcomer's state follows it, and after 20 s a jump goes ahead without proof.
 
-**Open.** It begins with F2349, and would end with it.
+**Fix.** The fix of F2349 ends the case as it was found. They may still believe a seed, so a producer that has gone back also never jumps without proof. It stays, and logs the ways out.
 
-**Test.** [`strays/restored_producers_jump_to_a_lost_branch`](../../known-bugs/cases/strays/restored_producers_jump_to_a_lost_branch.py), which is expected to fail.
+**Other ways.** Forbidding that jump to every producer would bring back [F59](majority-cannot-rejoin.md), where a majority could not come together.
+
+**Cost.** If nobody can show the last block of such a producer any more, its operator must move its data folder aside.
+
+**Left,** by reading. A producer that was rebuilt on an empty disk has not gone back, and may still jump without proof.
+
+**Test.** [`strays/restored_producers_jump_to_a_lost_branch`](../../known-bugs/cases/strays/restored_producers_jump_to_a_lost_branch.py). With `--seed` it tests the refusal to jump.

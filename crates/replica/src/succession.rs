@@ -10,8 +10,8 @@
 //!
 //! A handover proves that a change was final, but not that its branch still stands. A producer that has
 //! *gone back* to an old disk on its operator's word may have given that change up. So from then on it leaves
-//! an epoch only by its own blocks, or at the word of one who has a seat on either branch. One whose blocks
-//! are becoming final takes nobody's word, since it may have joined after the others went back.
+//! an epoch only by its own blocks, or at the word of a colleague, or of a newcomer among its seeds. One whose
+//! blocks are becoming final takes nobody's word, since it may have joined after the others went back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

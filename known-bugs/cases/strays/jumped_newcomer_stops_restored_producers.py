@@ -3,8 +3,10 @@
 As in branching/idle_newcomer_stops_restored_producers, but the newcomer's node was set up after the backup,
 as is usual. It is shown the producers' final block, has no hash at that height, and stays linked. At the next
 short stall they believe its change, and vote no more, even after a restart without it. With --control it has
-run every block.
+run every block. With --seed they have it among their seeds.
 """
+
+import sys
 
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.changing import Changing
@@ -32,6 +34,8 @@ assert all(net.whole(i) for i in restored) and net.reach(net.height() + 3)
 net.stop(*restored)
 net.options = []
 for i in restored:
+    if "--seed" in sys.argv:
+        net.set_seeds(i, *restored, newcomer)
     net.start(i)
 assert all(net.whole(i) for i in restored) and net.reach(net.height() + 150)
 net.start(newcomer)

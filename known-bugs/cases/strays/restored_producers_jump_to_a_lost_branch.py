@@ -5,9 +5,11 @@ yet completed a segment of its own. A payment is final on it. One producer is re
 newcomer's change, nobody can tell for 20 s whether its state follows their blocks, and they jump to it. Their
 logs then ask for --trust-disk, with which they go on from the lost branch. The payment is sent again from an
 inbox, and lands in another block. With --control the newcomer has run every block, and stops.
+With --seed they have it among their seeds, so they do believe it, but must keep their blocks.
 """
 
 import json
+import sys
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, capture, say, until, verdict, wait_for
@@ -34,7 +36,10 @@ for i in restored:
 assert all(net.whole(i) for i in restored) and net.reach(net.height() + 3)
 net.stop(*restored)
 net.options = []
+is_seed = "--seed" in sys.argv
 for i in restored:
+    if is_seed:
+        net.set_seeds(i, *restored, newcomer)
     net.start(i)
 assert all(net.whole(i) for i in restored)
 paid = net.json("transfer", someone("ann"), 5)
@@ -44,6 +49,17 @@ assert net.reach(net.height() + 5)
 net.stop(2)
 until(lambda: not net.alive(newcomer) or "a change of the chain is final" in net.whole_log(0), 10)
 net.start(2)
+if is_seed:
+    ends = "jumps to a later final state", "stays at final block"
+    wait_for(
+        lambda: (
+            not net.alive(newcomer) or all(any(it in net.whole_log(i) for it in ends) for i in restored[:2])
+        ),
+        90,
+    )
+    say(net.states(), net.log(0, 9))
+    has_jumped = any(ends[0] in net.whole_log(i) for i in restored)
+    verdict(has_jumped, "a producer has set its final blocks aside", "they keep their blocks")
 until(lambda: not net.alive(newcomer) or all(net.height(i) >= net.height(newcomer) for i in restored), 60)
 say(net.states(), net.log(0, 9))
 if net.alive(newcomer):

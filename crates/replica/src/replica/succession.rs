@@ -108,7 +108,11 @@ impl Replica {
             || handovers.iter().any(|it| moves_seats(&it.decision.change))
             || handovers.last().is_none_or(has_more);
         let has_gone_back = self.succession.gone_back_to.is_some() && !producer.has_old_disk();
-        has_seat
+        // A newcomer of the branch that it gave up comes uncalled, and may be unable to see the conflict.
+        let endpoint = link.and_then(|it| it.status.endpoint.as_ref());
+        let is_known =
+            from.producer().is_some() || endpoint.is_some_and(|it| self.config.seeds.contains(it));
+        has_seat && (is_known || !has_gone_back)
             || is_of_use
                 && !has_gone_back
                 && !self.config.ignore_followers

@@ -6,7 +6,8 @@
 //! - with a state that the node would jump to. A jump keeps the node's final blocks as history, and
 //!   they may belong to a branch that was lost when the producers were restored. So it waits until
 //!   the peer that offers the state, or else the archive, shows that they do not. If nobody can
-//!   tell, it goes ahead and sets those blocks aside, so that a majority can always come together.
+//!   tell, it goes ahead and sets those blocks aside, so that a majority can come together. Only a
+//!   producer that has gone back stays, since the state may be of the branch that it gave up.
 
 use std::sync::Arc;
 
@@ -196,6 +197,16 @@ impl Syncer {
                 "this node stays at final block {height} ({hash}), since a peer says that its chain \
                  does not go on from it, and none shows that it does. If the producers were restored \
                  from copies, move this node's data folder aside and restart it: it then follows them"
+            );
+        } else if around.has_gone_back {
+            doubt.due_ms = due_ms;
+            tracing::error!(
+                "this producer stays at final block {height} ({hash}), since nobody can show that a \
+                 peer's later state goes on from it. It once went on with --trust-disk, so that state \
+                 may be of the branch that was given up then. If the other producers are making blocks, \
+                 move this node's data folder aside and restart it. Otherwise keep the folder, stop \
+                 every node that holds the blocks which were given up, and start the producers once \
+                 with --trust-disk --ignore-followers"
             );
         } else if target.certificate.block.height > height {
             if self.conflict.unproven.replace(doubt.shared).is_none() {

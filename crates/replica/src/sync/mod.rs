@@ -67,6 +67,8 @@ pub(crate) struct Around<'a> {
     pub(crate) ready: bool,
     /// Whether it is a producer that looks for later blocks among the followers.
     pub(crate) seeks_chain: bool,
+    /// Whether it is a producer that has once gone on from an old disk, so that a rival branch may exist.
+    pub(crate) has_gone_back: bool,
     /// How many followers it feeds at most.
     pub(crate) fan_out: usize,
     /// The reasons to stop that have been found.
