@@ -1,9 +1,9 @@
-//! Chains and backups that release 0.4.0 made. They must replay to the same roots and receipts.
+//! Chains and backups that releases 0.4.0 and 0.5.0 made. They must replay to the same roots and receipts.
 //!
-//! Never remake one to make a test pass. Most show a bug of rules 4, which must stay in those rules.
+//! Never remake one to make a test pass. Most of rules 4 show a bug, which must stay in those rules.
 //! The key among them guards nothing. `docs/internals/old-data.md` says how they were made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -22,6 +22,7 @@ use crate::old_data::read_json;
 use crate::support::{Running, block_on, client, json, until};
 
 const CHAINS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-4-chains");
+const FIFTH_CHAINS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/rules-5-chains");
 const YEAR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-4-year");
 
 /// What must come of the calls that were open when the year was backed up.
@@ -40,7 +41,8 @@ fn packed_blocks(file: &Path) -> Vec<Vec<u8>> {
     blocks
 }
 
-fn replay(file: &Path) {
+/// Returns the rules on which the chain began.
+fn replay(file: &Path, last: Rules) -> Rules {
     let genesis: Genesis = read_json(&file.with_extension("json"));
     let (chain, ledger) = (genesis.chain(), Ledger::new(&genesis, Store::in_memory()));
     let (mut state, mut parent) = (ledger.genesis_state().unwrap(), genesis.hash());
@@ -57,15 +59,25 @@ fn replay(file: &Path) {
         // Seals hash these bytes.
         assert!(pack(chain, &LoggedBlock { outcome: outcome.into(), ..stored }) == packed, "{at}");
     }
-    assert_eq!((state.rules(), state.epoch().rules), (Rules::FOURTH, Rules::FOURTH));
+    assert_eq!((state.rules(), state.epoch().rules), (last, last), "{}", file.display());
+    genesis.first_rules()
+}
+
+fn replay_all(folder: &str, last: Rules) -> BTreeSet<Rules> {
+    let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let chains: Vec<PathBuf> = files.filter(|it| it.extension().unwrap() == "packed").collect();
+    assert!(chains.iter().any(|it| it.ends_with("year.packed")));
+    chains.iter().map(|file| replay(file, last)).collect()
 }
 
 #[test]
 fn every_chain_of_rules_4_replays_to_the_same_roots_and_receipts() {
-    let files = fs::read_dir(CHAINS).unwrap().map(|entry| entry.unwrap().path());
-    let chains: Vec<PathBuf> = files.filter(|it| it.extension().unwrap() == "packed").collect();
-    assert!(chains.iter().any(|it| it.ends_with("year.packed")));
-    chains.iter().for_each(|file| replay(file));
+    assert_eq!(replay_all(CHAINS, Rules::FOURTH), [Rules::FOURTH].into());
+}
+
+#[test]
+fn so_does_every_chain_that_began_on_rules_5_or_moved_to_them() {
+    assert_eq!(replay_all(FIFTH_CHAINS, Rules::FIFTH), [Rules::FOURTH, Rules::FIFTH].into());
 }
 
 #[test]

@@ -138,7 +138,6 @@ const FOURTH: Rulebook = Rulebook {
     ..THIRD
 };
 
-/// Not released yet, so it may still change.
 const FIFTH: Rulebook = Rulebook {
     rules: Rules::FIFTH,
     calls: calls::FIFTH,

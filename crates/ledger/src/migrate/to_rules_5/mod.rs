@@ -2,7 +2,7 @@
 //!
 //! The new modules read the storage of rules 4 as it is.
 //!
-//! Rules 5 are not released yet, so `contracts/build` keeps the modules here equal to the treasury's.
+//! The modules here are part of rules 5, and must never change: other bytes would give stored blocks other roots.
 
 use marrowgate_types::{Address, Hash};
 
@@ -38,5 +38,15 @@ fn convert_storage(
     match to_rules_4::replaced(writer) {
         Some(_) => (to_rules_4::SUCCESSION.convert_storage)(world, modules, contract, writer),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_modules_of_rules_5_are_the_released_ones() {
+        assert_eq!(MODULES.map(|code| Hash::of(code).to_string()), released::FIFTH.0);
     }
 }
