@@ -60,3 +60,4 @@ The same method gave these figures.
 | Refunds in doubt | They take one more command by an officer, also after two moves of their member, and one of them fails a whole batch of returns |
 | Ids with decimals | A list that has one searches the whole register |
 | A round robin with few sound nodes | The TypeScript client sends up to 8 copies, not 3 |
+| No jump without proof after `--trust-disk` | If nobody can show such a producer's last block, its data must be moved aside by hand |
