@@ -1,0 +1,16 @@
+# F2452: cancel in time spares a copy
+
+**Found by** an independent, model-run test of deadlines and late copies.
+
+**How it showed.** An upgrade that is cancelled before a block holds it lands all the same, as a late copy.
+
+The owner sends version 2 through a follower that goes down before it passes that on. She runs the command
+again at another node, thinks again, and cancels it within the slot. Then the follower returns. The manual
+says that an upgrade fails on arrival if its sender has since cancelled one. With --control her second try
+waits behind a long call when she cancels it.
+
+**Cause.** engine/transactions.rs apply: a cancel that wins before a block holds its target only uses up the nonce, and the loser never reaches overtaken(), so nothing is noted.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`trusts/cancel_in_time_spares_a_copy`](../../known-bugs/cases/trusts/cancel_in_time_spares_a_copy.py), which is expected to fail.

@@ -1,0 +1,15 @@
+# F2453: cancel spares a waiting copy
+
+**Found by** an independent, model-run test of deadlines and late copies.
+
+**How it showed.** An upgrade that its owner has cancelled lands all the same, if its late copy is already in the line.
+
+The owner sends an upgrade twice, since she does not learn the fate of the first. The late copy arrives while
+the second waits, and she then cancels the second. Only a copy that arrives after the cancel is judged by it.
+With --control the copy arrives after the cancel.
+
+**Cause.** engine/upgrades.rs judge_upgrade does not look at the cancel's mark in `sent` when a waiting upgrade begins. Doing so would also end a correction that waits behind the cancelled one, unless the mark kept the cancelled digest.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`trusts/cancel_spares_a_waiting_copy`](../../known-bugs/cases/trusts/cancel_spares_a_waiting_copy.py), which is expected to fail.
