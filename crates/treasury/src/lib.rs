@@ -27,6 +27,7 @@ mod new_accounts;
 mod packing;
 pub mod pain001;
 mod pairing;
+mod pending;
 mod people;
 mod plan;
 mod published;

@@ -313,9 +313,12 @@ async fn refuse_doubtful_ids(
         SharedIds::Refuse => reader.reused_ids(listed.ids()).await?,
         SharedIds::PayLatest => HashMap::new(),
     };
+    let passing = reader.passing_ids(listed.ids()).await?;
     for &start in &listed.starts {
         let id = listed.id(start);
-        if let Some(&latest) = reused.get(id) {
+        if let Some(&leavers) = passing.get(id) {
+            bad_rows.add(listed.line(start), Mistake::PassingId(id.into(), leavers));
+        } else if let Some(&latest) = reused.get(id) {
             bad_rows.add(listed.line(start), Mistake::SharedId(id.into(), latest));
         }
         if let Some(twin) =

@@ -51,10 +51,16 @@ pub enum Unsure {
     Returning { id: String, earlier: String, address: Address },
     #[error(
         "member {0:?} has left, and the id may be a joiner's now. In the row, write the last address that \
-         `treasury statement` shows, or `new` for someone else. If the mistaken import removed each such \
-         member, add --same-people instead, and leave any change of an address to the next import"
+         `treasury statement` shows, or for someone else leave the row to the next import. If the \
+         mistaken import removed each such member, \
+         add --same-people instead, and leave any change of an address to the next import"
     )]
     MayHaveLeft(String),
+    #[error(
+        "member {id:?} says `new`, but may be the one whom the mistaken import removed from {address}. If \
+         so, write that address in the row. If it is someone else, leave the row to the next import"
+    )]
+    MayHaveJoined { id: String, address: Address },
     #[error(
         "an import has moved member {id:?} from {earlier}, and a row with no address would leave them at \
          {present}. That may be the mistake which you are undoing, so write the right address in the row"

@@ -65,3 +65,26 @@ fn only_the_names_stand_whatever_the_title_and_the_other_headings() {
         assert_eq!(names.unwrap(), ["Ada", "Ben"], "{text}");
     }
 }
+
+#[test]
+fn a_count_or_a_second_header_is_told_from_a_district_or_a_status() {
+    let read = |text: &str| candidates::read(Source::of(text.as_bytes(), None), None, |_| ());
+    for (text, cause) in [
+        ("name,town\nAda,Leeds\nBen,York\nStanding,2\n", "may be a count"),
+        ("name,town\nAda,Leeds\nBen,York\n,\nSeats,1\n", "may be a count"),
+        ("name,district\nAda,1\nBen,1\n,\nStanding,2\nSeats,1\n", "may be a count"),
+        ("Candidates,2027\n,\nName,Town\nAda,Leeds\n", "may be the header"),
+        ("Candidates,\nAGM,\n,\nTown,Name\nLeeds,Ada\n", "may be the header"),
+    ] {
+        assert!(read(text).unwrap_err().to_string().contains(cause), "{text}");
+    }
+    for text in [
+        "name,district\nAda,1\nBen,1\n,\nCy,2\nDi,2\n",
+        "district,name\n1,Ada\n1,Ben\n,\n2,Cy\n3,Di\n",
+        "name,terms\nAda,\nBen,1\nCy,2\nDi,3\n",
+        "name,status\nAda,Sitting\nBen,Sitting\n,\nCy,Candidate\nDi,Candidate\n",
+        "name\nAda\nBen\nname\nCy\nDi\n",
+    ] {
+        assert_eq!(read(text).unwrap(), ["Ada", "Ben", "Cy", "Di"], "{text}");
+    }
+}

@@ -209,9 +209,10 @@ impl Session<'_> {
         self.sign_with_mark(nonce_of(name), drawn_mark()?, action).await
     }
 
-    /// The same, with the mark whatever the sender holds.
+    /// The same, with the mark whatever the sender holds, unless it would then read as a stub.
     pub(super) fn sign_marked(&self, name: &str, action: Action) -> anyhow::Result<Transaction> {
-        Ok(self.signer.sign_until(nonce_of(name), Some(drawn_mark()?), action)?)
+        let mark = (action != self.stub_action()).then(drawn_mark).transpose()?;
+        Ok(self.signer.sign_until(nonce_of(name), mark, action)?)
     }
 
     /// A transfer leaves its mark to a stub if it can. It is then the very transaction that every

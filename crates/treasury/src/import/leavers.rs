@@ -12,7 +12,8 @@ use marrowgate_types::Address;
 use crate::pairing::Pair;
 use crate::people::{People, Removal};
 use crate::{
-    BadMembers, Error, ImportPlan, Member, Reader, Roster, Totals, UNSTATED, Unsure, Vouched,
+    BadMembers, Error, ImportPlan, Member, NEW_ACCOUNT, Reader, Roster, Totals, UNSTATED, Unsure,
+    Vouched,
 };
 
 /// The prefix under which the register stores the last member to be taken out under each id.
@@ -22,8 +23,13 @@ const HOLDINGS: &[u8] = b"h";
 /// The same for its totals before each change, by the revision that it had then.
 const TOTALS: &[u8] = b"S";
 
-/// The rows of a sheet that have just a leaver's id, each with that leaver's address.
-pub(super) struct Leavers(HashMap<u32, Address>);
+/// The rows of a sheet that have a leaver's id and no address, each with that leaver's address.
+pub(super) struct Leavers {
+    /// Those whose cell is empty.
+    bare: HashMap<u32, Address>,
+    /// Those that say `new`, as a row may have done ever since that leaver joined.
+    new: Vec<(u32, Address)>,
+}
 
 impl Leavers {
     pub(super) fn of(plan: &ImportPlan) -> Option<Self> {
@@ -33,7 +39,16 @@ impl Leavers {
         let bare =
             (0..sheet.len()).filter(|&row| sides.is_joiner(row) && sheet.address(row) == UNSTATED);
         let found = bare.filter_map(|row| Some((row, people.sole_leaver(sheet.id(row))?)));
-        Some(Self(found.collect())).filter(|it| !it.0.is_empty())
+        let free_accounts = sides.former().iter().filter(|it| {
+            !it.cause.retires()
+                && sides.account_number(it.address).is_some()
+                && sides.holder_after(it).or(sides.row_after(it)).is_none()
+        });
+        let new = free_accounts
+            .filter_map(|it| Some((sheet.with_id(&it.id)?, it.address)))
+            .filter(|&(row, _)| sides.is_joiner(row) && sheet.address(row) == NEW_ACCOUNT);
+        Some(Self { bare: found.collect(), new: new.collect() })
+            .filter(|it| !(it.bare.is_empty() && it.new.is_empty()))
     }
 
     /// Their `sheet`, with the addresses filled in.
@@ -41,7 +56,7 @@ impl Leavers {
         let mut filled = Roster::default();
         for (row, member) in (0..).zip(sheet.iter()) {
             filled.try_push(&Member {
-                address: self.0.get(&row).copied().unwrap_or(member.address),
+                address: self.bare.get(&row).copied().unwrap_or(member.address),
                 ..member
             })?;
         }
@@ -57,7 +72,7 @@ impl Leavers {
     ) -> Result<(), Error> {
         let (changes, removed_at) = (changes(reader).await?, removals(reader).await?);
         let change_of = |address| changes.range(..*removed_at.get(address)?).next_back();
-        let left = self.0.iter().map(|(&row, at)| (change_of(at).map(|it| *it.0), row, *at));
+        let left = self.bare.iter().map(|(&row, at)| (change_of(at).map(|it| *it.0), row, *at));
         let last = left.clone().map(|it| it.0).max().flatten();
         let is_taken_back = match changes.last_key_value() {
             Some((&at, &before)) if Some(at) == last && before == plan.review().after => {
@@ -69,12 +84,18 @@ impl Leavers {
         let moves_nobody = plan.check_people(Vouched { same_people: false, ..vouched }).is_ok();
         let id = |row| plan.review().rows.sides().sheet().id(row).to_owned();
         let earlier = left.filter(|it| it.0 < last);
+        // `new` is someone else for sure only if the leaver had gone before the mistake.
+        let new = self.new.iter().map(|(row, at)| (change_of(at).map(|it| *it.0), *row, *at));
+        let new = new.filter(|it| it.0 >= last);
         let (first, others) = if let Some((_, row, address)) = earlier.clone().min() {
             (Unsure::Returning { earlier: id(row), id: id(row), address }, earlier.count() - 1)
-        } else if let Some(&row) = self.0.keys().min()
+        } else if let Some(&row) = self.bare.keys().min()
             && !(moves_nobody && (vouched.same_people || is_taken_back))
         {
-            (Unsure::MayHaveLeft(id(row)), self.0.len() - 1)
+            (Unsure::MayHaveLeft(id(row)), self.bare.len() - 1)
+        } else if let Some((_, row, address)) = new.clone().max() {
+            let rows = HashSet::<_>::from_iter(new.map(|it| it.1));
+            (Unsure::MayHaveJoined { id: id(row), address }, rows.len() - 1)
         } else {
             return Ok(());
         };

@@ -1,16 +1,16 @@
 //! The rows that would let a mistaken address outlast the undoing of its import.
 //!
-//! A row with no address keeps the member's present one. Nothing records which import was the mistake, so the
+//! A row with no address, or `new`, keeps the present one. Nothing records which import was the mistake, so the
 //! importer must state the address of each member whom any import has moved.
 
 use std::collections::HashSet;
 
 use crate::batch::NAMES_PER_VIEW;
-use crate::{BadMembers, Cause, Error, Reader, Roster, UNSTATED, Unsure};
+use crate::{BadMembers, Cause, Error, Reader, Roster, Unsure};
 
 /// Fails if `sheet` has such a row.
 pub(super) async fn check(reader: &Reader, sheet: &Roster) -> Result<(), Error> {
-    let is_bare = |id| sheet.with_id(id).is_some_and(|row| sheet.address(row) == UNSTATED);
+    let is_bare = |id| sheet.with_id(id).is_some_and(|row| sheet.lacks_address(row));
     let former = reader.former().await?;
     let by_import = former.iter().filter(|it| matches!(it.cause, Cause::Replaced | Cause::Removed));
     let given_up = Vec::from_iter(by_import.filter(|it| is_bare(&it.id)));

@@ -198,6 +198,12 @@ pub enum Mistake {
     )]
     SharedId(String, Address),
     #[error(
+        "the member with the id {} has left, and a pending proposal gives it to someone at another \
+         address. To pay them, wait for its approval. To pay the leaver, write {} in place of the id",
+        quoted(.0), .1
+    )]
+    PassingId(String, Address),
+    #[error(
         "{id:?} may mean {twin:?}, who is someone else, since programs change zeros and case. In place \
          of the id, write the address that `treasury statement` shows for the one whom you mean"
     )]
@@ -255,6 +261,16 @@ pub enum Mistake {
          blank row above it", quoted(.0)
     )]
     NoteAsName(String),
+    #[error(
+        "{} with a figure beside it may be a count: delete the row, or the figure if this is a \
+         candidate", quoted(.0)
+    )]
+    CountAsName(String),
+    #[error(
+        "this row may be the header, below a title that reads like one: delete the title, or else the \
+         blank row above this one"
+    )]
+    SecondHeader,
     #[error(
         "a cell of several lines may be several rows between two stray quotation marks: remove the line breaks"
     )]

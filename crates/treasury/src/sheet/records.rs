@@ -57,15 +57,14 @@ impl<'a> Source<'a> {
 
 /// A row, whose cells are asked for by their place among the wanted columns.
 pub(super) struct Record<'a> {
-    row: &'a Row,
+    pub(super) row: &'a Row,
     columns: &'a [Column<'a>],
-    positions: &'a [usize],
+    pub(super) positions: &'a [usize],
     /// Whether it has one value, and a blank row just above the header sets it apart, which no sorting
     /// does. Or else it is an export's comment, such as `# Exported: today`.
     pub(super) looks_like_title: bool,
-    /// Whether it has one value, or that and the count of the records, and a blank row sets it apart from
-    /// rows that follow each other closely.
-    pub(super) looks_like_note: bool,
+    /// How many blank rows lie just above it, if it is below the header.
+    pub(super) gap: usize,
 }
 
 impl Record<'_> {
@@ -106,7 +105,7 @@ pub(super) fn read<const N: usize>(
     let (header, delimiter) = (table.header.clone(), table.delimiter());
     let (mut bad_rows, mut count) = (BadRows::default(), 0_usize);
     let (positions, mut above) = (&header.positions, Vec::<Row>::new());
-    let (mut next_line, mut least_gap) = (0, usize::MAX);
+    let mut next_line = 0;
     table.visit_rows(|row| {
         if row.line < header.row.line {
             // Excel takes a first line such as `sep=;` for the delimiter.
@@ -118,13 +117,7 @@ pub(super) fn read<const N: usize>(
         for row in above.drain(..) {
             let looks_like_title =
                 row.filled().count() == 1 && (is_set_apart || row.value(0).starts_with("# "));
-            if may_be_record(&Record {
-                row: &row,
-                columns,
-                positions,
-                looks_like_title,
-                looks_like_note: false,
-            }) {
+            if may_be_record(&Record { row: &row, columns, positions, looks_like_title, gap: 0 }) {
                 bad_rows.add(row.line, Mistake::RowAboveHeader(header.row.line));
             }
         }
@@ -132,11 +125,7 @@ pub(super) fn read<const N: usize>(
         if row.line == header.row.line || header.is_repeated_by(&row) {
             return;
         }
-        let looks_like_note = gap > least_gap
-            && (row.filled().count() == 1 || row.filled().skip(1).eq([&*count.to_string()]));
-        least_gap = least_gap.min(gap);
-        let record =
-            Record { row: &row, columns, positions, looks_like_title: false, looks_like_note };
+        let record = Record { row: &row, columns, positions, looks_like_title: false, gap };
         count += 1;
         let is_wide = (header.row.cells.len()..row.cells.len()).any(|at| !row.value(at).is_empty());
         let taken = match delimiter {

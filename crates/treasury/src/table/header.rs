@@ -14,6 +14,13 @@ pub(crate) struct Column<'a> {
     pub(crate) is_optional: bool,
 }
 
+impl Column<'_> {
+    /// Whether a cell of `row` could name it.
+    pub(crate) fn is_named_in(&self, row: &Row) -> bool {
+        !candidates(row, self).is_empty()
+    }
+}
+
 /// The position of a column that the table lacks. Every cell there is empty.
 pub(crate) const ABSENT: usize = usize::MAX / 2;
 
@@ -77,7 +84,7 @@ impl<const N: usize> Header<N> {
             for (at, row) in rows.iter().enumerate() {
                 // A title such as "Candidates" names the only column too, but so does the row below it.
                 let is_title = matches!(&columns[..], [only] if row.filled().count() == 1
-                    && rows.get(at + 1).is_some_and(|next| !candidates(next, only).is_empty()));
+                    && rows.get(at + 1).is_some_and(|next| only.is_named_in(next)));
                 if is_title {
                     continue;
                 }

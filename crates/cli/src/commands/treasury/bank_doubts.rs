@@ -6,10 +6,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use marrowgate_treasury::pain001::BankAccount;
-use marrowgate_treasury::{
-    CashOut, CashOutStage, Change, Error, Reader, RegisterAction, likeness, proposed_batch,
-    proposed_import,
-};
+use marrowgate_treasury::{CashOut, CashOutStage, Change, Error, Reader, likeness};
 
 use super::bank_past::{Found, Past};
 use super::bank_payees::NewPayees;
@@ -116,29 +113,11 @@ fn iban(account: &BankAccount) -> &str {
 
 async fn changing_ids(reader: &Reader) -> anyhow::Result<BTreeSet<String>> {
     let mut ids = BTreeSet::new();
-    let mut note = |change: &Change| {
+    let note = |change: &Change| {
         let passes =
             matches!(change, Change::Add(_) | Change::Remove { .. } | Change::Leave { .. });
         ids.extend(change.member().filter(|_| passes).map(String::from));
     };
-    for proposal in reader.proposals_of(reader.treasury().register).await? {
-        match &proposal.action {
-            RegisterAction::Amend(changes) => changes.iter().for_each(&mut note),
-            RegisterAction::Batch(batch) => {
-                proposed_batch(reader, batch)
-                    .await?
-                    .iter()
-                    .flat_map(|it| &it.changes)
-                    .for_each(&mut note);
-            }
-            action => {
-                proposed_import(reader, action)
-                    .await?
-                    .iter()
-                    .flat_map(|it| it.changes().1)
-                    .for_each(|it| note(&it));
-            }
-        }
-    }
+    reader.each_pending_change(note).await?;
     Ok(ids)
 }

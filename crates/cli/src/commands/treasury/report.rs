@@ -135,7 +135,7 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
     }
     let member = identity.as_ref().and_then(|it| it.member.as_ref());
     let earlier = match &identity {
-        Some(identity) => earlier_addresses(&books.reader, identity).await?,
+        Some(identity) => earlier_addresses(&books.reader, identity, &who).await?,
         None => Vec::new(),
     };
     let left_with = earlier.iter().find(|it| it.cause == Cause::Left).map(|it| it.address);
@@ -204,11 +204,23 @@ async fn latest_name(
     Ok(left_with.map(Who::Address))
 }
 
-/// The addresses that a member has left, under the id that was asked for or their present one.
-async fn earlier_addresses(reader: &Reader, identity: &Identity) -> anyhow::Result<Vec<Former>> {
+/// The addresses that a member has left, under the id that was asked for or their present one. A leaver has
+/// no present id, so each address at which they were paid counts too.
+async fn earlier_addresses(
+    reader: &Reader,
+    identity: &Identity,
+    who: &Who,
+) -> anyhow::Result<Vec<Former>> {
     let (present_id, mut earlier) = (identity.member.as_ref().map(|it| &it.id), Vec::new());
+    let mut paid_at = BTreeSet::new();
+    if present_id.is_none() {
+        let rows = reader.statement(who).await?.into_iter().filter_map(|it| it.row);
+        paid_at.extend(rows.map(|it| it.member.address));
+    }
     for former in reader.former().await? {
-        if (former.id == identity.id || Some(&former.id) == present_id)
+        if (former.id == identity.id
+            || Some(&former.id) == present_id
+            || paid_at.contains(&former.address))
             && is_theirs(reader, identity, &Who::Address(former.address)).await?
         {
             earlier.push(former);
