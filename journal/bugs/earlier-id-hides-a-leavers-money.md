@@ -6,6 +6,6 @@
 
 **Cause.** `earlier_addresses` in report.rs keeps only the former rows with the id that was asked for, or the present one, and a leaver has none.
 
-**Fix.** None has been tried yet.
+**Fix.** A leaver's statement also follows each address at which a dividend or a list paid them. One who was never paid at their last address is still not followed there from an earlier id.
 
-**Test.** [`years/earlier_id_hides_a_leavers_money`](../../known-bugs/cases/years/earlier_id_hides_a_leavers_money.py), which is expected to fail.
+**Test.** [`years/earlier_id_hides_a_leavers_money`](../../known-bugs/cases/years/earlier_id_hides_a_leavers_money.py).

@@ -6,6 +6,6 @@
 
 **Cause.** `refuse_doubtful_ids` in crates/treasury/src/list.rs looks only at the register, and not at pending proposals, as `changing_ids` does for a bank's file.
 
-**Fix.** None has been tried yet.
+**Fix.** A list refuses a leaver's id that a pending proposal adds at another address, with or without `--latest-holders`. The clerk waits for the approval, or writes the leaver's address. It shares its reading of proposals with `bank export`, and reads them only if a row has a leaver's id.
 
-**Test.** [`years/list_pays_the_leaver_while_her_id_passes_on`](../../known-bugs/cases/years/list_pays_the_leaver_while_her_id_passes_on.py), which is expected to fail.
+**Test.** [`years/list_pays_the_leaver_while_her_id_passes_on`](../../known-bugs/cases/years/list_pays_the_leaver_while_her_id_passes_on.py).
