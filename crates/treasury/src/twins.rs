@@ -215,7 +215,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(40_000))]
+        #![proptest_config(ProptestConfig::with_cases(80_000))]
         #[test]
         fn looking_up_and_searching_find_the_same_spellings(id in IDS, other in IDS) {
             let is_alike = plain(&id) == plain(&other);

@@ -104,6 +104,13 @@ mod tests {
     }
 
     #[test]
+    fn a_record_that_seems_older_than_a_request_still_puts_its_own_number_in_doubt() {
+        let paid = Known::Nothing { written_ms: 30 };
+        assert_eq!(paid.likeness(7, &request(7, 90, Some(90))), Unsure);
+        assert_eq!(paid.likeness(7, &request(8, 90, Some(90))), Other);
+    }
+
+    #[test]
     fn without_one_a_later_request_is_never_taken_for_the_paid_one() {
         let from_a_file = Known::Amount { amount: Amount(100), closed_ms: 30 };
         for paid in [Known::Marks(Marks::of(&request(7, 20, None))), from_a_file] {
