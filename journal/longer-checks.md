@@ -10,3 +10,9 @@ Three of them had not run since 0.4.0 changed the code beneath them, and had gon
 | The target `message` | It demanded one encoding of every message. Flushes and the archive's messages hold sets, which borsh reads in any order | Those two may have several, since nothing hashes them |
 
 Making borsh strict would also have ended the last alarm. It would change how stored blocks' inputs are read too, so it was left.
+
+## Two failures of the web tests
+
+The console's first view had grown to 110,147 bytes, past its limit of 110,000. Breaking the bundle's lines at 4,000 characters instead of 400 saves 1,300.
+
+A test of cut networks once found its nginx gone, one second after its neighbour had ended. The likely cause, which was not reproduced, is that two tests drew one free port, so that one used the other's nginx until that test ended. Each now waits until its own listens.

@@ -29,7 +29,7 @@ const { outputFiles } = await build({
   bundle: true,
   external: ["./decoder.js"],
   minify: true,
-  lineLimit: 400,
+  lineLimit: 4000,
   format: "esm",
   target: ["es2022", "chrome116", "firefox124", "safari17.4"],
   legalComments: "none",

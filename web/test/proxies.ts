@@ -2,7 +2,8 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, writeFile } from "node:fs/promises";
+import { existsSync } from "node:fs";
+import { mkdtemp, readFile, writeFile } from "node:fs/promises";
 import { createServer, type IncomingMessage, type Server } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -83,6 +84,13 @@ export async function nginx(
   });
   await once(child, "spawn");
   t.after(() => child.kill() && once(child, "exit"));
+  // Another test can take the port first, and would answer in its place. nginx notes its id once it listens.
+  await until(async () => existsSync(join(dir, "nginx.pid")) || child.exitCode !== null);
+  if (child.exitCode !== null) {
+    const log = await readFile(join(dir, "error.log"), "utf8");
+    if (!log.includes("Address already in use")) throw new Error(log);
+    return nginx(t, net, { server, http, tls, http2 });
+  }
   const host = `127.0.0.1:${port}`;
   await until(() => fetch(`http://${host}/ready`).catch(() => null));
   return { host, certificate: join(dir, "cert.pem") };

@@ -73,20 +73,19 @@ impl Session<'_> {
         intent: &Intent,
         last_shown: Option<Payment>,
     ) -> anyhow::Result<(String, bool)> {
-        let client = self.client.allow_stale().with_patience(Duration::ZERO);
+        let patient = self.client.allow_stale();
+        let hasty = patient.clone().with_patience(Duration::ZERO);
         let ask = async |client: &Client, place| {
             client.nonce_use(self.signer.address(), nonce_of(&intent.name_at(place))).await
         };
-        let use_of = async |place| ask(&client, place).await;
         let shown_at = |place| Note::shown_at(self.global, intent, place);
-        let is_used = async |place| Ok(!matches!(use_of(place).await?, NonceUse::Unused));
+        let is_used = async |place| Ok(!matches!(ask(&hasty, place).await?, NonceUse::Unused));
         let last = last_shown.and_then(|it| intent.place_of(&it.name?));
         let mut free = first_free(is_used).await.ok();
         if let (None, Some(last)) = (free, last)
             && !matches!(is_used(last).await, Ok(true))
         {
             eprintln!("waiting for a node that can tell whether the last like payment stands");
-            let patient = self.client.allow_stale();
             let is_used =
                 async |place| Ok(!matches!(ask(&patient, place).await?, NonceUse::Unused));
             free = Some(first_free(is_used).await.context(
@@ -110,13 +109,13 @@ impl Session<'_> {
             let nonce = nonce_of(&name);
             // A restore can give the place of the shown payment to another.
             let own = shown_at(place);
-            let (ended, standing) = match use_of(place).await? {
+            let (ended, standing) = match ask(&patient, place).await? {
                 NonceUse::Unused => continue,
                 NonceUse::By(user) if own == Some(user.id) => break,
                 NonceUse::Forgotten if own.is_some() => break,
                 NonceUse::By(user)
                     if paid_nothing(&user, nonce)
-                        || user.r#final && is_cancel(&client, &user, nonce).await =>
+                        || user.r#final && is_cancel(&patient, &user, nonce).await =>
                 {
                     match own {
                         Some(_) => break,
@@ -127,12 +126,12 @@ impl Session<'_> {
                     (user.ended_height, format!("{}: {}", user.id, show::standing(&user)))
                 }
                 NonceUse::Forgotten => (
-                    Some(client.status().await?.first_height),
+                    Some(patient.status().await?.first_height),
                     "before this node's history begins".into(),
                 ),
             };
             match ended {
-                Some(height) if age(&client, height).await > Some(RERUN_TIME) => break,
+                Some(height) if age(&patient, height).await > Some(RERUN_TIME) => break,
                 _ => bail!(sent_elsewhere(&name, &standing)),
             }
         }
