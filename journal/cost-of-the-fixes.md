@@ -61,3 +61,4 @@ The same method gave these figures.
 | Ids with decimals | A list that has one searches the whole register |
 | A round robin with few sound nodes | The TypeScript client sends up to 8 copies, not 3 |
 | No jump without proof after `--trust-disk` | If nobody can show such a producer's last block, its data must be moved aside by hand |
+| A leaver's id in a list | The command reads the pending proposals, and the whole register if an import is pending |

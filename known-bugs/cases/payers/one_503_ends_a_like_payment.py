@@ -40,6 +40,6 @@ payee, (key, _) = net.payee("shop"), net.officer(10)
 before = net.balance(payee)
 net.json("transfer", payee, 1, key=key)
 second = net.run("transfer", payee, 1, key=key, api=f"http://127.0.0.1:{serve(gateway)}")
-assert 2 <= max(reads.values()), "no nonce was read again"
+assert max(reads.values()) >= 2, "no nonce was read again"
 assert net.balance(payee) - before == (1 if second.returncode else 2) * COIN
 verdict(second.returncode != 0, "one refused read ended the payment", "the refusal only cost time")
