@@ -1,4 +1,4 @@
-# F2349: a newcomer that has jumped stops restored producers
+# F2349, F2353: a newcomer that has jumped stops restored producers
 
 **Found by** an independent, model-run test of nodes from lost branches.
 
