@@ -11,8 +11,10 @@ asking for the `--trust-disk` that it has been given. With --control no state is
 
 **Cause.** `restore` does not fill a home's damaged state with a backup's chunks. `--partial` takes the state back to the backup's block, but the log keeps its later final blocks, with a gap before them. So the producers know of a final block that none can reach, and rightly do not replace it.
 
-**Fix.** Where no whole state leads to the last block, `restore` fills a damaged one with the chunks of every source's states. Hashes prove them.
+**Fix.** None yet. Move the producers' `data` aside before restoring them.
 
-**Left.** By reading, a part that has changed since every backup cannot be mended so. `--partial` then still leaves producers that wait, though it says that `--trust-disk` gives the later blocks up. Their `data` must be moved aside first.
+**Tried, and undone.** Where no whole state led to the last block, `restore` filled a damaged one with the chunks of every source's states. This case passed, but other restores then failed half way
+([F2372](mended-state-cannot-be-read-back.md), [F2373](sound-backup-no-longer-mends-a-home.md)), which is worse than a refusal.
+Another try must read the mended state back before it writes, and mend only the state that the node starts from. By reading, a part that has changed since every backup cannot be mended so at all.
 
-**Test.** [`salvage/partial_restore_strands_damaged_producers`](../../known-bugs/cases/salvage/partial_restore_strands_damaged_producers.py).
+**Test.** [`salvage/partial_restore_strands_damaged_producers`](../../known-bugs/cases/salvage/partial_restore_strands_damaged_producers.py), which is expected to fail.

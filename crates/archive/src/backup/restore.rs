@@ -178,7 +178,6 @@ impl Restore {
     }
 
     /// The latest whole state at `most` or before, from which every block up to `last` is here.
-    /// Failing any, it mends a damaged one from the others.
     fn start_for(&self, most: Height, last: Height) -> Option<Start> {
         let leads_on =
             |height: Height| height <= most && self.inventory.blocks.covers(height.0 + 1..=last.0);
@@ -187,14 +186,11 @@ impl Restore {
             sources.flat_map(|(at, it)| it.checkpoints.iter().map(move |it| (at, it))).collect();
         all.retain(|(_, checkpoint)| leads_on(checkpoint.block.height));
         all.sort_by_key(|(_, checkpoint)| std::cmp::Reverse(checkpoint.block.height));
-        let sources = &self.merged.sources;
-        let first = |is_whole: &dyn Fn(&Source, &Checkpoint) -> bool| {
-            let found = all.iter().find(|&&(at, checkpoint)| is_whole(&sources[at], checkpoint));
-            found.map(|&(at, checkpoint)| Some((at, checkpoint.clone())))
-        };
-        first(&Source::has_state)
+        let whole =
+            all.into_iter().find(|&(at, checkpoint)| self.merged.sources[at].has_state(checkpoint));
+        whole
+            .map(|(at, checkpoint)| Some((at, checkpoint.clone())))
             .or(leads_on(Height::ZERO).then_some(None))
-            .or_else(|| first(&|source, checkpoint| source.mend_state(checkpoint, sources)))
     }
 
     /// Fails unless the node gets every final block that the backups had, or that it should keep.

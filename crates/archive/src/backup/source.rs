@@ -208,14 +208,6 @@ impl Source {
         read().inspect_err(|error| tracing::warn!(%error, "passing over a state")).unwrap_or(false)
     }
 
-    /// Takes what a checkpoint's state lacks from the states of `all` sources, and says whether it is whole
-    /// then. Those chunks are kept only in memory.
-    pub(super) fn mend_state(&self, checkpoint: &Checkpoint, all: &[Self]) -> bool {
-        let stores: Vec<_> = all.iter().flat_map(Self::states).collect();
-        let find = |hash| Ok(stores.iter().find_map(|it| it.chunk(hash).ok()?));
-        self.states().is_ok_and(|it| it.fill(checkpoint.block.state_root, find).is_ok())
-    }
-
     /// The checkpoint from which a node would start on these files, or `None` for the genesis. That
     /// state must be whole, and the log must have every later final block.
     pub(super) fn start(&self) -> Result<Option<Checkpoint>, Flaw> {

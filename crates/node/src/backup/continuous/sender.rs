@@ -260,8 +260,14 @@ impl Sender<'_> {
             repair.obsolete.contains(&it.name)
                 || stem(&it.name) == BLOCK_LIST && !damaged.contains(&it.name)
         };
+        for added in repair.added.iter().filter_map(|it| heights(&it.name)) {
+            self.contents.holes.remove(added);
+        }
+        // Nothing replaces a lost parcel with blocks that were given up, and it may yet be put back.
+        let holes = &self.contents.holes;
+        let is_spare = |name: &String| heights(name).is_none_or(|it| !holes.overlaps(it));
         let left = files.extract_if(.., leaves).map(|it| it.name);
-        self.replaced.extend(left.filter(|name| catalog::is_tagged(name)));
+        self.replaced.extend(left.filter(|name| catalog::is_tagged(name) && is_spare(name)));
         files.extend(repair.added.iter().cloned());
         files.sort_by_key(|it| heights(&it.name).map(|it| *it.end()));
         self.loose.clear();
@@ -271,9 +277,6 @@ impl Sender<'_> {
             self.list_parcels()?;
         }
         self.files.extend(last);
-        for added in repair.added.iter().filter_map(|it| heights(&it.name)) {
-            self.contents.holes.remove(added);
-        }
         self.contents.unverified.extend(repair.unverified.ranges());
         Ok(())
     }
