@@ -41,6 +41,26 @@ The same method gave these figures.
 | A killed producer is ready again | 0.85, 0.86, 0.84 | 1.65, 1.62, 1.82 |
 | The whole run | 53.0, 52.6, 52.6 | 54.3, 52.6, 54.6 |
 
+## Just before the release
+
+`scenarios/compare` ran `day`, `peak` and `quick` alternately, three times for each commit, on a 32-core AMD EPYC that ran nothing else. A few fixes of refunds, sheets and recovery came after e346bcf4.
+
+| Figure | e834ca3f | e346bcf4 |
+| --- | --- | --- |
+| Dividend day's p99, in ms | 2,143, 2,120, 2,116 | 2,123, 2,129, 2,150 |
+| Its worst 10 s | 2,436, 2,237, 2,186 | 2,229, 2,230, 2,354 |
+| Transfers a second at one producer's peak | 89,992, 83,757, 92,710 | 85,888, 88,719, **73,459** |
+| Their p99, in ms | 2,635, 2,741, 2,679 | 2,779, 2,742, 3,068 |
+| Loading 400,000 members, in s | 26.0, 26.0, 25.6 | 26.2, 25.8, 28.0 |
+| A dry run of their dividend | 2.87, 2.43, 2.72 | **3.64, 2.98, 3.61** |
+| The dividend | 1.45, 1.18, 1.16 | 1.47, 2.10, 1.42 |
+| A node's processor time in `quick` | 12.2, 10.9, 10.1 | **13.7, 12.3, 14.8** |
+| A killed producer is ready again | 1.26, 0.91, 1.02 | 1.15, 0.85, 1.31 |
+
+Dividend day is unchanged. The dry run takes a third longer, and the nodes a quarter more processor time, which has not been traced. The third run of e346bcf4 waited ten times as long for its host's processors, which may explain its peak.
+
+The slower restarts in the tables above were the script's mistake. It started the producer again with another folder of marks, so that had to recover from its peers first.
+
 ## Costs that were reasoned, and not timed
 
 | Fix | Cost |

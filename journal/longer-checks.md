@@ -16,3 +16,8 @@ Making borsh strict would also have ended the last alarm. It would change how st
 The console's first view had grown to 110,147 bytes, past its limit of 110,000. Breaking the bundle's lines at 4,000 characters instead of 400 saves 1,300.
 
 A test of cut networks once found its nginx gone, one second after its neighbour had ended. The likely cause, which was not reproduced, is that two tests drew one free port, so that one used the other's nginx until that test ended. Each now waits until its own listens.
+
+## The fund no longer fitted `contract build`
+
+The shipped fund has 259,978 bytes. `contract build` adds its list of collections and types, which made 264,112, over the limit of 262,144. The level `z` for the whole fund makes it larger, at 286,324.
+With `z` for its types alone, and 2 for borsh, it has 261,792. So the next change to the fund must first make room.
