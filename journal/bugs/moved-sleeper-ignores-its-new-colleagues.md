@@ -1,0 +1,18 @@
+# F2463: moved sleeper ignores its new colleagues
+
+**Found by** an independent, model-run test of jumps to a later state.
+
+**How it showed.** A producer that was once moved with --trust-disk never rejoins, if its colleagues were replaced meanwhile.
+
+Three stopped homes are moved, and started once with --trust-disk. No block is lost. One is then off while the
+other two are replaced. Its operator lists both newcomers in `peers.seeds`, by host name, while they advertise
+their IP addresses. It links to both, believes neither, and does not say why. With --control the homes were
+never moved. With --exact the seeds are spelled as advertised, and with --unlisted they stay as they were.
+With --paused they are exact, but the producer was only paused, and has not read them. One newcomer then
+fails, so the chain stands still although a majority is linked.
+
+**Cause.** replica/succession.rs `believes`: `is_known` compares the newcomer's advertised text with `config.seeds` as strings, so a seed by host name, a relay or an older list fails. `gone-back` is also written by a lossless move. Nothing logs the disbelief; the log advises --trust-disk. New with a85ac6ad (marrowgate-6 passes). With --paused (seeds edited as the manual says, but not reread) the chain halts with a majority linked.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`jumps/moved_sleeper_ignores_its_new_colleagues`](../../known-bugs/cases/jumps/moved_sleeper_ignores_its_new_colleagues.py), which is expected to fail.

@@ -1,0 +1,16 @@
+# F2464: restored leaver jumps to a lost branch
+
+**Found by** an independent, model-run test of jumps to a later state.
+
+**How it showed.** A restored producer still gives up its final blocks for a lost branch, if that branch had removed it.
+
+As in strays/restored_producers_jump_to_a_lost_branch with --seed, but the newcomer has replaced the first
+producer. That one believes both changes, and so becomes a follower, to which the rule against a jump without
+proof does not apply. It sets its final blocks aside, and takes the lost branch's state. With --control the
+lost branch has removed nobody.
+
+**Cause.** replica/sync.rs sets `has_gone_back` only if `role.is_producer()`. A seed newcomer's lost handovers remove this producer, `change_role` makes it a follower, and `doubt` then jumps. It answers (stale) with the lost branch's balance of 0, and the restored chain stays halted after the log's advice. The other two keep their blocks. Not new with a85ac6ad (marrowgate-6 shows it too): a hole in the fix.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`jumps/restored_leaver_jumps_to_a_lost_branch`](../../known-bugs/cases/jumps/restored_leaver_jumps_to_a_lost_branch.py), which is expected to fail.

@@ -1,0 +1,17 @@
+# F2469: seeker keeps a lost change
+
+**Found by** an independent, model-run test of nodes from lost branches.
+
+**How it showed.** A producer that seeks the chain takes a lost change from a follower that has found their conflict.
+
+As in branching/follower_unseats_a_rebuilt_producer, but the rebuilt producer's data is moved to other
+files, and it gets --trust-disk, so it seeks the chain. The follower shows it the given-up change in spite
+of the conflict, and it saves that. It then says that it votes, but its votes do not count, even after a
+restart. With --marks it has only lost its folder of marks, has no --trust-disk, stops with 78, and is no
+better after a restart. With --control the follower stays off.
+
+**Cause.** succession.rs `show`: `may_mislead` is now off for any link whose status `seeks_chain`. That brings F2225 back for a single producer on a moved disk with --trust-disk: it believes the stray follower, recovers from its colleagues, and saves the lost handover with its next vote record. With --marks (only its folder of marks is lost, no --trust-disk) the follower stops it with 78, and after its restart its votes do not count either. NEW with these changes: marrowgate-5 passes both, marrowgate-6 fails both. It is the "Cost" in F2346's journal entry, but has no test and no known issue.
+
+**Fix.** None has been tried yet.
+
+**Test.** [`lasts/seeker_keeps_a_lost_change`](../../known-bugs/cases/lasts/seeker_keeps_a_lost_change.py), which is expected to fail.

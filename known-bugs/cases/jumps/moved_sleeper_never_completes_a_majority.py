@@ -1,0 +1,54 @@
+"""A producer that was once moved with --trust-disk no longer joins a majority whose others have new disks.
+
+Five stopped homes are moved, and started once with --trust-disk. No block is lost, so there is no other
+branch. Later one is off while two get new disks, one after the other, and fetch a state. Then the other two
+fail, and the first comes back. Three of five run, but nobody can name its last block, so it stays there for
+good. Its log's advice is then followed. With --control the homes were never moved.
+"""
+
+import shutil
+
+from harness.case import CONTROL, say, until, verdict, wait_for
+from harness.changing import Changing
+from harness.operating import lose_disks
+
+net, sleeper = Changing(5, 0, "600ms", settings=["chain.checkpoint_blocks=16"]), 4
+assert net.reach(3)
+if not CONTROL:
+    net.stop()
+    for i in range(5):
+        data = net.home(i) / "data"
+        shutil.copytree(data.rename(net.home(i) / "moved"), data)
+        net.start(i, trust_disk=True)
+    assert all(net.whole(i) for i in range(5))
+    net.stop()
+    net.up()
+    wait_for(lambda: all(net.metrics(i).get("voting") == 1 for i in range(5)))
+assert net.reach(66, sleeper)
+net.stop(sleeper)
+assert net.reach(82)
+for i in 0, 1:
+    lose_disks(net, i)
+    net.start(i)
+    wait_for(lambda: net.metrics(i).get("voting") == 1)  # noqa: B023
+    assert net.reach(net.height(2) + 2, i)
+    say(net.get("/v1/holdings", i))
+net.kill(2, 3)
+net.start(sleeper)
+
+
+def confirmed() -> int:
+    return int(net.get("/v1/status").get("confirmed_height", 0))
+
+
+assert net.height() < 128, "the segment is complete"
+height = confirmed() + 5
+goes_on = until(lambda: confirmed() > height, 60)
+say(net.states(), net.log(sleeper, 6), net.log(0, 2))
+if not goes_on:
+    net.stop(0, 1, sleeper)
+    net.options = ["--ignore-followers"]
+    for i in 0, 1, sleeper:
+        net.start(i, trust_disk=True)
+    say("after its advice:", until(lambda: confirmed() > height, 45), net.states(), net.log(sleeper, 3))
+verdict(not goes_on, "three of five producers run, and make no block", "the majority makes blocks")
