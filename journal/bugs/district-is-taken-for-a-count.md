@@ -6,6 +6,6 @@
 
 **Cause.** The fix of F2335 judged each row alone, and so took any figure that equals the count of the rows above for that count.
 
-**Fix.** Notes and counts are judged once all rows are read. A figure that the next row shares begins a group. A district with one candidate can still be refused, and the message says what to delete.
+**Fix.** None stands. A figure that the next row shared was taken to begin a group, but that let [two equal counts](two-equal-counts-stand.md) stand for election, so it was undone. The refusal says what to delete.
 
-**Test.** [`cells/district_is_taken_for_a_count`](../../known-bugs/cases/cells/district_is_taken_for_a_count.py).
+**Test.** [`cells/district_is_taken_for_a_count`](../../known-bugs/cases/cells/district_is_taken_for_a_count.py), which is expected to fail.

@@ -72,6 +72,7 @@ fn a_count_or_a_second_header_is_told_from_a_district_or_a_status() {
     for (text, cause) in [
         ("name,town\nAda,Leeds\nBen,York\nStanding,2\n", "may be a count"),
         ("name,town\nAda,Leeds\nBen,York\n,\nSeats,1\n", "may be a count"),
+        ("name,number\nAda,17\nBen,40\n,\nNominations,2\nVacancies,2\n", "may be a count"),
         ("name,district\nAda,1\nBen,1\n,\nStanding,2\nSeats,1\n", "may be a count"),
         ("Candidates,2027\n,\nName,Town\nAda,Leeds\n", "may be the header"),
         ("Candidates,\nAGM,\n,\nTown,Name\nLeeds,Ada\n", "may be the header"),
@@ -79,7 +80,6 @@ fn a_count_or_a_second_header_is_told_from_a_district_or_a_status() {
         assert!(read(text).unwrap_err().to_string().contains(cause), "{text}");
     }
     for text in [
-        "name,district\nAda,1\nBen,1\n,\nCy,2\nDi,2\n",
         "district,name\n1,Ada\n1,Ben\n,\n2,Cy\n3,Di\n",
         "name,terms\nAda,\nBen,1\nCy,2\nDi,3\n",
         "name,status\nAda,Sitting\nBen,Sitting\n,\nCy,Candidate\nDi,Candidate\n",

@@ -68,7 +68,7 @@ pub fn read(
     for (at, (entry, name)) in entries.iter().zip(&names).enumerate() {
         if entry.is_set_apart && entry.row.filled().count() == 1 {
             bad_rows.add(entry.row.line, Mistake::NoteAsName(name.clone()));
-        } else if entry.may_be_count(&entries[..at], entries.get(at + 1)) {
+        } else if entry.may_be_count(&entries[..at]) {
             bad_rows.add(entry.row.line, Mistake::CountAsName(name.clone()));
         }
     }
@@ -96,15 +96,13 @@ impl Entry {
     }
 
     /// It takes two of three signs: it is set apart, its figure counts the rows above, and those have words there.
-    fn may_be_count(&self, above: &[Self], next: Option<&Self>) -> bool {
+    fn may_be_count(&self, above: &[Self]) -> bool {
         let Some((at, figure)) = self.figure().filter(|_| !above.is_empty()) else { return false };
         let is_words = |text: &str| !text.is_empty() && !text.contains(char::is_numeric);
-        // The number of a district is the same for the next of its candidates.
-        let begins_group = next.is_some_and(|it| !it.is_set_apart && it.figure() == self.figure());
         let counts = figure == above.len().to_string();
         match above.iter().all(|it| is_words(it.row.value(at))) {
             true => self.is_set_apart || counts,
-            false => self.is_set_apart && counts && !begins_group,
+            false => self.is_set_apart && counts,
         }
     }
 }
