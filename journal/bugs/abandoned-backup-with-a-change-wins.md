@@ -10,7 +10,7 @@ no offer. The producers say that no node holds a later block, and go on without 
 follower then stops with 78. With --both the abandoned branch has seated a producer, and the other has
 changed the price. With --control neither branch has a change.
 
-**Cause.** overlay/offer.rs `is_later` wants a higher round, and rounds begin with the epoch. If the abandoned backup holds a change that the standing branch lacks, the follower's higher and newer blocks are of an earlier epoch and are no offer; nothing makes the producers wait for the conflict. With --both (different changes in the same epoch) it is lost too, by reading because the offer cannot be checked. The rest of F2346; same on marrowgate-5, so not new with these changes.
+**Cause.** overlay/offer.rs `is_later` wants a higher round, and rounds begin with the epoch. If the abandoned backup holds a change that the standing branch lacks, the follower's higher and newer blocks are of an earlier epoch and are no offer; nothing makes the producers wait for the conflict. With --both (different changes in the same epoch) it is lost too, by reading because the offer cannot be checked. It is the rest of F2346.
 
 **Fix.** None has been tried yet.
 

@@ -9,7 +9,7 @@ proposes it. Bob reads "for ada" and approves, through a follower that goes down
 Ann assigns it to Ben and proposes it again, which gives the same proposal id on the same basis. The follower
 returns, and Bob's approval pays Ben. With --control Ann proposes it again under another id.
 
-**Cause.** CONTRACT. contracts/fund/src/lib.rs assign_cash_out only removes the recorded proposal (drop_futile). The order, the proposal's id and the Basis do not depend on the assignment, so once the assigning officer proposes it again, an approval that was signed for the old assignee (or an id that was read before) counts. One officer thus redirects a return. Nothing records, as REVOKED does, that earlier approvals are void.
+**Cause.** contracts/fund/src/lib.rs assign_cash_out only removes the recorded proposal (drop_futile). The order, the proposal's id and the Basis do not depend on the assignment, so once the assigning officer proposes it again, an approval that was signed for the old assignee (or an id that was read before) counts. One officer thus redirects a return. Nothing records, as REVOKED does, that earlier approvals are void.
 
 **Fix.** None has been tried yet.
 

@@ -9,7 +9,7 @@ mistake, through a follower that goes down before it passes that on. At another 
 which succeeds. The follower returns, and his cancel then pays Ben. With --control it returns before the
 correction.
 
-**Cause.** CONTRACT. contracts/fund/src/cash_outs.rs assign takes no basis or count of earlier assignments (as Appoint and OfferCashOuts have `after`), so a late copy overwrites a later one. A cancel then pays with no further look.
+**Cause.** contracts/fund/src/cash_outs.rs assign takes no basis or count of earlier assignments (as Appoint and OfferCashOuts have `after`), so a late copy overwrites a later one. A cancel then pays with no further look.
 
 **Fix.** None has been tried yet.
 

@@ -8,7 +8,7 @@ Ada's id 1001 was corrected to 2001, and later she left. The registrar enters Ze
 proposal. A list of refunds in which 1001 is Zed then pays Ada without a word, although the manual says that
 such an id is refused. With --control Ada's id is never corrected.
 
-**Cause.** crates/treasury/src/pending.rs, passing_ids: it keeps only ids that `former()` names, which has just the last id of each address, while `payees` also pays a leaver by an earlier id. NOT new: marrowgate-7 pays too. It is a gap in the fix of list_pays_the_leaver_while_her_id_passes_on.
+**Cause.** crates/treasury/src/pending.rs, passing_ids: it keeps only ids that `former()` names, which has just the last id of each address, while `payees` also pays a leaver by an earlier id. It is a gap in the fix of list_pays_the_leaver_while_her_id_passes_on.
 
 **Fix.** None has been tried yet.
 

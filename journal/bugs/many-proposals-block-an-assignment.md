@@ -7,7 +7,7 @@
 An assignment reads every proposal of the board's term, at about 9 units each, but prepays 2,000. Its trial
 has 5,000, so it passes. Here a clerk has proposed 260 small payments. With --control there are 20.
 
-**Cause.** CONTRACT. contracts/fund/src/lib.rs assign_cash_out reads every proposal of the term (about 9 units each; by reading, lapsed ones too), also for a request that is in no run. The command prepays units::PROPOSAL (2,000), and its trial has 5,000. A clerk can make the proposals.
+**Cause.** contracts/fund/src/lib.rs assign_cash_out reads every proposal of the term (about 9 units each; by reading, lapsed ones too), also for a request that is in no run. The command prepays units::PROPOSAL (2,000), and its trial has 5,000. A clerk can make the proposals.
 
 **Fix.** None has been tried yet.
 

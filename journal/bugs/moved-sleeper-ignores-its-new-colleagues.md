@@ -11,8 +11,8 @@ never moved. With --exact the seeds are spelled as advertised, and with --unlist
 With --paused they are exact, but the producer was only paused, and has not read them. One newcomer then
 fails, so the chain stands still although a majority is linked.
 
-**Cause.** replica/succession.rs `believes`: `is_known` compares the newcomer's advertised text with `config.seeds` as strings, so a seed by host name, a relay or an older list fails. `gone-back` is also written by a lossless move. Nothing logs the disbelief; the log advises --trust-disk. New with a85ac6ad (marrowgate-6 passes). With --paused (seeds edited as the manual says, but not reread) the chain halts with a majority linked.
+**Cause.** replica/succession.rs `believes`: `is_known` compares the newcomer's advertised text with `config.seeds` as strings, so a seed by host name, a relay or an older list fails. `gone-back` is also written by a lossless move. Nothing logs the disbelief; the log advises --trust-disk. The fix of F2349 caused it. With --paused (seeds edited as the manual says, but not reread) the chain halts with a majority linked.
 
-**Fix.** None has been tried yet.
+**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
 **Test.** [`jumps/moved_sleeper_ignores_its_new_colleagues`](../../known-bugs/cases/jumps/moved_sleeper_ignores_its_new_colleagues.py), which is expected to fail.

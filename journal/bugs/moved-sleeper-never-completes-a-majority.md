@@ -9,8 +9,8 @@ branch. Later one is off while two get new disks, one after the other, and fetch
 fail, and the first comes back. Three of five run, but nobody can name its last block, so it stays there for
 good. Its log's advice is then followed. With --control the homes were never moved.
 
-**Cause.** sync/conflict.rs `doubt`: with `has_gone_back` it never jumps, and `gone-back` is for ever, even after a lossless move. If the running peers fetched a state within the unfinished segment, nobody can tell. The log's advice (--trust-disk --ignore-followers) changes nothing, since no option lifts the rule. New with a85ac6ad (marrowgate-6 jumps after 20 s and the chain goes on). It takes two new disks and two further failures within one segment, of five producers.
+**Cause.** sync/conflict.rs `doubt`: with `has_gone_back` it never jumps, and `gone-back` is for ever, even after a lossless move. If the running peers fetched a state within the unfinished segment, nobody can tell. The log's advice (--trust-disk --ignore-followers) changes nothing, since no option lifts the rule. The fix of F2352 caused it. It takes two new disks and two further failures within one segment, of five producers.
 
-**Fix.** None has been tried yet.
+**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
 **Test.** [`jumps/moved_sleeper_never_completes_a_majority`](../../known-bugs/cases/jumps/moved_sleeper_never_completes_a_majority.py), which is expected to fail.

@@ -10,8 +10,8 @@ but it does not believe their handovers, and no block is confirmed. With --contr
 With --trust-disk it gets that option, as its log advises. With --seeds the newcomers are among its seeds,
 which helps.
 
-**Cause.** replica/succession.rs `believes`, the new `is_known || !has_gone_back`. `gone_back_to` is never cleared, so a producer that was ever restored, even with no block lost, disbelieves newcomers seated while it was off. It needs no replacement of all colleagues: two of five are down. Its log does not name the cause, and advises --trust-disk, which does not help; adding the newcomers to its seeds (step 4 of docs/tasks/changes.md) does. NEW with the change pulled at 23:40: marrowgate-6 passes, marrowgate-7 fails. It is the "Cost" in F2349's journal entry, but has no test and no known issue.
+**Cause.** replica/succession.rs `believes`, the new `is_known || !has_gone_back`. `gone_back_to` is never cleared, so a producer that was ever restored, even with no block lost, disbelieves newcomers seated while it was off. It needs no replacement of all colleagues: two of five are down. Its log does not name the cause, and advises --trust-disk, which does not help; adding the newcomers to its seeds (step 4 of docs/tasks/changes.md) does. The fix of F2349 caused it, and F2463 is the same fault.
 
-**Fix.** None has been tried yet.
+**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
 **Test.** [`lasts/once_restored_sleeper_ignores_newcomers`](../../known-bugs/cases/lasts/once_restored_sleeper_ignores_newcomers.py), which is expected to fail.

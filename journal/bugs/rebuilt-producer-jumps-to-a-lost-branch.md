@@ -8,7 +8,7 @@ As in strays/restored_producers_jump_to_a_lost_branch, but the fourth producer c
 no --trust-disk, so nothing says that its chain has gone back. While two others restart, it believes the lost
 newcomer, which is in nobody's seeds, and jumps to its state. With --control the newcomer stays off.
 
-**Cause.** both new guards rest on the local file `gone-back`, which a producer that recovers from witnesses (empty disk, no --trust-disk) never gets. In a stall it believes a lost newcomer that is in nobody's seeds, jumps in `doubt`, is briefly ready on the lost branch, and as a colleague passes the handover on, which halts the three guarded producers (they keep their blocks; on marrowgate-6 all four jump). Not new with a85ac6ad: a hole in the fix.
+**Cause.** both new guards rest on the local file `gone-back`, which a producer that recovers from witnesses (empty disk, no --trust-disk) never gets. In a stall it believes a lost newcomer that is in nobody's seeds, jumps in `doubt`, is briefly ready on the lost branch, and as a colleague passes the handover on, which halts the three guarded producers (they keep their blocks; before the fix of F2352 all four jumped). Not new with a85ac6ad: a hole in the fix.
 
 **Fix.** None has been tried yet.
 

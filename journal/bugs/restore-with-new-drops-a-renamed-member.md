@@ -8,7 +8,7 @@ Ada joined as 1003 with `new`, which the cooperative's sheet still has, as it ma
 account under 1030. The treasurer imports the right sheet with --restore. Ada is removed, and a new member
 1003 gets an unclaimed account and her dividends. With --control her cell is empty, and the command asks.
 
-**Cause.** crates/treasury/src/import/leavers.rs, Leavers::of: a `new` row is doubted only if nobody holds the former account, so not if the mistake changed the member's id; People::who takes it for a joiner. The review does show "a NEW member" and the removal. NOT new: marrowgate-7 does the same. It is a gap in the fix of restore_gives_a_new_row_another_account.
+**Cause.** crates/treasury/src/import/leavers.rs, Leavers::of: a `new` row is doubted only if nobody holds the former account, so not if the mistake changed the member's id; People::who takes it for a joiner. The review does show "a NEW member" and the removal. It is a gap in the fix of restore_gives_a_new_row_another_account.
 
 **Fix.** None has been tried yet.
 

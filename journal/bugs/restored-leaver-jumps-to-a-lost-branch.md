@@ -9,7 +9,7 @@ producer. That one believes both changes, and so becomes a follower, to which th
 proof does not apply. It sets its final blocks aside, and takes the lost branch's state. With --control the
 lost branch has removed nobody.
 
-**Cause.** replica/sync.rs sets `has_gone_back` only if `role.is_producer()`. A seed newcomer's lost handovers remove this producer, `change_role` makes it a follower, and `doubt` then jumps. It answers (stale) with the lost branch's balance of 0, and the restored chain stays halted after the log's advice. The other two keep their blocks. Not new with a85ac6ad (marrowgate-6 shows it too): a hole in the fix.
+**Cause.** replica/sync.rs sets `has_gone_back` only if `role.is_producer()`. A seed newcomer's lost handovers remove this producer, `change_role` makes it a follower, and `doubt` then jumps. It answers (stale) with the lost branch's balance of 0, and the restored chain stays halted after the log's advice. The other two keep their blocks. It is a gap in the fix of F2352.
 
 **Fix.** None has been tried yet.
 

@@ -10,8 +10,8 @@ has been off since the loss dials it, and it believes the lost change, though th
 final blocks. It then follows nothing and answers 503 until it is restarted, and names no conflict. With
 --control the stray follower stays off.
 
-**Cause.** replica/succession.rs `believes`, the new `seeks_seat`: `config.trust_disk` lasts for the life of the process, so a restored newcomer that already follows the restored chain believes, in any halt, a stray follower's lost handover of its seat. No conflict is looked for, as it has never had a seat. NEW with these changes: marrowgate-5 passes, marrowgate-6 fails.
+**Cause.** replica/succession.rs `believes`, the new `seeks_seat`: `config.trust_disk` lasts for the life of the process, so a restored newcomer that already follows the restored chain believes, in any halt, a stray follower's lost handover of its seat. No conflict is looked for, as it has never had a seat. The fix of F2348 caused it.
 
-**Fix.** None has been tried yet.
+**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
 **Test.** [`lasts/restored_newcomer_takes_a_lost_seat`](../../known-bugs/cases/lasts/restored_newcomer_takes_a_lost_seat.py), which is expected to fail.

@@ -10,8 +10,8 @@ of the conflict, and it saves that. It then says that it votes, but its votes do
 restart. With --marks it has only lost its folder of marks, has no --trust-disk, stops with 78, and is no
 better after a restart. With --control the follower stays off.
 
-**Cause.** succession.rs `show`: `may_mislead` is now off for any link whose status `seeks_chain`. That brings F2225 back for a single producer on a moved disk with --trust-disk: it believes the stray follower, recovers from its colleagues, and saves the lost handover with its next vote record. With --marks (only its folder of marks is lost, no --trust-disk) the follower stops it with 78, and after its restart its votes do not count either. NEW with these changes: marrowgate-5 passes both, marrowgate-6 fails both. It is the "Cost" in F2346's journal entry, but has no test and no known issue.
+**Cause.** succession.rs `show`: `may_mislead` is now off for any link whose status `seeks_chain`. That brings F2225 back for a single producer on a moved disk with --trust-disk: it believes the stray follower, recovers from its colleagues, and saves the lost handover with its next vote record. With --marks (only its folder of marks is lost, no --trust-disk) the follower stops it with 78, and after its restart its votes do not count either. The fix of F2346 caused it.
 
-**Fix.** None has been tried yet.
+**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
 **Test.** [`lasts/seeker_keeps_a_lost_change`](../../known-bugs/cases/lasts/seeker_keeps_a_lost_change.py), which is expected to fail.

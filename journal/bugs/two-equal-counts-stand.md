@@ -8,7 +8,7 @@ The secretary's list has a name and a member's number in each row. Below a blank
 are 3 nominations for 3 vacancies. The two equal figures pass for the number of a district, so both labels
 become candidates, though the manual says that a count is refused. With --control there are 2 vacancies.
 
-**Cause.** crates/treasury/src/sheet/candidates.rs, Entry::may_be_count: `begins_group` excuses a set-apart count whenever the next row has the same figure (3 nominations, 3 vacancies), even if the figures above are all different; the next row is not set apart, so it stands too. NEW with 6aa979cb: marrowgate-7 refuses it.
+**Cause.** crates/treasury/src/sheet/candidates.rs, Entry::may_be_count: `begins_group` excuses a set-apart count whenever the next row has the same figure (3 nominations, 3 vacancies), even if the figures above are all different; the next row is not set apart, so it stands too.
 
 **Fix.** The fix of [F2394](district-is-taken-for-a-count.md), which caused it, is undone. Two rows with one figure can be a district or two counts, so such a list is refused again.
 

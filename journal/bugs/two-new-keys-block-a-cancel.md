@@ -8,7 +8,7 @@ Ada hands in 300 coins, and is moved to a fresh key twice. No other member has h
 cancel is refused, since "the register may have had its address in the wrong row". The manual admits this.
 With --control she is moved once.
 
-**Cause.** CONTRACT. contracts/fund/src/cash_outs.rs has_moved_on puts any request in doubt after two moves to fresh keys, with no slip. It also makes `bank export` refuse the whole run, and a return fail, and reaches requests and moves of 0.4.0. Going back to an earlier address is what marks an undoing; two fresh ones do not.
+**Cause.** contracts/fund/src/cash_outs.rs has_moved_on puts any request in doubt after two moves to fresh keys, with no slip. It also makes `bank export` refuse the whole run, and a return fail, and reaches requests and moves of 0.4.0. Going back to an earlier address is what marks an undoing; two fresh ones do not.
 
 **Fix.** None has been tried yet.
 
