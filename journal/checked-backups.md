@@ -24,7 +24,7 @@ The objects and the manifest have the form that they had, so 0.4.0 reads what th
 
 ## What failed
 
-`backups/faulty_store_breaks_the_promise` found a gap in the first version. With a late listing, readers could not find the first manifests of a node that had just started,
+`backup/faulty_store_breaks_the_promise` found a gap in the first version. With a late listing, readers could not find the first manifests of a node that had just started,
 since those have a new tag. `verify` reached block 141 while the metric said 148. The metric now tells of a manifest only once the listing shows one that leads to it.
 
 ## What it costs

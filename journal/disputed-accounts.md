@@ -26,7 +26,7 @@ The board's key still waits out the delay in a frozen account. That gives a memb
 A breadth-first search takes every order of six steps by the member, two keys of a thief, the board, time and halts, on the real ledger. It checks four promises, and knows
 nothing of how they are kept. On rules 4 it finds the unpaid defence and the second halt within four steps.
 
-`moves/board_decides_a_dispute` tells the whole story with the commands, on a chain that has moved from rules 4.
+`treasury/board_decides_a_dispute` tells the whole story with the commands, on a chain that has moved from rules 4.
 
 ## Costs and limits
 

@@ -124,4 +124,4 @@ A lower count would change every root after a payout.
 | --- | --- | --- |
 | `crates/state/tests/state/crash.rs` | a simulated disk, at every write of checkpoints, prunings and recovery | passed |
 | `crates/state/tests/state/sync.rs` | the same, at every write of a sync | passed |
-| `known-bugs/run power/cuts_on_a_slow_disk` | a real node's file system, three times under load | passed, with every balance right |
+| `tests/regression/run recovery/cuts_on_a_slow_disk` | a real node's file system, three times under load | passed, with every balance right |

@@ -1,6 +1,6 @@
 # F555 to F558: failures that last
 
-An independent, model-run test kept a third of the producers away for longer than any earlier test had. It found four faults. Each figure here is from one run of its case under `known-bugs/cases/overload`, on a busy machine.
+An independent, model-run test kept a third of the producers away for longer than any earlier test had. It found four faults. Each figure here is from one run of its case under `tests/regression/cases/overload`, on a busy machine.
 
 ## A hung disk halves the rate of blocks (F555)
 

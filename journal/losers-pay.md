@@ -47,9 +47,9 @@ If one of the two moves the key's money away, the sender pays almost nothing. A 
 
 | Case | Blocks carried | It paid |
 | --- | --- | --- |
-| `core/one_balance_at_every_node`: 30 calls of 64 KiB at each of four producers at once, and no money moved | 1,972,200 units | 493,200, which is a quarter |
+| `ledger/one_balance_at_every_node`: 30 calls of 64 KiB at each of four producers at once, and no money moved | 1,972,200 units | 493,200, which is a quarter |
 | the same with `--small`, for plain transfers | 5,160 units | 1,290, which is a quarter |
-| `core/emptied_key_fills_blocks`, until [nodes put off what they could tell](#what-a-node-can-tell) | 3 MB | 57 |
+| `ledger/emptied_key_fills_blocks`, until [nodes put off what they could tell](#what-a-node-can-tell) | 3 MB | 57 |
 
 So a fix must give up one of the three. None of these was built, and their costs are only reasoned.
 
@@ -103,8 +103,8 @@ room away that it knew might not be paid for. It now puts such a transaction off
 
 | Case | Before | After |
 | --- | --- | --- |
-| `core/emptied_key_fills_blocks` | 3 MB for 57 base units | no call is accepted |
-| `core/one_balance_at_every_node --slow` | a quarter is paid for | all 493,050 units are |
+| `ledger/emptied_key_fills_blocks` | 3 MB for 57 base units | no call is accepted |
+| `ledger/one_balance_at_every_node --slow` | a quarter is paid for | all 493,050 units are |
 | the same with all four at once | a quarter | a quarter |
 
 So this narrows the opening from a slot to the time that a batch travels, and does not stop a determined sender. That case used to ask the four nodes one after another. It now asks them together, so that it still shows the limit.

@@ -419,7 +419,7 @@ One run each, on a machine with a load of 120 to 950 on 32 cores. The surge and 
 Health is now as slow at its worst as status, so what remains is not a lock of status's own. It was not traced. The door's back-off was not measured alone in a full surge. With 10,000 a second offered
 for 30 s on a quiet machine that carries about 5,000, three runs with it and three without did not differ. The drain's margin is small: its slowest two minutes ran at 82% of the peak.
 
-The original script for the ignored proxy names a node on loopback, which takes no proxy. It passes only because the error says so. The case in `known-bugs` shows a payment through a proxy.
+The original script for the ignored proxy names a node on loopback, which takes no proxy. It passes only because the error says so. The case in `tests/regression` shows a payment through a proxy.
 
 ## Handshakes that time out together
 

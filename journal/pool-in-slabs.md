@@ -34,7 +34,7 @@ Huge pages (`MIMALLOC_ALLOW_THP=2`) took the old code's uniform run from 21.6 to
 A repeat of a final transaction had its signature checked and went to the replica, and only then was the index asked. Asking first would cost every first try a read of the state.
 So each repeat that is found has the next eight transactions screened, and a node that sees none screens none.
 
-`known-bugs/cases/overload/old_repeats_delay_a_bystander.py --senders 300000` sends 590,000 final transfers again, in random order, to a node on 2 cores. Each row is one run.
+`tests/regression/cases/network/old_repeats_delay_a_bystander.py --senders 300000` sends 590,000 final transfers again, in random order, to a node on 2 cores. Each row is one run.
 
 | | Repeats answered a second | A bystander's worst p99, where 2,000 ms is usual |
 | --- | --- | --- |

@@ -134,7 +134,7 @@ So the node was not changed then. A lower `REPLAY_MS` would not help here, since
 
 Pruning gets the writer only between checkpoints, so where one follows another it might never end. This was found by reading. In a test that holds a pruning up, the packs grew fifteenfold. Checkpoints now wait for it, and blocks wait for them.
 
-`known-bugs/cases/power/cuts_on_a_slow_disk.py` gives a real producer 400,000 accounts, a cache of 4 MB, syncs of 50 ms and 5,000 uniform transfers a second, and cuts the power three times. In one run it took at most 311 MB and
+`tests/regression/cases/recovery/cuts_on_a_slow_disk.py` gives a real producer 400,000 accounts, a cache of 4 MB, syncs of 50 ms and 5,000 uniform transfers a second, and cuts the power three times. In one run it took at most 311 MB and
 4 packs, and every acknowledged transfer and every balance was right. No limit on memory was enforced by the system.
 
 ## Sharing an update between two threads

@@ -44,13 +44,13 @@ Each was seen to fail on release 0.3.0, or with its fix taken out. The rows that
 
 | Bug | Test |
 | --- | --- |
-| F376, F381, F402, F379, F375, F378, F380, F349, F28, F4 | their open rows of `known-bugs/cases.toml`, which are now fixed |
+| F376, F381, F402, F379, F375, F378, F380, F349, F28, F4 | their open rows of `tests/regression/cases.toml`, which are now fixed |
 | F348 | `gate_opens_during_salvage.py`, in which the follower now stays down |
 | F360, F366, F389 | `later_damage_strands_earlier_blocks.py --first`, `stopped_backup_is_short.py` and `bad_segments_starve_older_ones.py` |
 | F382 | a test in `crates/store/src/log/window.rs`, which gives the very warning without the fix. Eight state syncs of real nodes did not show it on either release, so that this was its only cause is reasoned |
 
 A liar's receipts and a follower that withholds its blocks (F180, F291) are tested in `crates/sim/tests/cluster/backups.rs`. Those tests use the new commands, so they could not be run on 0.3.0.
-`power/backup_and_restore_cut.py` follows the manual with a power cut after each step.
+`recovery/backup_and_restore_cut.py` follows the manual with a power cut after each step.
 
 ## An independent try at breaking it
 
@@ -58,7 +58,7 @@ A second model, which had written none of this, followed the manual on real node
 
 | Tried | Result |
 | --- | --- |
-| the changelog's upgrade of four operators from each release, then `backup`, `verify`, a restore from that backup and one from the copies made for the upgrade, with a power cut after each step (`power/upgrade_steps_cut.py`) | nothing lost |
+| the changelog's upgrade of four operators from each release, then `backup`, `verify`, a restore from that backup and one from the copies made for the upgrade, with a power cut after each step (`recovery/upgrade_steps_cut.py`) | nothing lost |
 | a restore that is killed before each sync, rename and unlink, with a power cut, and run again: 144 cuts, on an empty home and on an older one by turns | the same last block, with no hole |
 | each of a backup's 27 files deleted, halved, or with one flipped bit: 79 in all | `verify` failed for all. `restore` refused 4, gave every block for 71, and for 4 succeeded without a segment (F601) |
 | a backup without its manifest, and also without its last blocks | called sound, and restored up to 52 blocks short (F600) |
@@ -71,4 +71,4 @@ A copy that lacks both files still cannot be told from a node's `data`, and `res
 
 **F601.** A producer's own piece of a segment counted as enough, which is right for a partial backup. A full one promises the blocks, and one piece gives none, so the operator was not told to name a further backup. Now the restore fails unless it is `--partial`.
 
-Both are in `disks/restore_accepts_a_short_backup.py`, which failed before the fixes. Not tried: backups of two branches, forged certificates or seals, a full disk, a backup under load, and other file systems than ext4.
+Both are in `backup/restore_accepts_a_short_backup.py`, which failed before the fixes. Not tried: backups of two branches, forged certificates or seals, a full disk, a backup under load, and other file systems than ext4.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a producer can again be shown a given-up change, as in 0.4.0. That can stop a chain, but the other way loses blocks.
 
-**Tests.** [`strays/abandoned_backup_gets_no_offer`](../../known-bugs/cases/strays/abandoned_backup_gets_no_offer.py), and the simulator's `a_follower_shows_no_change_to_a_producer_of_another_branch_and_does_not_stop_for_it`.
+**Tests.** [`recovery/abandoned_backup_gets_no_offer`](../../tests/regression/cases/recovery/abandoned_backup_gets_no_offer.py), and the simulator's `a_follower_shows_no_change_to_a_producer_of_another_branch_and_does_not_stop_for_it`.

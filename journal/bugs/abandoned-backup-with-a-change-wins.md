@@ -4,7 +4,7 @@
 
 **How it showed.** Producers on an abandoned backup that holds a change go on past a running follower's later blocks.
 
-As in strays/abandoned_backup_gets_no_offer, but the price was changed on the branch that was given up, and
+As in recovery/abandoned_backup_gets_no_offer, but the price was changed on the branch that was given up, and
 not on the one that stands. The follower's blocks are higher and newer, but of an earlier epoch, so they are
 no offer. The producers say that no node holds a later block, and go on without a final payment. The
 follower then stops with 78. With --both the abandoned branch has seated a producer, and the other has
@@ -14,4 +14,4 @@ changed the price. With --control neither branch has a change.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`lasts/abandoned_backup_with_a_change_wins`](../../known-bugs/cases/lasts/abandoned_backup_with_a_change_wins.py), which is expected to fail.
+**Test.** [`recovery/abandoned_backup_with_a_change_wins`](../../tests/regression/cases/recovery/abandoned_backup_with_a_change_wins.py), which is expected to fail.

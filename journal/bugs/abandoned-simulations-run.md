@@ -10,4 +10,4 @@
 
 **Cost.** A client that closes its sending side and then waits for a slow answer, such as a long simulation, now gets none. nginx and Go's server treat such a client the same way.
 
-**Tests.** `known-bugs/run F551`, and `a_client_that_has_closed_its_sending_side_is_answered`.
+**Tests.** `tests/regression/run F551`, and `a_client_that_has_closed_its_sending_side_is_answered`.

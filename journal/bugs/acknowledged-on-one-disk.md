@@ -24,7 +24,7 @@ and transactions were sent twice. A node that had just been cut off also answere
 
 **What narrows it.** A follower's transactions now leave it in a halt, when it has no place, and at any signal that stops it (F78, F144, F56).
 
-**Tests.** `known-bugs/run F3` shows the loss. `what_a_cut_off_node_acknowledged_survives_a_power_cut_and_a_state_sync` in `crates/sim/tests/cluster/admission.rs` demands the acknowledgement that a fix would have to refuse.
+**Tests.** `tests/regression/run F3` shows the loss. `what_a_cut_off_node_acknowledged_survives_a_power_cut_and_a_state_sync` in `crates/sim/tests/cluster/admission.rs` demands the acknowledgement that a fix would have to refuse.
 
 **Since then** the acknowledgement gives its `holders`, both clients resend in `wait` too, and the loss is part of the fault model. See [What an acknowledgement promises](../what-an-acknowledgement-promises.md).
 

@@ -10,7 +10,7 @@
 up stays so, since users were promised that the code is final. Under rules 4 `contract upgrade` hands the authority over once the upgrade has landed.
 
 **Test.** `a_board_that_an_upgrade_adds_is_the_authority_unless_that_was_given_up` in `crates/ledger/tests/ledger/authority/terms.rs`,
-`a_board_that_an_upgrade_adds_takes_the_authority_from_the_deployer` in `crates/cli/tests/nodes/treasury/motions.rs`, and the case `engine/added_board_is_no_authority`.
+`a_board_that_an_upgrade_adds_takes_the_authority_from_the_deployer` in `crates/cli/tests/nodes/treasury/motions.rs`, and the case `contracts/added_board_is_no_authority`.
 
 **Cost, and what is left.** Such an upgrade waits for its end whatever `--wait` says. Under rules 4 it is refused if another contract's board holds the
 authority, and a deployer who uses another program keeps the authority.

@@ -8,4 +8,4 @@
 
 **Fix.** Any address but the one that asked must never have been another member's. The manual and the command say to correct the register first, and to ask the member. See [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`doubts/advice_assigns_to_a_swapped_address`](../../known-bugs/cases/doubts/advice_assigns_to_a_swapped_address.py).
+**Test.** [`treasury/advice_assigns_to_a_swapped_address`](../../tests/regression/cases/treasury/advice_assigns_to_a_swapped_address.py).

@@ -11,6 +11,6 @@ the bank has paid. Only then does the command mention June's record. With --cont
 
 **Fix.** At first the refusal named every record of 0.4.0 that had no run. The steps by hand have since been [replaced](../lost-bank-runs.md).
 
-**Test.** [`runs/advice_refunds_the_next_lost_run`](../../known-bugs/cases/runs/advice_refunds_the_next_lost_run.py).
+**Test.** [`treasury/advice_refunds_the_next_lost_run`](../../tests/regression/cases/treasury/advice_refunds_the_next_lost_run.py).
 
 **Cost.** None.

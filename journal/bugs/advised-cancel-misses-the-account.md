@@ -8,4 +8,4 @@
 
 **Fix.** One function writes the command for all three messages that advise it, with the account and the key file. `cancel` names the account whose nonce it has settled. The advice to object, and the refusals of `cancel` and `top-up` for another sender, name the account too. The node's URL is not repeated: it may hold a secret, and that node is often the one that failed.
 
-**Test.** `known-bugs/run F1054`.
+**Test.** `tests/regression/run F1054`.

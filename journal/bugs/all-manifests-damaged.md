@@ -10,4 +10,4 @@
 
 **Cost.** All blocks are sent again, and the backup promises nothing until then.
 
-**Test.** [`copies/all_manifests_damaged_end_the_backup`](../../known-bugs/cases/copies/all_manifests_damaged_end_the_backup.py).
+**Test.** [`backup/all_manifests_damaged_end_the_backup`](../../tests/regression/cases/backup/all_manifests_damaged_end_the_backup.py).

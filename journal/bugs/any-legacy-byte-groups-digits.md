@@ -8,6 +8,6 @@
 
 **Fix.** Only A0 and 92 between two digits are decoded. Any other such byte makes the cell no number.
 
-**Test.** `a_legacy_encoding_matters_only_in_an_id`, and `known-bugs/run F165`.
+**Test.** `a_legacy_encoding_matters_only_in_an_id`, and `tests/regression/run F165`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a browser is offered no claim. The page says to open the link in the device's own browser.
 
-**Test.** "a browser without passkeys offers no claim" in `web/test/takeovers.test.ts`, and the case `outside/app_browser_makes_no_passkey`.
+**Test.** "a browser without passkeys offers no claim" in `web/test/takeovers.test.ts`, and the case `console/app_browser_makes_no_passkey`.
 
 **Cost, and what is left.** A member who has no browser with passkeys needs the command line.

@@ -9,7 +9,7 @@ gone, and his `withdraw --id` then followed that call as "under way". Nothing wa
 
 **Fix.** `approve` sends nothing then, and says how to propose the payment again.
 
-**Test.** `an_approval_is_not_sent_behind_the_revocation_that_removes_its_proposal` in `crates/cli/tests/nodes/treasury/boards.rs`, and `known-bugs/run F354`.
+**Test.** `an_approval_is_not_sent_behind_the_revocation_that_removes_its_proposal` in `crates/cli/tests/nodes/treasury/boards.rs`, and `tests/regression/run F354`.
 
 **Cost, and what is left.** No cost. An `approve` that is sent before a block holds the revocation can still land behind it. It fails, and until
 then a rerun follows it.

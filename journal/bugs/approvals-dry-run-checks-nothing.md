@@ -8,4 +8,4 @@
 
 **Fix.** For an officer, it now also makes the checks and the trial that come before the sending.
 
-**Test.** [`desks/approvals_dry_run_checks_nothing`](../../known-bugs/cases/desks/approvals_dry_run_checks_nothing.py).
+**Test.** [`treasury/approvals_dry_run_checks_nothing`](../../tests/regression/cases/treasury/approvals_dry_run_checks_nothing.py).

@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** [`desks/approve_follows_anothers_approval`](../../known-bugs/cases/desks/approve_follows_anothers_approval.py).
+**Test.** [`treasury/approve_follows_anothers_approval`](../../tests/regression/cases/treasury/approve_follows_anothers_approval.py).

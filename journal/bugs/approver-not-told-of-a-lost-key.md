@@ -8,6 +8,6 @@
 
 **Fix.** It also holds the addresses that come back. They are shown first, and `approve` asks as it does for a large change.
 
-**Test.** `an_approver_must_confirm_the_return_of_a_retired_address`, and `known-bugs/run F135`.
+**Test.** `an_approver_must_confirm_the_return_of_a_retired_address`, and `tests/regression/run F135`.
 
 **Cost.** A program that approves such an import needs `--yes`.

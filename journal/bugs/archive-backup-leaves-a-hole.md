@@ -11,4 +11,4 @@ An independent, model-run test of the operators' tools found it.
 **Cost.** Each runs the whole chain again for that one segment. The follower may take a second window of disk, for good if no seal comes.
 It keeps nothing if it has less than 256 MiB free, and no segment whose start has left its log.
 
-**Tests.** `known-bugs/run F292`, and `crates/sim/tests/cluster/restored_followers.rs`.
+**Tests.** `tests/regression/run F292`, and `crates/sim/tests/cluster/restored_followers.rs`.

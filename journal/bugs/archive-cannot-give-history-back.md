@@ -13,7 +13,7 @@ Each file of a dictionary is written twice, and either will do. Those of earlier
 
 **Left as it is.** A follower cannot give back a segment that never got a seal, since nothing proves its outcomes.
 
-**Tests.** `an_archive_deep_in_the_tree_gives_back_what_the_producers_have_lost` and `a_stand_in_that_loses_its_disk_gets_the_absent_seats_pieces_back` in `crates/sim/tests/cluster/rebuilding.rs`, `an_archive_that_loses_its_dictionary_makes_its_wholes_again` in `archive.rs` beside it, and `known-bugs/run F7`. That case first passed only because of the fix of F1, so it now waits for no pieces.
+**Tests.** `an_archive_deep_in_the_tree_gives_back_what_the_producers_have_lost` and `a_stand_in_that_loses_its_disk_gets_the_absent_seats_pieces_back` in `crates/sim/tests/cluster/rebuilding.rs`, `an_archive_that_loses_its_dictionary_makes_its_wholes_again` in `archive.rs` beside it, and `tests/regression/run F7`. That case first passed only because of the fix of F1, so it now waits for no pieces.
 
 **Cost.** One poll of the producers for each segment that is rebuilt, and 32 bytes more for each address in a dictionary.
 

@@ -9,7 +9,7 @@
 **Fix.** Any one of four signs is enough: `FORMAT`, a log that begins with a record of format 1, the mark, which now also lies beside `data`, and the remark that 0.1.0 wrote into `settings.toml`, which is what an operator puts back on a new disk.
 Writing `archive = true` into the settings was dropped: they may be read-only, and the saved copy would lack it.
 
-**Test.** `each_sign_of_format_1_is_enough_and_outlasts_the_loss_of_the_data`, and `known-bugs/run F54`.
+**Test.** `each_sign_of_format_1_is_enough_and_outlasts_the_loss_of_the_data`, and `tests/regression/run F54`.
 
 **Cost.** A newer node that was given a settings file of 0.1.0 becomes an archive, unless it sets `chain.archive` or `chain.keep_blocks`.
 

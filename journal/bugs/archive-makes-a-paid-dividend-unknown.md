@@ -11,4 +11,4 @@ take effect". Either node alone says "done before". With --control only the firs
 
 **Fix.** The fix of F1061 had caused this. The use of a nonce is again read only at the node in use. Other reads of forgotten history still wait for a spare node that is down.
 
-**Test.** [`rows/archive_makes_a_paid_dividend_unknown`](../../known-bugs/cases/rows/archive_makes_a_paid_dividend_unknown.py).
+**Test.** [`treasury/archive_makes_a_paid_dividend_unknown`](../../tests/regression/cases/treasury/archive_makes_a_paid_dividend_unknown.py).

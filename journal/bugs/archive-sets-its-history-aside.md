@@ -17,4 +17,4 @@ With --control the follower keeps its disk.
 
 **Cost.** It is out of service for up to 64 blocks in place of 20 s. If the chain stands still meanwhile, it sets its blocks aside after 20 s as before.
 
-**Test.** [`peers/archive_sets_its_history_aside`](../../known-bugs/cases/peers/archive_sets_its_history_aside.py).
+**Test.** [`backup/archive_sets_its_history_aside`](../../tests/regression/cases/backup/archive_sets_its_history_aside.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Both use `Disk::set_aside`, which numbers a name that is taken.
 
-**Test.** `a_file_that_is_set_aside_never_replaces_an_earlier_one`, and `known-bugs/run F57`.
+**Test.** `a_file_that_is_set_aside_never_replaces_an_earlier_one`, and `tests/regression/run F57`.
 
 **Cost.** One look-up for each file that is set aside.

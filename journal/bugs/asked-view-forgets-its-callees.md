@@ -13,6 +13,6 @@ figure: each callee's writes are dropped as it returns, and not when the view en
 
 **Fix.** Under rules 5 a view saves what is staged as it begins and restores that as it ends. Calls beneath it run as usual.
 
-**Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `known-bugs/run F1067`.
+**Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `tests/regression/run F1067`.
 
 **Cost.** Beneath a view, a `call` of a contract that is not callable now fails, as it does everywhere else. Use `view` there.

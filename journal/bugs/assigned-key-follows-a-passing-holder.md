@@ -8,4 +8,4 @@
 
 **Fix.** An assignment is a plain address, and lapses if anyone gives that up. See [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`doubts/assigned_key_follows_a_passing_holder`](../../known-bugs/cases/doubts/assigned_key_follows_a_passing_holder.py).
+**Test.** [`treasury/assigned_key_follows_a_passing_holder`](../../tests/regression/cases/treasury/assigned_key_follows_a_passing_holder.py).

@@ -13,4 +13,4 @@ upgrade.
 
 **Fix.** The audit does not rerun an upgrade that failed with `AuthorityChanged`, just as it does not rerun a stopped call. There is no other cost.
 
-**Test.** `known-bugs/cases/motions/audit_fails_an_undone_upgrade.py`.
+**Test.** `tests/regression/cases/ledger/audit_fails_an_undone_upgrade.py`.

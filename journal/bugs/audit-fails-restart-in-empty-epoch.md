@@ -8,4 +8,4 @@
 
 **Fix.** The restart's pledges hold the earlier handover's proof, and the audit follows both.
 
-**Test.** `known-bugs/run F1034`.
+**Test.** `tests/regression/run F1034`.

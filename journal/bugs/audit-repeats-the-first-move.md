@@ -10,4 +10,4 @@
 
 **Cost.** The move is made once more when the computation ends.
 
-**Test.** `known-bugs/run F403`. CI has none, since it takes 40,000 contracts of 0.1.0.
+**Test.** `tests/regression/run F403`. CI has none, since it takes 40,000 contracts of 0.1.0.

@@ -8,6 +8,6 @@
 
 **Fix.** That of [F316](move-runs-out-of-memory.md). Such a read still goes through all contracts.
 
-**Test.** `known-bugs/run F318`.
+**Test.** `tests/regression/run F318`.
 
 **Cost.** See F316.

@@ -10,4 +10,4 @@
 
 **Cost.** P6 leaves out the computations that begin in one block of each change.
 
-**Test.** [`queues/audit_reruns_with_the_next_first_run`](../../known-bugs/cases/queues/audit_reruns_with_the_next_first_run.py).
+**Test.** [`contracts/audit_reruns_with_the_next_first_run`](../../tests/regression/cases/contracts/audit_reruns_with_the_next_first_run.py).

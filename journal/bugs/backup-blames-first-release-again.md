@@ -8,6 +8,6 @@
 
 **Why it is open.** The first block that is left does not tell: 0.1.0 may have deleted up to the upgrade itself. A home would have to record the height of its upgrade, and there was no time for that.
 
-**Test.** `known-bugs/run F375`.
+**Test.** `tests/regression/run F375`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

@@ -8,4 +8,4 @@ An independent, model-run test of the operators' tools found it.
 
 **Fix.** A block counts as deleted only if no producer has a seal of an earlier one (`marrowgate_sealed_blocks_from`). Otherwise the backup fails.
 
-**Tests.** `crates/cli/tests/nodes/old_blocks.rs`, and `known-bugs/run F294`.
+**Tests.** `crates/cli/tests/nodes/old_blocks.rs`, and `tests/regression/run F294`.

@@ -14,4 +14,4 @@ nothing tells the operator to keep the last good backup. With --control no secto
 
 **Cost.** They read the index once more, which was not measured. An archive with such damage gets no full backup until its index is restored or moved away.
 
-**Test.** [`salvage/backup_copies_a_damaged_index`](../../known-bugs/cases/salvage/backup_copies_a_damaged_index.py).
+**Test.** [`backup/backup_copies_a_damaged_index`](../../tests/regression/cases/backup/backup_copies_a_damaged_index.py).

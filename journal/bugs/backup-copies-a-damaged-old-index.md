@@ -8,4 +8,4 @@
 
 **Fix.** It reads the old tree, the state, the hints and the lines of the given-up blocks, as for a new index.
 
-**Tests.** [`crossings/old_index_is_backed_up_unread`](../../known-bugs/cases/crossings/old_index_is_backed_up_unread.py) and [`salvage/backup_copies_a_damaged_old_index`](../../known-bugs/cases/salvage/backup_copies_a_damaged_old_index.py).
+**Tests.** [`backup/old_index_is_backed_up_unread`](../../tests/regression/cases/backup/old_index_is_backed_up_unread.py) and [`backup/backup_copies_a_damaged_old_index`](../../tests/regression/cases/backup/backup_copies_a_damaged_old_index.py).

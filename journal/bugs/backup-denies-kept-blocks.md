@@ -10,4 +10,4 @@ An independent, model-run test of the operators' tools found it.
 
 **Cost.** On such a chain only the producer with the most blocks makes a full backup. A producer that lies about its blocks can make the others' fail.
 
-**Test.** `known-bugs/run F199`.
+**Test.** `tests/regression/run F199`.

@@ -8,7 +8,7 @@
 
 **Fix.** The copy must reach the height that the node gave, or the command fails and the folder stays marked as unfinished.
 
-**Test.** `a_backup_does_not_end_at_damage_while_its_node_has_later_final_blocks` in `crates/cli/tests/nodes/backup.rs`, which failed without the fix, and `known-bugs/run F366`.
+**Test.** `a_backup_does_not_end_at_damage_while_its_node_has_later_final_blocks` in `crates/cli/tests/nodes/backup.rs`, which failed without the fix, and `tests/regression/run F366`.
 
 **Cost, and what is left.** No cost. A stopped node gives no height, so its backup still ends at such damage, and says that the chain may have later final blocks.
 

@@ -9,6 +9,6 @@ An independent, model-run test of the disks, backups and history found it.
 **Fix.** It reads and decodes every block from the copy, and fetches the segment of one that fails. It reads all of the latest final state, and each block that a start would
 replay on it. Damage there fails the command, since no API gives a state.
 
-**Tests.** `a_backup_does_not_claim_a_damaged_block_or_state` in `crates/cli/tests/nodes/backup.rs`, and `known-bugs/run F174`.
+**Tests.** `a_backup_does_not_claim_a_damaged_block_or_state` in `crates/cli/tests/nodes/backup.rs`, and `tests/regression/run F174`.
 
 **Cost.** A full backup reads its copy once more, which has not been timed. `--partial` still checks nothing.

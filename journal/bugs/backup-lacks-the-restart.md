@@ -13,4 +13,4 @@ the final quorum on no evidence, and a mere majority could then always do so. Th
 
 An independent, model-run reading found that this argument holds where only the old backup survives.
 
-**Test.** `admitted/backup_lacks_the_restart`. `admitted/backup_before_a_change_never_final` is expected to fail.
+**Test.** `backup/backup_lacks_the_restart`. `recovery/backup_before_a_change_never_final` is expected to fail.

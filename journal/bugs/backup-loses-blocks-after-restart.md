@@ -8,6 +8,6 @@
 
 **Fix.** `handovers_in_block` gives both. `handover_claims` is unchanged, since peers' messages go through it and must name every handover.
 
-**Test.** `known-bugs/run changes/backup_loses_blocks_after_restart`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/backup_loses_blocks_after_restart`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** None.

@@ -13,4 +13,4 @@ and succeeds, without the payment. With --control the follower is not paused.
 
 **Fix.** A node counts as stopped only if its home's lock is free. Otherwise the command fails, and names `--partial`.
 
-**Test.** [`upkeep/backup_of_hung_node_succeeds`](../../known-bugs/cases/upkeep/backup_of_hung_node_succeeds.py).
+**Test.** [`backup/backup_of_hung_node_succeeds`](../../tests/regression/cases/backup/backup_of_hung_node_succeeds.py).

@@ -10,4 +10,4 @@ An independent, model-run test of the operators' tools found it.
 
 **Cost.** In a halt the backup of a running node needs `--api`. That of a stopped node takes 2 s longer.
 
-**Tests.** `a_backup_of_a_node_that_has_yet_to_catch_up_fails_and_a_stopped_ones_says_that_it_may_be_old`, and `known-bugs/run F198`.
+**Tests.** `a_backup_of_a_node_that_has_yet_to_catch_up_fails_and_a_stopped_ones_says_that_it_may_be_old`, and `tests/regression/run F198`.

@@ -9,6 +9,6 @@
 **Fix.** Only a name that has gone since its folder was listed is left out. Any other error, and a link that leads nowhere, fails the backup, which stays marked as unfinished.
 Clippy refuses those three methods in every crate.
 
-**Test.** `a_backup_fails_on_a_file_or_folder_that_cannot_be_examined`, and `known-bugs/run F53`.
+**Test.** `a_backup_fails_on_a_file_or_folder_that_cannot_be_examined`, and `tests/regression/run F53`.
 
 **Cost.** A disk with a file that cannot be read gives no complete backup. Take it from another node.

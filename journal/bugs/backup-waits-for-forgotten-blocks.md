@@ -12,4 +12,4 @@ backup over four hours. With --control the fourth has lost its pieces too.
 
 **Fix.** A given-up segment is asked for only if a final quorum holds it again, as in a continuous backup. The node's own piece counts only while it hears no such quorum.
 
-**Test.** [`upkeep/backup_waits_for_forgotten_blocks`](../../known-bugs/cases/upkeep/backup_waits_for_forgotten_blocks.py).
+**Test.** [`backup/backup_waits_for_forgotten_blocks`](../../tests/regression/cases/backup/backup_waits_for_forgotten_blocks.py).

@@ -12,6 +12,6 @@ If it cannot, it fails. It also takes back each segment's mark of being shared, 
 
 The copy's log is opened through a disk that drops writes. Opening it plainly would rewrite the indexes of a copy in an earlier format.
 
-**Tests.** `a_backup_holds_the_blocks_of_which_its_node_has_only_a_piece_or_fails` in `crates/cli/tests/nodes/backup.rs`, and `known-bugs/run F52`.
+**Tests.** `a_backup_holds_the_blocks_of_which_its_node_has_only_a_piece_or_fails` in `crates/cli/tests/nodes/backup.rs`, and `tests/regression/run F52`.
 
 **Cost.** A backup is as large as the whole history, and fetches it anew each time: at most 4 MiB of pieces a second through a producer. That of a stopped node with a longer history than its window fails without `--api` or `--partial`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more request in that case.
 
-**Tests.** `a_node_that_is_a_little_behind_and_marks_nothing…` in `crates/client/tests/balances.rs`, and `known-bugs/run F283`.
+**Tests.** `a_node_that_is_a_little_behind_and_marks_nothing…` in `crates/client/tests/balances.rs`, and `tests/regression/run F283`.

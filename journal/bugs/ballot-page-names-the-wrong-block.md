@@ -12,4 +12,4 @@ weighs 1, by the record date. With --control her shares rise before the ballot i
 
 **Fix.** The page says that the register of the ballot's proposal counts, and names no block.
 
-**Test.** [`authors/ballot_page_names_the_wrong_block`](../../known-bugs/cases/authors/ballot_page_names_the_wrong_block.py).
+**Test.** [`contracts/ballot_page_names_the_wrong_block`](../../tests/regression/cases/contracts/ballot_page_names_the_wrong_block.py).

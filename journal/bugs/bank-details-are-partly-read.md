@@ -8,4 +8,4 @@
 
 **Fix.** The usual headings of that column are known, and a reference may be in either case.
 
-**Test.** [`year/bank_details_are_partly_read`](../../known-bugs/cases/year/bank_details_are_partly_read.py).
+**Test.** [`treasury/bank_details_are_partly_read`](../../tests/regression/cases/treasury/bank_details_are_partly_read.py).

@@ -8,6 +8,6 @@
 
 **Fix.** It holds within each, and two worksheets with a header need `--worksheet`. Sheets and lists share the fix.
 
-**Test.** `known-bugs/run F1132`, and `an_optional_column_does_not_choose_the_worksheet`.
+**Test.** `tests/regression/run F1132`, and `an_optional_column_does_not_choose_the_worksheet`.
 
 **Cost.** Such workbooks need the option.

@@ -8,6 +8,6 @@
 
 **Fix.** A member's first payment needs a code from the dry run. See [checks before money moves](../checks-before-money-moves.md).
 
-**Test.** `known-bugs/run F1002`, and `a_code_confirms_only_the_payees_that_were_seen_and_each_only_once`.
+**Test.** `tests/regression/run F1002`, and `a_code_confirms_only_the_payees_that_were_seen_and_each_only_once`.
 
 **Cost.** A run with a new payee takes two commands. A treasurer who confirms unread is no safer than before.

@@ -12,6 +12,6 @@ With --control the first restore is left out.
 
 **Fix.** Such a record counts as a lost run again whenever it proves that it has paid a request that waits. Putting the run back restores its name.
 
-**Test.** [`runs/better_backup_pays_twice`](../../known-bugs/cases/runs/better_backup_pays_twice.py).
+**Test.** [`treasury/better_backup_pays_twice`](../../tests/regression/cases/treasury/better_backup_pays_twice.py).
 
 **Cost.** A member who asks anew for the same amount, and gets the same number, is taken to have been paid. They have been, unless they have settled otherwise.

@@ -19,7 +19,7 @@ and it binds calls that waited or were frozen before the move.
 **Tests.** `crates/ledger/tests/ledger/memory.rs`. With the rate set to 0, five of its six fail, with 39 to 98 MB against a bound of 20. The first version of the property
 test passed without the fix, and was given more calls that keep snapshots. On four real producers capped at 1 GiB, the first script peaks at 596 MB and the chain goes on.
 
-**All at once.** `engine/all_at_once.py` sends this with the inputs of F12, F39 and F41 to F46, beside 2,000 transfers a second and a payout to 400,000, to four producers of 2 GiB. Its first draft sent these 900 calls
+**All at once.** `ledger/all_at_once.py` sends this with the inputs of F12, F39 and F41 to F46, beside 2,000 transfers a second and a payout to 400,000, to four producers of 2 GiB. Its first draft sent these 900 calls
 three times, and its 31 GB of kept snapshots filled the disk, which is F34. With them sent once, as here, and the homes in memory, no producer passed 1.2 GB, the payout took 312 blocks, and a wiped producer joined in 83 s.
 
 **Cost.** Calls that write widely in a large tree get fewer extensions. See [runs-of-later-releases.md](../runs-of-later-releases.md#what-the-fixes-of-030-cost).

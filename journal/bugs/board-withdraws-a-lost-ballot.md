@@ -10,4 +10,4 @@
 
 **Cost.** A mistaken ballot that has a vote runs to its end.
 
-**Test.** `known-bugs/run F1550`. The model has the rule `VotesEndWithdrawal`.
+**Test.** `tests/regression/run F1550`. The model has the rule `VotesEndWithdrawal`.

@@ -8,6 +8,6 @@
 
 **Fix.** The books match the fund's records with its `Paid` events, and those with its history. Every payment of the period gets a line, and every debit must be a payment or a cancelled cash-out. That replaces finding a payment by its memo. The audit demands the same lines.
 
-**Test.** `year::the_books_have_a_list_that_pays_no_cash_and_an_auditor_finds_any_altered_cell` on real nodes, and `known-bugs/run F1133`.
+**Test.** `year::the_books_have_a_list_that_pays_no_cash_and_an_auditor_finds_any_altered_cell` on real nodes, and `tests/regression/run F1133`.
 
 **Cost.** Books that 0.4.0 printed without such a line now fail the audit.

@@ -13,4 +13,4 @@ With --control producers 0, 1 and 6 are cut off altogether.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`peers/broken_links_cost_slots`](../../known-bugs/cases/peers/broken_links_cost_slots.py), which is expected to fail.
+**Test.** [`consensus/broken_links_cost_slots`](../../tests/regression/cases/consensus/broken_links_cost_slots.py), which is expected to fail.

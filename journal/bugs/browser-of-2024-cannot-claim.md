@@ -8,6 +8,6 @@
 
 **Fix.** The key [follows from the passkey](../keys-from-passkeys.md), and the console's own library signs with it.
 
-**Test.** "a passkey without PRF opens the account" in `web/test/takeovers.test.ts`, and the case `outside/browser_of_2024_cannot_claim`.
+**Test.** "a passkey without PRF opens the account" in `web/test/takeovers.test.ts`, and the case `console/browser_of_2024_cannot_claim`.
 
 **Cost, and what is left.** No old browser was tried: both take the algorithm away from a new one.

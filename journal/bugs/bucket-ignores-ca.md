@@ -8,6 +8,6 @@
 
 **Fix.** The bucket's client gets it too, in every command.
 
-**Test.** `known-bugs/run outside/bucket_ignores_ca`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/bucket_ignores_ca`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** It takes the place of the system's list. Whoever sets it for the API and uses a public bucket must put both authorities into the file.

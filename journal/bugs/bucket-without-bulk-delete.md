@@ -8,6 +8,6 @@
 
 **Fix.** It sends a plain DELETE.
 
-**Test.** `known-bugs/run outside/bucket_without_bulk_delete`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/bucket_without_bulk_delete`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** None.

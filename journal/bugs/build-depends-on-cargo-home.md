@@ -8,7 +8,7 @@
 
 **Fix.** It also renames `CARGO_HOME` to `~/.cargo`.
 
-**Test.** `known-bugs/run F450`.
+**Test.** `tests/regression/run F450`.
 
 **What is left.** Those paths also hold the name of the registry's folder, so a build through a mirror can still differ. So can one with the standard library's
 sources installed. Neither was tried.

@@ -8,4 +8,4 @@
 
 **Fix.** The one order for direct and relayed calls, which no release had, [is undone](../blocked-calls.md). A call no longer waits for a callee that is only busy. That reopens [F1721](relayed-call-passes-a-line.md), and costs [F2157](late-relayed-bid-counts.md).
 
-**Test.** The case `turns/busy_token_makes_a_relayed_bid_late`.
+**Test.** The case `contracts/busy_token_makes_a_relayed_bid_late`.

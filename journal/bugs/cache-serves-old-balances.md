@@ -8,6 +8,6 @@
 
 **Fix.** The one function that completes every reply adds `Cache-Control: no-store`, unless the reply has `no-cache` already.
 
-**Test.** `known-bugs/run F1086`.
+**Test.** `tests/regression/run F1086`.
 
 **Cost.** 25 bytes on each reply. A proxy no longer keeps old blocks either.

@@ -8,4 +8,4 @@
 
 **Fix.** The audit expects no order of a call whose address is a waiting call's id, since no contract can be there.
 
-**Test.** The case `lines/call_to_a_lone_line_fails_the_audit`.
+**Test.** The case `contracts/call_to_a_lone_line_fails_the_audit`.

@@ -13,6 +13,6 @@ own, waits until bidding is over, writes a higher bid where that contract will r
 
 **Fix.** Under rules 5 a callee is told the time of its own line, or the present if none waits. [Contracts of its own deployer](../blocked-calls.md#a-callee-of-the-same-deployer) are still believed.
 
-**Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `known-bugs/run F1069`.
+**Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `tests/regression/run F1069`.
 
 **Cost.** An honest call that waits, and then calls a contract with a deadline, can now be late there. The callee cannot tell it from the stranger's.

@@ -13,7 +13,7 @@ Four producers have the fast profile's terms. --control has every call ask the s
 
 **Fix.** Under rules 5 a call's callees may have 4 KiB of code for each millisecond of the slot, and at least 1 MiB. A call that needs more fails, and so does its simulation. The case then had 100 blocks in 100 slots.
 
-**Test.** `calls::one_call_loads_no_more_callees_than_fit_a_slot` in the ledger, and `known-bugs/run F1070`.
+**Test.** `calls::one_call_loads_no_more_callees_than_fit_a_slot` in the ledger, and `tests/regression/run F1070`.
 
 **Cost.** In the fast profile a call can use four of the largest modules. At the default genesis its units run out first. The case used to demand that its first call succeeds, and now takes that refusal too.
 

@@ -11,4 +11,4 @@ A callee is offered all that is left of the first run, whatever its caller's cap
 
 **Fix.** Under rules 5 an offer carries the tightest cap among the callers, and running out of it fails with that cap.
 
-**Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `known-bugs/run F1071`.
+**Test.** `calls::model` in the ledger compares random trees of calls with a recursive model, and shows that rules 4 differ from it. Also `tests/regression/run F1071`.

@@ -8,7 +8,7 @@
 
 **Fix.** The ledger notes a callee's memo on the payments of that very call of it, and the index keeps it in their rows. Neither is in a root or a receipt.
 
-**Test.** `known-bugs/run F1104`.
+**Test.** `tests/regression/run F1104`.
 
 **Wrong guesses.** One memo for each contract, read from the receipt, would be wrong for a checkout that is called twice in one transaction.
 

@@ -14,4 +14,4 @@ twice as large. With --control the callee pays 11,000.
 
 **Fix.** Each entry has a row of its own, so no row grows with a call. And a failure that does not lie in the index's files no longer deletes it. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`indexes/callees_payout_kills_the_index`](../../known-bugs/cases/indexes/callees_payout_kills_the_index.py).
+**Test.** [`backup/callees_payout_kills_the_index`](../../tests/regression/cases/backup/callees_payout_kills_the_index.py).

@@ -12,4 +12,4 @@ moves before the upgrade is sent.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`trusts/cancel_after_the_move_spares_a_copy`](../../known-bugs/cases/trusts/cancel_after_the_move_spares_a_copy.py), which is expected to fail.
+**Test.** [`contracts/cancel_after_the_move_spares_a_copy`](../../tests/regression/cases/contracts/cancel_after_the_move_spares_a_copy.py), which is expected to fail.

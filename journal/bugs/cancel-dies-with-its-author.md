@@ -16,6 +16,6 @@ Sealing them again under one's own name would put a copy from every holder into 
 
 **What is left.** Cancels beyond those bounds, and one whose other holders have all restarted, still depend on their own producer ([F280](cancel-out-of-reach.md)).
 
-**Tests.** `a_cancel_that_one_other_producer_holds_wins_though_its_own_is_dead_or_out_of_reach` and `cancels_in_anothers_name_are_taken_only_while_it_is_not_heard_and_only_two_blocks_of_them` in `crates/sim/tests/cluster/halts.rs`, and `known-bugs/run F346`.
+**Tests.** `a_cancel_that_one_other_producer_holds_wins_though_its_own_is_dead_or_out_of_reach` and `cancels_in_anothers_name_are_taken_only_while_it_is_not_heard_and_only_two_blocks_of_them` in `crates/sim/tests/cluster/halts.rs`, and `tests/regression/run F346`.
 
 **What is left is now part of the fault model**, and no page promises that a cancel wins. [What an acknowledgement promises](../what-an-acknowledgement-promises.md) has the argument.

@@ -13,4 +13,4 @@ fails. With --control Ann cancels nothing.
 
 **Fix.** `stands` in line.ts follows the commands' rule: it asks the view `is_cancelled` after a cancel, and tries the approval after a revocation or a change of the register. That costs up to three reads for each call in line.
 
-**Test.** [`buckets/cancel_hides_a_waiting_payment`](../../known-bugs/cases/buckets/cancel_hides_a_waiting_payment.py).
+**Test.** [`backup/cancel_hides_a_waiting_payment`](../../tests/regression/cases/backup/cancel_hides_a_waiting_payment.py).

@@ -13,4 +13,4 @@ waits behind a long call when she cancels it.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`trusts/cancel_in_time_spares_a_copy`](../../known-bugs/cases/trusts/cancel_in_time_spares_a_copy.py), which is expected to fail.
+**Test.** [`contracts/cancel_in_time_spares_a_copy`](../../tests/regression/cases/contracts/cancel_in_time_spares_a_copy.py), which is expected to fail.

@@ -12,4 +12,4 @@ bytes of what was cancelled. With --control the question is short.
 **Fix.** The ledger also keeps the input's hash and its last 32 bytes. The register and the ballots put the basis from those bytes after their own action, and compare the hash.
 Of a waiting input of over 1,024 bytes the ledger reads only the start, so the fault remains for those. Keeping whole inputs would have made each reading dearer. The fund still compares the start, which holds a payment's whole name.
 
-**Test.** [`stamps/cancel_lapses_a_corrected_ballot`](../../known-bugs/cases/stamps/cancel_lapses_a_corrected_ballot.py).
+**Test.** [`treasury/cancel_lapses_a_corrected_ballot`](../../tests/regression/cases/treasury/cancel_lapses_a_corrected_ballot.py).

@@ -7,4 +7,4 @@
 **Cause.** Links come back one by one. A leader that had been cut off had a majority, and the followers' transfers, before the flush of the producer that took the cancels. The fourth producer held them too, but flushed only its own batches.
 So it is [F346](cancel-dies-with-its-author.md) with a producer that is late and not dead, and has the same fix.
 
-**Tests.** Those of F346, and `known-bugs/run F410`, which holds the last links back.
+**Tests.** Those of F346, and `tests/regression/run F410`, which holds the last links back.

@@ -8,7 +8,7 @@ An independent, model-run test of clients' records under faults found it.
 
 **Fix.** That guard is gone. After any gap on a link, or a pause, a producer asks the other end for its urgent batches, and gets an answer behind them in the same lane. Its blocks name no batch until a majority has answered, and after a halt all who are heard.
 
-**Tests.** `a_leader_whose_votes_come_back_before_its_batches_proposes_nothing_that_was_cancelled_meanwhile` in `crates/sim/tests/cluster/halts.rs`, and `known-bugs/run F151`.
+**Tests.** `a_leader_whose_votes_come_back_before_its_batches_proposes_nothing_that_was_cancelled_meanwhile` in `crates/sim/tests/cluster/halts.rs`, and `tests/regression/run F151`.
 
 **Cost.** Two small messages on a link after each gap. A leader's first block after a gap may be empty.
 

@@ -12,4 +12,4 @@ the credit "is being carried out". It is not, and her approval stands. With --co
 
 **Fix.** After a cancel, the commands and the client ask the view `fate`. Unless that shows a lapsed proposal, the running call found none, and is the first approval. The modules of 0.4.0 lack the view, and keep the old rule. `revoke` still sends nothing for such a call, and advises `cancel`.
 
-**Test.** [`buckets/cancel_makes_a_first_approval_the_last`](../../known-bugs/cases/buckets/cancel_makes_a_first_approval_the_last.py).
+**Test.** [`backup/cancel_makes_a_first_approval_the_last`](../../tests/regression/cases/backup/cancel_makes_a_first_approval_the_last.py).

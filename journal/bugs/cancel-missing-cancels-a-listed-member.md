@@ -8,6 +8,6 @@
 
 **Fix.** They refuse the run first.
 
-**Test.** `known-bugs/run F1134`.
+**Test.** `tests/regression/run F1134`.
 
 **Cost.** Such a request of someone without an account must be cancelled by its reference.

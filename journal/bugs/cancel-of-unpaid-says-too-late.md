@@ -8,4 +8,4 @@
 
 **Fix.** Any failure settles a nonce, and so does a cancel that names it, which the signed transaction shows. A payment with a name goes on to its next nonce after such a cancel too.
 
-**Test.** `known-bugs/run F1105`.
+**Test.** `tests/regression/run F1105`.

@@ -11,7 +11,7 @@ make the same blocks if it has a cancel. The node could refuse the cancel, which
 
 The sender is not misled: `cancel` says that it has succeeded only once a block shows that, and names the winner otherwise. With several nodes in `--api` it moves to one that is current.
 
-**Test.** `known-bugs/run F280`.
+**Test.** `tests/regression/run F280`.
 
 **A second reading**, model-run and of the code alone, adds this. The argument holds where only the cut-off node has the cancel. It does not show that the limits on passing cancels on (F346) cannot be lifted.
 

@@ -12,4 +12,4 @@ With --control the copy arrives after the cancel.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`trusts/cancel_spares_a_waiting_copy`](../../known-bugs/cases/trusts/cancel_spares_a_waiting_copy.py), which is expected to fail.
+**Test.** [`contracts/cancel_spares_a_waiting_copy`](../../tests/regression/cases/contracts/cancel_spares_a_waiting_copy.py), which is expected to fail.

@@ -14,4 +14,4 @@ With --control there is no crowd.
 
 **Fix.** When a sender seems short, those of their pending transactions that have lost their nonce or expired keep only the fee that a block can still take (`inbox/lapsed.rs`). They still go into a block. It costs one walk over the pool for each block in which a sender with pending transactions seems short.
 
-**Test.** [`peers/cancelled_call_still_holds_the_money`](../../known-bugs/cases/peers/cancelled_call_still_holds_the_money.py).
+**Test.** [`network/cancelled_call_still_holds_the_money`](../../tests/regression/cases/network/cancelled_call_still_holds_the_money.py).

@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried yet.
 
-**Test.** [`years/cancelled_cash_out_is_called_succeeded`](../../known-bugs/cases/years/cancelled_cash_out_is_called_succeeded.py), which is expected to fail.
+**Test.** [`treasury/cancelled_cash_out_is_called_succeeded`](../../tests/regression/cases/treasury/cancelled_cash_out_is_called_succeeded.py), which is expected to fail.

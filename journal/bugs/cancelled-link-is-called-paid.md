@@ -8,6 +8,6 @@
 
 **Fix.** `seriesOf` counts a nonce as done only if its own transaction did what was meant. Comparing nonces is not enough, since a cancel may name its own.
 
-**Test.** "a cancelled payment is not called paid" in `web/test/paying.test.ts`, and the case `connectors/cancelled_link_is_called_paid`.
+**Test.** "a cancelled payment is not called paid" in `web/test/paying.test.ts`, and the case `console/cancelled_link_is_called_paid`.
 
 **Cost, and what is left.** A paid link takes one more request.

@@ -9,4 +9,4 @@
 **Fix.** The fund went through the cancels three times for one recorded proposal, and the other contracts twice. Each now does so once, and once more for a call that was signed before them.
 With 64 cancels in both, a withdrawal takes under 1,500 units, so no client needs to prepay more. `an_approval_can_read_the_most_cancels_within_what_it_prepays` holds that.
 
-**Test.** [`payers/cancelled_payouts_outrun_an_approval`](../../known-bugs/cases/payers/cancelled_payouts_outrun_an_approval.py).
+**Test.** [`treasury/cancelled_payouts_outrun_an_approval`](../../tests/regression/cases/treasury/cancelled_payouts_outrun_an_approval.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Only those that wait count.
 
-**Test.** `known-bugs/run F1135`.
+**Test.** `tests/regression/run F1135`.
 
 **Cost.** The cancelled ones are still read, and closing a run costs a few units for each 256 of them.

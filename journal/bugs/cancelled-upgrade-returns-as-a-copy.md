@@ -10,4 +10,4 @@
 
 **Cost.** A replacement that is signed before the cancel is confirmed, and arrives after it, fails as `overtaken` and must be sent again. That was already so for an upgrade that had begun.
 
-**Test.** [`clocks/cancelled_upgrade_returns_as_a_copy`](../../known-bugs/cases/clocks/cancelled_upgrade_returns_as_a_copy.py).
+**Test.** [`contracts/cancelled_upgrade_returns_as_a_copy`](../../tests/regression/cases/contracts/cancelled_upgrade_returns_as_a_copy.py).

@@ -12,7 +12,7 @@
 With the default genesis that is under a third of a block. Nothing is copied while all cancels fit the block.
 
 **Tests.** `a_strangers_cancels_hold_up_no_transaction_in_the_batch_of_their_targets_or_after_it` in `crates/sim/tests/cluster/admission/floods.rs`,
-`a_block_holds_each_cancel_of_its_payments_once_and_stays_within_its_weight` and `a_long_chain_of_cancels_holds_up_no_batch` in `crates/replica/src/batches/tests.rs`, and `known-bugs/run F302`: 16 blocks before, 1 after.
+`a_block_holds_each_cancel_of_its_payments_once_and_stays_within_its_weight` and `a_long_chain_of_cancels_holds_up_no_batch` in `crates/replica/src/batches/tests.rs`, and `tests/regression/run F302`: 16 blocks before, 1 after.
 
 **Cost.** A copied cancel comes again with its own batch, as a repeat that pays nothing. In a crowd of cancels, the fifth in a chain of cancels of cancels can lose.
 

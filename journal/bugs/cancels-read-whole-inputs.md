@@ -10,4 +10,4 @@
 
 **Cost.** 128 bytes for each waiting call whose input is over 1 KiB.
 
-**Test.** `the_start_of_a_long_input_is_read_without_the_rest` in the ledger, and the case `queues/cancels_read_whole_inputs`.
+**Test.** `the_start_of_a_long_input_is_read_without_the_rest` in the ledger, and the case `contracts/cancels_read_whole_inputs`.

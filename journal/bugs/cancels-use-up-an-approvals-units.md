@@ -13,4 +13,4 @@ them four times, which it has not prepaid, and fails. With --control Cat cancels
 cancelled, and those readings skip the rest. The case's approval takes 970 of its 2,000 units. The ledger keeps the records of running calls for good, so no number of
 waiting calls lapses a recorded approval any more. An approval that has not run yet still lapses after over 64 cancels.
 
-**Test.** [`stamps/cancels_use_up_an_approvals_units`](../../known-bugs/cases/stamps/cancels_use_up_an_approvals_units.py). `a_recorded_approval_outlasts_any_number_of_waiting_calls_but_not_its_own_cancel` in `crates/treasury/tests/sandbox/lapses.rs` goes past 64.
+**Test.** [`treasury/cancels_use_up_an_approvals_units`](../../tests/regression/cases/treasury/cancels_use_up_an_approvals_units.py). `a_recorded_approval_outlasts_any_number_of_waiting_calls_but_not_its_own_cancel` in `crates/treasury/tests/sandbox/lapses.rs` goes past 64.

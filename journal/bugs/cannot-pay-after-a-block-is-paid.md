@@ -16,7 +16,7 @@ late, as at a node that was paused in mid-request, gets 429 and not 400.
 **Not taken.** A cancel would make the refusal certain, but a poor key cannot pay for one.
 
 **Test.** `crates/client/tests/refusals.json` for both clients, `a sender who cannot pay…` in `web/test/proxies.test.ts`, and
-`known-bugs/cases/connectors/cannot_pay_after_a_block_is_paid.py`.
+`tests/regression/cases/api/cannot_pay_after_a_block_is_paid.py`.
 
 **Cost.** One more request before each lone transaction. A poor key's list or cancel is "unknown", with the shortage as its cause. So is a
 transaction that is short only by the fee of a nonce's word, unless its nonce is that word's first.

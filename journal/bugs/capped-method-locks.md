@@ -9,6 +9,6 @@
 **Fix.** A run whose cap fits it is not ended early, at the prices of rules 3. All the depth that it has not paid for is what it has just made, so that is in memory,
 and its units allow under 100,000 chunks of it. Failing such a call was weighed, but it would change a result that 0.2.0 gives.
 
-**Test.** `depth_that_a_capped_method_makes_itself_locks_no_contract` in `crates/ledger/tests/ledger/depth.rs`, and `known-bugs/run F312`.
+**Test.** `depth_that_a_capped_method_makes_itself_locks_no_contract` in `crates/ledger/tests/ledger/depth.rs`, and `tests/regression/run F312`.
 
 **Cost, and what is left.** A share of a block can go past its offer by such a run. A call that waited across the upgrade keeps older prices, and can still be ended early.

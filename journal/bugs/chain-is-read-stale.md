@@ -8,6 +8,6 @@
 
 **Fix.** `chain()` first learns a current height from a route that takes demands, and accepts no answer below it. `chain show` marks what a stale node says. Making the route itself honour demands was rejected: the released commands send demands when they read the parameters, so their `cancel` would stop working through a node that is cut off. `params()` and the check of funds still take any node's parameters, as does a TypeScript client with `allowStale`.
 
-**Test.** `known-bugs/run F1056`.
+**Test.** `tests/regression/run F1056`.
 
 **Cost.** One more request for each `chain()`.

@@ -8,6 +8,6 @@
 
 **Fix.** A backup keeps its unproved certificates. `Merged::whole` then judges them again by the handovers in every backup's states and blocks. Each keeps the handovers that it proves itself, so that a rival branch is still seen as one.
 
-**Test.** `known-bugs/run backups/change_defeats_merging`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/change_defeats_merging`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** A further pass over the blocks, only if no state gives the handovers.

@@ -14,4 +14,4 @@ guaranteed step, so the payout waits for as long as those calls last. With --con
 
 **Cost.** A reservation whose computation is live counts twice, so a change that would only just fit must wait.
 
-**Test.** `changes::smaller_blocks_leave_room_for_a_reserved_computation` in the ledger, and `known-bugs/run F1036`.
+**Test.** `changes::smaller_blocks_leave_room_for_a_reserved_computation` in the ledger, and `tests/regression/run F1036`.

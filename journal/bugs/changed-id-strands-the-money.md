@@ -8,6 +8,6 @@
 
 **Fix.** A joiner with no address is in doubt if a whole sheet lacks any member, or if a sheet of changes removes one with the same shares. See [who a row is](../who-a-row-is.md), also for what is left.
 
-**Test.** `known-bugs/run F1003`, and `a_joiner_who_may_be_a_corrected_id_gets_an_account_only_if_that_is_denied`.
+**Test.** `tests/regression/run F1003`, and `a_joiner_who_may_be_a_corrected_id_gets_an_account_only_if_that_is_denied`.
 
 **Cost.** Such an import needs `--new-people`.

@@ -6,7 +6,7 @@ The project's own records admitted it.
 
 **Cause, as far as known.** Steps go by tip, with only one in 20 blocks promised, and loading a large module costs less than its time. See [fair-shares.md](../fair-shares.md) and [leaders-cut.md](../leaders-cut.md).
 
-**Test.** `known-bugs/cases/admitted/outbid_while_locked.py`, which `known-bugs/run F33` runs. It shows only the outbidding.
+**Test.** `tests/regression/cases/ledger/outbid_while_locked.py`, which `tests/regression/run F33` runs. It shows only the outbidding.
 
 **Judged to be no bug.** The promises give the spare units to the highest tip, and each computation one step in 20 blocks. Both hold. A rival who pays more can always pass,
 so what bounds a treasury's payout is its reservation, and a sender can top up or cancel. A call that waits for effort has a bound that later calls cannot raise. It stays among the known issues, since users can meet it.

@@ -5,7 +5,7 @@ The project's own records admitted it.
 **How it shows.** Computations that change all their memory in every step make every node write 52 MB a block. At the default genesis that takes 500 of them.
 A kept snapshot is never freed, and its price does not cover what it pins.
 
-**Test.** `known-bugs/cases/admitted/frozen_pages_flood_the_disk.py`, which `known-bugs/run F34` runs. It shows only the pages.
+**Test.** `tests/regression/cases/ledger/frozen_pages_flood_the_disk.py`, which `tests/regression/run F34` runs. It shows only the pages.
 
 **Why rules 3 did not fix it.** The 52 MB are 25 guaranteed steps and one more, each of 2 MiB. The rules that give a call the result of one piece leave no way to lower that:
 

@@ -12,4 +12,4 @@ the board as if a stranger had it. With --control the first has reached a block 
 
 **Fix.** When its claim is refused or denied, the command looks for its key again, and reports the earlier claim once that is final.
 
-**Test.** [`clients/claim_again_denies_own_claim`](../../known-bugs/cases/clients/claim_again_denies_own_claim.py).
+**Test.** [`api/claim_again_denies_own_claim`](../../tests/regression/cases/api/claim_again_denies_own_claim.py).

@@ -8,4 +8,4 @@
 
 **Fix.** Only an officer assigns. Another address ends every pending proposal that credits the request, and the view `returns` names whom it would credit. See [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`doubts/clerk_redirects_an_approved_return`](../../known-bugs/cases/doubts/clerk_redirects_an_approved_return.py).
+**Test.** [`treasury/clerk_redirects_an_approved_return`](../../tests/regression/cases/treasury/clerk_redirects_an_approved_return.py).

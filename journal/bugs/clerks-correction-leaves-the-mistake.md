@@ -9,6 +9,6 @@
 **Fix.** For the staff it fails, and names each proposal that would undo their wish and has no approval or names the same members.
 A corrected sheet that still changed another member was not checked at all, even for an officer. Its other rows now are.
 
-**Test.** `known-bugs/cases/year/clerks_correction_leaves_the_mistake.py`, and `partial_correction_leaves_the_mistake.py` beside it.
+**Test.** `tests/regression/cases/treasury/clerks_correction_leaves_the_mistake.py`, and `partial_correction_leaves_the_mistake.py` beside it.
 
 **Cost.** The register records no proposer, so a colleague's proposal is named too.

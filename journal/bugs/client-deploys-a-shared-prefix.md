@@ -12,4 +12,4 @@ It is built with plain `cargo build`, and only the command `contract deploy` wou
 **Fix.** The check moved from the devkit to the ledger, and a node makes it before it accepts or simulates a deployment or an upgrade. It is no rule of blocks, so chains on rules 4
 have it too. A module that `contract build` made has no records, and costs one pass over its sections' headers.
 
-**Test.** [`admitted/client_deploys_a_shared_prefix`](../../known-bugs/cases/admitted/client_deploys_a_shared_prefix.py).
+**Test.** [`contracts/client_deploys_a_shared_prefix`](../../tests/regression/cases/contracts/client_deploys_a_shared_prefix.py).

@@ -17,4 +17,4 @@ The control leaves `max_followers` at its default.
 
 **Cost.** A newcomer that cannot reach a sound follower can take its place. Two firewalled followers may take one place from each other every 10 s. A closed follower of 0.4.0 is not recognised.
 
-**Test.** [`peers/closed_followers_cap_the_tree`](../../known-bugs/cases/peers/closed_followers_cap_the_tree.py).
+**Test.** [`network/closed_followers_cap_the_tree`](../../tests/regression/cases/network/closed_followers_cap_the_tree.py).

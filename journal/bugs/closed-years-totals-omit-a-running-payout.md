@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried yet.
 
-**Test.** [`years/closed_years_totals_omit_a_running_payout`](../../known-bugs/cases/years/closed_years_totals_omit_a_running_payout.py), which is expected to fail.
+**Test.** [`treasury/closed_years_totals_omit_a_running_payout`](../../tests/regression/cases/treasury/closed_years_totals_omit_a_running_payout.py), which is expected to fail.

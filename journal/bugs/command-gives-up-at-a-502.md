@@ -12,4 +12,4 @@ nginx answers 503.
 
 **Fix.** A command gives up early only if nothing was found at the address. Any other temporary error gets the whole patience.
 
-**Test.** [`connectors/command_gives_up_at_a_502`](../../known-bugs/cases/connectors/command_gives_up_at_a_502.py).
+**Test.** [`api/command_gives_up_at_a_502`](../../tests/regression/cases/api/command_gives_up_at_a_502.py).

@@ -8,6 +8,6 @@
 
 **Fix.** A pulse counts the sender's last vote to confirm, and a node counts its own.
 
-**Test.** `nobody_is_current_while_a_block_may_be_confirmed_at_one_producer_alone` in `crates/sim/tests/cluster/freshness.rs`, and `known-bugs/run F149`.
+**Test.** `nobody_is_current_while_a_block_may_be_confirmed_at_one_producer_alone` in `crates/sim/tests/cluster/freshness.rs`, and `tests/regression/run F149`.
 
 **Cost.** If blocks stop between a block's two rounds of votes, nodes that still hear a majority are stale until the next block.

@@ -12,4 +12,4 @@ about 1,000. With --control the genesis has the price of 10.
 
 **Fix.** A call keeps the price of the block that first held it, so today's price would be wrong too. The page works the price out from the call's fee so far.
 
-**Test.** [`changes/console_reserves_at_first_price`](../../known-bugs/cases/changes/console_reserves_at_first_price.py).
+**Test.** [`console/console_reserves_at_first_price`](../../tests/regression/cases/console/console_reserves_at_first_price.py).

@@ -23,6 +23,6 @@
 | divided a block's transactions by one slot | divides by the time since the block before |
 | read `12,5` as 125, and a block's hash as a transaction | refuses the first, and says that blocks are found by height |
 
-**Test.** `web/test/answers.test.ts` and `voting.test.ts`, and `known-bugs/run F110`.
+**Test.** `web/test/answers.test.ts` and `voting.test.ts`, and `tests/regression/run F110`.
 
 **Cost.** The search of a dividend reads all its rows, so above 5,000 members it waits for a press.

@@ -8,6 +8,6 @@
 
 **Fix.** Every load says when its answer is old: after an error, or when the next is 3 s late. The banner counts those, so no page can leave it out. A load is made again after 4 s without an answer, and at once when a tab comes back. The page remembers its highest final block, and says when the node falls below it or has replaced it.
 
-**Test.** `web/test/staleness.test.ts`, and `known-bugs/run F109`.
+**Test.** `web/test/staleness.test.ts`, and `tests/regression/run F109`.
 
 **Cost.** The banner shows for a moment on return to a hidden tab. After a gap, the page reads one block to compare its hash.

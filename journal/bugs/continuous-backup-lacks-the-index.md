@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried. New payments are listed, and a full backup or another archive's folder mends the rest. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`converts/continuous_backup_lacks_the_index`](../../known-bugs/cases/converts/continuous_backup_lacks_the_index.py), which is expected to fail.
+**Test.** [`backup/continuous_backup_lacks_the_index`](../../tests/regression/cases/backup/continuous_backup_lacks_the_index.py), which is expected to fail.

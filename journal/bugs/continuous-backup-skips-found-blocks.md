@@ -8,6 +8,6 @@
 
 **Fix.** A block is skipped only while the node is ready. The scrubber also fills any hole whose blocks the node or the producers hold again.
 
-**Test.** `known-bugs/run backups/continuous_backup_skips_found_blocks`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/continuous_backup_skips_found_blocks`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** A backup waits at a gap while its node is not ready.

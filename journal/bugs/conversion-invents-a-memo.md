@@ -13,4 +13,4 @@ good, while another archive says that there was no memo. With --control no segme
 
 **Fix.** The conversion guesses no callee's memo, and a converted index is made again as soon as the archive has every block. While blocks stay lost, old payments of callees show no memo, which no earlier release kept. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`converts/conversion_invents_a_memo`](../../known-bugs/cases/converts/conversion_invents_a_memo.py).
+**Test.** [`backup/conversion_invents_a_memo`](../../tests/regression/cases/backup/conversion_invents_a_memo.py).

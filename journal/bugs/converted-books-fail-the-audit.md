@@ -12,4 +12,4 @@ deposit by Ann's memo, and fail the audit as they were printed. With --control n
 
 **Fix.** That of [F1646](conversion-invents-a-memo.md). The conversion also takes the outermost contract's late memo from the old log of events, which is exact.
 
-**Test.** [`converts/converted_books_fail_the_audit`](../../known-bugs/cases/converts/converted_books_fail_the_audit.py).
+**Test.** [`backup/converted_books_fail_the_audit`](../../tests/regression/cases/backup/converted_books_fail_the_audit.py).

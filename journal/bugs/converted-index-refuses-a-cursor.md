@@ -12,4 +12,4 @@ never sees the next payment. With --control no segment is lost before the upgrad
 
 **Fix.** The conversion stamps every block that it can read, and no cursor needs a block any more.
 
-**Test.** [`converts/converted_index_refuses_a_cursor`](../../known-bugs/cases/converts/converted_index_refuses_a_cursor.py).
+**Test.** [`backup/converted_index_refuses_a_cursor`](../../tests/regression/cases/backup/converted_index_refuses_a_cursor.py).

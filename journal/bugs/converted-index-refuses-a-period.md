@@ -12,4 +12,4 @@ the time that was asked for lies after the upgrade. With --control no segment is
 
 **Fix.** The conversion stamps every block that it can read, and takes a lost block's time from its lines. The search goes by the next stamp where there is none.
 
-**Test.** [`converts/converted_index_refuses_a_period`](../../known-bugs/cases/converts/converted_index_refuses_a_period.py).
+**Test.** [`backup/converted_index_refuses_a_period`](../../tests/regression/cases/backup/converted_index_refuses_a_period.py).

@@ -13,4 +13,4 @@ With --control the id is not corrected.
 
 **Fix.** The register already kept the overwritten departures, for votes that wait. If neither a key's holder nor its last leaver is on the roll, the ballots now look through those.
 
-**Test.** [`authors/corrected_id_takes_a_leavers_vote`](../../known-bugs/cases/authors/corrected_id_takes_a_leavers_vote.py). The model lets a key vote for any who left with it.
+**Test.** [`contracts/corrected_id_takes_a_leavers_vote`](../../tests/regression/cases/contracts/corrected_id_takes_a_leavers_vote.py). The model lets a key vote for any who left with it.

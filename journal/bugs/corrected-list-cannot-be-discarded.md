@@ -8,4 +8,4 @@
 
 **Fix.** `discard_list` ends such a proposal itself. The modules of 0.4.0 still refuse.
 
-**Test.** [`years/corrected_list_cannot_be_discarded`](../../known-bugs/cases/years/corrected_list_cannot_be_discarded.py).
+**Test.** [`treasury/corrected_list_cannot_be_discarded`](../../tests/regression/cases/treasury/corrected_list_cannot_be_discarded.py).

@@ -9,4 +9,4 @@
 **Fix.** `give_back` (F2193) goes by the register's records of moves and handovers, so the moves can be taken back one by one, at any time.
 A move onward alone still retires the address. It looks just like that of a member whose key was stolen, and a thief could then use the leaver's rights.
 
-**Test.** [`payers/corrected_move_retires_a_leaver`](../../known-bugs/cases/payers/corrected_move_retires_a_leaver.py).
+**Test.** [`treasury/corrected_move_retires_a_leaver`](../../tests/regression/cases/treasury/corrected_move_retires_a_leaver.py).

@@ -9,6 +9,6 @@
 **Fix.** `invite` proposes as many batches as it takes. Bridging the gaps was not built: a later joiner in a gap would have no link, and yet the board
 could empty their account.
 
-**Test.** `known-bugs/cases/year/corrected_sheet_ends_inviting_all.py`.
+**Test.** `tests/regression/cases/treasury/corrected_sheet_ends_inviting_all.py`.
 
 **Cost.** Each batch needs its own approvals.

@@ -12,4 +12,4 @@ waits for the cancel.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`trusts/correction_after_a_cancel_is_refused`](../../known-bugs/cases/trusts/correction_after_a_cancel_is_refused.py), which is expected to fail.
+**Test.** [`contracts/correction_after_a_cancel_is_refused`](../../tests/regression/cases/contracts/correction_after_a_cancel_is_refused.py), which is expected to fail.

@@ -13,4 +13,4 @@ mistake reaches the chain in time, and the same correction works.
 
 **Fix.** Where one officer decides, the command repeats the order, which changes no key and overtakes any that is on its way. That costs a fee. Under rules 4 nothing can overtake it.
 
-**Test.** [`desks/correction_to_the_present_key_is_not_sent`](../../known-bugs/cases/desks/correction_to_the_present_key_is_not_sent.py).
+**Test.** [`ledger/correction_to_the_present_key_is_not_sent`](../../tests/regression/cases/ledger/correction_to_the_present_key_is_not_sent.py).

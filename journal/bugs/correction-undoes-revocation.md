@@ -16,7 +16,7 @@ A sequence for revocations alone was weighed, so that two copies are one. But th
 reported done because the first was. A late copy can now take back a renewed approval, which pays nothing.
 
 **Test.** `a_revocation_holds_in_every_order_of_its_officers_calls` and `a_revocation_that_overtakes_its_approval_voids_it` in
-`crates/cli/tests/nodes/treasury/boards.rs`, the model's `one_officers_calls_may_arrive_in_any_order`, and `known-bugs/run F260`.
+`crates/cli/tests/nodes/treasury/boards.rs`, the model's `one_officers_calls_may_arrive_in_any_order`, and `tests/regression/run F260`.
 
 **Cost.** To revoke a listed proposal that one has not approved costs a fee, and is still an error. For one that is not listed nothing is sent,
 and the error says to `cancel` a first approval that is on its way.

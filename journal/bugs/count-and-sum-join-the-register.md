@@ -8,4 +8,4 @@
 
 **Fix.** That check is back beside the rule: a joiner whose id is the count of the other rows, and whose shares are their sum, must be declared.
 
-**Test.** [`payers/count_and_sum_join_the_register`](../../known-bugs/cases/payers/count_and_sum_join_the_register.py).
+**Test.** [`treasury/count_and_sum_join_the_register`](../../tests/regression/cases/treasury/count_and_sum_join_the_register.py).

@@ -8,4 +8,4 @@
 
 **Fix.** A row that a blank one sets apart is also refused if its second and last value is the count of the rows above it.
 
-**Test.** [`years/count_below_the_names_stands_for_election`](../../known-bugs/cases/years/count_below_the_names_stands_for_election.py).
+**Test.** [`treasury/count_below_the_names_stands_for_election`](../../tests/regression/cases/treasury/count_below_the_names_stands_for_election.py).

@@ -8,4 +8,4 @@
 
 **Fix.** A row with a name and one figure is refused on two of three signs: a blank row sets it apart, the figure counts the rows above, and those all have words in that column. A note with fewer signs cannot be told from a candidate.
 
-**Test.** [`cells/count_without_a_gap_stands`](../../known-bugs/cases/cells/count_without_a_gap_stands.py).
+**Test.** [`treasury/count_without_a_gap_stands`](../../tests/regression/cases/treasury/count_without_a_gap_stands.py).

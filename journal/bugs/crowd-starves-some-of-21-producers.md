@@ -13,4 +13,4 @@ the crowd lasts. With --control there are 22 producers.
 
 **Fix.** The stride shares no factor with the number of authors. The fix of F1800 had caused this.
 
-**Test.** [`branching/crowd_starves_some_of_21_producers`](../../known-bugs/cases/branching/crowd_starves_some_of_21_producers.py).
+**Test.** [`recovery/crowd_starves_some_of_21_producers`](../../tests/regression/cases/recovery/crowd_starves_some_of_21_producers.py).

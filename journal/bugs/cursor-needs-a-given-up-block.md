@@ -8,7 +8,7 @@
 
 **Fix.** The index keeps the start of each block's hash, and its time. Cursors use those, and so does `from_time`, which had the same fault.
 
-**Test.** `known-bugs/run F1291`.
+**Test.** `tests/regression/run F1291`.
 
 **Cost.** One row of 25 bytes for each block.
 

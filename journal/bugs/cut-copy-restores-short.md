@@ -8,6 +8,6 @@
 
 **Fix.** They list the parcels and take any that has further blocks, which their hashes and certificates prove. One that is cut or unreadable is damage. Refusing was rejected, because a crash between a parcel and its manifest looks the same.
 
-**Test.** `known-bugs/run backups/cut_copy_restores_short`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/cut_copy_restores_short`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** One listing of all parcels. `verify` may name a later block than the metric.

@@ -8,6 +8,6 @@
 
 **Fix.** A listing asks on from its last name until nothing follows. Readers also ask by name for later manifests, and take later parcels.
 
-**Test.** `known-bugs/run outside/cut_listing_restores_short`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/cut_listing_restores_short`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** One more request for each listing.

@@ -9,5 +9,5 @@
 **Why no table fixes it.** Ids are compared by one skeleton each, so two letters that equal a third equal each other. Joining `Ү` to `Y` brings back F343, in which a payment was called paid and never made,
 and parting `У` from `Y` would let a far commoner pair through.
 
-**Fix.** A new name is [plain ASCII](../payment-names.md), in the commands and in the fund, so the second id is refused. `known-bugs/run F429` is the test.
+**Fix.** A new name is [plain ASCII](../payment-names.md), in the commands and in the fund, so the second id is refused. `tests/regression/run F429` is the test.
 The plain twin of such an id that an earlier release paid is still another name, as docs/reference/limits.md says.

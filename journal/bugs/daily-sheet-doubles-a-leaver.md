@@ -8,6 +8,6 @@
 
 **Fix.** They are part of the excerpt that is planned from, so both kinds of sheet get one answer. See [who a row is](../who-a-row-is.md).
 
-**Test.** `known-bugs/run F1136`.
+**Test.** `tests/regression/run F1136`.
 
 **Cost.** None.

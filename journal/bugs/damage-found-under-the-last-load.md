@@ -22,6 +22,6 @@ All that was acknowledged must first be final, and every node current. The same 
 such node. So every run that reaches the check still has to pass it. Passing over damaged nodes would have been shorter, but would never measure one that has mended itself.
 
 **Test.** `the_load_is_repeated_if_damage_stops_its_node` and `damage_that_stops_an_unrelated_follower_excuses_no_late_load` in `crates/sim/src/faults/lines.rs`.
-With the fix the seed still met the damage at 45,656 ms, and passed. Its draws have moved since, so `known-bugs/run F195` no longer shows it.
+With the fix the seed still met the damage at 45,656 ms, and passed. Its draws have moved since, so `tests/regression/run F195` no longer shows it.
 
 **Cost.** None.

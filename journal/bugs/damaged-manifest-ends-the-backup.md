@@ -8,6 +8,6 @@
 
 **Fix.** The node goes by the last sound manifest, and numbers its next one after the damaged one.
 
-**Test.** `known-bugs/run copies/damaged_manifest_ends_the_backup`.
+**Test.** `tests/regression/run backup/damaged_manifest_ends_the_backup`.
 
 **Cost, and what is left.** Only 32 earlier manifests are tried. A flip that turns the version into another number passes for a later release, and is refused.

@@ -8,6 +8,6 @@
 
 **Fix.** Readers go by the last sound manifest and the parcels beyond it. They name the damaged one, and `restore` needs `--partial`, since it may have promised more.
 
-**Test.** `known-bugs/run copies/damaged_manifest_hides_the_state`.
+**Test.** `tests/regression/run backup/damaged_manifest_hides_the_state`.
 
 **Cost, and what is left.** With no sound manifest at all, no state is read.

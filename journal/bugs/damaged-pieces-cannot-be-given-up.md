@@ -8,4 +8,4 @@
 
 **Fix.** None yet. Delete the damaged pieces by hand.
 
-**Test.** [`shelves/damaged_pieces_cannot_be_given_up`](../../known-bugs/cases/shelves/damaged_pieces_cannot_be_given_up.py), which is expected to fail.
+**Test.** [`backup/damaged_pieces_cannot_be_given_up`](../../tests/regression/cases/backup/damaged_pieces_cannot_be_given_up.py), which is expected to fail.

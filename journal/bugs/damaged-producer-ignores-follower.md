@@ -8,7 +8,7 @@
 
 **Fix.** A lone producer's disk that has lost a locked block counts as an old one. Doing so for any producer caused F377.
 
-**Test.** `a_lone_producer_that_lost_its_last_blocks_to_damage_goes_on_from_a_followers` in `crates/sim/tests/cluster/restored_followers.rs`, which failed without the fix, and `known-bugs/run F367`.
+**Test.** `a_lone_producer_that_lost_its_last_blocks_to_damage_goes_on_from_a_followers` in `crates/sim/tests/cluster/restored_followers.rs`, which failed without the fix, and `tests/regression/run F367`.
 Its first draft damaged one byte, which the log reads past, and so passed without the fix.
 
 **Cost, and what is left.** Such a start waits 4 to 16 s for followers. Without the option that producer still waits for ever, and says only that it is catching up.

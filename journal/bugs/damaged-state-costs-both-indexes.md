@@ -13,4 +13,4 @@ anything, and then holds each entry twice. --control leaves the sector alone.
 
 **Fix.** Neither index starts until the node's final state has reached the last final block of its log.
 
-**Test.** [`stress/damaged_state_costs_both_indexes`](../../known-bugs/cases/stress/damaged_state_costs_both_indexes.py).
+**Test.** [`backup/damaged_state_costs_both_indexes`](../../tests/regression/cases/backup/damaged_state_costs_both_indexes.py).

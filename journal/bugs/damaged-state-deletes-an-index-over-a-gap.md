@@ -8,4 +8,4 @@
 
 **Fix.** Only a block with another hash shows another branch. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`moves/damaged_state_deletes_an_index_over_a_gap`](../../known-bugs/cases/moves/damaged_state_deletes_an_index_over_a_gap.py).
+**Test.** [`backup/damaged_state_deletes_an_index_over_a_gap`](../../tests/regression/cases/backup/damaged_state_deletes_an_index_over_a_gap.py).

@@ -8,6 +8,6 @@
 
 **Fix.** The store notes any chunk that a tree's reader finds lost, and the node stops on that note, so that its next start mends the state.
 
-**Test.** The case `stress/damaged_state_looks_healthy`, which fails on 0.4.0.
+**Test.** The case `recovery/damaged_state_looks_healthy`, which fails on 0.4.0.
 
 **Left.** A lone producer that lacks some old blocks cannot mend its state. It is not stopped by a read, which would end its chain, and still calls itself healthy.

@@ -10,4 +10,4 @@ old `dividend` again takes a minute, where it took a moment. With --control only
 
 **Fix.** The fix of F1061 had caused this. The use of a nonce is again read only at the node in use. Other reads of forgotten history still wait for a spare node that is down.
 
-**Test.** [`rows/dead_archive_stalls_commands`](../../known-bugs/cases/rows/dead_archive_stalls_commands.py).
+**Test.** [`treasury/dead_archive_stalls_commands`](../../tests/regression/cases/treasury/dead_archive_stalls_commands.py).

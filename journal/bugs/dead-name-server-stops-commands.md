@@ -11,4 +11,4 @@ Other programs do. With --control both name servers answer.
 
 **Fix.** A lookup that is still under way is not taken for a wrong address, so the command goes on trying. With no name server at all, the error now takes up to 30 s.
 
-**Test.** [`clients/dead_name_server_stops_commands`](../../known-bugs/cases/clients/dead_name_server_stops_commands.py).
+**Test.** [`api/dead_name_server_stops_commands`](../../tests/regression/cases/api/dead_name_server_stops_commands.py).

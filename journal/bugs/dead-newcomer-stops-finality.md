@@ -8,7 +8,7 @@
 
 **Fix.** They say so only while the newcomer's word is under 3 s or two slots old. Once the change is approved, the newcomer repeats its word as often. No rule of the ledger changes.
 
-**Test.** The case `admitted/dead_newcomer_stops_finality`, which fails on 0.4.0.
+**Test.** The case `consensus/dead_newcomer_stops_finality`, which fails on 0.4.0.
 
 **Cost.** A newcomer on 0.4.0 repeats its word every 30 s, and may wait that long.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Only the list of what waits leaves them out. The proposal's own page shows it, says that it cannot be carried out, and lets its approvers revoke.
 
-**Test.** [`series/dead_proposal_has_just_been_proposed`](../../known-bugs/cases/series/dead_proposal_has_just_been_proposed.py).
+**Test.** [`treasury/dead_proposal_has_just_been_proposed`](../../tests/regression/cases/treasury/dead_proposal_has_just_been_proposed.py).

@@ -16,7 +16,7 @@ A call that stages credits counts the far chunks on their paths as effort.
 | Move an account aside when it is found deep | each comb still serves once, and a stranger can save up enough for a block of 15 s |
 
 **Tests.** `crates/ledger/tests/ledger/namesakes.rs`, which fails with the rule off, and shows the same effort unbounded under rules 2. The clients' vectors have a namesake's proof.
-`known-bugs/run F116` now has no gap over 2.6 s.
+`tests/regression/run F116` now has no gap over 2.6 s.
 
 **Cost.** One more lookup for each new account and each staged credit. A released verifier rejects a namesake's proof, and a lying node could show it 0.
 No honest account becomes one unless a stranger pays a look-alike address before its first payment.

@@ -8,6 +8,6 @@
 
 **Fix.** That of [F1223](orphans-cancel-loses-in-a-halt.md): the producer takes it as a guest.
 
-**Test.** `known-bugs/run peers/deep_follower_is_shut_out_of_a_halt`.
+**Test.** `tests/regression/run network/deep_follower_is_shut_out_of_a_halt`.
 
 **Cost, and what is left.** As for F1223. A node that has 64 guests does not name them to the next.

@@ -9,12 +9,12 @@
 **Fix.** Depth counts like bytes there. And once a run has been far dearer than it looked, a later call of that block needs room for twice its units at that rate.
 Sixteen times, as for the estimate, was tried first, and parked the cheap calls at blocks of 200 ms.
 
-**Test.** `calls_that_are_dear_by_their_depth_park_no_cheap_call` in `crates/ledger/tests/ledger/depth.rs`, and `known-bugs/run F315`.
+**Test.** `calls_that_are_dear_by_their_depth_park_no_cheap_call` in `crates/ledger/tests/ledger/depth.rs`, and `tests/regression/run F315`.
 
 **Cost.** In such a block, honest calls that prepay many units are parked a little sooner.
 
 **What is open.** Another independent test parked the cheap calls with 400 calls of 6 units, each of which walks 512 branches to learn that it cannot pay for them.
-They look cheaper than the honest ones, so no judgement by units can keep them out. There was no time for another design. `engine/unpaid_reads_park_cheap_calls` shows it.
+They look cheaper than the honest ones, so no judgement by units can keep them out. There was no time for another design. `ledger/unpaid_reads_park_cheap_calls` shows it.
 Under [the truer count of effort](../truer-effort.md) 400 such calls park none, and the case passed. That was no fix: 3,000 park all 100, so the case now sends that many.
 
 **Weighed again for rules 5, and not built.** A lookup could stop at the depth that it can pay for, or each contract could have a share of the new calls' effort. Either would pass the case.

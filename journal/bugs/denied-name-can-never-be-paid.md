@@ -9,4 +9,4 @@
 **Fix.** A transaction that is denied only because its account is frozen uses its nonce. Its key is one of the account's, which could have used any nonce before the freeze.
 A large one whose nonce was used already has a cause of its own, so a receipt still says whether it used its nonce.
 
-**Test.** `dropping_another_key_waits_and_that_key_can_object` in the ledger, and the cases `desks/denied_name_can_never_be_paid` and `desks/denied_link_can_never_be_paid`.
+**Test.** `dropping_another_key_waits_and_that_key_can_object` in the ledger, and the cases `treasury/denied_name_can_never_be_paid` and `console/denied_link_can_never_be_paid`.

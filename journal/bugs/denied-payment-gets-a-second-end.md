@@ -16,4 +16,4 @@ With --control the follower runs the blocks instead of syncing.
 
 **Fix.** The state keeps the id of every denied transaction. A repeat of one is never its end, so a node that lacks the receipt says that it lacks that history. Comparing the heights of the repeat and the winner would not do, since either may come first.
 
-**Test.** [`record/denied_payment_gets_a_second_end`](../../known-bugs/cases/record/denied_payment_gets_a_second_end.py).
+**Test.** [`api/denied_payment_gets_a_second_end`](../../tests/regression/cases/api/denied_payment_gets_a_second_end.py).

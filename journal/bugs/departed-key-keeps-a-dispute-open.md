@@ -8,4 +8,4 @@
 
 **Fix.** The keys that it has not asked to drop answer for its requests. Merely leaving it out would let a stolen key object, and then thaw the account alone.
 
-**Test.** `known-bugs/cases/disputes/departed_key_keeps_a_dispute_open.py`.
+**Test.** `tests/regression/cases/ledger/departed_key_keeps_a_dispute_open.py`.

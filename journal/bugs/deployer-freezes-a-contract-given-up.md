@@ -8,4 +8,4 @@
 
 **Fix.** A callee is trusted only if one of the deciders has sent its upgrade. Asking only that there are deciders would leave the same hole for an address whose key nobody has.
 
-**Test.** `calls::blocked::an_upgrade_that_nobody_can_stop_holds_up_nobody` in the ledger, and the case `queues/deployer_freezes_a_contract_given_up`.
+**Test.** `calls::blocked::an_upgrade_that_nobody_can_stop_holds_up_nobody` in the ledger, and the case `contracts/deployer_freezes_a_contract_given_up`.

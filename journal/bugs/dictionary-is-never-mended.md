@@ -10,4 +10,4 @@
 
 **Cost.** A dictionary's files are read twice.
 
-**Tests.** `either_twin_is_made_again_from_the_other_when_they_are_read` in `crates/replica/src/archive/dictionary.rs`, and `known-bugs/run F404`.
+**Tests.** `either_twin_is_made_again_from_the_other_when_they_are_read` in `crates/replica/src/archive/dictionary.rs`, and `tests/regression/run F404`.

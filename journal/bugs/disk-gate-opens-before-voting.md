@@ -8,6 +8,6 @@
 
 **Fix.** A producer on an old disk becomes ready only once it has recovered.
 
-**Test.** The case `backups/disk_gate_opens_before_voting`, which fails on 0.4.0.
+**Test.** The case `backup/disk_gate_opens_before_voting`, which fails on 0.4.0.
 
 **Cost.** It answers clients a few slots later.

@@ -14,6 +14,6 @@ when all are wiped within one segment. So they count only while few others have 
 
 The simulator no longer excuses all history once a third of the disks have been lost. At each loss it looks at what the disks still hold, and excuses only the segments with too few pieces and no whole. A block that only a follower has no longer counts as kept.
 
-**Tests.** `crates/sim/tests/cluster/rebuilding.rs`, `crates/sim/src/history.rs`, and `known-bugs/run F1`.
+**Tests.** `crates/sim/tests/cluster/rebuilding.rs`, `crates/sim/src/history.rs`, and `tests/regression/run F1`.
 
 **Cost.** A balancer leaves a producer out while it rebuilds, and the margins do too. Where history is lost for good, a producer that lacks its share is unready for 12 to 60 s after each start.

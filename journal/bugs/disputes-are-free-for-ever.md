@@ -10,4 +10,4 @@
 
 **Cost.** From the fourth dispute on, a member with no coins and no sponsor needs someone to send the fee.
 
-**Test.** `known-bugs/cases/disputes/disputes_are_free_for_ever.py`.
+**Test.** `tests/regression/cases/ledger/disputes_are_free_for_ever.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** None stands. A figure that the next row shared was taken to begin a group, but that let [two equal counts](two-equal-counts-stand.md) stand for election, so it was undone. The refusal says what to delete.
 
-**Test.** [`cells/district_is_taken_for_a_count`](../../known-bugs/cases/cells/district_is_taken_for_a_count.py), which is expected to fail.
+**Test.** [`treasury/district_is_taken_for_a_count`](../../tests/regression/cases/treasury/district_is_taken_for_a_count.py), which is expected to fail.

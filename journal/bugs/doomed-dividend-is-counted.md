@@ -12,4 +12,4 @@ would be wrong for the fund of 0.4.0, which pays such a dividend. A repeat is no
 
 **Cost.** One short simulation for each such approval.
 
-**Test.** [`stamps/doomed_dividend_is_counted`](../../known-bugs/cases/stamps/doomed_dividend_is_counted.py).
+**Test.** [`treasury/doomed_dividend_is_counted`](../../tests/regression/cases/treasury/doomed_dividend_is_counted.py).

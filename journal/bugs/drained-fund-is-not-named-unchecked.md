@@ -13,4 +13,4 @@ when that emits an event named `Paid`. With --control the module emits one.
 
 **Fix.** The audit names a fund at the upgrade that gives it other code. It still passes, since anyone can deploy and alter a fund, and could otherwise fail every audit.
 
-**Test.** [`indexes/drained_fund_is_not_named_unchecked`](../../known-bugs/cases/indexes/drained_fund_is_not_named_unchecked.py).
+**Test.** [`backup/drained_fund_is_not_named_unchecked`](../../tests/regression/cases/backup/drained_fund_is_not_named_unchecked.py).

@@ -14,4 +14,4 @@ account, which is empty. The member keeps that money for the next round. With --
 
 Charging the account for a denied transaction was rejected, since a thief who has been shut out could then burn the member's money. A member who sends the drop to another node still gets room for nothing, as does anyone who shows one balance to every node. So does one whose own board replaces the key with no delay.
 
-**Test.** [`clients/dropped_key_fills_blocks`](../../known-bugs/cases/clients/dropped_key_fills_blocks.py).
+**Test.** [`ledger/dropped_key_fills_blocks`](../../tests/regression/cases/ledger/dropped_key_fills_blocks.py).

@@ -8,4 +8,4 @@
 
 **Fix.** It compares numbers on both sides, and refuses the row.
 
-**Test.** [`years/dropped_zero_cancels_a_leavers_cash_out`](../../known-bugs/cases/years/dropped_zero_cancels_a_leavers_cash_out.py).
+**Test.** [`treasury/dropped_zero_cancels_a_leavers_cash_out`](../../tests/regression/cases/treasury/dropped_zero_cancels_a_leavers_cash_out.py).

@@ -8,4 +8,4 @@
 
 **Fix.** A joiner's id is also compared with each known id as a spreadsheet would save that. `1.10` can still join beside `1.1`, since nothing adds zeros.
 
-**Test.** [`payers/dropped_zero_doubles_a_member`](../../known-bugs/cases/payers/dropped_zero_doubles_a_member.py).
+**Test.** [`treasury/dropped_zero_doubles_a_member`](../../tests/regression/cases/treasury/dropped_zero_doubles_a_member.py).

@@ -8,4 +8,4 @@
 
 **Fix.** A number's twins now include its forms with more or fewer zeros at the end of its decimals, and `2.0` or `2,00` beside `2`. Lists, bank exports and sheets of changes share that rule. An id with decimals has too many spellings to look up, so the whole register is searched. Where both `1.1` and `1.10` are members, a list with only one of them must give the address.
 
-**Test.** [`payers/dropped_zero_pays_a_neighbour`](../../known-bugs/cases/payers/dropped_zero_pays_a_neighbour.py).
+**Test.** [`treasury/dropped_zero_pays_a_neighbour`](../../tests/regression/cases/treasury/dropped_zero_pays_a_neighbour.py).

@@ -8,4 +8,4 @@
 
 **Fix.** The dry run and the approval share their checks. So the dry run succeeds if the payment is under way or paid, and it now also fails where a revocation waits in line.
 
-**Test.** [`payers/dry_approval_advises_paying_again`](../../known-bugs/cases/payers/dry_approval_advises_paying_again.py).
+**Test.** [`treasury/dry_approval_advises_paying_again`](../../tests/regression/cases/treasury/dry_approval_advises_paying_again.py).

@@ -8,6 +8,6 @@
 
 **Fix.** A dry run prints the action and sends nothing. The other paths for a proposal that is done only read.
 
-**Test.** `a_dry_run_does_not_finish_a_recovery` in `crates/cli/tests/nodes/treasury/boards.rs`, and `known-bugs/run F350`.
+**Test.** `a_dry_run_does_not_finish_a_recovery` in `crates/cli/tests/nodes/treasury/boards.rs`, and `tests/regression/run F350`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** A trial of the fund that runs out is repeated whole if the call prepays no more than the largest order of returns. That costs a second simulation of at most 42,000 units. Checking owners before the credit would have doubled the units of every return.
 
-**Test.** [`doubts/dry_run_passes_a_doubtful_return`](../../known-bugs/cases/doubts/dry_run_passes_a_doubtful_return.py).
+**Test.** [`treasury/dry_run_passes_a_doubtful_return`](../../tests/regression/cases/treasury/dry_run_passes_a_doubtful_return.py).

@@ -8,4 +8,4 @@
 
 **Fix.** A leaver's statement also follows each address at which a dividend or a list paid them. One who was never paid at their last address is still not followed there from an earlier id.
 
-**Test.** [`years/earlier_id_hides_a_leavers_money`](../../known-bugs/cases/years/earlier_id_hides_a_leavers_money.py).
+**Test.** [`treasury/earlier_id_hides_a_leavers_money`](../../tests/regression/cases/treasury/earlier_id_hides_a_leavers_money.py).

@@ -8,4 +8,4 @@
 
 **Fix.** `import --changes` refuses a row without an address whose id the register traces to someone, but no address shows. A whole sheet is not checked in this way.
 
-**Test.** [`years/earlier_id_joins_after_a_move`](../../known-bugs/cases/years/earlier_id_joins_after_a_move.py).
+**Test.** [`treasury/earlier_id_joins_after_a_move`](../../tests/regression/cases/treasury/earlier_id_joins_after_a_move.py).

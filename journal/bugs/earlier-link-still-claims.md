@@ -10,4 +10,4 @@
 
 A claim reads four more rows. A treasurer who invites everyone again must now send every new link.
 
-**Test.** [`admitted/earlier_link_still_claims`](../../known-bugs/cases/admitted/earlier_link_still_claims.py), and the model in `crates/ledger/tests/ledger/authority/terms/model.rs`.
+**Test.** [`treasury/earlier_link_still_claims`](../../tests/regression/cases/treasury/earlier_link_still_claims.py), and the model in `crates/ledger/tests/ledger/authority/terms/model.rs`.

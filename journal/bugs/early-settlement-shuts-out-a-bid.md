@@ -8,4 +8,4 @@
 
 **Fix.** A callee is told the time of [the first call that waits for it](../blocked-calls.md), unless the call itself came later. Telling it when its caller was held would let any relay choose a bid after the deadline.
 
-**Test.** `calls::order` in the ledger, and the case `lines/early_settlement_shuts_out_a_bid`.
+**Test.** `calls::order` in the ledger, and the case `contracts/early_settlement_shuts_out_a_bid`.

@@ -8,6 +8,6 @@
 
 **Fix.** A backup may begin among the objects of an earlier one, once the last block that they prove is seen to be the node's own. They are then treated as under damaged manifests (F2063).
 
-**Test.** [`moves/emptied_bucket_is_never_filled_again`](../../known-bugs/cases/moves/emptied_bucket_is_never_filled_again.py).
+**Test.** [`backup/emptied_bucket_is_never_filled_again`](../../tests/regression/cases/backup/emptied_bucket_is_never_filled_again.py).
 
 **Cost, and what is left.** The history is then sent as a repair, which a restart begins anew.

@@ -8,6 +8,6 @@
 
 **Fix.** No parcel, state or list is put into a folder that has no `manifests`. The advice also says to empty the folder, since a put may cross a slow deletion.
 
-**Test.** `known-bugs/run copies/emptied_folder_never_begins_again`.
+**Test.** `tests/regression/run backup/emptied_folder_never_begins_again`.
 
 **Cost, and what is left.** [F2131](emptied-bucket-is-never-filled-again.md) covers buckets.

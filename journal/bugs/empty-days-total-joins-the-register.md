@@ -8,4 +8,4 @@
 
 **Fix.** A lone row is spared the doubt only if it has shares, and its id could not be a date. At first any digits with signs counted as one, which refused `M-17`. Doubting every lone row was simpler, but would refuse `ann,5`, which has one reading. A lone joiner with 0 shares and an id unlike the members' now needs `new`.
 
-**Test.** [`payers/empty_days_total_joins_the_register`](../../known-bugs/cases/payers/empty_days_total_joins_the_register.py).
+**Test.** [`treasury/empty_days_total_joins_the_register`](../../tests/regression/cases/treasury/empty_days_total_joins_the_register.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Every advice that leads to `--trust-disk` on a doubtful disk is one text, which names `restore` and starting every node first. Going on from block 0 takes `--from-genesis` too. On an unproven disk `--trust-disk` used to skip the checks of followers and of the backup, and now passes them as a copy does. See [the entry](../absence-proves-nothing.md).
 
-**Test.** The case `admitted/empty_producers_ignore_a_followers_backup`, which fails on 0.4.0. Also `empty_disks_begin_the_chain_again_only_on_a_word_of_its_own` and `a_used_key_in_a_new_home_does_not_begin_the_chain_again`.
+**Test.** The case `recovery/empty_producers_ignore_a_followers_backup`, which fails on 0.4.0. Also `empty_disks_begin_the_chain_again_only_on_a_word_of_its_own` and `a_used_key_in_a_new_home_does_not_begin_the_chain_again`.
 
 **Cost.** A first start over two hours after the genesis needs the further option.

@@ -8,4 +8,4 @@
 
 **Fix.** Only the notes of payments in the series are kept.
 
-**Test.** [`desks/emptying_payment_forgets_the_shown_ones`](../../known-bugs/cases/desks/emptying_payment_forgets_the_shown_ones.py).
+**Test.** [`api/emptying_payment_forgets_the_shown_ones`](../../tests/regression/cases/api/emptying_payment_forgets_the_shown_ones.py).

@@ -8,4 +8,4 @@
 
 **Fix.** A member's sponsor pays for the mark, which the command had overlooked. So such a payment now has one, and stays in its series. That costs one more read. A sender who pays their own fee is still affected, as [F2330](keys-sweep-is-repeated-elsewhere.md).
 
-**Test.** [`series/emptying_payment_is_repeated_elsewhere`](../../known-bugs/cases/series/emptying_payment_is_repeated_elsewhere.py).
+**Test.** [`api/emptying_payment_is_repeated_elsewhere`](../../tests/regression/cases/api/emptying_payment_is_repeated_elsewhere.py).

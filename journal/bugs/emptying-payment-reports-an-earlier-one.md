@@ -12,4 +12,4 @@ payment. With --control the job passes on 19 coins, and the second run is refuse
 
 **Fix.** A payment without a mark draws its name, as before F1009. Its rerun is then not found, but pays again only if the account has been refilled.
 
-**Test.** [`series/emptying_payment_reports_an_earlier_one`](../../known-bugs/cases/series/emptying_payment_reports_an_earlier_one.py).
+**Test.** [`api/emptying_payment_reports_an_earlier_one`](../../tests/regression/cases/api/emptying_payment_reports_an_earlier_one.py).

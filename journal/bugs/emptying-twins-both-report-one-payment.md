@@ -12,4 +12,4 @@ paid nothing.
 
 **Fix.** A payment without a mark draws its name, as before F1009. Its rerun is then not found, but pays again only if the account has been refilled.
 
-**Test.** [`series/emptying_twins_both_report_one_payment`](../../known-bugs/cases/series/emptying_twins_both_report_one_payment.py).
+**Test.** [`api/emptying_twins_both_report_one_payment`](../../tests/regression/cases/api/emptying_twins_both_report_one_payment.py).

@@ -9,4 +9,4 @@
 **Fix.** The sheet counts as taking the latest change back only if that change also wrote or removed every row that the sheet touches. Otherwise the importer is asked.
 The cost is one more reading of the members, for such an undoing only.
 
-**Test.** [`payers/equal_totals_give_a_joiner_a_leavers_account`](../../known-bugs/cases/payers/equal_totals_give_a_joiner_a_leavers_account.py).
+**Test.** [`treasury/equal_totals_give_a_joiner_a_leavers_account`](../../tests/regression/cases/treasury/equal_totals_give_a_joiner_a_leavers_account.py).

@@ -11,4 +11,4 @@ at once.
 
 **Fix.** A request with `Last-Event-ID` gets, in place of 503 or 429, a stream that ends at once and names a pause. The browser then comes again. A first connection still gets the error, which its page can see.
 
-**Test.** [`outside/event_source_dies_at_a_restart`](../../known-bugs/cases/outside/event_source_dies_at_a_restart.py).
+**Test.** [`console/event_source_dies_at_a_restart`](../../tests/regression/cases/console/event_source_dies_at_a_restart.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Events, outputs and messages count among a block's bytes.
 
-**Test.** `receipts_count_too` in `crates/ledger/tests/ledger/memory.rs`, and `known-bugs/run F167`.
+**Test.** `receipts_count_too` in `crates/ledger/tests/ledger/memory.rs`, and `tests/regression/run F167`.
 
 **Cost.** A block's extensions hold about 200,000 events at most.

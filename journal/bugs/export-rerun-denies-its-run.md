@@ -8,6 +8,6 @@
 
 **Fix.** If a run of that id is then closed, and its record is at hand, its file is written with the usual warning.
 
-**Test.** `known-bugs/run F1137`.
+**Test.** `tests/regression/run F1137`.
 
 **Cost.** None.

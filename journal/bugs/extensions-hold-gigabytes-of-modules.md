@@ -8,7 +8,7 @@
 
 **Fix.** A block lets go of its modules at the end of each helping, and keeps only the hashes by which effort is counted. It holds a module again when it next uses it. No root or receipt changes.
 
-**Test.** `heap::extensions_that_are_kept_hold_no_modules` in the ledger, and `known-bugs/run F1072`, whose peak is now 633 MB. With `--after-0.4.0`, that release dies first, the new binary takes over its home in the same memory, and 0.4.0 with no limit then runs every block again and must get the same roots and receipts.
+**Test.** `heap::extensions_that_are_kept_hold_no_modules` in the ledger, and `tests/regression/run F1072`, whose peak is now 633 MB. With `--after-0.4.0`, that release dies first, the new binary takes over its home in the same memory, and 0.4.0 with no limit then runs every block again and must get the same roots and receipts.
 
 **Wrong guesses.** Holding no module at all looks simpler. But the cache may evict one that the block has paid for, and every call of it would then load it again for no effort.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The start compares only the names. The backup's own thread resolves them, and tries again every second.
 
-**Test.** `known-bugs/run backups/failed_backup_disk_stops_node`, which shows the bug on 0.4.0. It now creates the folder first, as the manual says.
+**Test.** `tests/regression/run backup/failed_backup_disk_stops_node`, which shows the bug on 0.4.0. It now creates the folder first, as the manual says.
 
 **Cost, and what is left.** None.

@@ -14,7 +14,7 @@
 
 The index's caches now weigh failures too.
 
-**Test.** Two tests of `heap::` in the ledger, `a_large_outcome_is_handed_over_in_small_parts_and_comes_back_exactly` in the store, and `known-bugs/run F1073`, whose peak is now 597 MB. `--longest` makes stacks of 4 KB, and peaks at 532 MB. With `--after-0.4.0`, that release dies first, the new binary takes over its home in the same memory, and 0.4.0 with no limit then runs every block again and must get the same roots and receipts.
+**Test.** Two tests of `heap::` in the ledger, `a_large_outcome_is_handed_over_in_small_parts_and_comes_back_exactly` in the store, and `tests/regression/run F1073`, whose peak is now 597 MB. `--longest` makes stacks of 4 KB, and peaks at 532 MB. With `--after-0.4.0`, that release dies first, the new binary takes over its home in the same memory, and 0.4.0 with no limit then runs every block again and must get the same roots and receipts.
 
 **Wrong guesses.** Sharing alone seemed enough, and it did bring back one home. But the plain case still died twice, at allocations of 129 and 153 MB, until the log took the outcome in parts. Reading it whole then still killed a node of 900 MiB. Sharing whole stacks would cure only the script, since a contract can make every stack differ.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A stretch no longer than a mark holds no transaction, and is passed over in silence. A longer one is still an error, even if it was only marks or a write that was never acknowledged.
 
-**Test.** `a_mark_is_smaller_than_any_record_of_transactions` guards the size. `known-bugs/cases/power/restored_then_cut.py` showed the line.
+**Test.** `a_mark_is_smaller_than_any_record_of_transactions` guards the size. `tests/regression/cases/recovery/restored_then_cut.py` showed the line.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** After a slow answer the chain's time at the asking is known only loosely. So nothing is then signed if the clock is outside that range, or if the vote that stands is inside it.
 
-**Test.** The last three cases of `crates/treasury/tests/vote_dates.json`, which both clients are held to, and `known-bugs/run F182`.
+**Test.** The last three cases of `crates/treasury/tests/vote_dates.json`, which both clients are held to, and `tests/regression/run F182`.
 
 **Cost, and what is left.** Over a link that takes over 2 s, a member needs a right clock, and must wait a few seconds between votes. A clock that is fast by less than the delay
 still wins over a later vote that the slow node did not show.

@@ -8,4 +8,4 @@
 
 **Fix.** `NAME=default` unsets an optional parameter or setting.
 
-**Test.** The case `changes/final_quorum_cannot_be_unset`, which fails on 0.4.0.
+**Test.** The case `consensus/final_quorum_cannot_be_unset`, which fails on 0.4.0.

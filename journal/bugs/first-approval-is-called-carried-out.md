@@ -8,4 +8,4 @@
 
 **Fix.** `isLast` in web/client/line.ts has the rule of [F2110](long-approval-blocks-a-revocation.md).
 
-**Test.** [`desks/first_approval_is_called_carried_out`](../../known-bugs/cases/desks/first_approval_is_called_carried_out.py).
+**Test.** [`treasury/first_approval_is_called_carried_out`](../../tests/regression/cases/treasury/first_approval_is_called_carried_out.py).

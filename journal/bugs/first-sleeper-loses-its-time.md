@@ -10,4 +10,4 @@
 
 **Cost.** [Such a call can follow a later one](own-wallets-bid-follows-the-settlement.md).
 
-**Test.** [`clocks/first_sleeper_loses_its_time`](../../known-bugs/cases/clocks/first_sleeper_loses_its_time.py).
+**Test.** [`contracts/first_sleeper_loses_its_time`](../../tests/regression/cases/contracts/first_sleeper_loses_its_time.py).

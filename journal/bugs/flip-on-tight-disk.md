@@ -10,6 +10,6 @@
 
 **Left.** It is served only once there is room. Serving the correction unproved would be F4 again, and a second state on that disk could stop the chain.
 
-**Tests.** `a_block_whose_correction_cannot_be_proved_yet_is_not_called_gone` in `crates/cli/tests/nodes/corrections.rs`, and `known-bugs/run F349`.
+**Tests.** `a_block_whose_correction_cannot_be_proved_yet_is_not_called_gone` in `crates/cli/tests/nodes/corrections.rs`, and `tests/regression/run F349`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

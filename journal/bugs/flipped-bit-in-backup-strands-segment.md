@@ -8,4 +8,4 @@ An independent, model-run test of the operators' tools found it.
 
 **Fix.** The block is now [proved by running the chain again](wide-damage-wrongly-corrected.md), and then packed like any other. Where that cannot be done, because an earlier block is gone, it still gets no seal.
 
-**Tests.** `crates/cli/tests/nodes/corrections.rs`, and `known-bugs/run F295`.
+**Tests.** `crates/cli/tests/nodes/corrections.rs`, and `tests/regression/run F295`.

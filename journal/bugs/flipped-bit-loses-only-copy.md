@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone.
 
-**Test.** `a_flipped_bit_in_an_outcome_of_format_1_is_given_only_with_a_mark` in `crates/store/src/log/read.rs`, and `known-bugs/run F179`.
+**Test.** `a_flipped_bit_in_an_outcome_of_format_1_is_given_only_with_a_mark` in `crates/store/src/log/read.rs`, and `tests/regression/run F179`.
 
 **Cost.** That opened F4 again, until its second fix.

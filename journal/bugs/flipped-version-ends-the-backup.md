@@ -11,4 +11,4 @@ in the middle of the manifest.
 
 **Fix.** The checksum of every version after the first covers the version too. A manifest whose checksum is that of another known version than it names is damaged, and is passed over.
 
-**Test.** [`mends/flipped_version_ends_the_backup`](../../known-bugs/cases/mends/flipped_version_ends_the_backup.py), and `a_later_version_is_told_from_a_damaged_digit`.
+**Test.** [`recovery/flipped_version_ends_the_backup`](../../tests/regression/cases/recovery/flipped_version_ends_the_backup.py), and `a_later_version_is_told_from_a_damaged_digit`.

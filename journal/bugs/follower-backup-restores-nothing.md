@@ -19,6 +19,6 @@ so that only the blocks come from the peer. Tracing comes first, so that nothing
 That costs each producer one run of the chain and a second state, begun anew after a restart, and a round trip for each block or 256 KiB.
 It takes a segment from one peer that has all of it, and needs every earlier block.
 
-**Tests.** `crates/sim/tests/cluster/restored_followers.rs`, and `known-bugs/run F180`.
+**Tests.** `crates/sim/tests/cluster/restored_followers.rs`, and `tests/regression/run F180`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

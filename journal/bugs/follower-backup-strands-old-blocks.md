@@ -12,4 +12,4 @@ An independent, model-run test of the operators' tools found it.
 
 **Speed.** Such segments come at about one in 6 s, since each first waits for a seal, unless they can be [salvaged](follower-backup-restores-nothing.md).
 
-**Test.** `known-bugs/run F223`.
+**Test.** `tests/regression/run F223`.

@@ -16,4 +16,4 @@ With --control the follower goes down at the start of the stall.
 
 **Cost.** Such a follower answers 503 until the restored chain has passed its rounds, or its `data` is emptied.
 
-**Test.** [`peers/follower_calls_a_lost_branch_current`](../../known-bugs/cases/peers/follower_calls_a_lost_branch_current.py).
+**Test.** [`recovery/follower_calls_a_lost_branch_current`](../../tests/regression/cases/recovery/follower_calls_a_lost_branch_current.py).

@@ -8,7 +8,7 @@
 
 **Fix.** A cancel that another node has accepted has a bound of its own, 4 blocks, of which the node's clients can fill only half. The bound for all producers together, 4 blocks and one for each, keeps memory in check.
 
-**Tests.** `a_followers_cancel_wins_though_the_producers_take_no_more_from_clients` in `crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F300`.
+**Tests.** `a_followers_cancel_wins_though_the_producers_take_no_more_from_clients` in `crates/sim/tests/cluster/admission/floods.rs`, and `tests/regression/run F300`.
 
 **Cost.** Through followers, a stranger can make each of 60 producers hold 64 blocks of cancels, which is 180 MB as they are sent.
 

@@ -11,4 +11,4 @@ It took a backup with seals: a producer's, or that of a follower which had been 
 
 **Cost.** That start writes each seal once more.
 
-**Tests.** The two tests of a backup in `crates/sim/tests/cluster/salvage.rs`, and `known-bugs/run F400`.
+**Tests.** The two tests of a backup in `crates/sim/tests/cluster/salvage.rs`, and `tests/regression/run F400`.

@@ -9,6 +9,6 @@ fell behind, jumped over the blocks that held its repeats, and began again.
 
 **Fix.** Each such transaction that a block takes counts as headway. Leaving them out of the wait altogether would have let an upstream keep them back for ever.
 
-**Tests.** `a_follower_stays_with_an_upstream_that_takes_its_used_nonces_slowly` in `crates/sim/tests/cluster/halts.rs`, and `known-bugs/run F19`.
+**Tests.** `a_follower_stays_with_an_upstream_that_takes_its_used_nonces_slowly` in `crates/sim/tests/cluster/halts.rs`, and `tests/regression/run F19`.
 
 **Cost.** An upstream that lets those through one by one can delay a follower's other transactions until they are gone.

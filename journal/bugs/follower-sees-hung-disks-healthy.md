@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_follower_names_no_margin_while_hung_disks_have_stopped_the_chain` in `crates/sim/tests/cluster/health.rs`, and `known-bugs/run F282`.
+**Tests.** `a_follower_names_no_margin_while_hung_disks_have_stopped_the_chain` in `crates/sim/tests/cluster/health.rs`, and `tests/regression/run F282`.

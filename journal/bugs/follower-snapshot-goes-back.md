@@ -15,5 +15,5 @@ shows nothing until it is as far as every peer that leads to a producer, and has
 
 **Limit.** If the only producers that it reaches are themselves behind what it had shown, it comes only as far as they are.
 
-**Tests.** `a_follower_on_a_snapshot_shows_nothing_until_it_has_caught_up_though_the_halt_goes_on` in `crates/sim/tests/cluster/halts.rs`, and `known-bugs/run F15`.
+**Tests.** `a_follower_on_a_snapshot_shows_nothing_until_it_has_caught_up_though_the_halt_goes_on` in `crates/sim/tests/cluster/halts.rs`, and `tests/regression/run F15`.
 `a_follower_on_a_copied_disk_shows_nothing…` demanded that a restarted follower serve with no producer up. It now demands that with one producer up, and the opposite with none.

@@ -21,4 +21,4 @@ Withholding without exception caused [F2346](abandoned-backup-gets-no-offer.md),
 
 **Left.** By reading, a follower of 0.4.0 compares nothing. One that has jumped past the producer's height cannot ([F2350](jumped-follower-unseats-a-producer.md)), and a producer may have no block that conflicts ([F2351](lost-follower-unseats-a-sleeper.md)).
 
-**Test.** [`branching/follower_unseats_a_rebuilt_producer`](../../known-bugs/cases/branching/follower_unseats_a_rebuilt_producer.py).
+**Test.** [`recovery/follower_unseats_a_rebuilt_producer`](../../tests/regression/cases/recovery/follower_unseats_a_rebuilt_producer.py).

@@ -8,6 +8,6 @@
 
 **Why it is open.** A gate that stays shut loses nothing, and F348 lost blocks, so that fix stays. There was no time to have a follower name its gaps.
 
-**Test.** `known-bugs/run F380`.
+**Test.** `tests/regression/run F380`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

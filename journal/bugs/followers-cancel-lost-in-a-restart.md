@@ -13,7 +13,7 @@ was no way up. Such a node now takes what followers forward, and sends cancels o
 whose sender it thinks too poor.
 
 **Tests.** `a_cancel_that_a_follower_took_in_a_halt_wins_though_producers_restart` in `crates/sim/tests/cluster/admission/custody.rs`,
-`a_cancel_wins_though_every_node_that_runs_has_restarted_in_the_halt` in `halts.rs` beside it, and `known-bugs/run F214`.
+`a_cancel_wins_though_every_node_that_runs_has_restarted_in_the_halt` in `halts.rs` beside it, and `tests/regression/run F214`.
 
 **Cost.** A sync at the producer for each admission that has a forwarded cancel. A restarted follower may send a cancel that a block already holds.
 

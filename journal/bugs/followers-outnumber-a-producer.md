@@ -15,6 +15,6 @@ and the producer would pass the 6 blocks that leaders keep of it. Or a follower 
 
 The sender is not misled: `cancel` says that it has succeeded only once a block shows that.
 
-**Test.** `known-bugs/run F306`.
+**Test.** `tests/regression/run F306`.
 
 **Fixed** since: the follower is told, and refuses. See [What an acknowledgement promises](../what-an-acknowledgement-promises.md), and `followers_refuse_cancels_before_their_producer_must_drop_any` in `crates/sim/tests/cluster/admission/floods.rs`. The case now allows that refusal, and demands that every accepted cancel ends.

@@ -11,4 +11,4 @@ taken for a wrong total of shares, and no option lets the sheet in. With --contr
 **Fix.** Beside a right sum of all shares, a row with other words is not checked.
 A first try checked no row at all there, and an existing test showed that a wrong subtotal then passed. Another read no figure among other words, which caused F2200.
 
-**Test.** [`rows/footer_is_taken_for_a_wrong_total`](../../known-bugs/cases/rows/footer_is_taken_for_a_wrong_total.py).
+**Test.** [`treasury/footer_is_taken_for_a_wrong_total`](../../tests/regression/cases/treasury/footer_is_taken_for_a_wrong_total.py).

@@ -9,6 +9,6 @@
 **Fix.** A lone value that a blank row sets apart is refused. So is a bare figure, or a text with a footnote's mark, among names. Skipping them could
 drop a real candidate.
 
-**Test.** `known-bugs/cases/year/footnote_stands_for_election.py`.
+**Test.** `tests/regression/cases/treasury/footnote_stands_for_election.py`.
 
 **Cost.** A blank row amid a single column of names must be removed.

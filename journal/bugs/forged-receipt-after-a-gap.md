@@ -11,4 +11,4 @@
 **Wrong guess.** We argued that no fix is possible, and a second reader did not accept that. The case's parcel is one that no manifest names, and a seal tells against it.
 The forged fee also contradicts the unit price. And future backups could keep a state from before the last seal. None of these has been tried.
 
-**Test.** [`salvage/forged_receipt_after_a_gap`](../../known-bugs/cases/salvage/forged_receipt_after_a_gap.py), which is expected to fail.
+**Test.** [`backup/forged_receipt_after_a_gap`](../../tests/regression/cases/backup/forged_receipt_after_a_gap.py), which is expected to fail.

@@ -10,4 +10,4 @@ An independent, model-run test of the operators' tools found it.
 
 **Cost.** One more field in the status. A liar can make forgone segments count as lacking.
 
-**Tests.** `known-bugs/run F290`, and the two tests named `a_wiped_producer_*` in `crates/sim/tests/cluster/rebuilding.rs`.
+**Tests.** `tests/regression/run F290`, and the two tests named `a_wiped_producer_*` in `crates/sim/tests/cluster/rebuilding.rs`.

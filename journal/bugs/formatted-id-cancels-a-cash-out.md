@@ -8,4 +8,4 @@
 
 **Fix.** If any request lacks an account, a row with an account and such an id is refused by its line.
 
-**Test.** [`year/formatted_id_cancels_a_cash_out`](../../known-bugs/cases/year/formatted_id_cancels_a_cash_out.py).
+**Test.** [`treasury/formatted_id_cancels_a_cash_out`](../../tests/regression/cases/treasury/formatted_id_cancels_a_cash_out.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Its start deletes the folder.
 
-**Test.** The case `stress/former_archive_keeps_its_index`, which fails on 0.4.0.
+**Test.** The case `backup/former_archive_keeps_its_index`, which fails on 0.4.0.
 
 **Cost.** Turning `chain.archive` on again makes the index anew.

@@ -8,4 +8,4 @@
 
 **Fix.** The command asks whether the ballots still hold their part, whoever runs it. If they do and the key is no officer's, it fails and says who must finish.
 
-**Test.** `known-bugs/run F387`.
+**Test.** `tests/regression/run F387`.

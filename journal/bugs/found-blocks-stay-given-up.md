@@ -8,6 +8,6 @@
 
 **Fix.** A full backup is excused only the holes in its manifest, which also covers backups that exist. A restore strikes out the segments that it brings back or ends before. A running node strikes one out when it gets its share again. A first try watched only the segments that the node knew to be given up, and missed one that came back before it had read the list.
 
-**Test.** [`moves/found_blocks_stay_given_up`](../../known-bugs/cases/moves/found_blocks_stay_given_up.py), and [`backups/fetched_blocks_stay_given_up`](../../known-bugs/cases/backups/fetched_blocks_stay_given_up.py) for a running node.
+**Test.** [`backup/found_blocks_stay_given_up`](../../tests/regression/cases/backup/found_blocks_stay_given_up.py), and [`backup/fetched_blocks_stay_given_up`](../../tests/regression/cases/backup/fetched_blocks_stay_given_up.py) for a running node.
 
 **Cost, and what is left.** A follower that keeps no history keeps its list, as does a node whose blocks came back under an earlier release, until its next restore. Their full backups are judged by the manifest.

@@ -8,6 +8,6 @@
 
 **Fix.** `--trust-disk` no longer goes on from block 0. The founder waits, learns of the changes from the restored producer, and counts today's committee. See [the entry](../absence-proves-nothing.md).
 
-**Test.** The case `changes/founder_alone_restarts_grown_chain`, which fails on 0.4.0. Also `empty_disks_begin_the_chain_again_only_on_a_word_of_its_own` in the simulator.
+**Test.** The case `recovery/founder_alone_restarts_grown_chain`, which fails on 0.4.0. Also `empty_disks_begin_the_chain_again_only_on_a_word_of_its_own` in the simulator.
 
 **Left.** A founder that is restored from a backup of before the growth, and reaches no other node, still counts the committee of that backup. The log's advice is to restore the latest backups and start every node first.

@@ -4,7 +4,7 @@
 
 **How it showed.** One rolled-back producer of four still replaces final blocks, though it has noticed that its mark is gone.
 
-This is starts/unproven_founder_goes_on_alone with the seeds that the manual's steps leave. Those give a
+This is recovery/unproven_founder_goes_on_alone with the seeds that the manual's steps leave. Those give a
 newcomer the producers as seeds, and never give the founder the newcomers. A snapshot of its home would
 also undo such an edit. So it has no seed to wait for. With --control it lists the newcomers as seeds.
 
@@ -18,4 +18,4 @@ It waits 4 to 16 s for [offers](../offers.md), so a running node that knows bett
 
 **Checked** by an independent, model-run reading. The argument holds for what a node has today. Only state outside the rollback would defeat it, such as a required witness or a conditional write to a bucket, and that would cost availability.
 
-**Test.** [`mends/founder_has_no_seeds_to_await`](../../known-bugs/cases/mends/founder_has_no_seeds_to_await.py), which is expected to fail.
+**Test.** [`recovery/founder_has_no_seeds_to_await`](../../tests/regression/cases/recovery/founder_has_no_seeds_to_await.py), which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Checked** by an independent, model-run reading. The argument holds for what a node has today. Only state outside the rollback would defeat it, such as a required witness or a conditional write to a bucket, and that would cost availability.
 
-**Test.** [`returns/founder_on_a_new_machine`](../../known-bugs/cases/returns/founder_on_a_new_machine.py).
+**Test.** [`recovery/founder_on_a_new_machine`](../../tests/regression/cases/recovery/founder_on_a_new_machine.py).

@@ -4,7 +4,7 @@
 
 **How it showed.** Two founders that are restored from before the chain grew replace final blocks, if 0.4.0 wrote their marks.
 
-This is returns/founders_ignore_their_marks where the disks are lost under 0.4.0, and today's release does
+This is recovery/founders_ignore_their_marks where the disks are lost under 0.4.0, and today's release does
 the restore. The marks show a later epoch but no roster, which is taken for "no producer was added". With
 --control the chain was upgraded before the loss.
 
@@ -12,4 +12,4 @@ the restore. The marks show a later epoch but no roster, which is taken for "no 
 
 **Fix.** If a mark has no roster, any later epoch makes the producer wait. So a restore from before a mere change of parameters, with marks of 0.4.0, needs `--ignore-followers`.
 
-**Test.** [`branching/founders_ignore_marks_of_the_last_release`](../../known-bugs/cases/branching/founders_ignore_marks_of_the_last_release.py).
+**Test.** [`recovery/founders_ignore_marks_of_the_last_release`](../../tests/regression/cases/recovery/founders_ignore_marks_of_the_last_release.py).

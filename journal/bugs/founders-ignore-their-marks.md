@@ -11,4 +11,4 @@ Waiting at any later epoch was set aside: a restore from before a change of the 
 
 **Cost.** Two bytes in each mark. Release 0.4.0 reads such a mark as none, and its own marks do not have the count.
 
-**Test.** [`returns/founders_ignore_their_marks`](../../known-bugs/cases/returns/founders_ignore_their_marks.py).
+**Test.** [`recovery/founders_ignore_their_marks`](../../tests/regression/cases/recovery/founders_ignore_their_marks.py).

@@ -8,6 +8,6 @@
 
 **Fix.** So does a cell that is grouped by a space or an apostrophe. The sheet is refused as ambiguous.
 
-**Test.** `a_comma_does_not_group_in_a_column_that_groups_by_spaces_or_apostrophes` in `crates/treasury/tests/sheet.rs`, and `known-bugs/run F422`.
+**Test.** `a_comma_does_not_group_in_a_column_that_groups_by_spaces_or_apostrophes` in `crates/treasury/tests/sheet.rs`, and `tests/regression/run F422`.
 
 **Ended by** [control totals](../sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

@@ -8,7 +8,7 @@
 
 **Fix.** A bare row shows that a point groups thousands only between semicolons. The like rule for commas was built first, and refused an ordinary English sheet that was saved with tabs or semicolons.
 
-**Test.** `three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row` in `crates/treasury/tests/sheet.rs`, and `known-bugs/run F269`.
+**Test.** `three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row` in `crates/treasury/tests/sheet.rs`, and `tests/regression/run F269`.
 
 **Cost, and what is left.** `1.200` beside `35` is refused between tabs, or as text in a workbook. A German `12,500` beside a typed `10` still loads as thousands, since those are the bytes of that English sheet.
 

@@ -8,4 +8,4 @@
 
 **Fix.** It says to end the dispute.
 
-**Test.** `known-bugs/cases/disputes/frozen_account_gets_dead_advice.py`.
+**Test.** `tests/regression/cases/treasury/frozen_account_gets_dead_advice.py`.

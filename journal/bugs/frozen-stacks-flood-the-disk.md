@@ -12,6 +12,6 @@ Default genesis. --control has the same pages, with no locals and no table.
 
 **Fix.** Under rules 5, freezing reports all of those, as pages. They also end a block's starts once they alone fill its pages, since the loan of 1 GB would otherwise hide them for a long time.
 
-**Test.** `large::computations_that_start_with_full_stacks_and_tables_are_held_to_24_mb_a_block` in the ledger, where the worst block fell from 40 to 19 MB, and `known-bugs/run F1074`.
+**Test.** `large::computations_that_start_with_full_stacks_and_tables_are_held_to_24_mb_a_block` in the ledger, where the worst block fell from 40 to 19 MB, and `tests/regression/run F1074`.
 
 **Cost.** 500 computations with the largest inputs need two blocks or more to start.

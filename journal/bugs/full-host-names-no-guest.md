@@ -17,4 +17,4 @@ With --control there are sixty followers.
 
 **Cost.** Beyond 64 followers without addresses at one node, links come and go throughout the halt, and a cancel may wait several turns.
 
-**Test.** [`branches/full_host_names_no_guest`](../../known-bugs/cases/branches/full_host_names_no_guest.py).
+**Test.** [`recovery/full_host_names_no_guest`](../../tests/regression/cases/recovery/full_host_names_no_guest.py).

@@ -12,4 +12,4 @@ the first place free, looks no further. With --control the lost payment was of a
 
 **Fix.** A machine whose last shown payment the chain lacks looks for the first free place from the start.
 
-**Test.** [`series/gap_after_a_restore_pays_twice`](../../known-bugs/cases/series/gap_after_a_restore_pays_twice.py).
+**Test.** [`api/gap_after_a_restore_pays_twice`](../../tests/regression/cases/api/gap_after_a_restore_pays_twice.py).

@@ -8,4 +8,4 @@
 
 **Fix.** It takes up the node's next saved state, and refuses only listings that would pass over the blocks between. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`converts/gap_before_the_index_ends_all_histories`](../../known-bugs/cases/converts/gap_before_the_index_ends_all_histories.py).
+**Test.** [`backup/gap_before_the_index_ends_all_histories`](../../tests/regression/cases/backup/gap_before_the_index_ends_all_histories.py).

@@ -8,6 +8,6 @@
 
 **Fix.** They read it like any other. `restore` names the missing blocks, and with `--partial` goes up to the gap. Holding the manifest back would not have helped backups that exist.
 
-**Test.** [`moves/gap_voids_a_sound_backup`](../../known-bugs/cases/moves/gap_voids_a_sound_backup.py).
+**Test.** [`backup/gap_voids_a_sound_backup`](../../tests/regression/cases/backup/gap_voids_a_sound_backup.py).
 
 **Cost, and what is left.** The metric is 0 meanwhile, and `backup verify` fails with the cause.

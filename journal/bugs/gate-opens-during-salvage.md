@@ -13,6 +13,6 @@ Bringing the try forward alone would have left the gate open after each failure.
 
 **Left.** Producers know nothing of a follower that is down, or linked only to another follower.
 
-**Tests.** `known-bugs/run F348`.
+**Tests.** `tests/regression/run F348`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

@@ -8,4 +8,4 @@
 
 **Fix.** An account's keys come with `given_up_by`, and such a device is told to turn to the cooperative. The console signs nothing but changes of keys for an account that it has seen frozen, and finds frozen still. A freeze that it has not yet seen leaves the outcome in doubt, as before.
 
-**Test.** [`desks/given_up_key_is_offered_to_keep_it_frozen`](../../known-bugs/cases/desks/given_up_key_is_offered_to_keep_it_frozen.py), and "stopping another device freezes the account until both agree" in web/test/devices.test.ts.
+**Test.** [`console/given_up_key_is_offered_to_keep_it_frozen`](../../tests/regression/cases/console/given_up_key_is_offered_to_keep_it_frozen.py), and "stopping another device freezes the account until both agree" in web/test/devices.test.ts.

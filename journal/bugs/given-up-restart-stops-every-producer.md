@@ -13,4 +13,4 @@ With --control that follower's `data` and `restarts` are deleted first.
 
 **Fix.** Such a restart goes through the same test of belief as any handover. It is also ignored while the chain moves, and by a producer that has a block of the change's epoch, unless a producer shows it. The pledges say that this epoch never began, so they are of another branch.
 
-**Test.** [`offers/given_up_restart_stops_every_producer`](../../known-bugs/cases/offers/given_up_restart_stops_every_producer.py).
+**Test.** [`recovery/given_up_restart_stops_every_producer`](../../tests/regression/cases/recovery/given_up_restart_stops_every_producer.py).

@@ -17,4 +17,4 @@ Comparing the file's hash with those of the replaced modules would have missed a
 
 **Cost.** One more route, and one read for each earlier upgrade. A node of 0.4.0 lacks that route, so through it a migration must be named.
 
-**Test.** [`authors/going_back_migrates_again`](../../known-bugs/cases/authors/going_back_migrates_again.py).
+**Test.** [`contracts/going_back_migrates_again`](../../tests/regression/cases/contracts/going_back_migrates_again.py).

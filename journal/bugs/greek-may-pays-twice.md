@@ -10,6 +10,6 @@
 decompositions would make every vote pay for a larger module.
 
 **Test.** `a_greek_letter_has_the_skeleton_of_its_bare_capital` in `crates/treasury-types/src/name.rs` holds the ranges to that table.
-`known-bugs/run F250` shows the dividend.
+`tests/regression/run F250` shows the dividend.
 
 **Cost.** Greek ids that differ only in a mark look alike.

@@ -16,4 +16,4 @@ Three more ways were reasoned about, and not built:
 | Ration only the code beyond an equal share of each group's budget | This looks workable, and only large modules would wait. It needs a further kind of claim in the lines, or one such call holds up every other claimant |
 | Keep every live computation's module loaded | 500 of the worst take 8 GB |
 
-**Test.** `known-bugs/run F1720`, which is expected to fail.
+**Test.** `tests/regression/run F1720`, which is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Both places ask one function. So the cancels of undone blocks go out at once too, as a target does that its own node has acknowledged.
 
-**Tests.** `a_cancel_that_was_handed_over_does_not_stand_by_once_its_keeper_has_restarted` in `crates/sim/tests/cluster/admission/custody.rs`, and `known-bugs/run F304`.
+**Tests.** `a_cancel_that_was_handed_over_does_not_stand_by_once_its_keeper_has_restarted` in `crates/sim/tests/cluster/admission/custody.rs`, and `tests/regression/run F304`.
 
 **Cost.** Every producer sends the cancels of an undone block again, so all but one copy are repeats.

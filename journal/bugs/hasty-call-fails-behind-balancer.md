@@ -8,6 +8,6 @@
 
 **Fix.** It reports what sending returned, as `transfer` does.
 
-**Test.** `known-bugs/run F268`.
+**Test.** `tests/regression/run F268`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Where both are structs, it compares their names too.
 
-**Test.** `a_head_that_names_its_fields_has_the_names_of_the_first_ones` in `crates/sdk/src/storage/types.rs`, and `known-bugs/run F203`.
+**Test.** `a_head_that_names_its_fields_has_the_names_of_the_first_ones` in `crates/sdk/src/storage/types.rs`, and `tests/regression/run F203`.
 
 **Cost.** A sound head with other names must be renamed.

@@ -8,7 +8,7 @@
 
 **Fix.** `Hold`, in the state's store, bounds what an old state costs by what has been written since. Pins and leases both end when the disk has no room for twice that. A pin also ends after 10 minutes, a request that is under way cannot revive one, and only one stays while much state is unwritten. A start on a tight disk prunes first.
 
-**Test.** The case `stress/held_balances_fill_the_disk`, which fails on 0.4.0. Also `holds_that_end_when_they_are_not_affordable_fill_no_disk_and_last_on_a_roomy_one` and `no_use_keeps_a_pinned_state_for_over_ten_minutes`.
+**Test.** The case `recovery/held_balances_fill_the_disk`, which fails on 0.4.0. Also `holds_that_end_when_they_are_not_affordable_fill_no_disk_and_last_on_a_roomy_one` and `no_use_keeps_a_pinned_state_for_over_ten_minutes`.
 
 **Other ways.** Holding nothing below some amount of free room would deny large reads on a quiet chain, where a hold costs nothing.
 

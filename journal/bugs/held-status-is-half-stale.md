@@ -8,4 +8,4 @@
 
 **Fix.** The body's mark and the headers are decided together, before the hold.
 
-**Test.** `known-bugs/run F1107`.
+**Test.** `tests/regression/run F1107`.

@@ -15,4 +15,4 @@ With --control every producer is open.
 
 **Fix.** The certificate no longer waits to be asked for. A follower that gets one dials its seeds at once, and producers pass it to each other. See [offers](../offers.md).
 
-**Test.** [`branches/hidden_producers_outrun_the_search`](../../known-bugs/cases/branches/hidden_producers_outrun_the_search.py). In the simulator, `an_offer_passes_along_a_line_of_followers_that_can_dial_only_their_seeds`.
+**Test.** [`recovery/hidden_producers_outrun_the_search`](../../tests/regression/cases/recovery/hidden_producers_outrun_the_search.py). In the simulator, `an_offer_passes_along_a_line_of_followers_that_can_dial_only_their_seeds`.

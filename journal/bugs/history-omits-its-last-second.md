@@ -8,4 +8,4 @@
 
 **Fix.** A date is parsed as the range that it names. `--from` takes its start and `--to` its end.
 
-**Test.** `known-bugs/run F1052`.
+**Test.** `tests/regression/run F1052`.

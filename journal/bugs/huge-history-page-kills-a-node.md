@@ -13,4 +13,4 @@ once. With --control the same contract is called directly, which gives it one en
 
 **Fix.** A page has at most 4,096 entries, which is about 2 MB, from whichever end it is read. A cursor can lie within a transaction, and only the rows of the page are read. The cost is that a transaction with more entries than that spans pages.
 
-**Test.** [`indexes/huge_history_page_kills_a_node`](../../known-bugs/cases/indexes/huge_history_page_kills_a_node.py).
+**Test.** [`backup/huge_history_page_kills_a_node`](../../tests/regression/cases/backup/huge_history_page_kills_a_node.py).

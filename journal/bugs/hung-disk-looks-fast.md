@@ -8,6 +8,6 @@
 
 **Fix.** A save counts for as long as it has lasted. So does a write of the block log after 2 s, since a vote waits for that first and its save then never begins. A silent producer's last figures are left out, and the alert also fires on 5 s whatever cause the producer names.
 
-**Test.** `a_write_that_votes_wait_for_counts_while_it_hangs`, `deploy/alerts-fast-test.yml`, and `known-bugs/run F106`.
+**Test.** `a_write_that_votes_wait_for_counts_while_it_hangs`, `deploy/alerts-fast-test.yml`, and `tests/regression/run F106`.
 
 **Cost.** Two locks for each such write.

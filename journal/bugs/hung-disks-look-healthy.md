@@ -9,6 +9,6 @@
 **Fix.** Each producer already tells the others how long its unfinished write has lasted. One whose write is over a second old, and already later than a slow vote, is `slow`.
 
 **Test.** `producers_whose_disks_hang_are_left_out_of_the_margins_though_no_block_passes_them` in `crates/sim/tests/cluster/health.rs` fails without the fix.
-`known-bugs/run F241` shows margins of -1.
+`tests/regression/run F241` shows margins of -1.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The cut of the published chunks is tried too. An import that needed one approval publishes none, but that officer's rerun replaces it at once.
 
-**Test.** `known-bugs/run F1257`.
+**Test.** `tests/regression/run F1257`.
 
 **Cost.** A sheet that does not resume by today's cut reads the published chunks.

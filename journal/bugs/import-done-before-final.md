@@ -8,6 +8,6 @@
 
 **Fix.** It waits until what it read is final, as the other commands do.
 
-**Test.** `known-bugs/run F204`.
+**Test.** `tests/regression/run F204`.
 
 **Cost.** That rerun needs a key.

@@ -8,7 +8,7 @@
 
 **Fix.** The index reads under that permit. It keeps only a hash of an outcome of over 64 MiB, reads no further until that block has run, and holds the permit for the run. Lookups that need a block from the disk wait meanwhile, which was not timed.
 
-**Tests.** `known-bugs/run F870` fails without the fix, and checks that the history has every call. With 2 GiB the node now peaks at 1.6 GB, and at 1.7 GB under a stream of lookups. That is one run each, on a busy machine. The three changes were not measured apart.
+**Tests.** `tests/regression/run F870` fails without the fix, and checks that the history has every call. With 2 GiB the node now peaks at 1.6 GB, and at 1.7 GB under a stream of lookups. That is one run each, on a busy machine. The three changes were not measured apart.
 
 ## A payout's rows
 

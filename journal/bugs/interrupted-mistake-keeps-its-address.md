@@ -8,4 +8,4 @@
 
 **Fix.** It is skipped only for the import that is being resumed.
 
-**Test.** [`doubts/interrupted_mistake_keeps_its_address`](../../known-bugs/cases/doubts/interrupted_mistake_keeps_its_address.py) and [`cells/unfinished_import_keeps_its_addresses`](../../known-bugs/cases/cells/unfinished_import_keeps_its_addresses.py).
+**Test.** [`treasury/interrupted_mistake_keeps_its_address`](../../tests/regression/cases/treasury/interrupted_mistake_keeps_its_address.py) and [`treasury/unfinished_import_keeps_its_addresses`](../../tests/regression/cases/treasury/unfinished_import_keeps_its_addresses.py).

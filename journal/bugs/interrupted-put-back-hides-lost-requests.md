@@ -10,4 +10,4 @@ Nothing ever names Ben, who has both the money and the coins. With --control it 
 
 **Fix.** The list is worked out from the record and the chain each time, so a rerun or a dry run gives it too. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/interrupted_put_back_hides_lost_requests`](../../known-bugs/cases/runs/interrupted_put_back_hides_lost_requests.py).
+**Test.** [`treasury/interrupted_put_back_hides_lost_requests`](../../tests/regression/cases/treasury/interrupted_put_back_hides_lost_requests.py).

@@ -17,4 +17,4 @@ Reading every batch at each take-back was rejected, since that work has no bound
 It costs two things. A guardian with over about 480 unexpired batches, or 8,192 rows, has its first approvals refused, and must send them again.
 An account in a narrow gap of a batch with over 4 ranges cannot be taken back until that batch expires.
 
-**Test.** `known-bugs/cases/motions/invitations_kill_the_move.py`.
+**Test.** `tests/regression/cases/ledger/invitations_kill_the_move.py`.

@@ -10,7 +10,7 @@
 for a call that reads a tree which it made deep itself, and for `snapshot_open` of an absent key. So a run or a piece of a step also ends once
 it has taken more far chunks than its fuel could pay for. That alone, tried first, let a stranger's keys make a capped method lock its contract.
 
-**Test.** The last three tests of `crates/ledger/tests/ledger/depth.rs`, and `known-bugs/run F141`.
+**Test.** The last three tests of `crates/ledger/tests/ledger/depth.rs`, and `tests/regression/run F141`.
 
 **Cost.** Scanning entries that lie over 16 deep costs more. A call that takes depth which it does not pay for may get fewer than 250 units in
 a guaranteed step, and may become a computation though it needs under 2,000, even under a cap. Its result and fee stay the same.

@@ -11,7 +11,7 @@ lapses.
 **Fix.** Both refuse an account that no member has had. `move` and `import --changes` also number new accounts above all that were ever invited, since
 0.4.0 may have invited one.
 
-**Test.** `known-bugs/cases/year/joiner_gets_a_claimed_account.py`, and `old_invitation_reaches_a_joiner.py` beside it.
+**Test.** `tests/regression/cases/treasury/joiner_gets_a_claimed_account.py`, and `old_invitation_reaches_a_joiner.py` beside it.
 
 **Cost.** One more request for each change that gives an account. A whole sheet still takes the lowest numbers that the register never had, because
 its approvers and its resumption must work out the same ones. It is refused if one has been claimed.

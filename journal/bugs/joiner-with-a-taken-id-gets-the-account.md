@@ -8,4 +8,4 @@
 
 **Fix.** `import --changes` refuses `new` for such a member if the shares differ, as a rerun's do not. A joiner with the very same shares cannot be told from a rerun, and changes nothing. A whole sheet may keep `new` for good, so it is not checked.
 
-**Test.** [`years/joiner_with_a_taken_id_gets_the_account`](../../known-bugs/cases/years/joiner_with_a_taken_id_gets_the_account.py).
+**Test.** [`treasury/joiner_with_a_taken_id_gets_the_account`](../../tests/regression/cases/treasury/joiner_with_a_taken_id_gets_the_account.py).

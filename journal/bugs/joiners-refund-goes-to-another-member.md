@@ -11,4 +11,4 @@ So while a stale row of a member who has a new key is in the register, it draws 
 
 This rule has since been replaced: see [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`payers/joiners_refund_goes_to_another_member`](../../known-bugs/cases/payers/joiners_refund_goes_to_another_member.py).
+**Test.** [`treasury/joiners_refund_goes_to_another_member`](../../tests/regression/cases/treasury/joiners_refund_goes_to_another_member.py).

@@ -8,4 +8,4 @@
 
 **Open.** Withholding handovers whenever no comparison can be made would strand a producer that slept while its colleagues were replaced.
 
-**Test.** [`strays/jumped_follower_unseats_a_producer`](../../known-bugs/cases/strays/jumped_follower_unseats_a_producer.py), which is expected to fail.
+**Test.** [`recovery/jumped_follower_unseats_a_producer`](../../tests/regression/cases/recovery/jumped_follower_unseats_a_producer.py), which is expected to fail.

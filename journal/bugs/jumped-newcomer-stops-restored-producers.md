@@ -14,4 +14,4 @@
 
 **Open, as F2353.** If the lost newcomer is among their seeds, the producers still believe it and stop. They keep their blocks ([F2352](restored-producers-jump-to-a-lost-branch.md)), and go on from them once it is stopped and they get `--trust-disk --ignore-followers`.
 
-**Test.** [`strays/jumped_newcomer_stops_restored_producers`](../../known-bugs/cases/strays/jumped_newcomer_stops_restored_producers.py). With `--seed` it is expected to fail.
+**Test.** [`recovery/jumped_newcomer_stops_restored_producers`](../../tests/regression/cases/recovery/jumped_newcomer_stops_restored_producers.py). With `--seed` it is expected to fail.

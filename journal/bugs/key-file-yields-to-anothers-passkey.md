@@ -8,4 +8,4 @@
 
 **Fix.** It also asks when it has passed over a key file whose account it does not know. The passkey's vote stays on offer until then, since the file may be an officer's, which has no account.
 
-**Test.** [`series/key_file_yields_to_anothers_passkey`](../../known-bugs/cases/series/key_file_yields_to_anothers_passkey.py).
+**Test.** [`console/key_file_yields_to_anothers_passkey`](../../tests/regression/cases/console/key_file_yields_to_anothers_passkey.py).

@@ -10,11 +10,11 @@
 
 **Tried first.** Distrusting only labels of several words. That still dropped Suma where first names have a column of their own, and Suma Rao where names are the ids.
 
-**Test.** `a_member_with_no_address_is_not_taken_for_a_subtotal` in `crates/treasury/tests/sheet.rs`, and `known-bugs/run F428`.
+**Test.** `a_member_with_no_address_is_not_taken_for_a_subtotal` in `crates/treasury/tests/sheet.rs`, and `tests/regression/run F428`.
 
 **Cost, and what is left.** A total with other text in the id's column, or labelled `SUM OF SHARES` there, is refused with its line. A member with no address whose id itself reads as a label,
 such as `Suma` or `Total Fitness`, and whose shares equal the sum above, is still dropped: those are the bytes of a sound subtotal
-(`known-bugs/cases/treasury/id_that_reads_as_a_total.py`).
+(`tests/regression/cases/treasury/id_that_reads_as_a_total.py`).
 
 **A second reading**, model-run and of the code alone, adds this. A member with such a word in their name also passes as a total if their id is the number of members above, as it is where ids count from 0.
 

@@ -8,4 +8,4 @@
 
 **Why it stays open.** Without a mark, two machines that use the series' name sign the same bytes, and both report one payment (F1905). Asking for `--id` would end both faults, but breaks each script that empties a key by the documented fee, even on its first run.
 
-**Test.** [`series/keys_sweep_is_repeated_elsewhere`](../../known-bugs/cases/series/keys_sweep_is_repeated_elsewhere.py), which is expected to fail.
+**Test.** [`api/keys_sweep_is_repeated_elsewhere`](../../tests/regression/cases/api/keys_sweep_is_repeated_elsewhere.py), which is expected to fail.

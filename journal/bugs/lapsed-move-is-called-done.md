@@ -11,6 +11,6 @@ a proposal which was revoked, or ended by a change of officers: the register has
 register now records that a proposal was taken, and forgets it when the same is proposed again. The command goes by that alone.
 
 **Test.** `a_lapsed_proposal_is_not_called_done_because_the_same_was_done_earlier` and `nor_is_one_that_was_revoked_or_that_a_change_of_officers_ended`
-in `crates/cli/tests/nodes/treasury/reruns.rs`. With the command put back to trusting the earlier call, both fail, and so does `known-bugs/run F262`.
+in `crates/cli/tests/nodes/treasury/reruns.rs`. With the command put back to trusting the earlier call, both fail, and so does `tests/regression/run F262`.
 
 **Cost.** One row for each action that the register takes.

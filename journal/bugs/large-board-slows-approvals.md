@@ -13,4 +13,4 @@ included, is held against that of a board of two. With --control both boards hav
 
 **Fix.** A change of the board ends its term, so former members are dropped once for each term, and not by every approval. Rules 4 keep the search.
 
-**Test.** [`queues/large_board_slows_approvals`](../../known-bugs/cases/queues/large_board_slows_approvals.py).
+**Test.** [`contracts/large_board_slows_approvals`](../../tests/regression/cases/contracts/large_board_slows_approvals.py).

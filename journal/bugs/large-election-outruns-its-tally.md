@@ -12,4 +12,4 @@ passes. The tally runs out of units and keeps the fee. With --control the electi
 
 **Fix.** It allows half a unit for each seat and candidate, in place of a tenth. What is not used is refunded.
 
-**Test.** [`authors/large_election_outruns_its_tally`](../../known-bugs/cases/authors/large_election_outruns_its_tally.py).
+**Test.** [`contracts/large_election_outruns_its_tally`](../../tests/regression/cases/contracts/large_election_outruns_its_tally.py).

@@ -8,6 +8,6 @@
 
 **Fix.** The client decodes those bytes itself, by the contract's present interface. Only an empty output and an empty option are null. `web/test/vectors.test.ts` holds the decoder to the shared vectors.
 
-**Test.** `known-bugs/run F1205`.
+**Test.** `tests/regression/run F1205`.
 
 **Cost.** Under 1 KB more in the console's compressed script.

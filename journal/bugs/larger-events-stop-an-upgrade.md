@@ -10,6 +10,6 @@ The case of [F170](lookups-of-eventful-block.md) found it, before any release ha
 
 **Wrong guesses.** The index by account and the size of the state's cache were suspected first. The backtrace showed neither.
 
-**Tests.** `known-bugs/run F170` fails without the fix. Started on such a home with no limit, a node peaked at 1,954 MB resident before and 979 MB after, against 1,012 MB for the last release. That is one run each, on a busy machine. The two changes were not measured apart.
+**Tests.** `tests/regression/run F170` fails without the fix. Started on such a home with no limit, a node peaked at 1,954 MB resident before and 979 MB after, against 1,012 MB for the last release. That is one run each, on a busy machine. The two changes were not measured apart.
 
 **Left.** The index by account runs each block again while it reads up to two more ahead, so an archive of such blocks needs room for four. That became [F870](index-kills-an-archive.md).

@@ -8,4 +8,4 @@
 
 **Fix.** The audit leaves that figure out, and compares all else. It is advice for the next attempt, so the present size is the useful one. This also mends the audit of chains under rules 4.
 
-**Test.** `known-bugs/run F1801`.
+**Test.** `tests/regression/run F1801`.

@@ -8,4 +8,4 @@
 
 **Fix.** It also reads them if the log's last final certificate has one vote, which shows that the chain has one producer now.
 
-**Test.** The case `backups/last_producer_cannot_replay`, which fails on 0.4.0.
+**Test.** The case `backup/last_producer_cannot_replay`, which fails on 0.4.0.

@@ -8,4 +8,4 @@
 
 **Open.** Dating an allowance by when it is carried out would end this. But then a late approval of a mistake would make the open proposal of its correction lapse. Revoking the mistaken approval ends its copies.
 
-**Test.** [`clocks/late_allowance_beats_an_older_proposal`](../../known-bugs/cases/clocks/late_allowance_beats_an_older_proposal.py), which is expected to fail.
+**Test.** [`contracts/late_allowance_beats_an_older_proposal`](../../tests/regression/cases/contracts/late_allowance_beats_an_older_proposal.py), which is expected to fail.

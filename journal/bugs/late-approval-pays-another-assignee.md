@@ -13,4 +13,4 @@ returns, and Bob's approval pays Ben. With --control Ann proposes it again under
 
 **Fix.** None has been tried yet.
 
-**Test.** [`assigns/late_approval_pays_another_assignee`](../../known-bugs/cases/assigns/late_approval_pays_another_assignee.py), which is expected to fail.
+**Test.** [`treasury/late_approval_pays_another_assignee`](../../tests/regression/cases/treasury/late_approval_pays_another_assignee.py), which is expected to fail.

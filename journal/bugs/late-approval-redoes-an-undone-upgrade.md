@@ -13,4 +13,4 @@ back. With --control the follower never returns.
 
 **Fix.** An approval fails if an upgrade has landed, or was stopped, since its date. See [Late words](../late-words.md).
 
-**Test.** [`queues/late_approval_redoes_an_undone_upgrade`](../../known-bugs/cases/queues/late_approval_redoes_an_undone_upgrade.py).
+**Test.** [`contracts/late_approval_redoes_an_undone_upgrade`](../../tests/regression/cases/contracts/late_approval_redoes_an_undone_upgrade.py).

@@ -15,4 +15,4 @@ With --control the archive starts together with the producer.
 
 **Not taken.** Going back at once, or taking the backup's index. The chain may well go on as it was, and the later rows may be all that is left of a later gap.
 
-**Test.** [`salvage/late_archive_loses_its_index`](../../known-bugs/cases/salvage/late_archive_loses_its_index.py).
+**Test.** [`backup/late_archive_loses_its_index`](../../tests/regression/cases/backup/late_archive_loses_its_index.py).

@@ -13,4 +13,4 @@ correction.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`assigns/late_assignment_undoes_its_correction`](../../known-bugs/cases/assigns/late_assignment_undoes_its_correction.py), which is expected to fail.
+**Test.** [`treasury/late_assignment_undoes_its_correction`](../../tests/regression/cases/treasury/late_assignment_undoes_its_correction.py), which is expected to fail.

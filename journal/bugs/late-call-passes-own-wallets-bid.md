@@ -10,4 +10,4 @@
 
 **Cost.** The late call still runs first. If it is a settlement, [the bids follow it](own-wallets-bid-follows-the-settlement.md). A place in both lines is [the design that was undone](../blocked-calls.md).
 
-**Test.** The case `seconds/late_call_passes_own_wallets_bid`.
+**Test.** The case `contracts/late_call_passes_own_wallets_bid`.

@@ -8,6 +8,6 @@
 
 **Fix.** It sends every vote with `cast_marks`, as the command does.
 
-**Test.** `known-bugs/run F1207`.
+**Test.** `tests/regression/run F1207`.
 
 **Cost.** Five more bytes in a vote.

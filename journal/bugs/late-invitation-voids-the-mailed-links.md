@@ -10,4 +10,4 @@
 
 **Left.** A later invitation that lies wholly inside a range is not seen, so its links are still voided. Seeing it needs each node of the tree of invitations to note the latest date beneath it.
 
-**Test.** `known-bugs/cases/disputes/late_invitation_voids_the_mailed_links.py`.
+**Test.** `tests/regression/cases/treasury/late_invitation_voids_the_mailed_links.py`.

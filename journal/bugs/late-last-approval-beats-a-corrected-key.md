@@ -13,4 +13,4 @@ Bob's approval reaches the chain in time.
 
 **Fix.** Every approval of a replacement is compared with the latest that was carried out, and the older motion is listed as lapsed. A test of the clients found it too. See [Late words](../late-words.md).
 
-**Test.** [`queues/late_last_approval_beats_a_corrected_key`](../../known-bugs/cases/queues/late_last_approval_beats_a_corrected_key.py).
+**Test.** [`contracts/late_last_approval_beats_a_corrected_key`](../../tests/regression/cases/contracts/late_last_approval_beats_a_corrected_key.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Only a later one does. The pause starts anew after 20 minutes of work.
 
-**Test.** `known-bugs/run outside/late_listing_parks_the_backup`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/late_listing_parks_the_backup`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** One more request when a listing is late.

@@ -8,6 +8,6 @@
 
 **Fix.** An audit of books watches its ledger's landings as the index does, and keeps the memos of payments to the treasury until their block is checked.
 
-**Test.** `known-bugs/run F1292`.
+**Test.** `tests/regression/run F1292`.
 
 **Cost.** With `--books`, the replay lists the credits of every call as it lands. This was not timed.

@@ -14,6 +14,6 @@ logs less.
 
 **Fix.** The index and the audit also look among the later events. No rule changes.
 
-**Test.** `known-bugs/run F1637`.
+**Test.** `tests/regression/run F1637`.
 
 **Cost.** An archive reads a call's later events once more. Blocks that it has already indexed stay as they are.

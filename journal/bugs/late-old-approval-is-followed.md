@@ -9,6 +9,6 @@
 **Fix.** They try every approval that names no count of revocations. A trial cannot tell one that the old release held, which counts, so they then look at the rules of the block that holds it.
 A waiting call's status gives that block as `held_height`.
 
-**Test.** `known-bugs/run F423`. With `--control` the old release holds the approval.
+**Test.** `tests/regression/run F423`. With `--control` the old release holds the approval.
 
 **Cost.** A trial for each such approval in line, and one whole block for each that may be void.

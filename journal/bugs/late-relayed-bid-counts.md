@@ -12,4 +12,4 @@
 
 **Cost.** A late relayed settlement is due though timely bids wait, as under rules 4 ([F1721](relayed-call-passes-a-line.md)). A relay that was called in time can still choose its bid while the flood lasts.
 
-**Test.** The case `turns/late_relayed_bid_counts`, and `calls::order` in the ledger.
+**Test.** The case `contracts/late_relayed_bid_counts`, and `calls::order` in the ledger.

@@ -8,4 +8,4 @@
 
 **Fix.** An account notes when its latest replacement was signed. One that was signed earlier fails on its first arrival.
 
-**Test.** `known-bugs/cases/disputes/late_replacement_beats_its_correction.py`.
+**Test.** `tests/regression/cases/ledger/late_replacement_beats_its_correction.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** One with no date is noted as signed when it arrives.
 
-**Test.** [`clocks/late_upgrade_beats_an_undated_one`](../../known-bugs/cases/clocks/late_upgrade_beats_an_undated_one.py).
+**Test.** [`contracts/late_upgrade_beats_an_undated_one`](../../tests/regression/cases/contracts/late_upgrade_beats_an_undated_one.py).

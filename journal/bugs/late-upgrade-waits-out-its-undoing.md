@@ -13,4 +13,4 @@ the follower returns after the migration.
 
 **Fix.** An upgrade keeps its date in line, and fails if another has landed since. See [Late words](../late-words.md).
 
-**Test.** [`queues/late_upgrade_waits_out_its_undoing`](../../known-bugs/cases/queues/late_upgrade_waits_out_its_undoing.py).
+**Test.** [`contracts/late_upgrade_waits_out_its_undoing`](../../tests/regression/cases/contracts/late_upgrade_waits_out_its_undoing.py).

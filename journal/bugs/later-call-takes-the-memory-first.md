@@ -11,7 +11,7 @@ earlier one goes on waiting. --control leaves the contract unlocked.
 
 **Fix.** Under rules 5 its claim moves to a second queue, and later calls get only the memory that the four oldest claims there leave.
 
-**Test.** `large::a_call_keeps_its_turn_for_memory_while_its_contract_is_locked_but_not_what_others_free` in the ledger, and `known-bugs/run F1075`.
+**Test.** `large::a_call_keeps_its_turn_for_memory_while_its_contract_is_locked_but_not_what_others_free` in the ledger, and `tests/regression/run F1075`.
 
 **Wrong guess.** Leaving the claim at the head of the queue looks simpler. But one stranger who locked their own contract would then close the whole pool.
 

@@ -15,6 +15,6 @@ Seals in a follower's backup would need a new route, and a way for producers to 
 
 **Left.** Segments after the damage that no producer has still stay with the follower, since their receipts need every earlier block. The producers count them as lacking. A backup that an earlier release made has no second copy.
 
-**Tests.** `known-bugs/run F360`.
+**Tests.** `tests/regression/run F360`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

@@ -8,4 +8,4 @@
 
 **Fix.** There are two checks: for any recent one that this officer did not approve, and for the latest with a made-up name, if this machine has not got past it.
 
-**Test.** The cases `series/own_withdrawal_hides_another_officers` and `series/named_withdrawal_hides_an_unshown_one`.
+**Test.** The cases `treasury/own_withdrawal_hides_another_officers` and `api/named_withdrawal_hides_an_unshown_one`.

@@ -8,6 +8,6 @@ An independent, model-run test of cancels under faults found it.
 
 **Fix.** That of F169: a batch takes its cancels along, whether or not they are held back.
 
-**Tests.** `a_batch_takes_its_cancels_along_though_they_are_held_back` in `crates/replica/src/batches/tests.rs`, and `known-bugs/run F211`.
+**Tests.** `a_batch_takes_its_cancels_along_though_they_are_held_back` in `crates/replica/src/batches/tests.rs`, and `tests/regression/run F211`.
 
 **Cost.** Voters may have to ask the leader for that batch.

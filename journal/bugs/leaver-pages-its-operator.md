@@ -9,4 +9,4 @@ and say that its key.json is not the one in the genesis. With --control the chan
 
 **Fix.** The metric `marrowgate_removed` is 1 at a node whose key has lost its seat, and the alert excepts such a node.
 
-**Test.** [`outside/leaver_pages_its_operator`](../../known-bugs/cases/outside/leaver_pages_its_operator.py).
+**Test.** [`network/leaver_pages_its_operator`](../../tests/regression/cases/network/leaver_pages_its_operator.py).

@@ -12,4 +12,4 @@ such an id is refused. With --control Ada's id is never corrected.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`ends/leavers_earlier_id_passes_on_unasked`](../../known-bugs/cases/ends/leavers_earlier_id_passes_on_unasked.py), which is expected to fail.
+**Test.** [`treasury/leavers_earlier_id_passes_on_unasked`](../../tests/regression/cases/treasury/leavers_earlier_id_passes_on_unasked.py), which is expected to fail.

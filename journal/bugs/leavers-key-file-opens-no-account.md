@@ -8,4 +8,4 @@
 
 **Fix.** It then looks in the ballot's roll. Someone who moved to another account after the ballot was proposed, and then left, must still give that account's address.
 
-**Test.** [`series/leavers_key_file_opens_no_account`](../../known-bugs/cases/series/leavers_key_file_opens_no_account.py).
+**Test.** [`console/leavers_key_file_opens_no_account`](../../tests/regression/cases/console/leavers_key_file_opens_no_account.py).

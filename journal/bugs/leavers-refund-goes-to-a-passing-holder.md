@@ -8,4 +8,4 @@
 
 **Fix.** As for F2191: see [refunds in doubt](../refunds-in-doubt.md). The leaver also gets her address back, by the fix of F2193.
 
-**Test.** [`payers/leavers_refund_goes_to_a_passing_holder`](../../known-bugs/cases/payers/leavers_refund_goes_to_a_passing_holder.py).
+**Test.** [`treasury/leavers_refund_goes_to_a_passing_holder`](../../tests/regression/cases/treasury/leavers_refund_goes_to_a_passing_holder.py).

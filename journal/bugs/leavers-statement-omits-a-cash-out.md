@@ -8,6 +8,6 @@
 
 **Fix.** The statement looks up the address that they left with.
 
-**Test.** `known-bugs/run F1259`.
+**Test.** `tests/regression/run F1259`.
 
 **Cost.** A leaver's statement reads the former addresses.

@@ -9,6 +9,6 @@
 **Fix.** The statement searches each account that the member has left under their present id, or under the one asked for. It shows a leaver's last
 address and its balance.
 
-**Test.** `known-bugs/cases/year/leavers_statement_omits_a_take_back.py`.
+**Test.** `tests/regression/cases/treasury/leavers_statement_omits_a_take_back.py`.
 
 **Cost.** Every statement reads the list of former addresses.

@@ -8,6 +8,6 @@
 
 **Fix.** Under rules 5 both hold only in their term. See [Approvals and terms](../approvals-and-terms.md).
 
-**Test.** `a_leavers_approval_of_an_upgrade_or_a_stop_does_not_return_with_them` in `crates/ledger/tests/ledger/authority/terms.rs`, and the case `engine/leavers_upgrade_approval_returns`.
+**Test.** `a_leavers_approval_of_an_upgrade_or_a_stop_does_not_return_with_them` in `crates/ledger/tests/ledger/authority/terms.rs`, and the case `treasury/leavers_upgrade_approval_returns`.
 
 **Cost, and what is left.** Any change of the board lapses all these approvals. Rules 4 keep no trace of a change that was undone, so no command can help there.

@@ -8,6 +8,6 @@
 
 **Fix.** A letter gets no likeness that a basic letter of its script has. Letting only the first letter of a script have each was tried, and parted `ԝ` from `w` for the sake of an obsolete letter.
 
-**Test.** `the_letters_of_an_alphabet_stay_apart` in `crates/treasury-types/tests/looks.rs`, and `known-bugs/run F343`.
+**Test.** `the_letters_of_an_alphabet_stay_apart` in `crates/treasury-types/tests/looks.rs`, and `tests/regression/run F343`.
 
 **Cost.** Names that differ only by such a letter, as `һ` for `h`, are two names, though they look alike. Turkish `ı` and `i` stay one, since their capitals cross.

@@ -8,7 +8,7 @@
 
 **Fix.** Any `src/lib.rs` does again, unless an inclusion that cannot be followed has `lib.rs` in one of its strings.
 
-**Test.** A row of `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, and `known-bugs/run F385`.
+**Test.** A row of `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, and `tests/regression/run F385`.
 
 **Cost, and what is left.** No cost. A name that is put together from parts, none of which is `lib.rs`, is not seen.
 

@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried yet.
 
-**Test.** [`years/like_list_is_paid_again_unwarned`](../../known-bugs/cases/years/like_list_is_paid_again_unwarned.py), which is expected to fail.
+**Test.** [`treasury/like_list_is_paid_again_unwarned`](../../tests/regression/cases/treasury/like_list_is_paid_again_unwarned.py), which is expected to fail.

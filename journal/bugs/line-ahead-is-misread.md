@@ -11,6 +11,6 @@ an officer need send anything, knew no revocations either.
 An approval that its own officer's waiting revocation would void is refused before it is sent.
 
 **Test.** `every_payment_ahead_is_counted_however_many_one_officer_has_sent` and `a_revocation_that_waits_is_counted_as_the_fund_will_count_it` in
-`crates/cli/tests/nodes/treasury/reruns.rs`, and `known-bugs/run F264`.
+`crates/cli/tests/nodes/treasury/reruns.rs`, and `tests/regression/run F264`.
 
 **Cost.** Up to three reads for each call in line, so one officer's junk now slows the others' commands, as it does their calls.

@@ -7,7 +7,7 @@ The promise is 15, and release 0.2.0 took 4.
 
 **Fix, in part.** Every chunk counts its true size, which follows from its content too. The line now takes 10 blocks. The bound on memory and its tests are unchanged.
 
-**Tests.** `the_sizes_on_a_path_are_those_of_the_chunks_that_prove_its_key` in `crates/state/tests/state/reader.rs`, and `known-bugs/run F168`.
+**Tests.** `the_sizes_on_a_path_are_those_of_the_chunks_that_prove_its_key` in `crates/state/tests/state/reader.rs`, and `tests/regression/run F168`.
 
 **Cost.** None was found.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It tries the upload's first call, and checks the sender's coins against the payout's fee.
 
-**Test.** `known-bugs/run F1139`.
+**Test.** `tests/regression/run F1139`.
 
 **Cost.** None.

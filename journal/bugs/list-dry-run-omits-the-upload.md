@@ -8,6 +8,6 @@
 
 **Fix.** It includes every call that the upload has left. Before the upload, a `--max-units` below the default is an obstacle, since nothing can try it.
 
-**Test.** `known-bugs/run F1261`.
+**Test.** `tests/regression/run F1261`.
 
 **Cost.** The dry run builds every chunk. It ignores refunds, so it may ask for more coins than the command needs.

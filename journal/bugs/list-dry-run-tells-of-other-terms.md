@@ -8,6 +8,6 @@
 
 **Fix.** For a list that is paid or wholly uploaded, it tries the approval, as the real command does.
 
-**Test.** `known-bugs/run F1260`.
+**Test.** `tests/regression/run F1260`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** A list refuses a leaver's id that a pending proposal adds at another address, with or without `--latest-holders`. The clerk waits for the approval, or writes the leaver's address. It shares its reading of proposals with `bank export`, and reads them only if a row has a leaver's id.
 
-**Test.** [`years/list_pays_the_leaver_while_her_id_passes_on`](../../known-bugs/cases/years/list_pays_the_leaver_while_her_id_passes_on.py).
+**Test.** [`treasury/list_pays_the_leaver_while_her_id_passes_on`](../../tests/regression/cases/treasury/list_pays_the_leaver_while_her_id_passes_on.py).

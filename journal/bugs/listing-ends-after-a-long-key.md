@@ -14,4 +14,4 @@ With --control the keys have 255 bytes.
 
 **Fix.** The listing begins at the longest key that `from` begins with, and passes over that key.
 
-**Test.** [`record/listing_ends_after_a_long_key`](../../known-bugs/cases/record/listing_ends_after_a_long_key.py).
+**Test.** [`ledger/listing_ends_after_a_long_key`](../../tests/regression/cases/ledger/listing_ends_after_a_long_key.py).

@@ -14,6 +14,6 @@ Default genesis. --control floods with calls that use the same units in a loop.
 
 **Fix.** Under rules 5 only the line's own module lengthens a turn, and the state keeps how far each order is ahead. The first alone would not do where one call takes a whole helping.
 
-**Test.** `fairness::a_line_that_loads_large_callees_does_not_starve_another` in the ledger, and `known-bugs/run F1078`.
+**Test.** `fairness::a_line_that_loads_large_callees_does_not_starve_another` in the ledger, and `tests/regression/run F1078`.
 
 **Cost.** One more small row of state while lines are busy.

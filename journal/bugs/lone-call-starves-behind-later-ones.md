@@ -8,4 +8,4 @@
 
 **Fix.** A call that finds its own contract locked always joins that line.
 
-**Test.** The case `lines/lone_call_starves_behind_later_ones`.
+**Test.** The case `contracts/lone_call_starves_behind_later_ones`.

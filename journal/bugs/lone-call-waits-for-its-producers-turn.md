@@ -14,4 +14,4 @@ The control sends the same crowd through only four producers.
 **Fix.** With more than 16 authors of waiting calls, the first author moves on by seven for each block, which is the least that a block serves. Each of 60 is then served within nine blocks, which
 `among_sixty_authors_of_waiting_calls_each_is_served_within_nine_blocks` checks.
 
-**Test.** [`crowds/lone_call_waits_for_its_producers_turn`](../../known-bugs/cases/crowds/lone_call_waits_for_its_producers_turn.py).
+**Test.** [`ledger/lone_call_waits_for_its_producers_turn`](../../tests/regression/cases/ledger/lone_call_waits_for_its_producers_turn.py).

@@ -8,4 +8,4 @@
 
 **Fix.** A producer on an old, empty or unproven disk dials its seeds until it has recovered. That also covers several founders that find only each other.
 
-**Test.** The case `changes/lone_founder_never_dials`, which fails on 0.4.0.
+**Test.** The case `recovery/lone_founder_never_dials`, which fails on 0.4.0.

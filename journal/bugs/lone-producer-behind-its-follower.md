@@ -16,4 +16,4 @@ A test that raced a follower's stream against its producer passed without this f
 
 **Cost.** A client's first read at a lone producer waits up to 100 ms, or for the sync under way. One whose disk takes longer than the window answers 503. At a node that feeds followers, a read with no `max_age_ms` waits for the block that is being saved.
 
-**Test.** `the_only_producer_claims_no_time…` in `crates/sim/tests/cluster/freshness.rs`, and `known-bugs/run F251`.
+**Test.** `the_only_producer_claims_no_time…` in `crates/sim/tests/cluster/freshness.rs`, and `tests/regression/run F251`.

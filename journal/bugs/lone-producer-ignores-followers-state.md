@@ -14,4 +14,4 @@ lost.
 
 **Fix.** It [mends](../mending.md) its own checkpoint with the follower's chunks. It no longer replays towards a gap, and its log names `restore` for the case that no node has them.
 
-**Test.** [`stress/lone_producer_ignores_followers_state`](../../known-bugs/cases/stress/lone_producer_ignores_followers_state.py).
+**Test.** [`recovery/lone_producer_ignores_followers_state`](../../tests/regression/cases/recovery/lone_producer_ignores_followers_state.py).

@@ -12,4 +12,4 @@ A log that has failed once now counts in the survey that follows, so it is read 
 
 **Cost.** A segment that is really damaged in the log is read again at each try, which is at least every ten minutes.
 
-**Tests.** `a_lone_producer_makes_a_lost_or_damaged_seal_again_from_the_whole` and `a_lone_producer_seals_a_segment_once_a_read_error_has_passed` in `crates/sim/tests/cluster`, and `known-bugs/run F220`.
+**Tests.** `a_lone_producer_makes_a_lost_or_damaged_seal_again_from_the_whole` and `a_lone_producer_seals_a_segment_once_a_read_error_has_passed` in `crates/sim/tests/cluster`, and `tests/regression/run F220`.

@@ -8,6 +8,6 @@
 
 **Fix.** A lone producer seals its own copy, marked as unverified.
 
-**Test.** `known-bugs/run backups/lone_producer_never_seals`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/lone_producer_never_seals`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** Those receipts stay unverified until a restore runs their blocks.

@@ -1,6 +1,6 @@
 # A lone producer that had pruned was not ready for 30 s after every start
 
-**Found by** the regression case of F5, `known-bugs/cases/edges/passing_read_error.py`, once producers waited for their share of history.
+**Found by** the regression case of F5, `tests/regression/cases/upgrade/passing_read_error.py`, once producers waited for their share of history.
 
 **Cause.** A producer is not ready until it has its share or has asked in vain for 30 s. A lone one that had deleted blocks under 0.1.0 lacks some for good, and waited though it had nobody to ask.
 

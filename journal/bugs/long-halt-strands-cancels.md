@@ -8,6 +8,6 @@
 
 **Fix.** That of [F301](top-ups-hold-back-cancels.md): sealing does not count cancels, and leaders count them by weight. A block names only 4,096 batches, so a leader [copies](cancels-hold-up-a-batch.md) the cancels that it needs from the rest.
 
-**Tests.** `a_cancel_wins_after_a_halt_that_has_left_thousands_of_tiny_batches` in `crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F303`.
+**Tests.** `a_cancel_wins_after_a_halt_that_has_left_thousands_of_tiny_batches` in `crates/sim/tests/cluster/admission/floods.rs`, and `tests/regression/run F303`.
 
 **Cost.** A producer that returns after such a halt is sent every one of those batches. With 20,000 of them the first block came at once.

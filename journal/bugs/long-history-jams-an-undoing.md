@@ -8,4 +8,4 @@
 
 **Fix.** If a chunk runs out of units, the import sends its chunks again with 4, 16 and then 64 times as many. That costs the fees of the repeats. A limit on what the register reads would have left such addresses retired.
 
-**Test.** [`doubts/long_history_jams_an_undoing`](../../known-bugs/cases/doubts/long_history_jams_an_undoing.py).
+**Test.** [`treasury/long_history_jams_an_undoing`](../../tests/regression/cases/treasury/long_history_jams_an_undoing.py).

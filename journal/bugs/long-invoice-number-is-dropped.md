@@ -14,4 +14,4 @@ next invoice it says that the same reference was paid already. With --control th
 
 **Why it stays open.** 0.4.0 ends its links with any 16 hex digits, so it can make this very link for the reference "INV". No rule can read both rightly. Keeping the digits when none is a letter would give a wrong reference to one old code in 1,845, and printed codes cannot be changed. A shop's own link can: `INV%2F2027010900000001` keeps its whole reference.
 
-**Test.** [`pages/long_invoice_number_is_dropped`](../../known-bugs/cases/pages/long_invoice_number_is_dropped.py).
+**Test.** [`console/long_invoice_number_is_dropped`](../../tests/regression/cases/console/long_invoice_number_is_dropped.py).

@@ -8,4 +8,4 @@
 
 **Fix.** The page ends before the first event that finds no room, and the next page begins with it.
 
-**Test.** `known-bugs/run F1210`.
+**Test.** `tests/regression/run F1210`.

@@ -13,4 +13,4 @@ that.
 
 **Fix.** The age comes from the times of the blocks. If the node cannot say, the payment counts as recent.
 
-**Test.** [`series/longer_blocks_age_a_payment`](../../known-bugs/cases/series/longer_blocks_age_a_payment.py).
+**Test.** [`api/longer_blocks_age_a_payment`](../../tests/regression/cases/api/longer_blocks_age_a_payment.py).

@@ -23,11 +23,11 @@ more final block, even with `--wait none`.
 reading pointed out that people write few of them. So before a new name is paid, the command looks up the 200 likeliest: spaces where letters
 meet digits or signs, a space or two inside words, `ß` and the final sigma. That is up to 400 more reads, 16 at a time.
 `a_name_that_an_earlier_release_paid_is_found_in_its_usual_spellings` shows it. An old name with several spaces inside its letters, a ligature,
-Greek accents or other quotation marks is still found only as it was written. `known-bugs/cases/admitted/old_rare_spelling_pays_twice.py` shows that.
+Greek accents or other quotation marks is still found only as it was written. `tests/regression/cases/upgrade/old_rare_spelling_pays_twice.py` shows that.
 
 **In the treasury** the fund and the ballots compare a `skeleton` of each id and choice, without spacing, capitals, ligatures or styled letters, and the move to rules 3 enters every
 old id again. Full NFKC was tried first, and made the fund 276 KB, which is over the limit of a module. A table written out in code
-followed, and missed too much: see [F263](more-lookalikes-pay-twice.md). `known-bugs/cases/treasury/lookalike_ids_pay_twice.py` and `no_new_id_may_look_like…` in `crates/treasury/tests/sandbox/upgrade.rs` show it.
+followed, and missed too much: see [F263](more-lookalikes-pay-twice.md). `tests/regression/cases/treasury/lookalike_ids_pay_twice.py` and `no_new_id_may_look_like…` in `crates/treasury/tests/sandbox/upgrade.rs` show it.
 
 **Ended for new payments** by [payment-names.md](../payment-names.md): a new name is plain ASCII. The rare spellings of what 0.2.0 paid cannot be found, as is argued there, and docs/reference/limits.md says so.
 Their case is a `limit` in the table. The tests named above were rewritten, as `what_the_third_release_paid_is_found_by_its_stubs` and its neighbours.

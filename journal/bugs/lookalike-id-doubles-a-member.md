@@ -9,6 +9,6 @@
 **Fix.** A joiner with no address is compared with every id of the register by `people::spelling`, which keeps only an id's words and numbers. Leavers
 are compared by the same function. `1-23` and `12-3` stay apart.
 
-**Test.** `known-bugs/cases/year/lookalike_id_doubles_a_member.py`.
+**Test.** `tests/regression/cases/treasury/lookalike_id_doubles_a_member.py`.
 
 **Cost.** A sheet with such a joiner reads the whole register.

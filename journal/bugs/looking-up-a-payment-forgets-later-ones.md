@@ -8,4 +8,4 @@
 
 **Fix.** It keeps the notes of the last 64 places, so showing one forgets no other.
 
-**Test.** [`payers/looking_up_a_payment_forgets_later_ones`](../../known-bugs/cases/payers/looking_up_a_payment_forgets_later_ones.py).
+**Test.** [`api/looking_up_a_payment_forgets_later_ones`](../../tests/regression/cases/api/looking_up_a_payment_forgets_later_ones.py).

@@ -10,7 +10,7 @@ An independent, model-run test of the upgrade and the engine found it.
 
 **Wrong guess.** Reading single receipts from more blocks would not do: a run of lookups decodes the block anyway, and the other routes always do.
 
-**Tests.** `many_requests_hold_one_copy_of_a_large_block_at_a_time`, and `known-bugs/run F170`. The script now has the release of rules 2 make the blocks, since its set-up no longer ends in time under rules 3. With the fix its twelve lookups are answered at a peak of 976 MB.
+**Tests.** `many_requests_hold_one_copy_of_a_large_block_at_a_time`, and `tests/regression/run F170`. The script now has the release of rules 2 make the blocks, since its set-up no longer ends in time under rules 3. With the fix its twelve lookups are answered at a peak of 976 MB.
 
 **Cost.** Reads of blocks that are not cached use one core between them, and wait behind a request that uses a large block. That has not been timed. Lookups in cached blocks of up to 16 MiB take no turn.
 

@@ -9,4 +9,4 @@ winner's. But a long call can be named from the state, or from its last receipt,
 
 **Fix.** Without every block since the winner's first, the node answers 410. Sending the loser again still gives `nonce_used`, and names the winner.
 
-**Test.** `known-bugs/cases/clients/loser_fails_at_two_heights.py`, and the oracle of `crates/index/src/tests.rs`, which had the same fault.
+**Test.** `tests/regression/cases/ledger/loser_fails_at_two_heights.py`, and the oracle of `crates/index/src/tests.rs`, which had the same fault.

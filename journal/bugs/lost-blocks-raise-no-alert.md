@@ -13,4 +13,4 @@ reads that metric. So nobody is told while a backup could still bring them back.
 **Fix.** The new `marrowgate_missing_blocks` pages after two minutes, and a share that is lacking for an hour raises a ticket. `deploy/alerts-test.yml` tries both.
 Health stays 200, since every producer lacks the same blocks, and a balancer would otherwise take them all out.
 
-**Test.** [`stress/lost_blocks_raise_no_alert`](../../known-bugs/cases/stress/lost_blocks_raise_no_alert.py).
+**Test.** [`backup/lost_blocks_raise_no_alert`](../../tests/regression/cases/backup/lost_blocks_raise_no_alert.py).

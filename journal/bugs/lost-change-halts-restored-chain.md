@@ -8,7 +8,7 @@
 
 **Fix.** A producer that recovers with `--trust-disk` saves its epoch in `gone-back`. While its disk is sound and it is in that epoch, it takes later handovers only from a node that has a seat on either branch.
 
-**Test.** The case `changes/lost_change_halts_restored_chain`, which fails on 0.4.0.
+**Test.** The case `recovery/lost_change_halts_restored_chain`, which fails on 0.4.0.
 
 **Other ways.** Distrusting every follower would strand a founder whose colleagues have all been replaced. Distrusting them while blocks are being made would let a rolled-back lone founder run a second chain beside the real one.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A producer that has slept through the replacement of all its colleagues learns of them from a follower only once that has caught up.
 
-**Test.** [`branching/lost_change_reaches_a_producer_second_hand`](../../known-bugs/cases/branching/lost_change_reaches_a_producer_second_hand.py).
+**Test.** [`recovery/lost_change_reaches_a_producer_second_hand`](../../tests/regression/cases/recovery/lost_change_reaches_a_producer_second_hand.py).

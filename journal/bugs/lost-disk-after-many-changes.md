@@ -8,6 +8,6 @@
 
 **Fix.** A producer whose known committee makes no blocks reads a stranger that names a later epoch at 512 KiB/s.
 
-**Test.** The case `changes/lost_disk_after_many_changes`, which fails on 0.4.0.
+**Test.** The case `recovery/lost_disk_after_many_changes`, which fails on 0.4.0.
 
 **Other ways.** Smaller messages would not help against senders of 0.4.0. The full pace, or keeping such links, would give much to anyone who merely names a later epoch.

@@ -8,4 +8,4 @@
 
 **Fix.** That is believed only if the rest fill over half of the room.
 
-**Test.** [`crossings/lost_entries_pass_for_pruned`](../../known-bugs/cases/crossings/lost_entries_pass_for_pruned.py).
+**Test.** [`backup/lost_entries_pass_for_pruned`](../../tests/regression/cases/backup/lost_entries_pass_for_pruned.py).

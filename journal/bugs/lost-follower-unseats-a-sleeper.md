@@ -8,4 +8,4 @@
 
 **Open.** Such a producer cannot tell the branches apart until it hears a colleague. It would have to give a believed change up again then.
 
-**Test.** [`strays/lost_follower_unseats_a_sleeper`](../../known-bugs/cases/strays/lost_follower_unseats_a_sleeper.py), which is expected to fail.
+**Test.** [`recovery/lost_follower_unseats_a_sleeper`](../../tests/regression/cases/recovery/lost_follower_unseats_a_sleeper.py), which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** An unproven disk gets that verdict too. Its record carries the other doubt, so it still seeks the chain among followers.
 
-**Test.** The case `starts/lost_mark_hides_a_lost_block`, which fails without the fix.
+**Test.** The case `recovery/lost_mark_hides_a_lost_block`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** It keeps the notes of the last 64 places, and knows each payment by its transaction. Trusting every lower place was rejected, since a restore can give those to another machine too.
 
-**Test.** [`payers/lost_payment_is_taken_for_an_earlier_one`](../../known-bugs/cases/payers/lost_payment_is_taken_for_an_earlier_one.py).
+**Test.** [`api/lost_payment_is_taken_for_an_earlier_one`](../../tests/regression/cases/api/lost_payment_is_taken_for_an_earlier_one.py).

@@ -8,4 +8,4 @@
 
 **Fix.** It now always finds the series' end on the chain, and walks back until it meets the very transaction that it has shown. That also replaces the search for a gap, from F1906. A long series takes some tens of reads.
 
-**Test.** [`desks/lost_place_hides_anothers_payment`](../../known-bugs/cases/desks/lost_place_hides_anothers_payment.py).
+**Test.** [`api/lost_place_hides_anothers_payment`](../../tests/regression/cases/api/lost_place_hides_anothers_payment.py).

@@ -14,4 +14,4 @@ final.
 
 **Fix.** Of such a message, only the restart is checked. That alone would stop the node at every start, since its own blocks bring the overruled change back. So it first saves the restart, which takes the change's place once its hash is accepted.
 
-**Test.** [`upkeep/lost_producer_misses_the_restart`](../../known-bugs/cases/upkeep/lost_producer_misses_the_restart.py).
+**Test.** [`recovery/lost_producer_misses_the_restart`](../../tests/regression/cases/recovery/lost_producer_misses_the_restart.py).

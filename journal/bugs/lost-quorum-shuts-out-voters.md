@@ -10,4 +10,4 @@
 
 **Cost.** A program that sends no `max_age_ms` must look at the mark, as it must in a halt. Commands still refuse, and name `at=confirmed`.
 
-**Tests.** `a_final_state_that_stays_in_doubt_is_stale…` in `crates/http/src/freshness.rs`, and `known-bugs/run F281`.
+**Tests.** `a_final_state_that_stays_in_doubt_is_stale…` in `crates/http/src/freshness.rs`, and `tests/regression/run F281`.

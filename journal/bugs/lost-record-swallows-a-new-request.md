@@ -12,4 +12,4 @@ With --control Ada asks for 101.
 
 **Fix.** The fund stamps each request with its nonce and the time at which a block first held it, and records hold that stamp. On the modules of 0.4.0 the command asks. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`moves/lost_record_swallows_a_new_request`](../../known-bugs/cases/moves/lost_record_swallows_a_new_request.py).
+**Test.** [`treasury/lost_record_swallows_a_new_request`](../../tests/regression/cases/treasury/lost_record_swallows_a_new_request.py).

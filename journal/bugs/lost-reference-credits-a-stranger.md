@@ -8,7 +8,7 @@
 
 **Fix.** A lost run's record stays beside the details. A run with any of its numbers gets longer references, and its seal says so. `bank return` takes only what the run's own file has.
 
-**Test.** `known-bugs/run F1254`. It also credits a longer reference.
+**Test.** `tests/regression/run F1254`. It also credits a longer reference.
 
 **Wrong guess.** The fix of F1095 made only the message id new.
 

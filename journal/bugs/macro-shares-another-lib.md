@@ -8,7 +8,7 @@
 
 **Fix.** Such a `path` is looked for where the compiler looks. Counting only the project's own root caused F385, whose fix replaced that part.
 
-**Test.** Two rows of `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, of which the first was seen to fail, and `known-bugs/run F368`.
+**Test.** Two rows of `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, of which the first was seen to fail, and `tests/regression/run F368`.
 
 **Cost, and what is left.** No cost. A macro that takes the word `path` itself as an argument, as in `#[$key = "book.rs"]`, still hides a module. Counting every such word would refuse sound projects that have a variable of that name.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It does, and lists only from its own manifest on. A reader whose manifest has been deleted under it asks for the next.
 
-**Test.** `known-bugs/run backups/manifests_pile_up`, which shows the bug on 0.4.0. `backups/released_backups_carry_on` sees that those of 0.4.0 are still cleared at a start.
+**Test.** `tests/regression/run backup/manifests_pile_up`, which shows the bug on 0.4.0. `backup/released_backups_carry_on` sees that those of 0.4.0 are still cleared at a start.
 
 **Cost, and what is left.** One more deletion for each commit.

@@ -14,6 +14,6 @@ The first fix took whole batches of cancels along, and left cancels among the ur
 [F302](cancels-hold-up-a-batch.md), and left [F303](long-halt-strands-cancels.md). Now cancels are a kind of their own, which only admission bounds, and a leader copies the single cancels that its block needs.
 
 **Tests.** `every_cancel_that_a_node_takes_in_a_halt_wins_though_they_fill_several_blocks` in `crates/sim/tests/cluster/admission/floods.rs`,
-`a_batch_takes_its_cancels_along_and_costs_no_other_author_its_share` in `crates/replica/src/batches/tests.rs`, and `known-bugs/run F169`.
+`a_batch_takes_its_cancels_along_and_costs_no_other_author_its_share` in `crates/replica/src/batches/tests.rs`, and `tests/regression/run F169`.
 
 **Cost.** While it holds any cancel, a leader looks up each transaction that it proposes. See F301 and F302 for the rest.

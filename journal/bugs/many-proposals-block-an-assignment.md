@@ -11,4 +11,4 @@ has 5,000, so it passes. Here a clerk has proposed 260 small payments. With --co
 
 **Fix.** None has been tried yet.
 
-**Test.** [`assigns/many_proposals_block_an_assignment`](../../known-bugs/cases/assigns/many_proposals_block_an_assignment.py), which is expected to fail.
+**Test.** [`treasury/many_proposals_block_an_assignment`](../../tests/regression/cases/treasury/many_proposals_block_an_assignment.py), which is expected to fail.

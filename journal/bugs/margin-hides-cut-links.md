@@ -8,6 +8,6 @@
 
 **Fix.** Each producer's status names those that it does not hear. The producer with the most cut links is left out of the margin as `split`, until all the rest are linked.
 
-**Test.** `the_margin_counts_links_that_are_cut_between_other_producers`, and `known-bugs/run F132`.
+**Test.** `the_margin_counts_links_that_are_cut_between_other_producers`, and `tests/regression/run F132`.
 
 **Cost.** Four bytes in each status, and two for each producer that is not heard. The margin errs on the low side, and a liar can lower it by one.

@@ -8,4 +8,4 @@
 
 **Fix.** `sign_marked` leaves that one action unmarked, as `sign_with_mark` does. It moves nothing, so a rerun needs no protection.
 
-**Test.** [`cells/members_empty_transfer_reads_as_a_stub`](../../known-bugs/cases/cells/members_empty_transfer_reads_as_a_stub.py).
+**Test.** [`treasury/members_empty_transfer_reads_as_a_stub`](../../tests/regression/cases/treasury/members_empty_transfer_reads_as_a_stub.py).

@@ -8,4 +8,4 @@
 
 **Fix.** They stand behind the guard that follows `at`.
 
-**Test.** `known-bugs/run F1109`.
+**Test.** `tests/regression/run F1109`.

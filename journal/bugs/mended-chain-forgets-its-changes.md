@@ -15,4 +15,4 @@ panic in health.rs. One more restart cures it. With --control there are only two
 
 **Cost.** The file grows with each change, and is written whole at each change and start.
 
-**Test.** [`salvage/mended_chain_forgets_its_changes`](../../known-bugs/cases/salvage/mended_chain_forgets_its_changes.py).
+**Test.** [`backup/mended_chain_forgets_its_changes`](../../tests/regression/cases/backup/mended_chain_forgets_its_changes.py).

@@ -10,4 +10,4 @@
 
 **Cost.** A parcel that is put back does not enter the manifest again. `restore` reads it as it does any parcel that no manifest names, with no checksum.
 
-**Test.** [`shelves/mended_parcel_is_deleted`](../../known-bugs/cases/shelves/mended_parcel_is_deleted.py).
+**Test.** [`backup/mended_parcel_is_deleted`](../../tests/regression/cases/backup/mended_parcel_is_deleted.py).

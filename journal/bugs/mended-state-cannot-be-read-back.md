@@ -10,4 +10,4 @@
 
 **Cost.** F2177 is open again. This case asks only that a restore finishes, not that the node then goes on.
 
-**Test.** [`shelves/mended_state_cannot_be_read_back`](../../known-bugs/cases/shelves/mended_state_cannot_be_read_back.py).
+**Test.** [`backup/mended_state_cannot_be_read_back`](../../tests/regression/cases/backup/mended_state_cannot_be_read_back.py).

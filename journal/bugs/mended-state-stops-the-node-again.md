@@ -8,4 +8,4 @@
 
 **Fix.** An unreadable copy leaves the index once its twin has been read. A marking that fails is tried once more, with whole hashes.
 
-**Test.** The case `stress/mended_state_stops_the_node_again`, which fails on 0.4.0.
+**Test.** The case `recovery/mended_state_stops_the_node_again`, which fails on 0.4.0.

@@ -8,4 +8,4 @@
 
 **Fix.** Before each write it lets go of all but the listed checkpoints, and afterwards it prunes if that is due.
 
-**Test.** The case `stress/mending_state_fills_the_disk`, which fails on 0.4.0.
+**Test.** The case `recovery/mending_state_fills_the_disk`, which fails on 0.4.0.

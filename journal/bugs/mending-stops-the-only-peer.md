@@ -8,6 +8,6 @@
 
 **Fix.** Each of two producers replays its history too, as for [F1276](reads-stop-both-producers.md).
 
-**Test.** The case `starts/mending_stops_the_only_peer`, which fails on 0.4.0.
+**Test.** The case `recovery/mending_stops_the_only_peer`, which fails on 0.4.0.
 
 **Left.** A node that meets damage in its own work still stops. If that befalls every one of four or more producers, none has a state to offer, and the chain needs a `restore`.

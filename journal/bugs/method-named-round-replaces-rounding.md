@@ -16,4 +16,4 @@ With --control the method is named `next_round`.
 
 **Cost.** A module with such a method needs `contract build`. `contract deploy` refuses one from plain `cargo build`, and says so.
 
-**Test.** [`authors/method_named_round_replaces_rounding`](../../known-bugs/cases/authors/method_named_round_replaces_rounding.py).
+**Test.** [`contracts/method_named_round_replaces_rounding`](../../tests/regression/cases/contracts/method_named_round_replaces_rounding.py).

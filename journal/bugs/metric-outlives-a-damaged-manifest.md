@@ -8,6 +8,6 @@
 
 **Fix.** Each check reads back the last manifest. If that is damaged, the metric is 0 and the node puts another.
 
-**Test.** `known-bugs/run copies/metric_outlives_a_damaged_manifest`.
+**Test.** `tests/regression/run backup/metric_outlives_a_damaged_manifest`.
 
 **Cost, and what is left.** One more request in each check.

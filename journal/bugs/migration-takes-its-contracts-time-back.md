@@ -8,4 +8,4 @@
 
 **Fix.** That is now done where both kinds of call begin to run.
 
-**Test.** [`clocks/migration_takes_its_contracts_time_back`](../../known-bugs/cases/clocks/migration_takes_its_contracts_time_back.py).
+**Test.** [`contracts/migration_takes_its_contracts_time_back`](../../tests/regression/cases/contracts/migration_takes_its_contracts_time_back.py).

@@ -11,4 +11,4 @@ With --control the row is in a whole sheet.
 
 **Fix.** The check is made where the row meets the register, so it covers each row that adds an id, and spares a member who has such an id already.
 
-**Test.** [`rows/missing_id_joins_by_changes`](../../known-bugs/cases/rows/missing_id_joins_by_changes.py).
+**Test.** [`treasury/missing_id_joins_by_changes`](../../tests/regression/cases/treasury/missing_id_joins_by_changes.py).

@@ -12,6 +12,6 @@ is that snapshot, and the first branch counts twice. With --control the call ope
 
 **Fix.** For a call that pins rules 5 they are numbered from 257, which is past any that the SDK can name. So deployed modules are mended too.
 
-**Test.** The cases of `BadHandle` in the ledger's `tests/ledger/host.rs`, and `known-bugs/run F1212`.
+**Test.** The cases of `BadHandle` in the ledger's `tests/ledger/host.rs`, and `tests/regression/run F1212`.
 
 **Cost.** A hand-written module that guesses an opened store's number, instead of using the one returned, now fails.

@@ -8,7 +8,7 @@
 
 **Fix.** Numbers with decimals count, for cells with as many. One with a fraction is never the end of the shares, which are whole. The message no longer begins by advising to drop the comma.
 
-**Test.** `a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read`, and `known-bugs/run F158`.
+**Test.** `a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read`, and `tests/regression/run F158`.
 
 **Cost.** None.
 

@@ -16,7 +16,7 @@ only letters of one case are compared, only with Latin ones, and a test keeps th
 another Latin one than its capital does, as `ν` like `v`, goes with its capital.
 
 **Test.** `crates/treasury-types/tests/looks.rs`, `so_are_those_in_other_quotation_marks_compatible_forms_or_alphabets` in
-`crates/treasury/tests/sandbox/upgrade.rs`, and `known-bugs/run F263`.
+`crates/treasury/tests/sandbox/upgrade.rs`, and `tests/regression/run F263`.
 
 **Cost.** The fund and the ballots grow by 3 KB, which is one unit of a vote. My first look-up overran the 4,000 units that 0.2.0 prepays for the
 largest ballot. It now takes up to 3,300 in 16 kinds of text, where the old one took 3,600. A transfer whose name has a quotation mark waits for one more final block.

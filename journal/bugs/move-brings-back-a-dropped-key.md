@@ -8,4 +8,4 @@
 
 **Fix.** A change that rules 4 held to be due at the time of the move stays due.
 
-**Test.** `known-bugs/cases/disputes/move_brings_back_a_dropped_key.py`.
+**Test.** `tests/regression/cases/ledger/move_brings_back_a_dropped_key.py`.

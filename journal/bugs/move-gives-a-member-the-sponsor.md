@@ -8,4 +8,4 @@
 
 **Fix.** It refuses such an address.
 
-**Test.** [`years/move_gives_a_member_the_sponsor`](../../known-bugs/cases/years/move_gives_a_member_the_sponsor.py).
+**Test.** [`treasury/move_gives_a_member_the_sponsor`](../../tests/regression/cases/treasury/move_gives_a_member_the_sponsor.py).

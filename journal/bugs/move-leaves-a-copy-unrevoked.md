@@ -13,4 +13,4 @@ over the account. With --control the chain moves before Ann begins.
 
 **Fix.** An approval with the mark 0 goes by its motion's date, and the move to rules 5 begins a term. So the copy fails whether or not anyone revokes it. See [Dated approvals](../dated-approvals.md).
 
-**Test.** [`motions/move_leaves_a_copy_unrevoked`](../../known-bugs/cases/motions/move_leaves_a_copy_unrevoked.py), and `no_approval_that_was_signed_under_rules_4_counts_under_rules_5`.
+**Test.** [`ledger/move_leaves_a_copy_unrevoked`](../../tests/regression/cases/ledger/move_leaves_a_copy_unrevoked.py), and `no_approval_that_was_signed_under_rules_4_counts_under_rules_5`.

@@ -13,4 +13,4 @@ before the bid, and with --stay it never moves.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`trusts/move_makes_a_routed_bid_late`](../../known-bugs/cases/trusts/move_makes_a_routed_bid_late.py), which is expected to fail.
+**Test.** [`contracts/move_makes_a_routed_bid_late`](../../tests/regression/cases/contracts/move_makes_a_routed_bid_late.py), which is expected to fail.

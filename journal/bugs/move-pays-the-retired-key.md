@@ -8,4 +8,4 @@
 
 **Fix.** `move`, `import` and `approve` refuse to change an address while a payout runs, and say how much it would get and how to stop the payout. They look again afterwards, and fail if one began meanwhile. See [Calls that carry their context](../calls-with-context.md).
 
-**Test.** `known-bugs/run F470`.
+**Test.** `tests/regression/run F470`.

@@ -17,7 +17,7 @@ nowhere, and notes the address in the member's `Past`, which is then enough.
 
 **Test.** `the_first_release_left_one_record_of_stories_in_which_a_row_is_two_different_members` and
 `officers_give_a_moved_and_corrected_member_their_past_by_a_move_to_the_old_address_and_back` in
-`crates/treasury/tests/sandbox/heritage.rs`. `known-bugs/run F193` shows what is left.
+`crates/treasury/tests/sandbox/heritage.rs`. `tests/regression/run F193` shows what is left.
 
 **Cost.** A member can have only one such address at a time.
 

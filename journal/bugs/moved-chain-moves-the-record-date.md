@@ -13,4 +13,4 @@ members cannot be paid. The refusal under rules 4 no longer suggests that the mo
 
 **Limit.** The check is the commands', not the fund's, and `ballot open` has none.
 
-**Test.** [`stamps/moved_chain_moves_the_record_date`](../../known-bugs/cases/stamps/moved_chain_moves_the_record_date.py).
+**Test.** [`treasury/moved_chain_moves_the_record_date`](../../tests/regression/cases/treasury/moved_chain_moves_the_record_date.py).

@@ -8,7 +8,7 @@
 
 **Fix.** `standing` shows the row that the dividends of a statement show, with its vote. A refusal for this doubt says so, and names the two moves that end it.
 
-**Test.** `a_move_that_an_import_has_followed_gives_no_vote_until_the_officers_confirm_it`, and `known-bugs/run F344`. The model tests excuse a missing standing
+**Test.** `a_move_that_an_import_has_followed_gives_no_vote_until_the_officers_confirm_it`, and `tests/regression/run F344`. The model tests excuse a missing standing
 no longer, and two of them fail without the fix. The stories of the register now try the vote, where they took the standing for it.
 
 **What is left.** Her waiting vote is still refused, since to take it would let a newcomer cast another's: see [F200](reused-id-after-a-move.md). The script shows that with `--lost`.

@@ -15,4 +15,4 @@ fails, so the chain stands still although a majority is linked.
 
 **Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
-**Test.** [`jumps/moved_sleeper_ignores_its_new_colleagues`](../../known-bugs/cases/jumps/moved_sleeper_ignores_its_new_colleagues.py), which is expected to fail.
+**Test.** [`recovery/moved_sleeper_ignores_its_new_colleagues`](../../tests/regression/cases/recovery/moved_sleeper_ignores_its_new_colleagues.py), which is expected to fail.

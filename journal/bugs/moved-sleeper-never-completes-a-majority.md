@@ -13,4 +13,4 @@ good. Its log's advice is then followed. With --control the homes were never mov
 
 **Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
-**Test.** [`jumps/moved_sleeper_never_completes_a_majority`](../../known-bugs/cases/jumps/moved_sleeper_never_completes_a_majority.py), which is expected to fail.
+**Test.** [`recovery/moved_sleeper_never_completes_a_majority`](../../tests/regression/cases/recovery/moved_sleeper_never_completes_a_majority.py), which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** A moving line gets a clock at zero, which each call that it runs brings up to date. The time of its first direct call would have made timely relayed calls ahead of that late.
 
-**Test.** [`clocks/moving_line_gets_no_clock`](../../known-bugs/cases/clocks/moving_line_gets_no_clock.py).
+**Test.** [`contracts/moving_line_gets_no_clock`](../../tests/regression/cases/contracts/moving_line_gets_no_clock.py).

@@ -8,6 +8,6 @@
 
 **Fix.** It asks the tree that it has just written, whose path is in memory.
 
-**Test.** `known-bugs/run F313`. No root changes, which the property test of `crates/ledger/src/rows.rs` holds.
+**Test.** `tests/regression/run F313`. No root changes, which the property test of `crates/ledger/src/rows.rs` holds.
 
 **Cost, and what is left.** It costs nothing. The script allows a block 4 s, and passed on a quieter machine, but on a busy one three runs took 4.1 to 4.6 s. A path of 12 branches still weighs as one of 5.

@@ -10,4 +10,4 @@ An independent, model-run test of recent fixes found it. The fix of F293 had cau
 
 **Cost.** None.
 
-**Tests.** `crates/sim/tests/cluster/seeds.rs`, and `known-bugs/run F332`. The script is a race: on a loaded machine it failed in one of three runs without the fix, and in none of three with it.
+**Tests.** `crates/sim/tests/cluster/seeds.rs`, and `tests/regression/run F332`. The script is a race: on a loaded machine it failed in one of three runs without the fix, and in none of three with it.

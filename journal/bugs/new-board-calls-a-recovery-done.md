@@ -8,4 +8,4 @@
 
 **Fix.** It tries every term so far.
 
-**Test.** `known-bugs/run F427`.
+**Test.** `tests/regression/run F427`.

@@ -11,9 +11,9 @@ Every disk would then hold just what it holds after a harmless power cut. A rule
 
 **Fix.** None for the wait. An unproven producer now logs that all the others are up, that waiting will not help, and what to do.
 
-**Test.** The case `starts/new_disk_and_lost_marks_deadlock` is expected to fail. `unproven_disks_beside_an_empty_one_say_that_waiting_will_not_help` builds the harmful past and checks the message.
+**Test.** The case `recovery/new_disk_and_lost_marks_deadlock` is expected to fail. `unproven_disks_beside_an_empty_one_say_that_waiting_will_not_help` builds the harmful past and checks the message.
 
 **Checked** by a model that had not written the argument. It holds: the sound producer may have been cut off before the others' last blocks, and no disk would show that.
 Doubtful disks that are a majority but no final quorum may have confirmed blocks in the same way. Fewer need no operator, as `an_empty_disk_and_lost_marks_need_no_operator_while_they_are_no_majority` shows.
 
-**Left.** The same argument applies to a final quorum of lost marks beside one sound producer that was down, and there the chain does go on. `disks/sound_homes_without_marks_go_on` demands that.
+**Left.** The same argument applies to a final quorum of lost marks beside one sound producer that was down, and there the chain does go on. `recovery/sound_homes_without_marks_go_on` demands that.

@@ -8,6 +8,6 @@
 
 **Fix.** They are joined by the member's number, which is read from the fund's storage.
 
-**Test.** `known-bugs/run F1140`.
+**Test.** `tests/regression/run F1140`.
 
 **Cost.** An export reads every stored cash-out once more.

@@ -8,4 +8,4 @@
 
 **Fix.** A refund follows one move by itself, and never a second. So a member who has rightly moved twice since their request needs an officer's word too.
 
-**Test.** [`doubts/new_key_ends_a_doubt`](../../known-bugs/cases/doubts/new_key_ends_a_doubt.py).
+**Test.** [`treasury/new_key_ends_a_doubt`](../../tests/regression/cases/treasury/new_key_ends_a_doubt.py).

@@ -15,4 +15,4 @@ With --control the follower has caught up first.
 
 **Fix.** Every refusal that rests on state waits for the blocks that were confirmed when the request came. If any has come, the replica judges the transaction again (`submit/rejudge.rs`). That replaces the comparison of balances. It costs such a refusal up to half a second, and every submission a copy of its transactions in memory.
 
-**Test.** [`record/new_key_is_denied`](../../known-bugs/cases/record/new_key_is_denied.py).
+**Test.** [`ledger/new_key_is_denied`](../../tests/regression/cases/ledger/new_key_is_denied.py).

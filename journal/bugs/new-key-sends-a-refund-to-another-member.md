@@ -8,4 +8,4 @@
 
 **Fix.** The fund no longer guesses. Where two people could be meant, it refuses until the office has said who is: see [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`payers/new_key_sends_a_refund_to_another_member`](../../known-bugs/cases/payers/new_key_sends_a_refund_to_another_member.py).
+**Test.** [`treasury/new_key_sends_a_refund_to_another_member`](../../tests/regression/cases/treasury/new_key_sends_a_refund_to_another_member.py).

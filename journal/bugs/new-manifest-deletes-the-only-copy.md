@@ -8,6 +8,6 @@
 
 **Fix.** Such objects are deleted only while the last check has found the backup whole.
 
-**Test.** [`copies/new_manifest_deletes_the_only_copy`](../../known-bugs/cases/copies/new_manifest_deletes_the_only_copy.py).
+**Test.** [`backup/new_manifest_deletes_the_only_copy`](../../tests/regression/cases/backup/new_manifest_deletes_the_only_copy.py).
 
 **Cost, and what is left.** They take up room for as long as the backup is damaged.

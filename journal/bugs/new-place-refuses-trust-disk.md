@@ -8,6 +8,6 @@
 
 **Fix.** The refusal stays, since nothing tells a new place from an unmounted volume. The advice is to remove `backup.to` for that start, and to name a new place for a later one. Trusting a missing folder beside the home was rejected: a rebuilt machine may lack a mount point such as `/backups`.
 
-**Test.** `known-bugs/run copies/new_place_refuses_trust_disk`. It follows the advice that the refusal gives, and demands that a new backup then begins.
+**Test.** `tests/regression/run backup/new_place_refuses_trust_disk`. It follows the advice that the refusal gives, and demands that a new backup then begins.
 
 **Cost, and what is left.** The producer has no backup until its next start.

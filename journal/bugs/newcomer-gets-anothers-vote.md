@@ -12,7 +12,7 @@ for members whom 0.2.0 had moved, since `take_over` skipped its departures.
 `take_over` now reads the departures of 0.2.0 too, and takes each member's earliest for where 0.1.0 left them.
 
 **Test.** `a_newcomer_with_a_corrected_members_old_id_has_no_past_when_the_second_release_has_moved_them` in
-`crates/treasury/tests/sandbox/heritage.rs`, and `known-bugs/run F194`. The model had missed it because its stories held no
+`crates/treasury/tests/sandbox/heritage.rs`, and `tests/regression/run F194`. The model had missed it because its stories held no
 corrected id under 0.1.0 and never crossed both releases. `crates/treasury/tests/model/heritage.rs` tells such stories. It
 failed without the fix, and passes 30,000 seeds with it. It also found [F200](reused-id-after-a-move.md).
 

@@ -8,6 +8,6 @@
 
 **Fix.** Every new address is in doubt until the importer vouches for it. See [who a row is](../who-a-row-is.md).
 
-**Test.** `known-bugs/run F1007`, and `each_row_is_taken_for_its_real_person_or_the_sheet_is_refused`.
+**Test.** `tests/regression/run F1007`, and `each_row_is_taken_for_its_real_person_or_the_sheet_is_refused`.
 
 **Cost.** Every script that changes an address by `import` needs `--same-people`.

@@ -8,4 +8,4 @@
 
 **Fix.** Neither is shown the row, and both are told that it is unknown. See [Calls that carry their context](../calls-with-context.md).
 
-**Test.** `known-bugs/run F386`.
+**Test.** `tests/regression/run F386`.

@@ -8,4 +8,4 @@
 
 **Fix.** Every node is given them. One that never votes leaves an empty file there.
 
-**Test.** The case `changes/newcomer_keeps_no_marks`, which fails on 0.4.0.
+**Test.** The case `recovery/newcomer_keeps_no_marks`, which fails on 0.4.0.

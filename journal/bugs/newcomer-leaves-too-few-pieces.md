@@ -10,4 +10,4 @@
 
 **Cost.** Adding a producer while another is down or rebuilding may wait until the others have read the whole history, and their spares stay.
 
-**Test.** [`returns/newcomer_leaves_too_few_pieces`](../../known-bugs/cases/returns/newcomer_leaves_too_few_pieces.py).
+**Test.** [`recovery/newcomer_leaves_too_few_pieces`](../../tests/regression/cases/recovery/newcomer_leaves_too_few_pieces.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Seeds are judged once the data is open, by the latest committee that it knows.
 
-**Test.** The case `changes/newcomer_will_not_start_without_seeds`, which fails on 0.4.0.
+**Test.** The case `consensus/newcomer_will_not_start_without_seeds`, which fails on 0.4.0.
 
 **Cost.** A removed founder is now a follower for this check too, and so needs a seed.

@@ -12,4 +12,4 @@ is asked for chunks. Restarts do not help. With --control the founders keep thei
 
 **Fix.** A producer saves every handover. A disk of 0.4.0 gets them all with its first vote under this release.
 
-**Test.** [`salvage/newcomers_never_mend_each_other`](../../known-bugs/cases/salvage/newcomers_never_mend_each_other.py).
+**Test.** [`backup/newcomers_never_mend_each_other`](../../tests/regression/cases/backup/newcomers_never_mend_each_other.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Under rules 5 the tries have no limit, but grow rarer. See [Waiting for a callee's upgrade](../blocked-calls.md).
 
-**Test.** `calls::blocked::a_call_outwaits_any_number_of_upgrades_for_its_usual_fee_and_fills_no_blocks_meanwhile` in the ledger, and `known-bugs/run F1549`.
+**Test.** `calls::blocked::a_call_outwaits_any_number_of_upgrades_for_its_usual_fee_and_fills_no_blocks_meanwhile` in the ledger, and `tests/regression/run F1549`.
 
 **Cost.** Past its eighth upgrade, a call can wait an eighth longer than it had to.

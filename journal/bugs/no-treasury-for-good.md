@@ -8,4 +8,4 @@
 
 **Fix.** No load ends on an answer that something is missing: it is made again every 4 s, whatever its page says. And every page must say how often its answer can change, where the default was never. That also renews a block that is not final, and the hint for a mistyped id.
 
-**Test.** `a treasury that is missing at first…` in `web/test/staleness.test.ts`, and `known-bugs/cases/console/no_treasury_for_good.py`.
+**Test.** `a treasury that is missing at first…` in `web/test/staleness.test.ts`, and `tests/regression/cases/console/no_treasury_for_good.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The guard counts the certified blocks and unreadable parcels beyond the manifest. The sender writes nothing until its node has the same last certified block. A stray parcel stays until the backup has all its heights.
 
-**Test.** `known-bugs/run copies/node_deletes_unlisted_final_blocks`. See also `a_node_leaves_alone_another_branch_that_no_manifest_names` in `crates/cli/tests/nodes/continuous_backup.rs`.
+**Test.** `tests/regression/run backup/node_deletes_unlisted_final_blocks`. See also `a_node_leaves_alone_another_branch_that_no_manifest_names` in `crates/cli/tests/nodes/continuous_backup.rs`.
 
 **Cost, and what is left.** One more listing whenever the sender starts.

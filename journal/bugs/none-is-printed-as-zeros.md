@@ -12,4 +12,4 @@ With --control the view gives `Some(0)`.
 
 **Fix.** `contract view` has the interface, and prints `null` where that describes the method. Other commands lack it, and print `null (the byte 00)`, which is true either way.
 
-**Test.** [`authors/none_is_printed_as_zeros`](../../known-bugs/cases/authors/none_is_printed_as_zeros.py).
+**Test.** [`contracts/none_is_printed_as_zeros`](../../tests/regression/cases/contracts/none_is_printed_as_zeros.py).

@@ -8,6 +8,6 @@
 
 **Fix.** It is, only if each line would then be a row with all three columns.
 
-**Test.** `ditto_marks_are_refused_and_cells_that_only_look_like_them_are_read`, and `known-bugs/run F162`.
+**Test.** `ditto_marks_are_refused_and_cells_that_only_look_like_them_are_read`, and `tests/regression/run F162`.
 
 **Cost.** None.

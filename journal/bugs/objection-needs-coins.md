@@ -17,4 +17,4 @@ With --control the allowance is not used up.
 
 **Fix.** Under rules 5 an objection is free whenever it changes something. So is a request to drop another key, which a thief could have stopped in the same way. A node also counts pending defences by key, since a thief's idle objection held back the member's. See [Disputed accounts](../disputed-accounts.md).
 
-**Test.** [`record/objection_needs_coins`](../../known-bugs/cases/record/objection_needs_coins.py), and the search in `crates/ledger/tests/ledger/members/thieves.rs`, whose member never has coins.
+**Test.** [`ledger/objection_needs_coins`](../../tests/regression/cases/ledger/objection_needs_coins.py), and the search in `crates/ledger/tests/ledger/members/thieves.rs`, whose member never has coins.

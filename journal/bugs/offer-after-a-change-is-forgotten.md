@@ -15,4 +15,4 @@ With --control there is no change, and they wait.
 
 **Cost.** A restore that catches up across a change waits 4 to 16 s more.
 
-**Test.** [`offers/offer_after_a_change_is_forgotten`](../../known-bugs/cases/offers/offer_after_a_change_is_forgotten.py).
+**Test.** [`recovery/offer_after_a_change_is_forgotten`](../../tests/regression/cases/recovery/offer_after_a_change_is_forgotten.py).

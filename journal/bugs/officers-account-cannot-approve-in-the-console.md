@@ -8,4 +8,4 @@
 
 **Fix.** `useOfficer` also looks among the keys of the seats that are accounts, and at the member who has signed in. Approving, revoking and finishing an import or a recovery all use it.
 
-**Test.** [`desks/officers_account_cannot_approve_in_the_console`](../../known-bugs/cases/desks/officers_account_cannot_approve_in_the_console.py).
+**Test.** [`console/officers_account_cannot_approve_in_the_console`](../../tests/regression/cases/console/officers_account_cannot_approve_in_the_console.py).

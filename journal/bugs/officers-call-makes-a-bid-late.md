@@ -8,4 +8,4 @@
 
 **Fix.** Only a call that has left its line takes a later time.
 
-**Test.** The case `queues/officers_call_makes_a_bid_late`.
+**Test.** The case `contracts/officers_call_makes_a_bid_late`.

@@ -8,4 +8,4 @@
 
 **Fix.** The one order for direct and relayed calls, which no release had, [is undone](../blocked-calls.md). A call no longer waits for a callee that is only busy. That reopens [F1721](relayed-call-passes-a-line.md). A callee's time now has a row of its own, which no landing raises past a waiting call.
 
-**Test.** The case `turns/officers_call_moves_a_callees_time`.
+**Test.** The case `contracts/officers_call_moves_a_callees_time`.

@@ -15,4 +15,4 @@ key of their own.
 
 **Cost.** 9 bytes for each vote. One that 0.4.0 stored must still be named by the vote that replaces it, as the commands and the console do if it stands by then.
 
-**Test.** [`treasury/old_accounts_vote_beats_the_new`](../../known-bugs/cases/treasury/old_accounts_vote_beats_the_new.py).
+**Test.** [`treasury/old_accounts_vote_beats_the_new`](../../tests/regression/cases/treasury/old_accounts_vote_beats_the_new.py).

@@ -11,4 +11,4 @@ the dividend. With --control the commands of 0.4.0 create the treasury.
 
 **Why it stays open.** The audit of 0.4.0 is released, and cannot learn a later module. `create` could deploy the modules of 0.4.0 while a chain is on rules 4. That was not tried: it would give each new treasury [their faults](../../docs/upgrading.md#what-rules-4-leave-open), which can pay wrongly, for the sake of an old program. Today's `audit` checks both kinds.
 
-**Test.** [`versions/old_audit_skips_a_new_treasury`](../../known-bugs/cases/versions/old_audit_skips_a_new_treasury.py), which is expected to fail.
+**Test.** [`upgrade/old_audit_skips_a_new_treasury`](../../tests/regression/cases/upgrade/old_audit_skips_a_new_treasury.py), which is expected to fail.

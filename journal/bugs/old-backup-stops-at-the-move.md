@@ -8,4 +8,4 @@
 
 **Fix.** The log now has a version that 0.4.0 refuses, so that backup fails and stays marked as unfinished.
 
-**Test.** [`versions/old_backup_stops_at_the_move`](../../known-bugs/cases/versions/old_backup_stops_at_the_move.py).
+**Test.** [`upgrade/old_backup_stops_at_the_move`](../../tests/regression/cases/upgrade/old_backup_stops_at_the_move.py).

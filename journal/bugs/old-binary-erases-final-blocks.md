@@ -18,4 +18,4 @@ A body that names unknown rules is now refused even if its file's header is dama
 
 **Cost.** The first start after an upgrade reads the whole log, which is 4 GiB by default. Under rules 5 each checkpoint has one more sync, for which no block waits.
 
-**Test.** [`versions/old_binary_erases_final_blocks`](../../known-bugs/cases/versions/old_binary_erases_final_blocks.py), and `crates/store/src/log/tests.rs`.
+**Test.** [`upgrade/old_binary_erases_final_blocks`](../../tests/regression/cases/upgrade/old_binary_erases_final_blocks.py), and `crates/store/src/log/tests.rs`.

@@ -12,4 +12,4 @@ the board. That must undo the upgrade, but the ledger asks only whether its send
 
 **Fix.** The move gives a running upgrade the present term, if its sender and enough of its approvers are still on the board. One that has no term is undone.
 
-**Test.** [`motions/old_boards_upgrade_lands_after_the_move`](../../known-bugs/cases/motions/old_boards_upgrade_lands_after_the_move.py), and `an_upgrade_does_not_land_under_another_board`.
+**Test.** [`ledger/old_boards_upgrade_lands_after_the_move`](../../tests/regression/cases/ledger/old_boards_upgrade_lands_after_the_move.py), and `an_upgrade_does_not_land_under_another_board`.

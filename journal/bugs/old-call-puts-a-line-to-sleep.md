@@ -8,4 +8,4 @@
 
 **Fix.** A call that has stepped aside never makes its contract's line sleep. And a contract that comes free wakes [the calls that wait for it](../blocked-calls.md).
 
-**Test.** `calls::blocked::a_line_wakes_when_its_callees_upgrade_ends_however_long_that_took` in the ledger, and the case `queues/old_call_puts_a_line_to_sleep`.
+**Test.** `calls::blocked::a_line_wakes_when_its_callees_upgrade_ends_however_long_that_took` in the ledger, and the case `contracts/old_call_puts_a_line_to_sleep`.

@@ -8,4 +8,4 @@
 
 **Fix.** The approval must still fail, since a late copy carries the same number. The failure now says so, and says to use the present commands.
 
-**Test.** [`versions/old_command_cannot_approve_again`](../../known-bugs/cases/versions/old_command_cannot_approve_again.py).
+**Test.** [`upgrade/old_command_cannot_approve_again`](../../tests/regression/cases/upgrade/old_command_cannot_approve_again.py).

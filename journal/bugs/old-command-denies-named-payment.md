@@ -12,7 +12,7 @@ old nonce of a name such as `Straße`, with the same effect. A released command 
 transactions, transfers of nothing whose expiry is the message. `crates/cli/src/send/named.rs` lists them.
 
 **Test.** `a_named_payment_is_the_transaction_that_earlier_releases_look_for` in `crates/cli/tests/nodes/api/payments.rs`, and
-`known-bugs/cases/connectors/old_command_denies_named_payment.py`.
+`tests/regression/cases/api/old_command_denies_named_payment.py`.
 
 **Cost.** A second fee for each named payment, and up to five more requests. An earlier release that is given *another spelling* still
 does not find the payment: it pays again as it always did, or meets a transfer of nothing and refuses.

@@ -16,7 +16,7 @@ read `former`, and they do so before they send. So it now fails and names the re
 import that names no basis would have done too, but would have broken a call that the manual of 0.2.0 lists.
 
 **Test.** `the_first_releases_clients_see_the_address_that_a_returned_id_left_with_as_retired` and
-`the_first_releases_commands_can_plan_no_new_import` in `crates/treasury/tests/sandbox/heritage.rs`, and `known-bugs/run F16`.
+`the_first_releases_commands_can_plan_no_new_import` in `crates/treasury/tests/sandbox/heritage.rs`, and `tests/regression/run F16`.
 
 **Cost.** The commands of 0.1.0 can create a treasury and finish a load, but can neither `import` nor `move`. A bad id in the sheet that they create
 one with still leaves it half loaded, with nobody removed.

@@ -21,5 +21,5 @@ Homes of format 1 that were all moved to other disks count as copies.
 
 **Left.** If every producer is put back from a snapshot of its volume, nothing shows it (F2). A copy of a whole home from before its first start cannot be told from a new home on its way to its machine.
 
-**Since then.** A copy from before the first start is caught by the mark of votes on its own machine, and elsewhere by its date, once the genesis is two hours old: see [marks-and-one-verdict.md](../marks-and-one-verdict.md) and `disks/unstarted_copies_begin_again.py`.
+**Since then.** A copy from before the first start is caught by the mark of votes on its own machine, and elsewhere by its date, once the genesis is two hours old: see [marks-and-one-verdict.md](../marks-and-one-verdict.md) and `recovery/unstarted_copies_begin_again.py`.
 Within those hours and on other machines it is the rollback of whole machines that [F2](volume-snapshots-vote-twice.md) argues.

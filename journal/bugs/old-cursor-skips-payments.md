@@ -10,4 +10,4 @@
 
 **Cost.** A new or restored archive refuses such a cursor even where it would have been right. A restore that was made under 0.4.0 stays unnoticed, as it was then.
 
-**Test.** [`converts/old_cursor_skips_payments_after_a_restore`](../../known-bugs/cases/converts/old_cursor_skips_payments_after_a_restore.py).
+**Test.** [`backup/old_cursor_skips_payments_after_a_restore`](../../tests/regression/cases/backup/old_cursor_skips_payments_after_a_restore.py).

@@ -12,4 +12,4 @@ both, so the treasurer named it as paid. Hers was closed unpaid, and his waited 
 **Cost.** If a member's details have changed, the treasurer adds a row with the reference and the earlier ones. If details change after a
 renumbered request was put back, it stays its payment's only if neither can be another's. Otherwise the payment is listed as lost until such a row is added.
 
-**Test.** [`stamps/old_file_is_tied_to_another_member`](../../known-bugs/cases/stamps/old_file_is_tied_to_another_member.py).
+**Test.** [`treasury/old_file_is_tied_to_another_member`](../../tests/regression/cases/treasury/old_file_is_tied_to_another_member.py).

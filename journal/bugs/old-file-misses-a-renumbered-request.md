@@ -16,4 +16,4 @@ that waits with that amount, but ties none to the payment. See also [F1893](old-
 **Limits.** Two members with one account and one holder's name are told apart only by their order. With a record but no file, a
 renumbered request is still missed. Widening that match was tried, but with no amount and no time it asked about the member's later requests too.
 
-**Test.** [`stamps/old_file_misses_a_renumbered_request`](../../known-bugs/cases/stamps/old_file_misses_a_renumbered_request.py).
+**Test.** [`treasury/old_file_misses_a_renumbered_request`](../../tests/regression/cases/treasury/old_file_misses_a_renumbered_request.py).

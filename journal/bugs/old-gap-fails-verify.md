@@ -8,6 +8,6 @@
 
 **Fix.** The unpacker logs on to a certified block, and makes it final wherever logging pauses.
 
-**Test.** `known-bugs/run backups/old_gap_fails_verify`, which shows the bug on 0.4.0. It takes 23 minutes. `parcels_keep_the_blocks_between_an_old_gap_and_the_end_of_their_segment` in `crates/sim/tests/cluster/backups.rs` is the quick form.
+**Test.** `tests/regression/run backup/old_gap_fails_verify`, which shows the bug on 0.4.0. It takes 23 minutes. `parcels_keep_the_blocks_between_an_old_gap_and_the_end_of_their_segment` in `crates/sim/tests/cluster/backups.rs` is the quick form.
 
 **Cost, and what is left.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** They are that ending after any reference. The cost is that F1622 is open again, since the two kinds of link can be the same text.
 
-**Test.** [`series/old_link_cannot_be_paid`](../../known-bugs/cases/series/old_link_cannot_be_paid.py).
+**Test.** [`console/old_link_cannot_be_paid`](../../tests/regression/cases/console/old_link_cannot_be_paid.py).

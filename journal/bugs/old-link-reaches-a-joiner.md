@@ -8,4 +8,4 @@
 
 **Fix.** It also looks at the invitations, by the function that sheets of changes use.
 
-**Test.** [`year/old_link_reaches_a_joiner`](../../known-bugs/cases/year/old_link_reaches_a_joiner.py).
+**Test.** [`treasury/old_link_reaches_a_joiner`](../../tests/regression/cases/treasury/old_link_reaches_a_joiner.py).

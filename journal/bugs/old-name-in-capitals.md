@@ -8,6 +8,6 @@
 
 **Fix.** It also tries `ß` and the final sigma in the name as it is spaced, with 200 guesses of their own.
 
-**Test.** `a_long_name_that_an_earlier_release_paid_is_found_in_capitals` in `crates/cli/tests/nodes/api/payments.rs`, and `known-bugs/run F353`.
+**Test.** `a_long_name_that_an_earlier_release_paid_is_found_in_capitals` in `crates/cli/tests/nodes/api/payments.rs`, and `tests/regression/run F353`.
 
 **Cost.** A new name takes a read more for each such spelling: 2 to the number of its `ss` and `σ`, within the bound. Other spacings remain F73.

@@ -6,7 +6,7 @@ The project's own records admitted it.
 
 **Cause, as far as known.** A node that is no archive keeps no outcome from before its `first_height`, as docs/reference/api.md says.
 
-**Test.** `known-bugs/cases/admitted/outcome_unknown_to_all.py`, which `known-bugs/run F37` runs.
+**Test.** `tests/regression/cases/api/outcome_unknown_to_all.py`, which `tests/regression/run F37` runs.
 
 **What is known.** The outcome is not lost. Among four producers with a window of 16 blocks and no archive, the id of a transfer in block 23 was unknown
 at height 700, and `/v1/blocks/23/outcomes` gave it, from the producers' pieces. The node says "unknown" and where its history begins, and never `failed`.

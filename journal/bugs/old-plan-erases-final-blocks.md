@@ -8,4 +8,4 @@
 
 **Fix.** The log now has a version that 0.4.0 refuses before it saves a listing.
 
-**Test.** [`versions/old_plan_erases_final_blocks`](../../known-bugs/cases/versions/old_plan_erases_final_blocks.py).
+**Test.** [`upgrade/old_plan_erases_final_blocks`](../../tests/regression/cases/upgrade/old_plan_erases_final_blocks.py).

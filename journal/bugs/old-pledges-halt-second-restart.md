@@ -15,4 +15,4 @@ the same and changes nothing. With --control the old pledges are deleted first.
 
 **Fix.** `accept` refuses two pledges that one producer signed at different blocks, and names both files. Nothing in them says which is the later. Accepting the same restart again now replaces its pledges.
 
-**Test.** [`upkeep/old_pledges_halt_second_restart`](../../known-bugs/cases/upkeep/old_pledges_halt_second_restart.py).
+**Test.** [`recovery/old_pledges_halt_second_restart`](../../tests/regression/cases/recovery/old_pledges_halt_second_restart.py).

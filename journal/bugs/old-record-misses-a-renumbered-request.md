@@ -8,4 +8,4 @@
 
 **Fix.** It is compared with the 32 requests on either side, as a file is, unless a request's stamp is later than the record's file. Without that bound, an existing test was asked about each new request. The member's own requests in other runs are left out, since one of those would hide the one that waits.
 
-**Test.** [`stamps/old_record_misses_a_renumbered_request`](../../known-bugs/cases/stamps/old_record_misses_a_renumbered_request.py).
+**Test.** [`treasury/old_record_misses_a_renumbered_request`](../../tests/regression/cases/treasury/old_record_misses_a_renumbered_request.py).

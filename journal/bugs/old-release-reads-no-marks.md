@@ -12,4 +12,4 @@ producer wait. With --four there are four producers. With --control the payment 
 
 **Fix.** The roster is now a record of its own, which 0.4.0 passes over. The fix of F2001 had caused this. A new file of marks costs one more sync.
 
-**Test.** [`branching/old_release_reads_no_marks`](../../known-bugs/cases/branching/old_release_reads_no_marks.py).
+**Test.** [`recovery/old_release_reads_no_marks`](../../tests/regression/cases/recovery/old_release_reads_no_marks.py).

@@ -8,4 +8,4 @@
 
 **Fix.** The log now has a version that 0.4.0 refuses before it writes anything.
 
-**Test.** [`versions/old_restore_takes_a_node_back`](../../known-bugs/cases/versions/old_restore_takes_a_node_back.py).
+**Test.** [`upgrade/old_restore_takes_a_node_back`](../../tests/regression/cases/upgrade/old_restore_takes_a_node_back.py).

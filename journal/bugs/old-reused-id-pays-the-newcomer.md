@@ -8,6 +8,6 @@
 
 **Fix.** The record of the leaver's address still has the id. `pay` and `bank export` doubt an id with which someone left from another address than its latest holder's. That misses a leaver whose address was given up again under another id. Doubting every id with an old trace was weighed, but would refuse each member whom an old import had moved.
 
-**Test.** `known-bugs/run F1008`.
+**Test.** `tests/regression/run F1008`.
 
 **Cost.** Both commands read all former addresses.

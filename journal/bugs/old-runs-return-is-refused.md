@@ -11,4 +11,4 @@ saw. With --control the new release wrote the record.
 
 **Fix.** No run stands in any more. The old run is put back from its own file, and keeps its references. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/old_runs_return_is_refused`](../../known-bugs/cases/runs/old_runs_return_is_refused.py).
+**Test.** [`treasury/old_runs_return_is_refused`](../../tests/regression/cases/treasury/old_runs_return_is_refused.py).

@@ -6,7 +6,7 @@ An independent, model-run test of the clients found it.
 
 **Cause, as far as known.** Only this release's commands give no contract an address that could be a key's.
 
-**Test.** `known-bugs/cases/connectors/old_treasurys_register_is_paid.py`, which `known-bugs/run F187` runs.
+**Test.** `tests/regression/cases/treasury/old_treasurys_register_is_paid.py`, which `tests/regression/run F187` runs.
 
 **Why it stays open.** To a node that has missed the deployment, that address is exactly like a new key's: a valid point, with no row. So the command
 must pay both or neither, and paying a new key in a halt is promised. What is left is a rule by which a transfer to a register fails in its block. There

@@ -8,7 +8,7 @@
 
 **Fix, in part.** Keeping the richest was built first. Then [F316](move-runs-out-of-memory.md) was found, and the move now displaces nobody.
 
-**Test.** `the_move_leaves_every_account_where_released_verifiers_look_for_it` in `crates/ledger/tests/ledger/namesakes.rs`, and `known-bugs/run F314`.
+**Test.** `the_move_leaves_every_account_where_released_verifiers_look_for_it` in `crates/ledger/tests/ledger/namesakes.rs`, and `tests/regression/run F314`.
 
 **What is open.** An account whose look-alike is paid before its own first payment is a namesake, and the lie still works for it (`--first`). The present verifiers are right.
 The only cure is a root that released verifiers cannot read, and then one stranger's dust would end all their proofs.

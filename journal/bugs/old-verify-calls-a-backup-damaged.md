@@ -8,4 +8,4 @@
 
 **Fix.** A backup's manifest, a continuous one's too, now has the version of its node's log. So 0.4.0 asks for a later release.
 
-**Test.** [`versions/old_verify_calls_a_backup_damaged`](../../known-bugs/cases/versions/old_verify_calls_a_backup_damaged.py).
+**Test.** [`upgrade/old_verify_calls_a_backup_damaged`](../../tests/regression/cases/upgrade/old_verify_calls_a_backup_damaged.py).

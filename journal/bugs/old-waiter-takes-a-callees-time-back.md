@@ -14,4 +14,4 @@ clock. So the auction is told the bid's first time. With --control the chain mov
 
 **Left.** Rules 4 kept no time for a line that is already running again at the move. Its first relayed calls are told what rules 4 would have told them.
 
-**Test.** [`seconds/old_waiter_takes_a_callees_time_back`](../../known-bugs/cases/seconds/old_waiter_takes_a_callees_time_back.py).
+**Test.** [`contracts/old_waiter_takes_a_callees_time_back`](../../tests/regression/cases/contracts/old_waiter_takes_a_callees_time_back.py).

@@ -14,4 +14,4 @@ which helps.
 
 **Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
-**Test.** [`lasts/once_restored_sleeper_ignores_newcomers`](../../known-bugs/cases/lasts/once_restored_sleeper_ignores_newcomers.py), which is expected to fail.
+**Test.** [`recovery/once_restored_sleeper_ignores_newcomers`](../../tests/regression/cases/recovery/once_restored_sleeper_ignores_newcomers.py), which is expected to fail.

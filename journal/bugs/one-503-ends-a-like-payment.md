@@ -9,4 +9,4 @@ On a quiet machine the first search already meets the limit and gives up, so onl
 
 **Fix.** Everything after the search waits as other reads do. My first guess was the latest change of that function, but the code before it fails too.
 
-**Test.** [`payers/one_503_ends_a_like_payment`](../../known-bugs/cases/payers/one_503_ends_a_like_payment.py).
+**Test.** [`api/one_503_ends_a_like_payment`](../../tests/regression/cases/api/one_503_ends_a_like_payment.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Every read is repeated for a minute, or for 12 s if the bucket has never answered.
 
-**Test.** `known-bugs/run outside/one_hiccup_ends_a_restore`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/one_hiccup_ends_a_restore`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** A bucket that is down is reported that much later.

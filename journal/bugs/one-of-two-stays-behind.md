@@ -8,4 +8,4 @@
 
 **Fix and cost.** Those of F59.
 
-**Test.** The directed tests of F59. `known-bugs/run F66` runs the seed, which passes, but changes to the replica have moved its draws, so that proves little.
+**Test.** The directed tests of F59. `tests/regression/run F66` runs the seed, which passes, but changes to the replica have moved its draws, so that proves little.

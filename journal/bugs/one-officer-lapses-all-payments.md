@@ -8,7 +8,7 @@ approval lapses the real one.
 **Cause.** A cancel undoes all of a call's writes, so the contract sees only a count of cancels, and cannot tell which
 proposal one was for.
 
-**Test.** `known-bugs/run F32` shows both parts.
+**Test.** `tests/regression/run F32` shows both parts.
 
 **Fix.** Under rules 5 the ledger remembers each contract's last 64 cancels, with the method, the start of the input and the place in
 line. A cancel then bears only on the proposal that its call approved. See [what an approval rests on](../one-record-date.md).

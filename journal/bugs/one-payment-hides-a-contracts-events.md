@@ -8,4 +8,4 @@
 
 **Fix.** That of F1113. The index of 0.4.0 is not converted, because a payment and an event of one call had the same key, and one of them is gone.
 
-**Test.** `known-bugs/run F1112`. Its case `index_of_0_4_0_is_made_again` upgrades an archive that has saved such an index.
+**Test.** `tests/regression/run F1112`. Its case `index_of_0_4_0_is_made_again` upgrades an archive that has saved such an index.

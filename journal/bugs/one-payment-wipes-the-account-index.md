@@ -8,4 +8,4 @@
 
 **Fix.** That of F1113.
 
-**Test.** `known-bugs/run F1126`.
+**Test.** `tests/regression/run F1126`.

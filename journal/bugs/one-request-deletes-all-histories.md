@@ -8,6 +8,6 @@
 
 **Fix.** Every key of the index's tree begins with a byte for its kind. A request has the index made again only if it meets a failed checksum or hash. A row that cannot be decoded fails that request alone.
 
-**Test.** `known-bugs/run F1113`, and `the_first_byte_of_a_key_tells_its_kind_whatever_the_address` in the index.
+**Test.** `tests/regression/run F1113`, and `the_first_byte_of_a_key_tells_its_kind_whatever_the_address` in the index.
 
 **Cost.** An archive makes its index by account again after the upgrade. Histories, events and books answer 503 until it has run the chain. One that lacks a block [converts its index](upgrade-destroys-an-index-over-a-gap.md) instead.

@@ -14,4 +14,4 @@ member's `statement` say the same. With --control all three come back.
 
 **Fix.** If the confirmed time is past the deadline, the commands read the deadline again in the confirmed state, and go by that.
 
-**Test.** [`authors/open_ballot_is_shown_closed`](../../known-bugs/cases/authors/open_ballot_is_shown_closed.py).
+**Test.** [`contracts/open_ballot_is_shown_closed`](../../tests/regression/cases/contracts/open_ballot_is_shown_closed.py).

@@ -13,4 +13,4 @@ it runs. The chain has 12 places. --control leaves out the stranger's waiting ca
 
 **Fix.** Under rules 5, calls that need the pool have a lane and a claim of their own. One that was already in the long lane at the move stays there.
 
-**Test.** `large::a_call_that_waits_for_memory_holds_up_no_long_call_of_its_contract` in the ledger, and `known-bugs/run F1079`.
+**Test.** `large::a_call_that_waits_for_memory_holds_up_no_long_call_of_its_contract` in the ledger, and `tests/regression/run F1079`.

@@ -8,7 +8,7 @@
 
 **Fix.** A way up is now a guest's place, with no such right and a bound of its own. A guest is dismissed once it is fed elsewhere, or a heartbeat after its host gets blocks again.
 
-**Test.** `known-bugs/run peers/orphans_cancel_loses_in_a_halt`, and `crates/sim/tests/cluster/halts.rs`.
+**Test.** `tests/regression/run network/orphans_cancel_loses_in_a_halt`, and `crates/sim/tests/cluster/halts.rs`.
 
 **Cost, and what is left.** In a halt a node reads from up to 64 more followers at the pace of one that has a place. For those beyond, see [F1631](full-host-names-no-guest.md).
 

@@ -10,4 +10,4 @@
 
 **Cost.** A place in which 0.4.0 has left only parts of a state is refused, until the operator empties it.
 
-**Test.** [`buckets/other_chains_remains_are_deleted`](../../known-bugs/cases/buckets/other_chains_remains_are_deleted.py).
+**Test.** [`backup/other_chains_remains_are_deleted`](../../tests/regression/cases/backup/other_chains_remains_are_deleted.py).

@@ -8,4 +8,4 @@
 
 **Fix.** A delimiter that cuts the header into several cells comes first.
 
-**Test.** [`years/other_columns_join_candidates_names`](../../known-bugs/cases/years/other_columns_join_candidates_names.py).
+**Test.** [`treasury/other_columns_join_candidates_names`](../../tests/regression/cases/treasury/other_columns_join_candidates_names.py).

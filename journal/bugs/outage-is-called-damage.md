@@ -8,6 +8,6 @@
 
 **Fix.** Once the place answers, the object is tried again. It is unreadable only if it fails three times in a row, each time just before the place answers another request.
 
-**Test.** `known-bugs/run copies/outage_is_called_damage`.
+**Test.** `tests/regression/run backup/outage_is_called_damage`.
 
 **Cost, and what is left.** Six more requests for each unreadable object.

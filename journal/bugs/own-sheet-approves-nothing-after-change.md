@@ -8,6 +8,6 @@
 
 **Fix.** A plan takes the cut of a pending import, if that gives the same action.
 
-**Test.** `known-bugs/run F1258`.
+**Test.** `tests/regression/run F1258`.
 
 **Cost.** An import reads the chunks of each other pending import, and hashes its own changes up to three more times for each.

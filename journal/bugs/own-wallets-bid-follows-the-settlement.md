@@ -8,4 +8,4 @@
 
 **Open.** Once the later call has landed, the bid must be told a late time or one that goes back. The first made timely bids late in three ways, so rules 5 keep the second. A contract can refuse bids once it is settled.
 
-**Test.** [`clocks/own_wallets_bid_follows_the_settlement`](../../known-bugs/cases/clocks/own_wallets_bid_follows_the_settlement.py), which is expected to fail.
+**Test.** [`contracts/own_wallets_bid_follows_the_settlement`](../../tests/regression/cases/contracts/own_wallets_bid_follows_the_settlement.py), which is expected to fail.

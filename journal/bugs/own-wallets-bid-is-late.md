@@ -15,4 +15,4 @@ stranger's, so the bid waits in the auction's line and keeps its time.
 
 **Cost.** A deployer's own contract can choose a bid late, and [bring it after a later call](own-wallets-bid-follows-the-settlement.md).
 
-**Test.** [`seconds/own_wallets_bid_is_late`](../../known-bugs/cases/seconds/own_wallets_bid_is_late.py), and `calls::order` in the ledger.
+**Test.** [`contracts/own_wallets_bid_is_late`](../../tests/regression/cases/contracts/own_wallets_bid_is_late.py), and `calls::order` in the ledger.

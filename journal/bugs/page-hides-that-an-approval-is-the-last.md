@@ -8,4 +8,4 @@
 
 **Fix.** `Board.ahead` reads the contract's line, and counts those too. A call in line can still be cancelled, so the page then says that the approval may be the last. It costs a request for each officer at each refresh.
 
-**Test.** [`desks/page_hides_that_an_approval_is_the_last`](../../known-bugs/cases/desks/page_hides_that_an_approval_is_the_last.py), and "an approval that waits counts towards the last" in web/test/payout.test.ts.
+**Test.** [`console/page_hides_that_an_approval_is_the_last`](../../tests/regression/cases/console/page_hides_that_an_approval_is_the_last.py), and "an approval that waits counts towards the last" in web/test/payout.test.ts.

@@ -12,4 +12,4 @@ goes by the account's own balance, says "This key has too little for the fee" an
 
 **Fix.** The page offers the approval if either the account or its sponsor can pay the fee, as the page of a vote does.
 
-**Test.** [`buckets/page_ignores_an_officers_sponsor`](../../known-bugs/cases/buckets/page_ignores_an_officers_sponsor.py).
+**Test.** [`backup/page_ignores_an_officers_sponsor`](../../tests/regression/cases/backup/page_ignores_an_officers_sponsor.py).

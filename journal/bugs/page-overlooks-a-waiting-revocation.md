@@ -12,4 +12,4 @@ out", and it fails. With --control Ann does not revoke.
 
 **Fix.** `ahead` follows each waiting revocation as the contract will. If one removes the proposal, or voids this officer's approval, the page says so and offers none. That holds for all three contracts.
 
-**Test.** [`buckets/page_overlooks_a_waiting_revocation`](../../known-bugs/cases/buckets/page_overlooks_a_waiting_revocation.py).
+**Test.** [`backup/page_overlooks_a_waiting_revocation`](../../tests/regression/cases/backup/page_overlooks_a_waiting_revocation.py).

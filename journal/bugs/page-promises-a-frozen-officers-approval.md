@@ -12,4 +12,4 @@ or may not count" and is to be signed again. It never names the freeze. With --c
 
 **Fix.** The page reads a member's keys with `keysOf`, and names a freeze in place of its promise. `adopt` reads them in that way too, so no page that a key file opens signs for an account that it has seen frozen.
 
-**Test.** [`buckets/page_promises_a_frozen_officers_approval`](../../known-bugs/cases/buckets/page_promises_a_frozen_officers_approval.py).
+**Test.** [`backup/page_promises_a_frozen_officers_approval`](../../tests/regression/cases/backup/page_promises_a_frozen_officers_approval.py).

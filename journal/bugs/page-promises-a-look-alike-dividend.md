@@ -8,4 +8,4 @@
 
 **Fix.** It simulates the approval with 5,000 units, which covers the fund's own checks. Any failure but running out of those is shown.
 
-**Test.** [`desks/page_promises_a_look_alike_dividend`](../../known-bugs/cases/desks/page_promises_a_look_alike_dividend.py).
+**Test.** [`console/page_promises_a_look_alike_dividend`](../../tests/regression/cases/console/page_promises_a_look_alike_dividend.py).

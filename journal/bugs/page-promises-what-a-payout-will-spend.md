@@ -11,4 +11,4 @@ It says that this one "would carry this out". With --control the withdrawal is o
 
 **Fix.** `Board.ahead` goes through the fund's line, and the page takes the payments that run or wait there from the balance. One whose approval may have lapsed is left out, and the page promises nothing for certain while any call goes first.
 
-**Test.** [`series/page_promises_what_a_payout_will_spend`](../../known-bugs/cases/series/page_promises_what_a_payout_will_spend.py), and "a payment for which the payout leaves no money is not promised" in web/test/payout.test.ts.
+**Test.** [`console/page_promises_what_a_payout_will_spend`](../../tests/regression/cases/console/page_promises_what_a_payout_will_spend.py), and "a payment for which the payout leaves no money is not promised" in web/test/payout.test.ts.

@@ -18,4 +18,4 @@ after the second, and one snapshot is promised to replace none. Blocks are confi
 that has run on another machine in between. A mark for a clean stop is in the snapshot too.
 
 **Tests.** `two_of_three_cannot_make_a_block_final_once_one_has_restarted` in `crates/consensus/tests/committee/two_pasts.rs` runs both pasts. It checks that the disks are equal, and that the second has a
-final block which they lack. `known-bugs/run F22` shows the wait on real nodes.
+final block which they lack. `tests/regression/run F22` shows the wait on real nodes.

@@ -8,6 +8,6 @@
 
 **Fix.** The last certified block before each gap is tried too.
 
-**Test.** `known-bugs/run copies/partial_restore_drops_sound_blocks`.
+**Test.** `tests/regression/run backup/partial_restore_drops_sound_blocks`.
 
 **Cost, and what is left.** One more certificate is checked for each gap.

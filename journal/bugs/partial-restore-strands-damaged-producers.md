@@ -17,4 +17,4 @@ asking for the `--trust-disk` that it has been given. With --control no state is
 ([F2372](mended-state-cannot-be-read-back.md), [F2373](sound-backup-no-longer-mends-a-home.md)), which is worse than a refusal.
 Another try must read the mended state back before it writes, and mend only the state that the node starts from. By reading, a part that has changed since every backup cannot be mended so at all.
 
-**Test.** [`salvage/partial_restore_strands_damaged_producers`](../../known-bugs/cases/salvage/partial_restore_strands_damaged_producers.py), which is expected to fail.
+**Test.** [`backup/partial_restore_strands_damaged_producers`](../../tests/regression/cases/backup/partial_restore_strands_damaged_producers.py), which is expected to fail.

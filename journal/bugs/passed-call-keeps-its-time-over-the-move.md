@@ -8,6 +8,6 @@
 
 **Fix.** The move begins to note them for every waiting call that has met an upgrade. What passed it under rules 4 stays unknown.
 
-**Test.** The case `lines/passed_call_keeps_its_time_over_the_move`.
+**Test.** The case `contracts/passed_call_keeps_its_time_over_the_move`.
 
 **Cost.** The move reads each waiting call once. That time has not been measured.

@@ -8,7 +8,7 @@
 
 **Fix.** The asker names the producers that it does not hear, and only their cancels are passed on.
 
-**Test.** `nobody_passes_on_the_cancels_of_an_author_that_the_asker_hears` in `crates/sim/tests/cluster/halts.rs`, and `known-bugs/run F374`.
+**Test.** `nobody_passes_on_the_cancels_of_an_author_that_the_asker_hears` in `crates/sim/tests/cluster/halts.rs`, and `tests/regression/run F374`.
 
 **Cost, and what is left.** Two bytes in each asking for each producer that is not heard. If the author of a mass cancel is dead, every peer still sends the same batches, which a thin link may not carry in time.
 An author that is heard, and dies before it has flushed, is not asked for again from those who have.

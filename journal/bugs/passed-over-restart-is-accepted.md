@@ -14,4 +14,4 @@ backup.
 
 **Fix.** That of [F2234](short-restore-goes-by-later-producers.md): a backup that is read only in part does not reach the tip, so its committees do not count.
 
-**Test.** [`buckets/passed_over_restart_is_accepted`](../../known-bugs/cases/buckets/passed_over_restart_is_accepted.py).
+**Test.** [`backup/passed_over_restart_is_accepted`](../../tests/regression/cases/backup/passed_over_restart_is_accepted.py).

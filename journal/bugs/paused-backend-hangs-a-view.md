@@ -13,4 +13,4 @@ another read.
 
 **Fix.** A run that has had no answer for a minute gets another try beside it, and a new one each minute. A further try that is turned away does not end the first. A shorter wait would make long simulations run twice.
 
-**Test.** [`connectors/paused_backend_hangs_a_view`](../../known-bugs/cases/connectors/paused_backend_hangs_a_view.py).
+**Test.** [`api/paused_backend_hangs_a_view`](../../tests/regression/cases/api/paused_backend_hangs_a_view.py).

@@ -12,6 +12,6 @@ it shows no Pay button. With --control the disk has room.
 
 **Fix.** An index that is behind counts as none.
 
-**Test.** [`pages/paused_index_stops_all_payments`](../../known-bugs/cases/pages/paused_index_stops_all_payments.py).
+**Test.** [`console/paused_index_stops_all_payments`](../../tests/regression/cases/console/paused_index_stops_all_payments.py).
 
 **Cost.** Meanwhile the page knows only the like payments that its own browser has sent.

@@ -8,6 +8,6 @@
 
 **Fix.** The published chunks give the least first run that cuts them so. The plan must still be the very action.
 
-**Test.** `known-bugs/run F1380`, and `a_packed_plan_and_its_approver_give_the_plain_plans_rows_chunks_and_refusals`.
+**Test.** `tests/regression/run F1380`, and `a_packed_plan_and_its_approver_give_the_plain_plans_rows_chunks_and_refusals`.
 
 **Cost.** None. An import that is half loaded across such a change still needs new approvals for its rest.

@@ -16,4 +16,4 @@ To strike out all that a quorum claim would be simpler. But a producer claims a 
 
 **Left.** By reading, a node that keeps its piece misses the return if it is stopped all the while, or is a producer that has not heard from every other one since its start.
 
-**Test.** [`buckets/piece_holder_still_excuses_found_blocks`](../../known-bugs/cases/buckets/piece_holder_still_excuses_found_blocks.py).
+**Test.** [`backup/piece_holder_still_excuses_found_blocks`](../../tests/regression/cases/backup/piece_holder_still_excuses_found_blocks.py).

@@ -13,4 +13,4 @@ With --control each total directly follows its members, and both sheets are refu
 Any other needs an address, `new` or `--members`. That also keeps out a total whose figure is wrong. The cost falls on registers whose ids are names, since a name and a label look alike.
 A label that has the very form of the members' ids, such as the year 2027 among numbers of four digits, is still byte for byte a joiner's row.
 
-**Test.** [`rows/pivot_totals_join_the_register`](../../known-bugs/cases/rows/pivot_totals_join_the_register.py). The unit tests of `batch/joiners.rs` try labels against each kind of id.
+**Test.** [`treasury/pivot_totals_join_the_register`](../../tests/regression/cases/treasury/pivot_totals_join_the_register.py). The unit tests of `batch/joiners.rs` try labels against each kind of id.

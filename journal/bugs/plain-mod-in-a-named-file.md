@@ -8,6 +8,6 @@
 
 **Why it is open.** This is the fourth hole in following the compiler's rules by hand (F99, F310, F368). It needs the compiler's own count, which only an unstable option gives, and there was no time for another way.
 
-**Test.** `known-bugs/run F388`.
+**Test.** `tests/regression/run F388`.
 
 **Since then** the check reads [records after linking](../collection-records.md), and follows no rules of the compiler by hand. That ends this bug.

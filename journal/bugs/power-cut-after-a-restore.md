@@ -9,7 +9,7 @@
 **Fix.** Every start, and `genesis join`, syncs all of `data`, the key, the genesis, the settings and the folders above them, before it reads the chain.
 A mark that says "already synced" was dropped: a copy into the same folder leaves it standing.
 
-**Test.** `known-bugs/run F111`, which cuts the power of a loop device. No test without root can see a missing sync of another program's file.
+**Test.** `tests/regression/run F111`, which cuts the power of a loop device. No test without root can see a missing sync of another program's file.
 
 **Cost.** One `fsync` of a clean file for each file at each start. A folder of over 1,000 files takes one `syncfs` instead, which also waits for whatever else was written to that file system.
 

@@ -8,4 +8,4 @@
 
 **Fix.** `prepare` simulates the bytes that it gives to sign, and decodes the result itself.
 
-**Test.** `known-bugs/run F1214`.
+**Test.** `tests/regression/run F1214`.

@@ -14,4 +14,4 @@ money. With --control the price stays.
 
 **Fix.** Under rules 5 an account notes the price at which its sponsor last paid, and what it has spent of the default allowance is converted to the present price. An account from rules 4 takes the price at the move. An allowance that the board has set is in coins, and stays so. Each sponsored member's row grows by 19 bytes.
 
-**Test.** [`upkeep/price_cut_ends_the_allowance`](../../known-bugs/cases/upkeep/price_cut_ends_the_allowance.py).
+**Test.** [`ledger/price_cut_ends_the_allowance`](../../tests/regression/cases/ledger/price_cut_ends_the_allowance.py).

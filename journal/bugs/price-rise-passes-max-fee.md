@@ -13,4 +13,4 @@ producer stalls for three seconds. With --control the rise has taken effect befo
 
 **Fix.** The printed fee takes the highest price that is in force, decided or proposed. A change that is first proposed after the fee was printed, and takes effect before a block holds the call, can still pass it. Only a greatest price in the signed transaction would close that, and the format has none.
 
-**Test.** [`upkeep/price_rise_passes_max_fee`](../../known-bugs/cases/upkeep/price_rise_passes_max_fee.py).
+**Test.** [`ledger/price_rise_passes_max_fee`](../../tests/regression/cases/ledger/price_rise_passes_max_fee.py).

@@ -12,4 +12,4 @@ genesis has that price.
 
 **Fix.** Both clients take the price as of the block whose balance they have read. They remember it, so that costs a further request only when a block has come.
 
-**Test.** [`upkeep/price_rise_sends_what_cannot_pay`](../../known-bugs/cases/upkeep/price_rise_sends_what_cannot_pay.py).
+**Test.** [`ledger/price_rise_sends_what_cannot_pay`](../../tests/regression/cases/ledger/price_rise_sends_what_cannot_pay.py).

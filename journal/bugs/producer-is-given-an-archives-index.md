@@ -8,4 +8,4 @@
 
 **Fix.** Only an archive gets it. A node that is made an archive later gets it by another `restore`.
 
-**Test.** [`crossings/producer_is_given_an_archives_index`](../../known-bugs/cases/crossings/producer_is_given_an_archives_index.py).
+**Test.** [`backup/producer_is_given_an_archives_index`](../../tests/regression/cases/backup/producer_is_given_an_archives_index.py).

@@ -11,4 +11,4 @@ That first missed a node whose own seat the lost change had given or taken, sinc
 
 **Left,** by reading. A returning node that runs 0.4.0 does not wait for the comparison.
 
-**Test.** [`returns/producer_returns_with_a_lost_change`](../../known-bugs/cases/returns/producer_returns_with_a_lost_change.py).
+**Test.** [`recovery/producer_returns_with_a_lost_change`](../../tests/regression/cases/recovery/producer_returns_with_a_lost_change.py).

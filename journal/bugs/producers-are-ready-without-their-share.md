@@ -14,4 +14,4 @@ With --control the follower between them is an archive too.
 
 **Fix.** A node's status now includes the wholes of the archives below it. A producer passes on only the blocks, and only of old segments that are not shared, since its other claims are counted as copies.
 
-**Test.** [`peers/producers_are_ready_without_their_share`](../../known-bugs/cases/peers/producers_are_ready_without_their_share.py).
+**Test.** [`backup/producers_are_ready_without_their_share`](../../tests/regression/cases/backup/producers_are_ready_without_their_share.py).

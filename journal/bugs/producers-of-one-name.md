@@ -8,6 +8,6 @@
 
 **Fix.** `genesis assemble` refuses equal names. An old genesis still opens, and its names are followed by their ids in the metrics and in `producers`. The script now writes the names into the genesis itself.
 
-**Test.** `a_new_genesis_refuses_equal_names_and_an_old_one_has_a_series_for_each_producer`, and `known-bugs/run F107`.
+**Test.** `a_new_genesis_refuses_equal_names_and_an_old_one_has_a_series_for_each_producer`, and `tests/regression/run F107`.
 
 **Cost.** On such a chain the series get new labels.

@@ -8,7 +8,7 @@
 
 **Fix.** They are held to the final state's age.
 
-**Test.** `known-bugs/cases/record/proof_skips_final_age.py`, which needs root. No test in the workspace can make that state at will on real nodes.
+**Test.** `tests/regression/cases/api/proof_skips_final_age.py`, which needs root. No test in the workspace can make that state at will on real nodes.
 
 **Cost, and what is left.** None. In that state a transaction's status, and a block asked for by height, still say that it is not final.
 

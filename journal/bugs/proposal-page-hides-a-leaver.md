@@ -8,4 +8,4 @@
 
 **Fix.** It drops that row only if a newcomer's row shows the leaver in its place.
 
-**Test.** [`series/proposal_page_hides_a_leaver`](../../known-bugs/cases/series/proposal_page_hides_a_leaver.py).
+**Test.** [`console/proposal_page_hides_a_leaver`](../../tests/regression/cases/console/proposal_page_hides_a_leaver.py).

@@ -12,6 +12,6 @@ segments are fetched if the copy has a file of them.
 
 A follower that is away may have such blocks, and no producer can know that. So the message speaks of producers alone.
 
-**Tests.** `a_backup_begins_after_the_blocks_that_format_1_deleted_and_says_so` in `crates/cli/tests/nodes/backup.rs`, and `known-bugs/run F175`.
+**Tests.** `a_backup_begins_after_the_blocks_that_format_1_deleted_and_says_so` in `crates/cli/tests/nodes/backup.rs`, and `tests/regression/run F175`.
 
 **Cost.** Each backup of such a chain waits for 15 s or more, and needs every producer up. That of a follower needs `--api` with a producer.

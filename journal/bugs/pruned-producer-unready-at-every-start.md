@@ -16,5 +16,5 @@ The number is saved, and told to the other nodes. Such segments are still asked 
 **History that was lost after format 1**, through too many lost disks, was still waited for at each start, for up to 36 s. A producer now saves the segments that it has given up (`rebuild.rs`).
 They are still fetched and counted as lacking. If one comes after all, the rest are waited for again. A producer that gave up while the holders were down is ready at its next start, as it was at the end of the last.
 
-**Tests.** `known-bugs/run F181`, and in `crates/sim/tests/cluster/rebuilding.rs` `a_producer_waits_at_no_start_for_segments_that_enough_others_call_forgone`
+**Tests.** `tests/regression/run F181`, and in `crates/sim/tests/cluster/rebuilding.rs` `a_producer_waits_at_no_start_for_segments_that_enough_others_call_forgone`
 and `a_producer_does_not_wait_again_at_each_start_for_a_share_that_it_has_given_up`.

@@ -1,6 +1,6 @@
 # F982: a pruning's table of parents had no bound
 
-**Found by** `known-bugs/run engine/all_at_once`, whose producers have 2 GiB each. It passed once, and in the next run a producer aborted.
+**Found by** `tests/regression/run ledger/all_at_once`, whose producers have 2 GiB each. It passed once, and in the next run a producer aborted.
 
 **Cause.** To spare the disk, a pruning remembers the children of each parent chunk. That was reckoned at 10 bytes for each chunk, which holds for the accounts' wide tree.
 A stranger's nested snapshots make millions of narrow parents. With two copies of the case on six cores, both lost producers, each as the table asked for another 105 MB.

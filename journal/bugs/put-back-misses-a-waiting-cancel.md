@@ -11,6 +11,6 @@ told. With --control her cancel ends before the clerk begins.
 
 **Fix.** It reads the run again once that is final, and lists a paid request that was cancelled as lost.
 
-**Test.** [`runs/put_back_misses_a_waiting_cancel`](../../known-bugs/cases/runs/put_back_misses_a_waiting_cancel.py).
+**Test.** [`treasury/put_back_misses_a_waiting_cancel`](../../tests/regression/cases/treasury/put_back_misses_a_waiting_cancel.py).
 
 **Cost.** One more reading of the run. The member still has both the money and the coins, since the chain cannot see the bank, but the treasurer is told.

@@ -8,7 +8,7 @@
 
 **Fix.** A record of 0.4.0 no longer closes or cancels anything. The export refuses, and gives a step for each thing that may have happened. See [checks before money moves](../checks-before-money-moves.md).
 
-**Test.** `known-bugs/run F1250`.
+**Test.** `tests/regression/run F1250`.
 
 **Wrong guess.** The fix of F1095 took such a record for proof of a payment.
 

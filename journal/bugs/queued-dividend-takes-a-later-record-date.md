@@ -14,4 +14,4 @@ the change.
 
 **Cost.** A first proposal that a change of the register overtakes must be sent again.
 
-**Test.** [`treasury/queued_dividend_takes_a_later_record_date`](../../known-bugs/cases/treasury/queued_dividend_takes_a_later_record_date.py).
+**Test.** [`treasury/queued_dividend_takes_a_later_record_date`](../../tests/regression/cases/treasury/queued_dividend_takes_a_later_record_date.py).

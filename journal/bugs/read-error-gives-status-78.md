@@ -8,6 +8,6 @@
 
 **Fix.** A failed read of the key is an I/O error like any other, and another version needs the operator.
 
-**Tests.** `a_key_that_cannot_be_read_is_worth_another_start_and_a_malformed_one_is_not`, `a_file_of_a_later_version_needs_the_operator`, and `known-bugs/run F136`.
+**Tests.** `a_key_that_cannot_be_read_is_worth_another_start_and_a_malformed_one_is_not`, `a_file_of_a_later_version_needs_the_operator`, and `tests/regression/run F136`.
 
 **Cost.** A key that the node's user may not read gives status 1 too, as its settings always did.

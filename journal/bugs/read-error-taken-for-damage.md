@@ -23,7 +23,7 @@ A lone producer, or any with `--trust-disk`, does not start after a failed read 
 Holding the inbox's mark before the bad page keeps the file in place, but a lasting error would then keep every later file too.
 
 **Tests.** `crates/sim/tests/cluster/unreadable.rs` fails reads of each kind of file, in three places, at a lone producer, at one of four and at all four. Also `read_errors_that_pass_cost_nothing_and_lasting_ones_a_sync`,
-`a_file_that_cannot_all_be_read_gives_its_other_records_and_is_not_cut`, and `known-bugs/run F5`.
+`a_file_that_cannot_all_be_read_gives_its_other_records_and_is_not_cut`, and `tests/regression/run F5`.
 
 **Cost.** A lone producer with a bad sector in what a start reads stays down until the disk is mounted again or copied. It used to go on without those records. An unreadable header costs its whole file for that run.
 

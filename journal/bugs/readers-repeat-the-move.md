@@ -8,6 +8,6 @@
 
 **Fix.** They wait for one. And since [F316](move-runs-out-of-memory.md) the move reads no account.
 
-**Test.** `known-bugs/run F317`. F316's fix alone would pass it, so the lock has no test of its own.
+**Test.** `tests/regression/run F317`. F316's fix alone would pass it, so the lock has no test of its own.
 
 **Cost.** None.

@@ -15,4 +15,4 @@ With --control nobody else reads.
 
 **Fix.** Clients' wants are served in the order in which they came.
 
-**Test.** [`peers/readers_starve_older_blocks`](../../known-bugs/cases/peers/readers_starve_older_blocks.py).
+**Test.** [`network/readers_starve_older_blocks`](../../tests/regression/cases/network/readers_starve_older_blocks.py).

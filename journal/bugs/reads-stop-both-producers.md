@@ -8,7 +8,7 @@
 
 **Fix.** Each of two producers replays its own history, as a lone one does. Any other producer keeps the note of damage, and stops only once it hears a majority with a state that does not include itself.
 
-**Test.** The case `starts/reads_stop_both_producers`, which fails without the fix.
+**Test.** The case `recovery/reads_stop_both_producers`, which fails without the fix.
 
 **Cost.** One of two producers now replays its whole history even where its peer could have sent a few chunks. The same may happen with three.
 

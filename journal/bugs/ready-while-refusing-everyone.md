@@ -13,4 +13,4 @@ deploy/alerts.yml can fire, however many hours the node serves nobody. --control
 
 **Fix.** The API writes the metric, from the same verdict as the status.
 
-**Test.** [`stress/ready_while_refusing_everyone`](../../known-bugs/cases/stress/ready_while_refusing_everyone.py).
+**Test.** [`backup/ready_while_refusing_everyone`](../../tests/regression/cases/backup/ready_while_refusing_everyone.py).

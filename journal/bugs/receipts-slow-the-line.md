@@ -8,6 +8,6 @@
 
 **Fix.** It counts once, as the call ends.
 
-**Test.** `but_only_the_last_output_of_a_call` in `crates/ledger/tests/ledger/memory.rs`, and `known-bugs/run F192`.
+**Test.** `but_only_the_last_output_of_a_call` in `crates/ledger/tests/ledger/memory.rs`, and `tests/regression/run F192`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks the register's new view `recovery` whether the proposal was the latest one, and sends the second call if the ballots would take it.
 
-**Test.** `known-bugs/run F205`.
+**Test.** `tests/regression/run F205`.
 
 **Cost.** Two more requests in such a rerun.

@@ -8,6 +8,6 @@
 
 **Fix.** That failure means that the recovery is paid, and is reported so. Looking for the waiting call would miss one that no block holds yet, or another officer's.
 
-**Test.** `the_rerun_of_a_recovery_that_waits_behind_a_tally_says_that_it_is_done` in `crates/cli/tests/nodes/treasury/reruns.rs`, and `known-bugs/run F272`.
+**Test.** `the_rerun_of_a_recovery_that_waits_behind_a_tally_says_that_it_is_done` in `crates/cli/tests/nodes/treasury/reruns.rs`, and `tests/regression/run F272`.
 
 **Cost.** The spare call's fee.

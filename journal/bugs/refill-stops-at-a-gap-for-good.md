@@ -17,4 +17,4 @@ A lost parcel whose blocks are given up leaves the manifest.
 
 **Cost.** A damaged parcel that is still there may be the last trace of its blocks, so it is never deleted. The backup then counts as damaged until the operator deletes it.
 
-**Test.** [`buckets/refill_stops_at_a_gap_for_good`](../../known-bugs/cases/buckets/refill_stops_at_a_gap_for_good.py).
+**Test.** [`backup/refill_stops_at_a_gap_for_good`](../../tests/regression/cases/backup/refill_stops_at_a_gap_for_good.py).

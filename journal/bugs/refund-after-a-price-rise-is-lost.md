@@ -8,4 +8,4 @@
 
 **Fix.** Refunds are restated too. So are top-ups, which pay their call's price.
 
-**Test.** `known-bugs/cases/disputes/refund_after_a_price_rise_is_lost.py`.
+**Test.** `tests/regression/cases/ledger/refund_after_a_price_rise_is_lost.py`.

@@ -15,4 +15,4 @@ Never following them was tried first, and failed F1740's test. If the mistake st
 
 This rule has since been replaced: see [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`stamps/refund_goes_to_a_passing_holder`](../../known-bugs/cases/stamps/refund_goes_to_a_passing_holder.py).
+**Test.** [`treasury/refund_goes_to_a_passing_holder`](../../tests/regression/cases/treasury/refund_goes_to_a_passing_holder.py).

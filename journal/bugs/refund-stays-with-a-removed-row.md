@@ -10,4 +10,4 @@
 
 This rule has since been replaced: see [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`desks/refund_stays_with_a_removed_row`](../../known-bugs/cases/desks/refund_stays_with_a_removed_row.py).
+**Test.** [`treasury/refund_stays_with_a_removed_row`](../../tests/regression/cases/treasury/refund_stays_with_a_removed_row.py).

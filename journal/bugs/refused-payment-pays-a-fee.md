@@ -13,4 +13,4 @@ producer.
 
 **Fix.** In both clients, `expired` is a refusal only if no earlier try may have been taken, and the time was up by the client's clock before the transaction left. Otherwise the outcome is unknown. The second condition covers a proxy that repeats a request unseen.
 
-**Test.** [`connectors/refused_payment_pays_a_fee`](../../known-bugs/cases/connectors/refused_payment_pays_a_fee.py). One row of `refusals.json` had required the wrong answer.
+**Test.** [`api/refused_payment_pays_a_fee`](../../tests/regression/cases/api/refused_payment_pays_a_fee.py). One row of `refusals.json` had required the wrong answer.

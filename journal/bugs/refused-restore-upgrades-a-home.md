@@ -8,4 +8,4 @@
 
 **Fix.** Opening the disk only after the checks was tried, and was not enough: `Home::is_upgraded`, on which the node's configuration depends, writes the format too.
 
-**Test.** [`crossings/refused_restore_upgrades_a_home`](../../known-bugs/cases/crossings/refused_restore_upgrades_a_home.py), which is expected to fail.
+**Test.** [`backup/refused_restore_upgrades_a_home`](../../tests/regression/cases/backup/refused_restore_upgrades_a_home.py), which is expected to fail.

@@ -9,4 +9,4 @@ The command was run again, and 200 coins were paid for 100.
 
 **Fix.** That of F186: the outcome is unknown, so the note stays, and the rerun refuses.
 
-**Test.** `known-bugs/cases/connectors/refused_withdrawal_pays_twice.py`.
+**Test.** `tests/regression/cases/api/refused_withdrawal_pays_twice.py`.

@@ -14,4 +14,4 @@ cancels nothing.
 
 **Fix.** A proposal's id never gets a second record date, whoever asks. The same ends an officer's way to swap the rows by revoking. See [what an approval rests on](../one-record-date.md).
 
-**Test.** `known-bugs/cases/motions/registrar_lapses_and_swaps_the_rows.py`. `not_even_an_officer_can_give_a_proposals_id_other_rows` has the officer's way.
+**Test.** `tests/regression/cases/ledger/registrar_lapses_and_swaps_the_rows.py`. `not_even_an_officer_can_give_a_proposals_id_other_rows` has the officer's way.

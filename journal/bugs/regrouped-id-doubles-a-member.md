@@ -12,4 +12,4 @@ With --control the ids are written as the register has them.
 **Fix.** Ids are also compared with their signs and spaces left out. Two that have the same signs in other places, as `1-23` and `12-3` do, stay apart.
 Leavers are found in that way too.
 
-**Test.** [`rows/regrouped_id_doubles_a_member`](../../known-bugs/cases/rows/regrouped_id_doubles_a_member.py).
+**Test.** [`treasury/regrouped_id_doubles_a_member`](../../tests/regression/cases/treasury/regrouped_id_doubles_a_member.py).

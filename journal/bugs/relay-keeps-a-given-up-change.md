@@ -16,4 +16,4 @@ With --control the public follower is emptied too.
 
 **Fix.** A follower takes a handover from a follower that merely dials it only as an offer. With `--ignore-followers`, a producer takes no offer and no follower's handover, and drops a saved handover whose block it lacks. See [offers](../offers.md).
 
-**Test.** [`branches/relay_keeps_a_given_up_change`](../../known-bugs/cases/branches/relay_keeps_a_given_up_change.py).
+**Test.** [`recovery/relay_keeps_a_given_up_change`](../../tests/regression/cases/recovery/relay_keeps_a_given_up_change.py).

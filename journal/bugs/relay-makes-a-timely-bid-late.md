@@ -8,4 +8,4 @@
 
 **Fix.** Only a call that [has left its line](../blocked-calls.md) takes a later time.
 
-**Test.** `calls::order` in the ledger, and the case `lines/relay_makes_a_timely_bid_late`.
+**Test.** `calls::order` in the ledger, and the case `contracts/relay_makes_a_timely_bid_late`.

@@ -11,4 +11,4 @@
 **Tried.** A call waited for its callee's earlier calls. That let any flood make timely bids late. Then it was told the time of the line's first call, so that it was not due. That made [late bids timely](late-relayed-bid-counts.md).
 [No choice is free of all three faults](../blocked-calls.md#what-can-hold-together).
 
-**Test.** `known-bugs/run F1721`, which is expected to fail.
+**Test.** `tests/regression/run F1721`, which is expected to fail.

@@ -12,4 +12,4 @@ With --control four are invited again.
 
 **Fix.** The ledger keeps the invited ranges exactly, in a tree with 256 slots to a node. A range writes at most seven rows, and an account is looked up in four. This replaces both the closing of gaps and the merging of ranges.
 
-**Test.** [`moves/reminder_blocks_every_take_back`](../../known-bugs/cases/moves/reminder_blocks_every_take_back.py), and a comparison with a plain list in `invited.rs`.
+**Test.** [`treasury/reminder_blocks_every_take_back`](../../tests/regression/cases/treasury/reminder_blocks_every_take_back.py), and a comparison with a plain list in `invited.rs`.

@@ -9,6 +9,6 @@
 **Fix.** The command asks where the id is paid. If a present member is there, it refuses and names their id, unless that has a row too, as in a rerun
 of the correction.
 
-**Test.** `known-bugs/cases/year/removal_by_an_earlier_id_does_nothing.py`.
+**Test.** `tests/regression/cases/treasury/removal_by_an_earlier_id_does_nothing.py`.
 
 **Cost.** One view for each 900 rows.

@@ -11,4 +11,4 @@ only the stolen key.
 
 **Fix.** Under rules 5 changes take effect in the order of their moved deadlines, and the API lists them so.
 
-**Test.** `members::a_removal_is_due_on_its_own_date_though_a_halt_has_moved_an_earlier_one` in the ledger, and `known-bugs/run F1924`.
+**Test.** `members::a_removal_is_due_on_its_own_date_though_a_halt_has_moved_an_earlier_one` in the ledger, and `tests/regression/run F1924`.

@@ -12,4 +12,4 @@ after the loss of any minority, or of one of two. Pieces that they have yet to i
 
 **Cost.** Such a removal waits until the producers have read the whole history, and the spares stay. With all present, only a step down to two producers, or one among many doubled pieces, waits.
 
-**Test.** `known-bugs/run F1503`.
+**Test.** `tests/regression/run F1503`.

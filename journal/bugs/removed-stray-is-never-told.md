@@ -10,4 +10,4 @@
 
 **Cost.** A stray that returns during a halt is told only when the halt ends.
 
-**Test.** [`strays/removed_stray_is_never_told`](../../known-bugs/cases/strays/removed_stray_is_never_told.py).
+**Test.** [`recovery/removed_stray_is_never_told`](../../tests/regression/cases/recovery/removed_stray_is_never_told.py).

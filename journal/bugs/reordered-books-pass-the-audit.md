@@ -14,4 +14,4 @@ the same two balances but keeps the order.
 
 **Fix.** The lines must follow the order of their blocks, and within a block that of their receipts, with a call's value before its payments. The order of one transaction's other lines is not checked.
 
-**Test.** [`indexes/reordered_books_pass_the_audit`](../../known-bugs/cases/indexes/reordered_books_pass_the_audit.py).
+**Test.** [`backup/reordered_books_pass_the_audit`](../../tests/regression/cases/backup/reordered_books_pass_the_audit.py).

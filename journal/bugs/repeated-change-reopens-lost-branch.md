@@ -8,6 +8,6 @@
 
 **Fix.** It doubts them in every later epoch too.
 
-**Test.** The case `starts/repeated_change_reopens_lost_branch`, which fails without the fix.
+**Test.** The case `recovery/repeated_change_reopens_lost_branch`, which fails without the fix.
 
 **Cost.** If such a producer sleeps through a change, it learns of that only from a producer that it knows, or from a newcomer that the handovers name.

@@ -10,4 +10,4 @@ request. But Ada's payment is missing from it. With --control she does not cance
 
 **Fix.** A run that was put back has a seal of its own, and no file is ever written for it. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/repeated_file_drops_a_payment`](../../known-bugs/cases/runs/repeated_file_drops_a_payment.py).
+**Test.** [`treasury/repeated_file_drops_a_payment`](../../tests/regression/cases/treasury/repeated_file_drops_a_payment.py).

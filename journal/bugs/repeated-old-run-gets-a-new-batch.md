@@ -8,4 +8,4 @@
 
 **Fix.** A run of 0.4.0 is written as one batch. It is marked as SEPA only if all its payments are.
 
-**Test.** [`versions/repeated_old_run_gets_a_new_batch`](../../known-bugs/cases/versions/repeated_old_run_gets_a_new_batch.py).
+**Test.** [`upgrade/repeated_old_run_gets_a_new_batch`](../../tests/regression/cases/upgrade/repeated_old_run_gets_a_new_batch.py).

@@ -10,4 +10,4 @@
 
 This rule has since been replaced: see [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`desks/repeated_slip_refunds_another_member`](../../known-bugs/cases/desks/repeated_slip_refunds_another_member.py).
+**Test.** [`treasury/repeated_slip_refunds_another_member`](../../tests/regression/cases/treasury/repeated_slip_refunds_another_member.py).

@@ -12,4 +12,4 @@ at once, although it was asked to wait until final. With --control the producers
 
 **Fix.** A repeated command waits until the block that it read is as final as `--wait` asks, and then compares the code again. Comparing with the final code alone would be wrong for an upgrade that goes back.
 
-**Test.** [`authors/repeated_upgrade_is_done_too_soon`](../../known-bugs/cases/authors/repeated_upgrade_is_done_too_soon.py).
+**Test.** [`contracts/repeated_upgrade_is_done_too_soon`](../../tests/regression/cases/contracts/repeated_upgrade_is_done_too_soon.py).

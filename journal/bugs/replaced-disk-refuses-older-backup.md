@@ -8,6 +8,6 @@
 
 **Fix.** Its seal of the backup's last complete segment shows the same. The backup is then read only up to that segment's end. Saving hashes in a fill would not have helped homes that exist.
 
-**Test.** `known-bugs/run backups/replaced_disk_refuses_older_backup`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/replaced_disk_refuses_older_backup`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** [F2135](unsealed-home-refuses-older-backup.md) covers a home that lacks that very seal.

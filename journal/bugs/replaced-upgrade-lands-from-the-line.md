@@ -8,4 +8,4 @@
 
 **Fix.** An upgrade keeps its own date in line. Comparing with the time of its block had failed on a tie. See [late words](../late-words.md).
 
-**Test.** `known-bugs/cases/disputes/replaced_upgrade_lands_from_the_line.py`.
+**Test.** `tests/regression/cases/ledger/replaced_upgrade_lands_from_the_line.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** An upgrade fails if its sender's present approval is later and names another, or if the code that it replaces has gone and come back since it was signed. A contract remembers 32 upgrades for this.
 
-**Test.** `known-bugs/cases/disputes/replaced_upgrade_still_lands.py`.
+**Test.** `tests/regression/cases/treasury/replaced_upgrade_still_lands.py`.

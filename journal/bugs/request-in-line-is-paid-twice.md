@@ -12,6 +12,6 @@ With --control the treasurer waits for the payout to end.
 
 **Fix.** Such a record counts as a lost run again whenever it proves that it has paid a request that waits. Putting the run back restores its name.
 
-**Test.** [`runs/request_in_line_is_paid_twice`](../../known-bugs/cases/runs/request_in_line_is_paid_twice.py).
+**Test.** [`treasury/request_in_line_is_paid_twice`](../../tests/regression/cases/treasury/request_in_line_is_paid_twice.py).
 
 **Cost.** A member who asks anew for the same amount, and gets the same number, is taken to have been paid. They have been, unless they have settled otherwise.

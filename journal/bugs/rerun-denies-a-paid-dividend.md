@@ -8,6 +8,6 @@
 
 **Fix.** It reads the fund's `payment` view, and prints the transaction that paid, with `already_done`. If the node no longer knows that transaction, it prints the payment alone.
 
-**Test.** `the_last_approval_gives_its_result_again_and_needs_no_coins_for_that`, and `known-bugs/run F137`.
+**Test.** `the_last_approval_gives_its_result_again_and_needs_no_coins_for_that`, and `tests/regression/run F137`.
 
 **Cost.** None. A rerun no longer pays a fee.

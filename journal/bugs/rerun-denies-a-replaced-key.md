@@ -10,4 +10,4 @@
 
 **Left.** Once the member has added another key, the same command is a new order, since that is how a board removes a stolen one.
 
-**Test.** [`year/rerun_denies_a_replaced_key`](../../known-bugs/cases/year/rerun_denies_a_replaced_key.py).
+**Test.** [`treasury/rerun_denies_a_replaced_key`](../../tests/regression/cases/treasury/rerun_denies_a_replaced_key.py).

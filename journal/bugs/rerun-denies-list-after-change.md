@@ -8,6 +8,6 @@
 
 **Fix.** A list is compared with a whole upload in that upload's own chunks. A half uploaded one is begun again.
 
-**Test.** `known-bugs/run F1046`.
+**Test.** `tests/regression/run F1046`.
 
 **Cost.** One more view for each upload.

@@ -11,6 +11,6 @@ prints the output of an approval that ended before it began and was not the last
 found no result of the register or the ballots, and now looks at every officer's calls. Its other fault is [F262](lapsed-move-is-called-done.md).
 
 **Test.** `the_rerun_of_an_unnamed_withdrawal_says_what_has_become_of_it_since` and `an_approval_that_was_not_the_last_says…` in
-`crates/cli/tests/nodes/treasury/reruns.rs`, and `known-bugs/run F261`.
+`crates/cli/tests/nodes/treasury/reruns.rs`, and `tests/regression/run F261`.
 
 **Cost.** A few reads in a rerun.

@@ -10,4 +10,4 @@ says to use a new id. With --control the register does not change.
 
 **Fix.** A list that runs or waits now counts as standing, so its rerun follows it.
 
-**Test.** [`year/rerun_disowns_its_running_list`](../../known-bugs/cases/year/rerun_disowns_its_running_list.py).
+**Test.** [`treasury/rerun_disowns_its_running_list`](../../tests/regression/cases/treasury/rerun_disowns_its_running_list.py).

@@ -6,7 +6,7 @@ The project's own records admitted it.
 
 **Cause, as far as known.** The guard is a note on the sender's machine, and a command alone cannot say whether a like payment is meant. See [paying-once.md](../paying-once.md).
 
-**Test.** `known-bugs/cases/admitted/rerun_elsewhere_pays_twice.py`, which `known-bugs/run F14` runs. `like_payments_side_by_side.py` beside it shows the rest.
+**Test.** `tests/regression/cases/api/rerun_elsewhere_pays_twice.py`, which `tests/regression/run F14` runs. `like_payments_side_by_side.py` beside it shows the rest.
 
 **Fixed in part.** `--wait none` removed its note at once, so a rerun paid again even while the first payment was stuck, which is just when people
 rerun. That note is now set aside, and a like command refuses and names `--id` unless the payment ends within three slots of being sent.

@@ -8,4 +8,4 @@
 
 **Fix.** A payment leaves its series only if the chain has shown that series to its end.
 
-**Test.** [`payers/rerun_for_the_other_half_pays_twice`](../../known-bugs/cases/payers/rerun_for_the_other_half_pays_twice.py).
+**Test.** [`treasury/rerun_for_the_other_half_pays_twice`](../../tests/regression/cases/treasury/rerun_for_the_other_half_pays_twice.py).

@@ -19,4 +19,4 @@ The first version waited for a current node before it looked. The case then pass
 **Cost.** One more read for each payment, and one small file for each set of terms. Machines that share a key need `--id` or a memo to make like payments in one week.
 A command that printed its outcome to nobody still pays again on that machine, since nothing tells it from one that was read.
 
-**Test.** [`admitted/rerun_without_a_name_pays_twice`](../../known-bugs/cases/admitted/rerun_without_a_name_pays_twice.py). [`clients/like_payments_from_two_machines`](../../known-bugs/cases/clients/like_payments_from_two_machines.py) shows that each success is one payment.
+**Test.** [`api/rerun_without_a_name_pays_twice`](../../tests/regression/cases/api/rerun_without_a_name_pays_twice.py). [`api/like_payments_from_two_machines`](../../tests/regression/cases/api/like_payments_from_two_machines.py) shows that each success is one payment.

@@ -8,4 +8,4 @@
 
 **Fix.** What is lost is sent once for each look in a row that has missed it, up to three times, so consecutive copies reach different nodes. That holds for lists too. It costs up to three times the upload while a node keeps missing what was acknowledged.
 
-**Test.** [`desks/resend_keeps_step_with_a_balancer`](../../known-bugs/cases/desks/resend_keeps_step_with_a_balancer.py).
+**Test.** [`api/resend_keeps_step_with_a_balancer`](../../tests/regression/cases/api/resend_keeps_step_with_a_balancer.py).

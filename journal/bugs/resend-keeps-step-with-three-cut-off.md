@@ -12,4 +12,4 @@ With --control only two are cut off, and then the fix works.
 
 **Fix.** The count of misses is never reset by a look, and its cap is 8 where it was 3. Keeping the count was not enough by reading: the three copies after a miss at the sound node go to exactly the three others. So a round robin of up to 8 nodes is covered, and a client whose transaction no node keeps sends more copies. Lists of transactions count in the same way. The Rust client is unchanged, since no failure of it has been seen.
 
-**Test.** [`buckets/resend_keeps_step_with_three_cut_off`](../../known-bugs/cases/buckets/resend_keeps_step_with_three_cut_off.py).
+**Test.** [`backup/resend_keeps_step_with_three_cut_off`](../../tests/regression/cases/backup/resend_keeps_step_with_three_cut_off.py).

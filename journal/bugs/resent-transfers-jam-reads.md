@@ -31,4 +31,4 @@
 
 **Left.** The refusal of a rival names the winner, and the status of an old transaction needs its receipt. Those still read the disk, in their own lane, on one core at most.
 
-**Tests.** `the_loser_of_a_fork_has_not_won_though_its_rival_takes_its_very_place`, `a_quick_lookup_reads_no_block_and_old_blocks_do_not_evict_the_newest`, the seeded oracle of the index, and `known-bugs/run F550`.
+**Tests.** `the_loser_of_a_fork_has_not_won_though_its_rival_takes_its_very_place`, `a_quick_lookup_reads_no_block_and_old_blocks_do_not_evict_the_newest`, the seeded oracle of the index, and `tests/regression/run F550`.

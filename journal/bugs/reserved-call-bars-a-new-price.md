@@ -8,4 +8,4 @@
 
 **Fix.** Only idle reservations count, as they do when an open place is given.
 
-**Test.** The case `turns/reserved_call_bars_a_new_price`.
+**Test.** The case `contracts/reserved_call_bars_a_new_price`.

@@ -9,4 +9,4 @@ A trial of the upgrade guide found it.
 **Fix.** Every command that proposes or approves a payment first looks for one with the same kind and amount, paid or under way, whose name could not be given today and has the same letters and digits.
 Unlike a transfer's, those names are on record, so nothing has to be guessed. A call that is made by hand is not checked.
 
-**Test.** `known-bugs/run F826`.
+**Test.** `tests/regression/run F826`.

@@ -13,4 +13,4 @@ for new payments too. With --control the lost segment lies before block 1,024.
 
 **Fix.** An index that has caught up is saved after each segment, which also covers a kill, where a save at a clean stop would not. One that still comes to a given-up block goes on from the node's next saved state. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`converts/restart_after_a_recent_gap_ends_the_index`](../../known-bugs/cases/converts/restart_after_a_recent_gap_ends_the_index.py).
+**Test.** [`backup/restart_after_a_recent_gap_ends_the_index`](../../tests/regression/cases/backup/restart_after_a_recent_gap_ends_the_index.py).

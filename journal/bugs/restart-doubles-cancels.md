@@ -11,4 +11,4 @@ The order of first arrival would not do, since a batch that is sealed again unch
 
 **Cost.** One more index of the batches. The old copies that are kept still take room in blocks.
 
-**Tests.** `an_author_that_seals_its_cancels_again_after_each_restart_loses_none` in `crates/replica/src/batches/tests.rs`, and `known-bugs/run F361`.
+**Tests.** `an_author_that_seals_its_cancels_again_after_each_restart_loses_none` in `crates/replica/src/batches/tests.rs`, and `tests/regression/run F361`.

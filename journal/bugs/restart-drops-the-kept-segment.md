@@ -8,6 +8,6 @@
 
 **Why it is open.** It has to be saved. There was no time for that.
 
-**Test.** `known-bugs/run F381`.
+**Test.** `tests/regression/run F381`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

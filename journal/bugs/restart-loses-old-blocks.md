@@ -21,4 +21,4 @@ If the others take none, as 0.4.0 does not, a producer in the end keeps enough t
 
 Segments are [counted again](newcomer-leaves-too-few-pieces.md) when a producer is added.
 
-**Test.** [`upkeep/restart_loses_old_blocks`](../../known-bugs/cases/upkeep/restart_loses_old_blocks.py).
+**Test.** [`backup/restart_loses_old_blocks`](../../tests/regression/cases/backup/restart_loses_old_blocks.py).

@@ -15,4 +15,4 @@ With --control its first start is left out, so that it starts at the same late m
 
 **Fix.** The wait counts from the youngest link to a producer.
 
-**Test.** [`branches/restarted_seed_gets_no_new_wait`](../../known-bugs/cases/branches/restarted_seed_gets_no_new_wait.py).
+**Test.** [`recovery/restarted_seed_gets_no_new_wait`](../../tests/regression/cases/recovery/restarted_seed_gets_no_new_wait.py).

@@ -11,7 +11,7 @@
 **Tried.** Dropping each batch whose calls blocks have all had from others. In the simulator it gained up to 6 s more where all nodes queue the calls in one order. But a hand-over sorts them by nonce, so with many senders
 batches overlap only in part. It was left out.
 
-**Tests.** `a_rolling_restart_does_not_leave_a_crowd_of_calls_behind_its_own_copies` in `crates/sim/tests/cluster/admission/custody.rs` (58 s before, 40 s after), and `known-bugs/run F305`.
+**Tests.** `a_rolling_restart_does_not_leave_a_crowd_of_calls_behind_its_own_copies` in `crates/sim/tests/cluster/admission/custody.rs` (58 s before, 40 s after), and `tests/regression/run F305`.
 
 **Cost.** One look-up for each such call as it is sealed.
 

@@ -17,7 +17,7 @@ all are archives. With --control no segment is lost.
 Blocks that are given up only after a `restore --partial` need a second restore.
 
 **Why that stays (F2364).** No certificate covers a receipt. Only a seal or a run from an earlier state proves one, and here both are gone. A true backup and a forged one then pass the same checks,
-so `restore` must take both or refuse both, and to refuse loses true receipts for good. [`salvage/forged_receipt_after_a_gap`](../../known-bugs/cases/salvage/forged_receipt_after_a_gap.py) shows the forgery, and is expected to fail.
+so `restore` must take both or refuse both, and to refuse loses true receipts for good. [`backup/forged_receipt_after_a_gap`](../../tests/regression/cases/backup/forged_receipt_after_a_gap.py) shows the forgery, and is expected to fail.
 It also shows a narrower hole, which could be closed: a parcel that no manifest names has no checksum, and a seal that tells against it is dropped when it is unpacked. So damage to such a parcel can do the same.
 
-**Test.** [`salvage/restore_after_a_gap_hides_receipts`](../../known-bugs/cases/salvage/restore_after_a_gap_hides_receipts.py).
+**Test.** [`backup/restore_after_a_gap_hides_receipts`](../../tests/regression/cases/backup/restore_after_a_gap_hides_receipts.py).

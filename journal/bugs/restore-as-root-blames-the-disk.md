@@ -8,6 +8,6 @@
 
 **Fix.** `restore` and `history forget` refuse to run as root on another user's home. Changing the files' owner afterwards was rejected, since root would follow paths that the other user controls.
 
-**Test.** `known-bugs/run outside/restore_as_root_blames_the_disk`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/restore_as_root_blames_the_disk`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** The command must be run as the home's owner.

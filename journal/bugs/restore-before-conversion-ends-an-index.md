@@ -12,9 +12,9 @@ converted index can go back to a saved state. With --control the node is upgrade
 
 **Fix.** The conversion goes through. The old index has no hashes of blocks, so it is held against the chain by its lines: a block's time and its first transactions, or that neither has any.
 Only the blocks before the first difference are stamped, and the index then goes back as any other does. `restore` leaves it the restored state for that.
-[A second case](../../known-bugs/cases/salvage/converted_index_drops_a_lost_branch.py) has payments on both branches.
+[A second case](../../tests/regression/cases/backup/converted_index_drops_a_lost_branch.py) has payments on both branches.
 
 **Cost.** The conversion still waits until the chain is as long as the old index, and histories wait with it. Branches that part within the given-up blocks, with no transaction on either since, cannot be told apart.
 An index of 0.3.0 has no lines, so it is still set aside.
 
-**Test.** [`salvage/restore_before_conversion_ends_an_index`](../../known-bugs/cases/salvage/restore_before_conversion_ends_an_index.py).
+**Test.** [`backup/restore_before_conversion_ends_an_index`](../../tests/regression/cases/backup/restore_before_conversion_ends_an_index.py).

@@ -10,6 +10,6 @@ An independent, model-run test of the operators' tools found it.
 
 **Cost.** One empty file.
 
-**Tests.** `crates/cli/tests/nodes/old_blocks.rs`, and `known-bugs/run F291`. With `--pruned` nothing can be salvaged.
+**Tests.** `crates/cli/tests/nodes/old_blocks.rs`, and `tests/regression/run F291`. With `--pruned` nothing can be salvaged.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

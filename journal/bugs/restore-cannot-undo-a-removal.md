@@ -8,6 +8,6 @@
 
 **Fix.** With that option, a whole sheet's row with no address is the only leaver who had that very id.
 
-**Test.** `known-bugs/run F1146`.
+**Test.** `tests/regression/run F1146`.
 
 **Cost.** The register is read twice. A newcomer in that sheet with a leaver's id must say `new`.

@@ -12,4 +12,4 @@ With --control the later change is made with `--changes`.
 
 **Fix.** The register already stores the revision at which each change began, for the totals of running payouts. The command now groups revisions by that.
 
-**Test.** [`rows/restore_cannot_undo_an_earlier_import`](../../known-bugs/cases/rows/restore_cannot_undo_an_earlier_import.py).
+**Test.** [`treasury/restore_cannot_undo_an_earlier_import`](../../tests/regression/cases/treasury/restore_cannot_undo_an_earlier_import.py).

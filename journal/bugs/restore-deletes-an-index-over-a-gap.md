@@ -8,4 +8,4 @@
 
 **Fix.** That of [F2061](restore-deletes-an-irreplaceable-index.md), which was found by reading at the same time.
 
-**Test.** [`moves/restore_deletes_an_index_over_a_gap`](../../known-bugs/cases/moves/restore_deletes_an_index_over_a_gap.py).
+**Test.** [`backup/restore_deletes_an_index_over_a_gap`](../../tests/regression/cases/backup/restore_deletes_an_index_over_a_gap.py).

@@ -8,4 +8,4 @@
 
 **Fix.** `restore` leaves it, or brings it from a full backup, which now holds it once blocks have been given up. The node serves as much of it as agrees with the chain, and takes it back to a saved state where they part. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`converts/restore_deletes_an_irreplaceable_index`](../../known-bugs/cases/converts/restore_deletes_an_irreplaceable_index.py).
+**Test.** [`backup/restore_deletes_an_irreplaceable_index`](../../tests/regression/cases/backup/restore_deletes_an_irreplaceable_index.py).

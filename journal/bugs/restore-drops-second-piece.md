@@ -8,6 +8,6 @@
 
 **Fix.** It takes each that any backup has.
 
-**Test.** `known-bugs/run backups/restore_drops_second_piece`, which shows the bug on 0.4.0. My first form had four producers and passed there, since two of their pieces give the whole segment.
+**Test.** `tests/regression/run backup/restore_drops_second_piece`, which shows the bug on 0.4.0. My first form had four producers and passed there, since two of their pieces give the whole segment.
 
 **Cost, and what is left.** None.

@@ -10,6 +10,6 @@
 latest. After later changes, nothing shows which was the mistake, so it takes `--same-people`. An earlier leaver's row always needs an address or
 `new`.
 
-**Test.** `known-bugs/cases/year/restore_gives_a_joiner_a_leavers_account.py`.
+**Test.** `tests/regression/cases/treasury/restore_gives_a_joiner_a_leavers_account.py`.
 
 **Cost.** The command reads the record of removals. Two mistaken imports are undone one at a time.

@@ -8,4 +8,4 @@
 
 **Fix.** With `--restore`, a row that says `new` is refused if someone with that id has left an account, unless they had gone before the change that removed the sheet's other returning members. The row has two readings, so the importer writes the address, or leaves a joiner to the next import. That costs a true joiner with a leaver's id a second import.
 
-**Test.** [`years/restore_gives_a_new_row_another_account`](../../known-bugs/cases/years/restore_gives_a_new_row_another_account.py).
+**Test.** [`treasury/restore_gives_a_new_row_another_account`](../../tests/regression/cases/treasury/restore_gives_a_new_row_another_account.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Whatever has no manifest needs `--partial`, in `restore` and in `verify`. That refusal comes after every other check and names the last block, so that the option hides no other flaw. Telling a cut backup from a plain copy by further marks was rejected, since a plain copy can be cut too.
 
-**Test.** `known-bugs/run admitted/restore_goes_back_without_a_manifest`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/restore_goes_back_without_a_manifest`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** Homes, plain copies and backups from before 0.4.0 need the option.

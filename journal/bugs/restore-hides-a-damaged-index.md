@@ -8,4 +8,4 @@
 
 **Fix.** It refuses before it writes, unless it has `--partial`.
 
-**Test.** [`salvage/restore_hides_a_damaged_index`](../../known-bugs/cases/salvage/restore_hides_a_damaged_index.py).
+**Test.** [`backup/restore_hides_a_damaged_index`](../../tests/regression/cases/backup/restore_hides_a_damaged_index.py).

@@ -8,4 +8,4 @@
 
 **Fix.** The review lists both kinds, so `approve` shows `bring BACK` and asks. The import's changes are the same.
 
-**Test.** `a_leavers_key_that_goes_to_their_id_again_is_shown_as_brought_back` in `crates/treasury/tests/review.rs`, and `known-bugs/run F420`.
+**Test.** `a_leavers_key_that_goes_to_their_id_again_is_shown_as_brought_back` in `crates/treasury/tests/review.rs`, and `tests/regression/run F420`.

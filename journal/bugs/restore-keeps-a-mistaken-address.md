@@ -8,4 +8,4 @@
 
 **Fix.** With `--restore`, such a row is refused for each member whom an import has moved, and the message gives both addresses. Nothing records which import was the mistake, so the cost is that rightly moved members need their address too.
 
-**Test.** [`years/restore_keeps_a_mistaken_address`](../../known-bugs/cases/years/restore_keeps_a_mistaken_address.py).
+**Test.** [`treasury/restore_keeps_a_mistaken_address`](../../tests/regression/cases/treasury/restore_keeps_a_mistaken_address.py).

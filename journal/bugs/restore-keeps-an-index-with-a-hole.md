@@ -13,4 +13,4 @@ restore of both onto an empty disk has the hole too. With --control no file is l
 
 **Fix.** As for F2174. The home's own index competes too and wins a tie. If it loses, it is set aside and not deleted.
 
-**Test.** [`salvage/restore_keeps_an_index_with_a_hole`](../../known-bugs/cases/salvage/restore_keeps_an_index_with_a_hole.py).
+**Test.** [`backup/restore_keeps_an_index_with_a_hole`](../../tests/regression/cases/backup/restore_keeps_an_index_with_a_hole.py).

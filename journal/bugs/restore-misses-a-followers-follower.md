@@ -8,6 +8,6 @@
 
 **Fix.** Every node names the producers that seek the chain, and their wait begins again with each new node: see [the search for followers](../finding-followers.md).
 
-**Test.** `known-bugs/run peers/restore_misses_a_followers_follower`, also with `--moved`. In `crates/sim/tests/cluster/seekers.rs` the holder is behind up to eight empty followers, or cannot dial the producers.
+**Test.** `tests/regression/run recovery/restore_misses_a_followers_follower`, also with `--moved`. In `crates/sim/tests/cluster/seekers.rs` the holder is behind up to eight empty followers, or cannot dial the producers.
 
 **Cost, and what is left.** A restore waits longer. A follower that has restarted and whose seeds are all down is still not found.

@@ -8,6 +8,6 @@
 
 **Fix.** Nothing is served until their last block has been found on the final chain. Books that are ahead of it, or on another branch, are made again.
 
-**Test.** `an_index_by_account_that_a_restore_left_in_place_is_not_believed`, and `known-bugs/run F133`.
+**Test.** `an_index_by_account_that_a_restore_left_in_place_is_not_believed`, and `tests/regression/run F133`.
 
 **Cost.** An archive that starts behind its books makes them again, even if its peers would have brought it back to the same chain.

@@ -12,4 +12,4 @@ sets it aside, and lists nothing from the gap on. With --control neither backup 
 
 **Fix.** It reads each index through, and takes the one that lists most of the given-up blocks. A damaged one comes last.
 
-**Test.** [`salvage/restore_prefers_a_damaged_index`](../../known-bugs/cases/salvage/restore_prefers_a_damaged_index.py).
+**Test.** [`backup/restore_prefers_a_damaged_index`](../../tests/regression/cases/backup/restore_prefers_a_damaged_index.py).

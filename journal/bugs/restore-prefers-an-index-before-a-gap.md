@@ -8,4 +8,4 @@
 
 **Fix.** `better_index` counts those too.
 
-**Tests.** [`crossings/stalled_index_beats_a_fuller_one`](../../known-bugs/cases/crossings/stalled_index_beats_a_fuller_one.py) and [`salvage/restore_prefers_an_index_before_a_gap`](../../known-bugs/cases/salvage/restore_prefers_an_index_before_a_gap.py).
+**Tests.** [`backup/stalled_index_beats_a_fuller_one`](../../tests/regression/cases/backup/stalled_index_beats_a_fuller_one.py) and [`backup/restore_prefers_an_index_before_a_gap`](../../tests/regression/cases/backup/restore_prefers_an_index_before_a_gap.py).

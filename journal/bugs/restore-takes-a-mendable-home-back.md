@@ -8,4 +8,4 @@
 
 **Fix.** Where that file is lost, a source takes its last stored state that its log calls final, as a start does.
 
-**Test.** [`crossings/restore_takes_a_mendable_home_back`](../../known-bugs/cases/crossings/restore_takes_a_mendable_home_back.py).
+**Test.** [`backup/restore_takes_a_mendable_home_back`](../../tests/regression/cases/backup/restore_takes_a_mendable_home_back.py).

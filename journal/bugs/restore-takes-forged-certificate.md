@@ -8,6 +8,6 @@
 
 **Fix.** `verify` fails on any false one that a restore could log. `restore` leaves it out, since the block is proved by its descendants.
 
-**Test.** `known-bugs/run backups/restore_takes_forged_certificate`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/restore_takes_forged_certificate`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** Both check a quorum's signatures for each logged block.

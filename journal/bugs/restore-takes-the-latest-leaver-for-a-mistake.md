@@ -13,4 +13,4 @@ Ada's account, and she spends his dividend. With --control she leaves before the
 vouches for them, or the sheet has just the totals from before the latest change and that change removed them. Either way the sheet must move nobody.
 Comparing the revision of the restored addresses would have missed a mistake that changed only shares. The cost is one more option, or two imports, for a mixed undoing.
 
-**Test.** [`rows/restore_takes_the_latest_leaver_for_a_mistake`](../../known-bugs/cases/rows/restore_takes_the_latest_leaver_for_a_mistake.py).
+**Test.** [`treasury/restore_takes_the_latest_leaver_for_a_mistake`](../../tests/regression/cases/treasury/restore_takes_the_latest_leaver_for_a_mistake.py).

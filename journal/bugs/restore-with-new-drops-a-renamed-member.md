@@ -12,4 +12,4 @@ account under 1030. The treasurer imports the right sheet with --restore. Ada is
 
 **Fix.** None has been tried yet.
 
-**Test.** [`ends/restore_with_new_drops_a_renamed_member`](../../known-bugs/cases/ends/restore_with_new_drops_a_renamed_member.py), which is expected to fail.
+**Test.** [`treasury/restore_with_new_drops_a_renamed_member`](../../tests/regression/cases/treasury/restore_with_new_drops_a_renamed_member.py), which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** It checks both, so the sheet must state those addresses.
 
-**Test.** [`cells/restore_with_new_keeps_a_swap`](../../known-bugs/cases/cells/restore_with_new_keeps_a_swap.py).
+**Test.** [`treasury/restore_with_new_keeps_a_swap`](../../tests/regression/cases/treasury/restore_with_new_keeps_a_swap.py).

@@ -8,6 +8,6 @@
 
 **Fix.** A record that the chain lacks stops every other run, and its own id puts it back. See [checks before money moves](../checks-before-money-moves.md).
 
-**Test.** `known-bugs/run F1095`, and `a_record_of_the_fourth_release_closes_no_run_and_keeps_its_message_id`.
+**Test.** `tests/regression/run F1095`, and `a_record_of_the_fourth_release_closes_no_run_and_keeps_its_message_id`.
 
 **Cost.** Release 0.4.0 cannot read a new record. Its own records of failed attempts may have to be moved away.

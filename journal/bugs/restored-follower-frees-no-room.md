@@ -8,6 +8,6 @@
 
 **Why it is open.** Deleting them is the loss that F400 was, which is worse, so that fix stays. There was no time for a way to tell it that they are spare.
 
-**Test.** `known-bugs/run F378`.
+**Test.** `tests/regression/run F378`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

@@ -12,4 +12,4 @@
 
 **Left.** On a new machine nothing tells such a founder from one whose chain never grew. Several founders that are restored together are not held up, though their chain may have grown too.
 
-**Test.** [`mends/restored_founder_ignores_its_marks`](../../known-bugs/cases/mends/restored_founder_ignores_its_marks.py).
+**Test.** [`recovery/restored_founder_ignores_its_marks`](../../tests/regression/cases/recovery/restored_founder_ignores_its_marks.py).

@@ -4,7 +4,7 @@
 
 **How it showed.** A restored producer still gives up its final blocks for a lost branch, if that branch had removed it.
 
-As in strays/restored_producers_jump_to_a_lost_branch with --seed, but the newcomer has replaced the first
+As in recovery/restored_producers_jump_to_a_lost_branch with --seed, but the newcomer has replaced the first
 producer. That one believes both changes, and so becomes a follower, to which the rule against a jump without
 proof does not apply. It sets its final blocks aside, and takes the lost branch's state. With --control the
 lost branch has removed nobody.
@@ -13,4 +13,4 @@ lost branch has removed nobody.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`jumps/restored_leaver_jumps_to_a_lost_branch`](../../known-bugs/cases/jumps/restored_leaver_jumps_to_a_lost_branch.py), which is expected to fail.
+**Test.** [`recovery/restored_leaver_jumps_to_a_lost_branch`](../../tests/regression/cases/recovery/restored_leaver_jumps_to_a_lost_branch.py), which is expected to fail.

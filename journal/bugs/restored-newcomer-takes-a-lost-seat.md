@@ -14,4 +14,4 @@ final blocks. It then follows nothing and answers 503 until it is restarted, and
 
 **Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
-**Test.** [`lasts/restored_newcomer_takes_a_lost_seat`](../../known-bugs/cases/lasts/restored_newcomer_takes_a_lost_seat.py), which is expected to fail.
+**Test.** [`recovery/restored_newcomer_takes_a_lost_seat`](../../tests/regression/cases/recovery/restored_newcomer_takes_a_lost_seat.py), which is expected to fail.

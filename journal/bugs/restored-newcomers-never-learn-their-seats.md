@@ -8,4 +8,4 @@
 
 **Fix.** In a halt, a follower on `--trust-disk` believes any peer's handovers that give it a seat, as a producer that seeks the chain does. It then recovers like any restored producer. `--ignore-followers` turns this off. The same already happened if that peer was among its seeds.
 
-**Test.** [`strays/restored_newcomers_never_learn_their_seats`](../../known-bugs/cases/strays/restored_newcomers_never_learn_their_seats.py), also with `--empty`.
+**Test.** [`recovery/restored_newcomers_never_learn_their_seats`](../../tests/regression/cases/recovery/restored_newcomers_never_learn_their_seats.py), also with `--empty`.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [F1006](empty-producers-ignore-a-followers-backup.md): producers that have found no block wait, however long it takes.
 
-**Test.** The case `upkeep/restored_producer_starts_too_late`, which fails on 0.4.0.
+**Test.** The case `recovery/restored_producer_starts_too_late`, which fails on 0.4.0.

@@ -15,4 +15,4 @@ only one has left.
 Only fetching changes. Consensus still hears of a block once it is held, and the operator's word still needs a majority of the epoch that the producer has entered.
 The model has no followers, so it checks only that last rule. The simulator's `emptied_producers_take_a_followers_blocks_though_half_the_founders_have_left` checks the fetching.
 
-**Test.** [`branching/restored_stayers_never_fetch`](../../known-bugs/cases/branching/restored_stayers_never_fetch.py).
+**Test.** [`recovery/restored_stayers_never_fetch`](../../tests/regression/cases/recovery/restored_stayers_never_fetch.py).

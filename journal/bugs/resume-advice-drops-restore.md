@@ -8,6 +8,6 @@
 
 **Fix.** It also has those that decide who a row is.
 
-**Test.** `known-bugs/cases/year/resume_advice_drops_restore.py`.
+**Test.** `tests/regression/cases/treasury/resume_advice_drops_restore.py`.
 
 **Cost.** None.

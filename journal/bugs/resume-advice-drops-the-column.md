@@ -8,4 +8,4 @@
 
 **Fix.** It repeats every option that says how to read the sheet, quoted for a shell. A missing `--restore` is refused, so it loads nothing wrong.
 
-**Test.** `the_command_that_resumes_an_import_reads_the_sheet_as_the_first_did` in `crates/cli/src/commands/treasury/sheet.rs`, and `known-bugs/run F424`.
+**Test.** `the_command_that_resumes_an_import_reads_the_sheet_as_the_first_did` in `crates/cli/src/commands/treasury/sheet.rs`, and `tests/regression/run F424`.

@@ -14,4 +14,4 @@ dividend goes to the stranger. With --control she first finishes the faulty impo
 
 **Fix.** None has been tried yet.
 
-**Test.** [`assigns/resumed_undoing_keeps_a_mistaken_address`](../../known-bugs/cases/assigns/resumed_undoing_keeps_a_mistaken_address.py), which is expected to fail.
+**Test.** [`treasury/resumed_undoing_keeps_a_mistaken_address`](../../tests/regression/cases/treasury/resumed_undoing_keeps_a_mistaken_address.py), which is expected to fail.

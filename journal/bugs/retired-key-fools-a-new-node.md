@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `known-bugs/run F1542`, which is expected to fail.
+**Test.** `tests/regression/run F1542`, which is expected to fail.

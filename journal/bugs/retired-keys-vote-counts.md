@@ -13,4 +13,4 @@ is counted later. With --control the vote comes a block after the move.
 
 **Cost.** A vote that came just before the move, in the same block, now fails too, and says to vote with the new key. Telling the two apart would take a new host function, which the modules cannot import while they must deploy under rules 4.
 
-**Test.** [`admitted/retired_keys_vote_counts`](../../known-bugs/cases/admitted/retired_keys_vote_counts.py).
+**Test.** [`treasury/retired_keys_vote_counts`](../../tests/regression/cases/treasury/retired_keys_vote_counts.py).

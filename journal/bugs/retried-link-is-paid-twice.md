@@ -8,6 +8,6 @@
 
 **Fix.** A link has [a series of nonces](../console-sending.md), whose first is that of 0.4.0. A second try that 0.4.0 made is found in the account's history.
 
-**Test.** "a link that fails in a block" and "what was paid under release 0.4.0" in `web/test/paying.test.ts`, and the case `connectors/retried_link_is_paid_twice`.
+**Test.** "a link that fails in a block" and "what was paid under release 0.4.0" in `web/test/paying.test.ts`, and the case `console/retried_link_is_paid_twice`.
 
 **Cost, and what is left.** A node that is no archive cannot find 0.4.0's second try, and the page says so. The console of a node that still runs 0.4.0 does not know the series.

@@ -10,4 +10,4 @@ returns Ada's payment. `bank return` says that the bank's own reference "is in n
 
 **Fix.** The refusal names the member and the amount of the request that waits, and advises no cancel. It leads to the lost run's record, which says whose the payment was.
 
-**Test.** [`runs/return_advises_cancelling_a_stranger`](../../known-bugs/cases/runs/return_advises_cancelling_a_stranger.py).
+**Test.** [`treasury/return_advises_cancelling_a_stranger`](../../tests/regression/cases/treasury/return_advises_cancelling_a_stranger.py).

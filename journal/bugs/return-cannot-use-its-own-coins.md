@@ -11,4 +11,4 @@ sends nothing. With --control the dividend has ended.
 
 **Fix.** The forecast takes a return's coins from those that are set aside. If its run is settled after all, the fund refuses what it cannot pay.
 
-**Test.** [`stamps/return_cannot_use_its_own_coins`](../../known-bugs/cases/stamps/return_cannot_use_its_own_coins.py).
+**Test.** [`treasury/return_cannot_use_its_own_coins`](../../tests/regression/cases/treasury/return_cannot_use_its_own_coins.py).

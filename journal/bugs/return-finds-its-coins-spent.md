@@ -14,4 +14,4 @@ out only its own 1,000 coins.
 
 **Cost.** One more step for each run. The fund of 0.4.0 cannot do this, so its runs count as settled.
 
-**Test.** [`admitted/return_finds_its_coins_spent`](../../known-bugs/cases/admitted/return_finds_its_coins_spent.py). The model compares what is set aside, and fails on the modules of 0.4.0.
+**Test.** [`treasury/return_finds_its_coins_spent`](../../tests/regression/cases/treasury/return_finds_its_coins_spent.py). The model compares what is set aside, and fails on the modules of 0.4.0.

@@ -9,4 +9,4 @@ the upgrade must be undone, and the audit must pass. With --control the heir kee
 
 **Fix.** A term is made of counts that only rise, and handing the authority on raises one.
 
-**Test.** [`moves/returned_authority_lands_an_upgrade`](../../known-bugs/cases/moves/returned_authority_lands_an_upgrade.py), and `an_upgrade_does_not_land_once_its_authority_has_gone_and_come_back`.
+**Test.** [`contracts/returned_authority_lands_an_upgrade`](../../tests/regression/cases/contracts/returned_authority_lands_an_upgrade.py), and `an_upgrade_does_not_land_once_its_authority_has_gone_and_come_back`.

@@ -13,4 +13,4 @@ first has a bad sector.
 
 **Fix.** See [mending](../mending.md). A peer's read only notes the damage, and a producer stops only beside a majority that has caught up, and in its turn. If all stop even so, each fetches its lost chunks from the others.
 
-**Test.** [`mends/returning_producer_stops_the_rest`](../../known-bugs/cases/mends/returning_producer_stops_the_rest.py).
+**Test.** [`recovery/returning_producer_stops_the_rest`](../../tests/regression/cases/recovery/returning_producer_stops_the_rest.py).

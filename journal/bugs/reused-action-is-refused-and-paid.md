@@ -8,4 +8,4 @@
 
 **Fix.** The signer copies the action, and the client copies each transaction that it is given.
 
-**Test.** `known-bugs/run F1209`.
+**Test.** `tests/regression/run F1209`.

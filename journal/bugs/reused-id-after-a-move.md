@@ -16,11 +16,11 @@ ballot opened, if an import also began since. They now have no vote in it until 
 The model then found that such a member's key fell to a leaver who had once had it, and that is refused too.
 
 **Test.** `a_move_that_an_import_has_followed_gives_no_vote_until_the_officers_confirm_it` in `crates/treasury/tests/sandbox/heritage.rs`,
-and `known-bugs/run F200`. The model's stories excuse a vote no longer for a reused id.
+and `tests/regression/run F200`. The model's stories excuse a vote no longer for a reused id.
 
 **Cost, and what is left.** Those members need the two moves. A statement pays and counts nothing, and failing safe there would empty
 that of every member whom 0.1.0 moved before an import. So the newcomer's still shows the older rows:
-`known-bugs/cases/upgrade/reused_id_shows_anothers_dividend.py`. A key that 0.1.0 passed on also still carries its vote, once the record of that is replaced.
+`tests/regression/cases/upgrade/reused_id_shows_anothers_dividend.py`. A key that 0.1.0 passed on also still carries its vote, once the record of that is replaced.
 
 **Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](../calls-with-context.md).
 

@@ -11,4 +11,4 @@ With --control the colleague's run has another name.
 
 **Fix.** A lost run holds exports up only while one of its paid requests waits, and then its name reaches it first. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/reused_run_name_blocks_exports`](../../known-bugs/cases/runs/reused_run_name_blocks_exports.py).
+**Test.** [`treasury/reused_run_name_blocks_exports`](../../tests/regression/cases/treasury/reused_run_name_blocks_exports.py).

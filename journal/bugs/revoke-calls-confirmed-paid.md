@@ -8,4 +8,4 @@
 
 **Fix.** It waits for that to be final, as other commands do, unless `--wait` asks for less.
 
-**Test.** `known-bugs/run F425`.
+**Test.** `tests/regression/run F425`.

@@ -8,6 +8,6 @@
 
 **Fix.** It waits only if the final state lacks the payment or the change. A stale final state will do for that.
 
-**Test.** `known-bugs/run F384`.
+**Test.** `tests/regression/run F384`.
 
 **Cost.** One more view.

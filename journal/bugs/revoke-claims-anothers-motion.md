@@ -12,4 +12,4 @@ although Ann's approval stands. Cy's then carries it out. With --control Ann her
 
 **Fix.** The revocation is still sent, since an approval may be on its way. The command then fails, and names those whose approvals stand.
 
-**Test.** [`desks/revoke_claims_anothers_motion`](../../known-bugs/cases/desks/revoke_claims_anothers_motion.py).
+**Test.** [`treasury/revoke_claims_anothers_motion`](../../tests/regression/cases/treasury/revoke_claims_anothers_motion.py).

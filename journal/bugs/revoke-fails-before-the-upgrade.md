@@ -8,7 +8,7 @@
 
 **Fix.** Where that is missing it calls `revoke`, and says that this covers only an approval that has arrived.
 
-**Test.** `known-bugs/run F426`.
+**Test.** `tests/regression/run F426`.
 
 **Cost.** One more trial.
 

@@ -13,4 +13,4 @@ key. With --control she runs the command once, and is told that it is too late.
 
 **Fix.** The ledger counts how often each order has been carried out. A motion notes that count, and is done once it has risen. Carrying out also uses up the approvals, so a copy that arrives later opens no new motion. The same order can still be given anew.
 
-**Test.** [`motions/revoke_hides_a_done_twin`](../../known-bugs/cases/motions/revoke_hides_a_done_twin.py), and the model in `crates/ledger/tests/ledger/authority/terms/model.rs`.
+**Test.** [`ledger/revoke_hides_a_done_twin`](../../tests/regression/cases/ledger/revoke_hides_a_done_twin.py), and the model in `crates/ledger/tests/ledger/authority/terms/model.rs`.

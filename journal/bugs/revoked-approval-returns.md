@@ -28,11 +28,11 @@ was ever recorded to revoke. `a_copy_of_an_approval_that_the_second_release_revo
 **From 0.1.0.** An approval with no basis does not say when it was signed, so a copy that was revoked before the upgrade is byte for byte
 one that could be signed afterwards. I first let those through, so as not to lock that release's commands out. A second reading held that to be
 a cost and no proof. They now lapse in a treasury that may have had a board under 0.1.0 and came straight from it.
-`a_copy_of_an_approval_that_the_first_release_revoked_does_not_count` and `known-bugs/cases/upgrade/revoked_under_first_release.py` show it.
+`a_copy_of_an_approval_that_the_first_release_revoked_does_not_count` and `tests/regression/cases/upgrade/revoked_under_first_release.py` show it.
 
 **Cost, and what is left.** A few more reads for each approval, and one that is on its way at the upgrade must be sent again. Such a board needs
 newer commands than 0.1.0's. Where 0.2.0 has run, an approval with no basis is still taken, since its manual lists that call and programs
 may rely on it. So a copy of one that was revoked before the upgrade counts there. 0.2.0's own commands send none.
-`known-bugs/cases/upgrade/bare_copy_revoked_under_second_release.py` shows it.
+`tests/regression/cases/upgrade/bare_copy_revoked_under_second_release.py` shows it.
 
 **Since rules 4.** No approval that was signed before the move counts if it arrives after it. See [Calls that carry their context](../calls-with-context.md).

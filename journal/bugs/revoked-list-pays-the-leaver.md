@@ -8,6 +8,6 @@
 
 **Fix.** One that is not before the board is taken up only if no id in it has been two members'.
 
-**Test.** `known-bugs/run F1149`.
+**Test.** `tests/regression/run F1149`.
 
 **Cost.** Resuming such an upload looks its members up twice.

@@ -11,4 +11,4 @@ title. It is booked for good under the wrong one. With --control her first propo
 
 **Fix.** The call that proposes an order sets its title or clears it, and the view gives a title only while the order is pending or paid. Likewise, `pay` no longer takes up the upload of a revoked list, unless the register is unchanged.
 
-**Test.** [`treasury/revoked_title_is_booked`](../../known-bugs/cases/treasury/revoked_title_is_booked.py).
+**Test.** [`treasury/revoked_title_is_booked`](../../tests/regression/cases/treasury/revoked_title_is_booked.py).

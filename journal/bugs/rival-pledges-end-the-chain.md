@@ -17,4 +17,4 @@ After one wrong name, that allows either the right restart, or one without only 
 
 **Left.** Several wrong names, or a wrong name together with a missed change, can still leave no restart that a bare majority may sign.
 
-**Test.** [`admitted/rival_pledges_end_the_chain`](../../known-bugs/cases/admitted/rival_pledges_end_the_chain.py). The model check `of_two_rival_restarts_only_one_can_make_a_block` covers the rule.
+**Test.** [`recovery/rival_pledges_end_the_chain`](../../tests/regression/cases/recovery/rival_pledges_end_the_chain.py). The model check `of_two_rival_restarts_only_one_can_make_a_block` covers the rule.

@@ -11,4 +11,4 @@ Any other hash cannot be told from that of a later restart. It is taken, and nev
 
 The model check no longer assumes that operators accept one restart. It asks the real `Restarts::bind`, and the plant `second-restarts` shows that it fails without the refusal.
 
-**Test.** [`returns/rival_restart_is_accepted`](../../known-bugs/cases/returns/rival_restart_is_accepted.py).
+**Test.** [`recovery/rival_restart_is_accepted`](../../tests/regression/cases/recovery/rival_restart_is_accepted.py).

@@ -9,7 +9,7 @@
 **Fix, in part.** A node takes four transactions for a nonce, of which only the first may be over 2 KiB. It puts any other off as `busy`, and the retry is told `nonce_used`.
 Taking just one was tried first, and failed two tests in which a sender rightly races themselves.
 
-**Test.** `a_node_takes_only_a_few_small_rivals_for_a_nonce_and_still_takes_its_cancel` in `crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F117`.
+**Test.** `a_node_takes_only_a_few_small_rivals_for_a_nonce_and_still_takes_its_cancel` in `crates/sim/tests/cluster/admission/floods.rs`, and `tests/regression/run F117`.
 
 **Cost.** The pool keeps a count for each pending nonce.
 

@@ -11,4 +11,4 @@ Waiting whenever the marks are gone [was tried](founder-has-no-seeds-to-await.md
 
 **Checked** by an independent, model-run reading. The argument holds for what a node has today. Only state outside the rollback would defeat it, such as a required witness or a conditional write to a bucket, and that would cost availability.
 
-**Test.** [`returns/rollback_without_marks`](../../known-bugs/cases/returns/rollback_without_marks.py).
+**Test.** [`recovery/rollback_without_marks`](../../tests/regression/cases/recovery/rollback_without_marks.py).

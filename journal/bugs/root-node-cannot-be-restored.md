@@ -8,6 +8,6 @@
 
 **Fix.** The node's user is the owner of `data/chain`, or else of a key that nobody else can read, or else of the home.
 
-**Test.** `known-bugs/run copies/root_node_cannot_be_restored`.
+**Test.** `tests/regression/run backup/root_node_cannot_be_restored`.
 
 **Cost, and what is left.** None known.

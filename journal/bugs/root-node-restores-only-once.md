@@ -11,4 +11,4 @@ node's user, and the user whom it names cannot write the data. With --control ro
 
 **Fix.** The node's user is the owner of the newest file in `data/chain`.
 
-**Test.** [`mends/root_node_restores_only_once`](../../known-bugs/cases/mends/root_node_restores_only_once.py).
+**Test.** [`recovery/root_node_restores_only_once`](../../tests/regression/cases/recovery/root_node_restores_only_once.py).

@@ -8,4 +8,4 @@
 
 **Fix.** It now also tries each long number cut off and rounded to 15 digits. Such a row needs `new` or an address.
 
-**Test.** [`years/rounded_card_number_doubles_a_member`](../../known-bugs/cases/years/rounded_card_number_doubles_a_member.py).
+**Test.** [`treasury/rounded_card_number_doubles_a_member`](../../tests/regression/cases/treasury/rounded_card_number_doubles_a_member.py).

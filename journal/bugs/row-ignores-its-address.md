@@ -10,6 +10,6 @@ joiner who had got her id.
 **Fix.** A removal is refused unless the address is its member's present one. A list's row is refused unless the address has its member's number, so
 an export still pays a member who has moved since.
 
-**Test.** `known-bugs/cases/year/row_ignores_its_address.py`.
+**Test.** `tests/regression/cases/treasury/row_ignores_its_address.py`.
 
 **Cost.** A list with addresses looks up its ids twice, and takes 12 more bytes a row, or 40 for an address that is no account.

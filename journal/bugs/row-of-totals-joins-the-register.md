@@ -10,7 +10,7 @@
 shares sum or count other rows, and a word or a count whose shares sum all others. `new` as the address admits a real joiner. Arithmetic alone was not
 built, since it would refuse any two joiners with equal shares.
 
-**Test.** `known-bugs/cases/year/row_of_totals_joins_the_register.py`.
+**Test.** `tests/regression/cases/treasury/row_of_totals_joins_the_register.py`.
 
 **Cost.** A wrong total under an unknown word still joins a register whose ids have letters, since it has the very bytes of a joiner. `--members`
 shows it.

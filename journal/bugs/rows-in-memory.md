@@ -6,7 +6,7 @@ The project's own records admitted it.
 
 **Cause, as far as known.** A frozen state is at most 2 MiB by design, and so is a contract's memory.
 
-**Test.** `known-bugs/cases/admitted/rows_in_memory.py`, which `known-bugs/run F31` runs.
+**Test.** `tests/regression/cases/treasury/rows_in_memory.py`, which `tests/regression/run F31` runs.
 
 **Judged to be no bug.** The requirements give a frozen state 2 MB, and larger memory would be a feature. The call fails with its cause, changes nothing and is refunded. It stayed among the known issues.
 

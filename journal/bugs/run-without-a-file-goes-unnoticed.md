@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried yet.
 
-**Test.** [`years/run_without_a_file_goes_unnoticed`](../../known-bugs/cases/years/run_without_a_file_goes_unnoticed.py), which is expected to fail.
+**Test.** [`treasury/run_without_a_file_goes_unnoticed`](../../tests/regression/cases/treasury/run_without_a_file_goes_unnoticed.py), which is expected to fail.

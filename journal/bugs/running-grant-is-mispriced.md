@@ -8,7 +8,7 @@
 
 **Fix.** In part. A payment that runs is always counted. If its price exceeds the balance, it is taken to leave nothing.
 
-**Test.** `a_running_grant_is_still_counted_when_the_fund_could_not_pay_it_to_the_present_members` in `crates/cli/tests/nodes/treasury/boards.rs`, and `known-bugs/run F351`.
+**Test.** `a_running_grant_is_still_counted_when_the_fund_could_not_pay_it_to_the_present_members` in `crates/cli/tests/nodes/treasury/boards.rs`, and `tests/regression/run F351`.
 
 **What is left.** The price is still that of the present count. After members have joined, a payment that would fit may be refused until the grant
 ends. After members have left, one may be sent that the fund then refuses, at the cost of its fee: `running_grant_is_underpriced` shows that.

@@ -8,6 +8,6 @@
 
 **Fix.** The fund's view `order_of` gives any recorded proposal's order. Matching the call against the rerun's own order would have mended the rerun, but not the dry run.
 
-**Test.** `a_payout_is_still_counted_and_followed_when_a_move_has_lapsed_its_proposal` in `crates/cli/tests/nodes/treasury/reruns.rs`, and `known-bugs/run F319`.
+**Test.** `a_payout_is_still_counted_and_followed_when_a_move_has_lapsed_its_proposal` in `crates/cli/tests/nodes/treasury/reruns.rs`, and `tests/regression/run F319`.
 
 **Cost.** One more read while such a payout runs.

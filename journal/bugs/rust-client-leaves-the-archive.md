@@ -12,4 +12,4 @@ alone it waits and succeeds, and so does the TypeScript client with both. If the
 
 **Fix.** After an error that is one node's own, a read asks all the other nodes, and takes the first answer. If one of those is down and none answers, the error now takes the client's patience to come.
 
-**Test.** [`connectors/rust_client_leaves_the_archive`](../../known-bugs/cases/connectors/rust_client_leaves_the_archive.py). Both clients' tests also read one table of remedies, `crates/client/tests/remedies.json`.
+**Test.** [`api/rust_client_leaves_the_archive`](../../tests/regression/cases/api/rust_client_leaves_the_archive.py). Both clients' tests also read one table of remedies, `crates/client/tests/remedies.json`.

@@ -8,6 +8,6 @@
 
 **Fix.** It stops while under 512 MiB are free, says so, and tries again later.
 
-**Tests.** `crates/sim/tests/cluster/salvage.rs`, and `known-bugs/run F347`.
+**Tests.** `crates/sim/tests/cluster/salvage.rs`, and `tests/regression/run F347`.
 
 **Cost.** On such disks the old blocks stay with the one node that has them, and `lacking_segments` [stays above 0](gate-opens-during-salvage.md).

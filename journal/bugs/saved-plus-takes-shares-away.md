@@ -12,4 +12,4 @@
 
 **What is left.** A `+5` for a member with 3 shares gives them 5 and not 8. Only the total shows that. Asking for every change would stop every daily script.
 
-**Test.** `known-bugs/run F1510`.
+**Test.** `tests/regression/run F1510`.

@@ -10,4 +10,4 @@
 
 **Cost.** A wiped producer with so little room gets no share back, however small.
 
-**Tests.** `crates/sim/tests/cluster/salvage.rs`, and `known-bugs/run F401`.
+**Tests.** `crates/sim/tests/cluster/salvage.rs`, and `tests/regression/run F401`.

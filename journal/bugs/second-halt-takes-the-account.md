@@ -16,4 +16,4 @@ With --control the chain does not return in between, so that there is one halt o
 
 **Fix.** Under rules 5 the deadline moves through every halt in which it falls, as a ballot's does. The API gives the moved date.
 
-**Test.** [`record/second_halt_takes_the_account`](../../known-bugs/cases/record/second_halt_takes_the_account.py), and the search in `crates/ledger/tests/ledger/members/thieves.rs`.
+**Test.** [`treasury/second_halt_takes_the_account`](../../tests/regression/cases/treasury/second_halt_takes_the_account.py), and the search in `crates/ledger/tests/ledger/members/thieves.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a run lists its lost requests, and its record is renamed to end in `.lost`. If it has something to put back, the refusal also says what to do with unpaid requests before it.
 
-**Test.** `known-bugs/run F1255`.
+**Test.** `tests/regression/run F1255`.
 
 **Cost.** None.

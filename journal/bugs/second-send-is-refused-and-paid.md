@@ -8,4 +8,4 @@
 
 **Fix.** The client counts each transaction's copies before they leave. It looks at the count again after its check of funds and after a refusal, since another submission may have left meanwhile. Copies are counted by id, because a passkey signs the same transaction differently each time.
 
-**Test.** `known-bugs/run F1062`.
+**Test.** `tests/regression/run F1062`.

@@ -10,4 +10,4 @@ the board's `replace-key` fails. With --control the browser's data is cleared fi
 
 **Fix.** The API lists an account's former keys, and the page offers none of them.
 
-**Test.** [`outside/second_set_up_offers_a_dead_key`](../../known-bugs/cases/outside/second_set_up_offers_a_dead_key.py), and `web/test/devices.test.ts`.
+**Test.** [`console/second_set_up_offers_a_dead_key`](../../tests/regression/cases/console/second_set_up_offers_a_dead_key.py), and `web/test/devices.test.ts`.

@@ -8,4 +8,4 @@
 
 **Fix.** A list is refused if just one of its rows has a cell that could be the heading, and a blank row lies above it. Skipping what stands above would be a guess, since those rows may be candidates.
 
-**Test.** [`cells/second_title_stands_for_election`](../../known-bugs/cases/cells/second_title_stands_for_election.py).
+**Test.** [`treasury/second_title_stands_for_election`](../../tests/regression/cases/treasury/second_title_stands_for_election.py).

@@ -4,7 +4,7 @@
 
 **How it showed.** A producer that seeks the chain takes a lost change from a follower that has found their conflict.
 
-As in branching/follower_unseats_a_rebuilt_producer, but the rebuilt producer's data is moved to other
+As in recovery/follower_unseats_a_rebuilt_producer, but the rebuilt producer's data is moved to other
 files, and it gets --trust-disk, so it seeks the chain. The follower shows it the given-up change in spite
 of the conflict, and it saves that. It then says that it votes, but its votes do not count, even after a
 restart. With --marks it has only lost its folder of marks, has no --trust-disk, stops with 78, and is no
@@ -14,4 +14,4 @@ better after a restart. With --control the follower stays off.
 
 **Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
-**Test.** [`lasts/seeker_keeps_a_lost_change`](../../known-bugs/cases/lasts/seeker_keeps_a_lost_change.py), which is expected to fail.
+**Test.** [`recovery/seeker_keeps_a_lost_change`](../../tests/regression/cases/recovery/seeker_keeps_a_lost_change.py), which is expected to fail.

@@ -13,7 +13,7 @@ is an archive. One press pays twice. With --control the phone only reviews the p
 
 **Fix.** A final like payment stands in place of the button until the link itself is paid.
 
-**Test.** [`pages/send_again_ignores_a_like_payment`](../../known-bugs/cases/pages/send_again_ignores_a_like_payment.py).
+**Test.** [`console/send_again_ignores_a_like_payment`](../../tests/regression/cases/console/send_again_ignores_a_like_payment.py).
 Its set-up broke in 6 of 54 runs: the browser let an intercepted retry through when the page reloaded, so the phone's payment was not lost,
 and both pages rightly said that it was made. The loss is now made inside the page, and 48 of 48 runs passed.
 

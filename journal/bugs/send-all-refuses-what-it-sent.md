@@ -8,4 +8,4 @@
 
 **Fix.** It asks for 10,000 at a time. Any request that fails gives `OutcomeUnknown`.
 
-**Test.** `known-bugs/run F1206`.
+**Test.** `tests/regression/run F1206`.

@@ -8,6 +8,6 @@
 
 **Fix.** Payments outside SEPA are a batch of their own. A missing address, a billion euros, a QR-IBAN, a blank payer and a date over a year ahead are refused before the seal. Names keep their letters, since many banks take more than the scheme's least set. The lists of countries were written from memory, and no bank has read a file.
 
-**Test.** `known-bugs/run F1097`, and `a_file_keeps_its_schemes_rules_or_is_refused`.
+**Test.** `tests/regression/run F1097`, and `a_file_keeps_its_schemes_rules_or_is_refused`.
 
 **Cost.** Payments beyond the EEA need four more options.

@@ -12,4 +12,4 @@ sleeps in the wallet's, and the auction's line runs first. With --control the wa
 
 **Fix.** None has been tried yet.
 
-**Test.** [`trusts/settlement_passes_a_sleeping_bid`](../../known-bugs/cases/trusts/settlement_passes_a_sleeping_bid.py), which is expected to fail.
+**Test.** [`contracts/settlement_passes_a_sleeping_bid`](../../tests/regression/cases/contracts/settlement_passes_a_sleeping_bid.py), which is expected to fail.

@@ -12,7 +12,7 @@ finds no bid. The bid then succeeds too. With --control the token is not upgrade
 
 **Fix.** Under rules 5 the bid keeps its place if its contract and the token have one deployer, and the same people hold the authority of both. Otherwise it is still passed, but then takes the time of the latest call that passed it, so the auction refuses it and its money comes back. See [Waiting for a callee](../blocked-calls.md).
 
-**Test.** `calls::blocked::a_call_keeps_its_place_if_its_contract_chose_the_callee_and_else_takes_the_time_of_those_that_pass` in the ledger, and `known-bugs/run F1217`.
+**Test.** `calls::blocked::a_call_keeps_its_place_if_its_contract_chose_the_callee_and_else_takes_the_time_of_those_that_pass` in the ledger, and `tests/regression/run F1217`.
 
 **Cost.** A trusted callee's upgrade now holds up its caller's whole line.
 

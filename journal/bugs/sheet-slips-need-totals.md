@@ -8,4 +8,4 @@
 
 **Fix.** None yet. Demanding the totals from scripts too would end it, and would break every script that omits them.
 
-**Test.** [`admitted/sheet_slips_need_totals`](../../known-bugs/cases/admitted/sheet_slips_need_totals.py), which is expected to fail.
+**Test.** [`treasury/sheet_slips_need_totals`](../../tests/regression/cases/treasury/sheet_slips_need_totals.py), which is expected to fail.

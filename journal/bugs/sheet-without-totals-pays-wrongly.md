@@ -8,6 +8,6 @@
 
 **Fix.** It proves that only if no unread column lies between. A sheet of changes has the same doubt, and so have a row above the header and a missing member's id on another worksheet. A cut name with a missing cell, and a CSV file's uncomputed 0, still leave no sign.
 
-**Test.** `known-bugs/run F1014`, and `a_cut_number_is_in_doubt_even_if_its_row_leaves_out_a_later_cell`.
+**Test.** `tests/regression/run F1014`, and `a_cut_number_is_in_doubt_even_if_its_row_leaves_out_a_later_cell`.
 
 **Cost.** Such sheets need totals.

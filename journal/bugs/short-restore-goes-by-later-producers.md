@@ -13,4 +13,4 @@ not leave.
 
 **Fix.** The committees are chosen after the tip, from the sources that reach it, and end at its epoch. Those of the home's own data stay, since a node is never taken back.
 
-**Test.** [`buckets/short_restore_goes_by_later_producers`](../../known-bugs/cases/buckets/short_restore_goes_by_later_producers.py).
+**Test.** [`backup/short_restore_goes_by_later_producers`](../../tests/regression/cases/backup/short_restore_goes_by_later_producers.py).

@@ -8,6 +8,6 @@
 
 **Fix.** It also has the last final block that any backup tells of, and the command says when it ends before that.
 
-**Test.** [`moves/short_restore_is_called_up_to_date`](../../known-bugs/cases/moves/short_restore_is_called_up_to_date.py).
+**Test.** [`backup/short_restore_is_called_up_to_date`](../../tests/regression/cases/backup/short_restore_is_called_up_to_date.py).
 
 **Cost, and what is left.** None.

@@ -14,4 +14,4 @@ too little for the size.
 
 **Fix.** Where the 12 units decide the matter, both clients ask for every nonce of the word. That is up to 256 small requests, but it is exact, and nodes of 0.4.0 answer them too. To assume that a high nonce always opens its word would refuse payments that can be made.
 
-**Test.** [`connectors/short_sponsor_leaves_payment_unknown`](../../known-bugs/cases/connectors/short_sponsor_leaves_payment_unknown.py).
+**Test.** [`ledger/short_sponsor_leaves_payment_unknown`](../../tests/regression/cases/ledger/short_sponsor_leaves_payment_unknown.py).

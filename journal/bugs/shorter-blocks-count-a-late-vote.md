@@ -12,4 +12,4 @@ that slot stays open for 6 s more. With --control the operators change the price
 
 **Fix.** Under rules 5 the gap is judged as if the parent's slot had been as short as the new ones.
 
-**Test.** [`upkeep/shorter_blocks_count_a_late_vote`](../../known-bugs/cases/upkeep/shorter_blocks_count_a_late_vote.py).
+**Test.** [`consensus/shorter_blocks_count_a_late_vote`](../../tests/regression/cases/consensus/shorter_blocks_count_a_late_vote.py).

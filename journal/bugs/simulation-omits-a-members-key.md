@@ -14,4 +14,4 @@ With --control the caller is a key's own account.
 
 **Fix.** A simulation for a member's account counts a key in the transaction's size.
 
-**Test.** [`record/simulation_omits_a_members_key`](../../known-bugs/cases/record/simulation_omits_a_members_key.py).
+**Test.** [`ledger/simulation_omits_a_members_key`](../../tests/regression/cases/ledger/simulation_omits_a_members_key.py).

@@ -12,4 +12,4 @@ their own. That lands at once, and is told the sleeping call's time. With --cont
 
 **Fix.** That of [F2157](late-relayed-bid-counts.md): no callee is told a time before a block first held the transaction.
 
-**Test.** [`seconds/sleeping_auction_takes_late_bids`](../../known-bugs/cases/seconds/sleeping_auction_takes_late_bids.py), and `calls::order` in the ledger.
+**Test.** [`contracts/sleeping_auction_takes_late_bids`](../../tests/regression/cases/contracts/sleeping_auction_takes_late_bids.py), and `calls::order` in the ledger.

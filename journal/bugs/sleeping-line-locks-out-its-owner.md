@@ -8,6 +8,6 @@
 
 **Fix.** A callee is trusted only if it has the caller's deployer and the same deciders, who can stop its upgrade. A sleeping line asks that again whenever it is looked at. The deciders alone would not do, since a stranger could begin an upgrade and then hand them its authority.
 
-**Test.** The case `lines/sleeping_line_locks_out_its_owner`.
+**Test.** The case `contracts/sleeping_line_locks_out_its_owner`.
 
 **Cost.** A call that waits for another owner's contract is passed even if that is among its reads, and so can be late. A board still waits behind an upgrade that it has approved itself.

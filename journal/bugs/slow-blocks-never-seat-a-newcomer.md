@@ -8,4 +8,4 @@
 
 **Fix.** A node repeats its word once that would lapse within two slots, and waits about 15 s at most for the last one to land.
 
-**Test.** The case `changes/slow_blocks_never_seat_a_newcomer`, which fails on 0.4.0. Also `a_newcomer_gets_its_seat_however_long_blocks_take`, with slots of up to a minute.
+**Test.** The case `consensus/slow_blocks_never_seat_a_newcomer`, which fails on 0.4.0. Also `a_newcomer_gets_its_seat_however_long_blocks_take`, with slots of up to a minute.

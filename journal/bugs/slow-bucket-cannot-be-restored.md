@@ -8,6 +8,6 @@
 
 **Fix.** A read times out only when no byte has come for 10 s, and is repeated.
 
-**Test.** `known-bugs/run backups/slow_bucket_cannot_be_restored`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/slow_bucket_cannot_be_restored`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** None.

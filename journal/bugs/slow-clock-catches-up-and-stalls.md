@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone.
 
-**Test.** `known-bugs/run F342`, which is a race: it showed the bug in 2 runs of 5.
+**Test.** `tests/regression/run F342`, which is a race: it showed the bug in 2 runs of 5.
 
 **Cost.** F311 is open.

@@ -17,7 +17,7 @@ Two other designs were not built. Saving the last correction on disk does nothin
 block at full speed loses that block's delay every time.
 
 **Test.** `nor_after_a_restart_that_took_half_of_its_error` in `crates/sim/tests/cluster/health.rs`, which demands 19 blocks in 20 slots of three, four, five and seven producers
-and fails without the fix, and `known-bugs/run F150`. A slow clock among 31 of 60 has a test in `crates/sim/tests/sim/sixty.rs`, which passed before too, since 60 is even.
+and fails without the fix, and `tests/regression/run F150`. A slow clock among 31 of 60 has a test in `crates/sim/tests/sim/sixty.rs`, which passed before too, since 60 is even.
 
 **Cost, and what is left.** In that odd majority blocks stay dated early by the length of the outage, until the clock is mended or one more producer is back. A chain that
 has run ahead stays so for as long as a bare majority has one right clock and the rest fast ones, where it used to come back at half speed. A clock in doubt can

@@ -8,6 +8,6 @@
 
 **Fix.** That part is undone.
 
-**Test.** `nor_after_a_restart_that_took_half_of_its_error` in `crates/sim/tests/cluster/health.rs`. `known-bugs/cases/record/slow_clock_of_five.py` counted none in 60 slots, and 30 after this.
+**Test.** `nor_after_a_restart_that_took_half_of_its_error` in `crates/sim/tests/cluster/health.rs`. `tests/regression/cases/consensus/slow_clock_of_five.py` counted none in 60 slots, and 30 after this.
 
 **Cost.** A bare majority of an odd number was back at half its rate, until [the rest of F150](slow-clock-halves-rate.md) was fixed.

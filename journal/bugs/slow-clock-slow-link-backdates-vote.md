@@ -8,4 +8,4 @@
 
 **Fix and cost.** Those of [F182](fast-clock-late-vote-wins.md): nothing is signed.
 
-**Test.** The last case of `crates/treasury/tests/vote_dates.json`, and `known-bugs/run F183`, which meets that refusal, votes again over a fast link, and checks the tally.
+**Test.** The last case of `crates/treasury/tests/vote_dates.json`, and `tests/regression/run F183`, which meets that refusal, votes again over a fast link, and checks the tally.

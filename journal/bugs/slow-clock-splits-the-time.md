@@ -8,6 +8,6 @@
 
 **Fix.** Letting the bound follow the kept time down cleared this script. Then [F342](slow-clock-catches-up-and-stalls.md) was found, and F311's fix was undone.
 
-**Test.** `known-bugs/run F341`.
+**Test.** `tests/regression/run F341`.
 
 **Cost.** F311 is open.

@@ -20,4 +20,4 @@ No profile was taken of these runs.
 would move the same loss to slower machines, and slow every line. Running ahead already stops by the clock, so what is left is in the rules: at 200 ms the first helping and the new transactions may count as 180 ms.
 The chain goes on meanwhile, and loses nothing but time.
 
-**Test.** `known-bugs/run F26`.
+**Test.** `tests/regression/run F26`.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been built. Asking that it gets closer would not do by itself: a producer that is slower than the chain gets closer only while the others wait, so they would never begin to. Stopping that producer ends the waits.
 
-**Test.** [`watches/slow_disk_costs_slots_for_good`](../../known-bugs/cases/watches/slow_disk_costs_slots_for_good.py), which is expected to fail.
+**Test.** [`consensus/slow_disk_costs_slots_for_good`](../../tests/regression/cases/consensus/slow_disk_costs_slots_for_good.py), which is expected to fail.

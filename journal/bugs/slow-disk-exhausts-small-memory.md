@@ -8,6 +8,6 @@
 
 **Fix.** `checkpoint_bytes`, from which the backlog follows, is lowered to a sixteenth of the memory beyond 512 MiB. The default is unchanged from 2 GiB up.
 
-**Test.** The case `stress/slow_disk_exhausts_small_memory`, which fails on 0.4.0.
+**Test.** The case `recovery/slow_disk_exhausts_small_memory`, which fails on 0.4.0.
 
 **Cost.** Smaller machines write checkpoints more often.

@@ -9,6 +9,6 @@ An independent, model-run test of the disks, backups and history found it.
 **Fix.** One limit of 9 s runs from the signal, whatever the node is doing, and a node that reaches it warns that it has not handed over. The syncs of a start have left the
 thread that keeps that time.
 
-**Tests.** `known-bugs/run F177`, and `known-bugs/run F56` for the hand-over. No test without root slows a start enough.
+**Tests.** `tests/regression/run F177`, and `tests/regression/run F56` for the hand-over. No test without root slows a start enough.
 
 **Cost.** A node whose replay needs more than 9 s hands over nothing. Its transactions wait on its disk for its return.

@@ -11,4 +11,4 @@ and the node's refusal ends the command. With --control the node has its default
 
 **Fix.** None has been tried yet.
 
-**Test.** [`assigns/small_dividend_needs_a_whole_simulation`](../../known-bugs/cases/assigns/small_dividend_needs_a_whole_simulation.py), which is expected to fail.
+**Test.** [`treasury/small_dividend_needs_a_whole_simulation`](../../tests/regression/cases/treasury/small_dividend_needs_a_whole_simulation.py), which is expected to fail.

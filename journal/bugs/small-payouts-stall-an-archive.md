@@ -8,7 +8,7 @@
 
 **Fix.** The archive's ledger remembers the payees of layers of up to 65,536 credits, and looks those up. It reads the whole tree only for a larger layer, or if it does not find as many credits as the layer has.
 
-**Test.** `a_layer_is_listed_whole_with_any_hints_and_with_all_it_reads_no_other_credit` in the ledger, and `known-bugs/run F1080`.
+**Test.** `a_layer_is_listed_whole_with_any_hints_and_with_all_it_reads_no_other_credit` in the ledger, and `tests/regression/run F1080`.
 
 **Cost.** Up to 32 MiB of addresses on an archive.
 

@@ -17,4 +17,4 @@ Deployments are sent while the change is decided. With --control the new figure 
 
 **Fix.** That of [the stranded waiting calls](smaller-blocks-strand-waiting-calls.md): a change weighs every held batch again. A batch of several transactions weighs at most 65,536 units, which the smallest block holds.
 
-**Test.** `known-bugs/run F1116`.
+**Test.** `tests/regression/run F1116`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both are worked out again at each change.
 
-**Test.** The case `changes/smaller_blocks_strand_waiting_calls`, which fails on 0.4.0. Also `a_batch_that_has_outgrown_the_blocks_by_a_change_is_still_chosen`.
+**Test.** The case `ledger/smaller_blocks_strand_waiting_calls`, which fails on 0.4.0. Also `a_batch_that_has_outgrown_the_blocks_by_a_change_is_still_chosen`.

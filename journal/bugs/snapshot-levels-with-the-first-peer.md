@@ -8,7 +8,7 @@
 
 **Fix.** A follower that gets no blocks also stays the spare of a node that has more than any that it holds a place with, and so fetches the rest.
 
-**Test.** `in_a_halt_a_follower_catches_up_from_a_second_producer_if_its_first_is_behind` in `crates/sim/tests/cluster/followers.rs`, and `known-bugs/run F345`.
+**Test.** `in_a_halt_a_follower_catches_up_from_a_second_producer_if_its_first_is_behind` in `crates/sim/tests/cluster/followers.rs`, and `tests/regression/run F345`.
 
 **What is left.** Until it reaches that node it serves what the first had, marked as stale. That is the limit of [F15](follower-snapshot-goes-back.md).
 

@@ -9,4 +9,4 @@
 **Fix.** None. It needs an earlier call that only fixes the record date, which makes each such payout a block slower. That was weighed and not built.
 A sole officer who cancels in order to correct the register would then pay the uncorrected one with the same command, and nobody else reads the rows first. The manual promises a new record date here.
 
-**Test.** [`stamps/sole_officers_stop_moves_the_record_date`](../../known-bugs/cases/stamps/sole_officers_stop_moves_the_record_date.py), which is expected to fail.
+**Test.** [`treasury/sole_officers_stop_moves_the_record_date`](../../tests/regression/cases/treasury/sole_officers_stop_moves_the_record_date.py), which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** The mending of states is undone.
 
-**Test.** [`shelves/sound_backup_no_longer_mends_a_home`](../../known-bugs/cases/shelves/sound_backup_no_longer_mends_a_home.py).
+**Test.** [`backup/sound_backup_no_longer_mends_a_home`](../../tests/regression/cases/backup/sound_backup_no_longer_mends_a_home.py).

@@ -9,6 +9,6 @@
 **Fix.** All options find headings by one function, which also takes them as messages print them. An empty heading leaves an optional column unread,
 and the refusal says so.
 
-**Test.** `known-bugs/cases/year/sound_sheets_have_no_way_in.py`.
+**Test.** `tests/regression/cases/treasury/sound_sheets_have_no_way_in.py`.
 
 **Cost.** Postal addresses need the option, since a column of mistyped addresses must not silently give everyone a new account.

@@ -8,6 +8,6 @@
 
 **Fix.** A row of nothing but zeros, with no id, is blank.
 
-**Test.** `known-bugs/run F1152`, and `a_keyless_row_above_the_header_is_in_doubt_and_a_spare_zero_is_not`.
+**Test.** `tests/regression/run F1152`, and `a_keyless_row_above_the_header_is_in_doubt_and_a_spare_zero_is_not`.
 
 **Cost.** None.

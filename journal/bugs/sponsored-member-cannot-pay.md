@@ -17,4 +17,4 @@ The follower's link is 300 ms slow. With --control it has caught up first.
 
 **Fix.** The replica judges the transaction again, as for [F1110](new-key-is-denied.md). Nothing guesses any longer at which changes could help a sender.
 
-**Test.** [`record/sponsored_member_cannot_pay`](../../known-bugs/cases/record/sponsored_member_cannot_pay.py).
+**Test.** [`treasury/sponsored_member_cannot_pay`](../../tests/regression/cases/treasury/sponsored_member_cannot_pay.py).

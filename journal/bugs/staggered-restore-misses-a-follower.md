@@ -8,6 +8,6 @@
 
 **Fix.** The wait runs only while a majority is linked, and from the last new node. While the chain stands still, witnesses do not end it either. See [the search for followers](../finding-followers.md).
 
-**Test.** `known-bugs/run peers/staggered_restore_misses_a_follower`, and three tests in `crates/sim/tests/cluster/seekers.rs`.
+**Test.** `tests/regression/run recovery/staggered_restore_misses_a_follower`, and three tests in `crates/sim/tests/cluster/seekers.rs`.
 
 **Cost, and what is left.** A producer on `--trust-disk` that a majority needs now waits for followers even if its witnesses are sound.

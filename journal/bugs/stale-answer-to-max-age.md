@@ -9,7 +9,7 @@
 **Why it is open.** Answering 503 there takes one line, but that status is also how a sender learns that a transaction is confirmed, and a demand for a fresh one would then fail for as long as finality is in doubt.
 The request would have to say which level it asks about, as a read of an account does. There was no time to change both clients for that and test them.
 
-**Test.** `known-bugs/run F373`.
+**Test.** `tests/regression/run F373`.
 
 **Fixed** in that way. `at` now says which level a status asks about. With `max_age_ms` and without `at=confirmed`, the request first waits for the final state to meet its demand, and a reply that denies finality gets 503 if it has not.
 Judging the age only afterwards would have refused `max_age_ms=0` on a healthy chain, whenever the votes to finalize were under way. Both clients' waits say `at=confirmed`, and `status ID` shows such an answer as `STALE`.

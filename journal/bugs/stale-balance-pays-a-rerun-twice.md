@@ -9,4 +9,4 @@
 **Fix.** A payment leaves its series only if a current node shows that the sender has the amount. Otherwise it keeps the series' nonce. A member's then has its mark, which the sponsor may pay for, and a key's has none unless the node shows less than the amount (F2198).
 Marking both meant that a key's account could not be emptied in a halt, and marking neither brought F1905 back. That remains for two machines that empty one key's account at once, through nodes that are not current.
 
-**Test.** [`desks/stale_balance_pays_a_rerun_twice`](../../known-bugs/cases/desks/stale_balance_pays_a_rerun_twice.py).
+**Test.** [`api/stale_balance_pays_a_rerun_twice`](../../tests/regression/cases/api/stale_balance_pays_a_rerun_twice.py).

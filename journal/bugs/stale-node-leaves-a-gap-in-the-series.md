@@ -8,4 +8,4 @@
 
 **Fix.** A command goes on from its last shown place only if the node shows that place as used. Otherwise it waits for a node that can tell, and sends nothing if it finds none in time. Taking the earlier place at once leaves no gap either, but behind a node that merely lags, a sound payment would lose its nonce. The case waited for the command to send, and now also goes on once it says that it waits.
 
-**Test.** [`payers/stale_node_leaves_a_gap_in_the_series`](../../known-bugs/cases/payers/stale_node_leaves_a_gap_in_the_series.py).
+**Test.** [`api/stale_node_leaves_a_gap_in_the_series`](../../tests/regression/cases/api/stale_node_leaves_a_gap_in_the_series.py).

@@ -8,6 +8,6 @@
 
 **Fix.** The height is the highest that the command's own reads named.
 
-**Test.** `known-bugs/run F267`.
+**Test.** `tests/regression/run F267`.
 
 **Cost.** None.

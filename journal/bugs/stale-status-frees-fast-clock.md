@@ -10,6 +10,6 @@ from a clock a day ahead would replace any later one.
 **Fix.** `time`, in both clients, falls back on reads that only a current node serves. A date always has its bound.
 
 **Test.** `the chain's time comes from a current node…` in `web/test/proxies.test.ts`. For the command,
-`known-bugs/cases/connectors/stale_status_unbounds_vote.py`.
+`tests/regression/cases/api/stale_status_unbounds_vote.py`.
 
 **Cost.** Two more requests after a stale status.

@@ -9,4 +9,4 @@
 **Fix.** A payment for which the node shows less than the amount itself gets its mark. It can only succeed by a deposit that the node has missed.
 If that deposit covers the payment but not the mark's two units, the payment fails, and a rerun through a current node makes it.
 
-**Test.** [`payers/stale_twins_both_report_one_payment`](../../known-bugs/cases/payers/stale_twins_both_report_one_payment.py).
+**Test.** [`api/stale_twins_both_report_one_payment`](../../tests/regression/cases/api/stale_twins_both_report_one_payment.py).

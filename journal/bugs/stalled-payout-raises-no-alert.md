@@ -8,7 +8,7 @@
 
 **Fix.** `marrowgate_urgent_unplaced_calls` counts the calls that tip or are reserved and wait for a place, and `MarrowgatePayoutStalled` fires on it.
 
-**Test.** `a_payout_that_waits_for_a_place_is_counted_for_the_alerts`, `deploy/alerts-fast-test.yml`, and `known-bugs/run F139`.
+**Test.** `a_payout_that_waits_for_a_place_is_counted_for_the_alerts`, `deploy/alerts-fast-test.yml`, and `tests/regression/run F139`.
 
 **Cost.** A scrape reads each unlocked line once more. As with an outbid call, a stranger's call that tips can raise the alert.
 

@@ -18,4 +18,4 @@
 
 The senders wait for their answers, so the load was under the 2,000 a second of the first run. A delay also lets several calls overlap, where that disk had one queue.
 
-**Test.** `known-bugs/run F27` is the second row, and passes.
+**Test.** `tests/regression/run F27` is the second row, and passes.

@@ -11,4 +11,4 @@ no request that it closes. With --control he asks after that export.
 
 **Fix.** The steps by hand are gone. Only requests that the old run's file proves to be paid are closed, or those that the treasurer names. See [lost bank runs](../lost-bank-runs.md).
 
-**Test.** [`runs/stand_in_run_swallows_a_request`](../../known-bugs/cases/runs/stand_in_run_swallows_a_request.py).
+**Test.** [`treasury/stand_in_run_swallows_a_request`](../../tests/regression/cases/treasury/stand_in_run_swallows_a_request.py).

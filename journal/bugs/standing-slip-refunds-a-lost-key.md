@@ -8,4 +8,4 @@
 
 **Fix.** See [refunds in doubt](../refunds-in-doubt.md).
 
-**Test.** [`payers/standing_slip_refunds_a_lost_key`](../../known-bugs/cases/payers/standing_slip_refunds_a_lost_key.py).
+**Test.** [`treasury/standing_slip_refunds_a_lost_key`](../../tests/regression/cases/treasury/standing_slip_refunds_a_lost_key.py).

@@ -8,7 +8,7 @@
 
 **Fix.** If the new state may not fit, the node first gives up every state but the last that it wrote, and prunes with the least slack.
 
-**Test.** The case `stress/state_sync_fills_the_disk`, which fails on 0.4.0.
+**Test.** The case `recovery/state_sync_fills_the_disk`, which fails on 0.4.0.
 
 **Wrong guess.** Giving up only the earlier checkpoint freed too little, since the replay at the start had written a further state.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The member's open calls are listed too.
 
-**Test.** `known-bugs/run F1016`.
+**Test.** `tests/regression/run F1016`.
 
 **Cost.** One more read.

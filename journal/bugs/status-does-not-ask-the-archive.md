@@ -11,4 +11,4 @@ of that payment says that "a node with an older history knows". With --control t
 **Fix.** The rerun failed because a nonce is looked up only at the node in use, where later reads must find its transaction too. So both commands now move the client to the sound node
 with the longest history, once the one in use knows nothing. Asking the others at every 404 would have slowed each wait for a new transaction.
 
-**Test.** [`rows/status_does_not_ask_the_archive`](../../known-bugs/cases/rows/status_does_not_ask_the_archive.py).
+**Test.** [`treasury/status_does_not_ask_the_archive`](../../tests/regression/cases/treasury/status_does_not_ask_the_archive.py).

@@ -8,6 +8,6 @@
 
 **Fix.** The check comes first.
 
-**Test.** `so_is_one_that_denies_something` in `crates/client/tests/balances.rs`, and `known-bugs/run F340`.
+**Test.** `so_is_one_that_denies_something` in `crates/client/tests/balances.rs`, and `tests/regression/run F340`.
 
 **Cost.** One more request after such a denial.

@@ -13,4 +13,4 @@ takes the officer's time, and runs before the bid. With --control the officer ma
 
 **Fix.** It is told no later time than the first call that waits in its contract's line.
 
-**Test.** [`seconds/stepped_aside_call_takes_officers_time`](../../known-bugs/cases/seconds/stepped_aside_call_takes_officers_time.py), and `calls::order` in the ledger.
+**Test.** [`contracts/stepped_aside_call_takes_officers_time`](../../tests/regression/cases/contracts/stepped_aside_call_takes_officers_time.py), and `calls::order` in the ledger.

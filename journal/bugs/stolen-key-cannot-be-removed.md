@@ -11,4 +11,4 @@ very key, which ends the removal, and later spends the next dividend. With --con
 
 **Fix.** Under rules 5 an objection to another key's request freezes the account, until the board replaces the keys or the keys agree. A key whose removal waits can add no successor. It costs a member the use of their account for one delay. [Disputed accounts](../disputed-accounts.md) has the design, and what it cannot do.
 
-**Test.** [`admitted/stolen_key_cannot_be_removed`](../../known-bugs/cases/admitted/stolen_key_cannot_be_removed.py), and the search in `crates/ledger/tests/ledger/members/thieves.rs`.
+**Test.** [`treasury/stolen_key_cannot_be_removed`](../../tests/regression/cases/treasury/stolen_key_cannot_be_removed.py), and the search in `crates/ledger/tests/ledger/members/thieves.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** Asked by address, the view gives only that key's date.
 
-**Test.** `a_stolen_key_cannot_cast_a_vote_that_the_new_key_cannot_replace` in `crates/treasury/tests/sandbox/ballots.rs`, which failed without the fix, and `known-bugs/run F371`.
+**Test.** `a_stolen_key_cannot_cast_a_vote_that_the_new_key_cannot_replace` in `crates/treasury/tests/sandbox/ballots.rs`, which failed without the fix, and `tests/regression/run F371`.
 
 **Cost, and what is left.** No cost. A key that has itself voted with the highest date cannot change that vote. The remedy is a `move`.

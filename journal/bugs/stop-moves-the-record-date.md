@@ -13,4 +13,4 @@ is not stopped.
 
 **Fix.** A proposal that has lapsed keeps its record date, and the command prints it. On the fund of 0.4.0 the command refuses, and asks for a new id. See [what an approval rests on](../one-record-date.md).
 
-**Test.** [`treasury/stop_moves_the_record_date`](../../known-bugs/cases/treasury/stop_moves_the_record_date.py).
+**Test.** [`treasury/stop_moves_the_record_date`](../../tests/regression/cases/treasury/stop_moves_the_record_date.py).

@@ -13,4 +13,4 @@ upgraded. With --control the follower is upgraded before the move.
 
 **Fix.** The version is 0.5.0, so the change names that release. It cost one more build of the modules, whose bytes depend on the version.
 
-**Test.** [`moves/stopped_node_names_its_own_release`](../../known-bugs/cases/moves/stopped_node_names_its_own_release.py).
+**Test.** [`upgrade/stopped_node_names_its_own_release`](../../tests/regression/cases/upgrade/stopped_node_names_its_own_release.py).

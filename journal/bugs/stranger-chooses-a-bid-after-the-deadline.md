@@ -13,4 +13,4 @@ cancels the lock. The manual grants this only to the deployer's contracts. With 
 
 **Fix.** None has been tried yet.
 
-**Test.** [`trusts/stranger_chooses_a_bid_after_the_deadline`](../../known-bugs/cases/trusts/stranger_chooses_a_bid_after_the_deadline.py), which is expected to fail.
+**Test.** [`contracts/stranger_chooses_a_bid_after_the_deadline`](../../tests/regression/cases/contracts/stranger_chooses_a_bid_after_the_deadline.py), which is expected to fail.

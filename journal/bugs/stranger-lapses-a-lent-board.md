@@ -15,4 +15,4 @@ on. With --control the stranger has seven.
 
 The cost falls on such an unwatched board. Its approvals count again if the very same board returns.
 
-**Test.** `known-bugs/cases/motions/stranger_lapses_a_lent_board.py`.
+**Test.** `tests/regression/cases/ledger/stranger_lapses_a_lent_board.py`.

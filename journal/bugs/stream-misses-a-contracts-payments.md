@@ -14,7 +14,7 @@ run would read a whole payout on the critical path. A real fix puts the payees i
 **Also weighed, and not built.** Comparing a balance across each final block needs both states, which a resumed stream no longer has. Listing every call
 that succeeded needs no payees, but gives a wallet outcomes that the released docs rule out, as above.
 
-**Test.** `known-bugs/cases/clients/stream_misses_contract_payments.py`, which `known-bugs/run F146` runs.
+**Test.** `tests/regression/cases/api/stream_misses_contract_payments.py`, which `tests/regression/run F146` runs.
 
 **Fixed under rules 4.** A call's receipt lists its payees if they are at most 256, which is as many as a call lands without a layer. So nothing more is read on the critical path, no cut changes the list, and every node gives the
 same stream, live or resumed. A receipt with no list, of a larger payout or of earlier rules, is listed for every address. That can be a false alarm, but never a silence. The fee account's stream has every outcome, since each pays it.

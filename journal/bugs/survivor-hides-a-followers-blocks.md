@@ -10,4 +10,4 @@ An independent, model-run test of recent fixes found it.
 
 **Cost.** In a long halt every follower dials its unlinked seeds every 4 to 8 heartbeats, also one that can reach a producer.
 
-**Tests.** `crates/sim/tests/cluster/seeds.rs`, and `known-bugs/run F331`.
+**Tests.** `crates/sim/tests/cluster/seeds.rs`, and `tests/regression/run F331`.

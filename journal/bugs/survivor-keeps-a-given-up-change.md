@@ -11,4 +11,4 @@ The first attempt still gave the certificate to the tree of blocks. The others t
 
 If it has believed a change of seats, it exits with status 1 once its own blocks decide another change, and drops the wrong one at its next start. The list of committees only grows while a node runs.
 
-**Test.** [`returns/survivor_keeps_a_given_up_change`](../../known-bugs/cases/returns/survivor_keeps_a_given_up_change.py).
+**Test.** [`recovery/survivor_keeps_a_given_up_change`](../../tests/regression/cases/recovery/survivor_keeps_a_given_up_change.py).

@@ -16,4 +16,4 @@ With --control the public follower is started too, on its empty disk, and passes
 
 **Fix.** Every node passes them on, whatever its role. See [offers](../offers.md).
 
-**Test.** [`branches/survivor_passes_on_no_certificate`](../../known-bugs/cases/branches/survivor_passes_on_no_certificate.py).
+**Test.** [`recovery/survivor_passes_on_no_certificate`](../../tests/regression/cases/recovery/survivor_passes_on_no_certificate.py).

@@ -8,6 +8,6 @@
 
 **Fix.** The survivor names the producers that seek the chain on every link: see [the search for followers](../finding-followers.md).
 
-**Test.** `known-bugs/run peers/survivors_follower_is_never_asked`, and `crates/sim/tests/cluster/seekers.rs`.
+**Test.** `tests/regression/run recovery/survivors_follower_is_never_asked`, and `crates/sim/tests/cluster/seekers.rs`.
 
 **Cost, and what is left.** One small message for each link and heartbeat during a restore. The survivor and the follower must both be later than 0.4.0.

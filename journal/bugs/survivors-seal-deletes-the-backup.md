@@ -8,6 +8,6 @@
 
 **Why it is open.** The follower would have to learn that the pieces have been counted anew, which no message tells it. There was no time for that.
 
-**Test.** `known-bugs/run F376`.
+**Test.** `tests/regression/run F376`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).

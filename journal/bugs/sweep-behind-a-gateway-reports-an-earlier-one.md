@@ -8,4 +8,4 @@
 
 **Fix.** It goes on only if the nonce is unused, or the node itself says that it is not current. So such a payment now fails while no node can be asked.
 
-**Test.** [`payers/sweep_behind_a_gateway_reports_an_earlier_one`](../../known-bugs/cases/payers/sweep_behind_a_gateway_reports_an_earlier_one.py).
+**Test.** [`api/sweep_behind_a_gateway_reports_an_earlier_one`](../../tests/regression/cases/api/sweep_behind_a_gateway_reports_an_earlier_one.py).

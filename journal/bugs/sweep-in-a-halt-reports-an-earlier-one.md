@@ -8,4 +8,4 @@
 
 **Fix.** Such a payment is refused if the node shows that its nonce is used, as any rerun from another machine is. That leaves a node which has missed the earlier payment, and still shows the amount.
 
-**Test.** [`payers/sweep_in_a_halt_reports_an_earlier_one`](../../known-bugs/cases/payers/sweep_in_a_halt_reports_an_earlier_one.py).
+**Test.** [`api/sweep_in_a_halt_reports_an_earlier_one`](../../tests/regression/cases/api/sweep_in_a_halt_reports_an_earlier_one.py).

@@ -8,6 +8,6 @@
 
 **Fix.** The bank is named by its clearing number, which is part of the IBAN. This is checked against ISO's schemas, and not the Swiss one.
 
-**Test.** `known-bugs/run F1098`, and `a_file_keeps_its_schemes_rules_or_is_refused`.
+**Test.** `tests/regression/run F1098`, and `a_file_keeps_its_schemes_rules_or_is_refused`.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ key of its own.
 
 **Fix.** **Your devices** can replace the passkey: it makes and adds a new key, and the old one then drops itself at once. Each step follows from the account's keys, so a reload loses none. Removals that the old key had begun go on.
 
-**Test.** [`outside/synced_phone_cannot_be_removed`](../../known-bugs/cases/outside/synced_phone_cannot_be_removed.py), and `web/test/devices.test.ts`.
+**Test.** [`console/synced_phone_cannot_be_removed`](../../tests/regression/cases/console/synced_phone_cannot_be_removed.py), and `web/test/devices.test.ts`.

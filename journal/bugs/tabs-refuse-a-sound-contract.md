@@ -8,7 +8,7 @@
 
 **Fix.** The survey converts the one to the other.
 
-**Test.** `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, and `known-bugs/run F207`.
+**Test.** `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, and `tests/regression/run F207`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The Thai numbers and percentages are known by their ids. The other Asian ones count as dates.
 
-**Test.** `known-bugs/run F1100`.
+**Test.** `tests/regression/run F1100`.
 
 **Cost.** None.

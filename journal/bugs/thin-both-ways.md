@@ -11,4 +11,4 @@ and starts a new window, which has forgotten that the link is thin.
 **Why it is open.** A change was written, but time ran out before it was compiled or run, and it was taken out. For 20 s after a slow flight in a halved window, it allowed every peer 4.5 s more of silence
 and the upstream a lag of 20 s, and made no move to a better spare. That would slow the replacement of a dead upstream under load. A long crowd may also need the follower to send nothing more while it is behind.
 
-**Test.** `known-bugs/run F330`.
+**Test.** `tests/regression/run F330`.

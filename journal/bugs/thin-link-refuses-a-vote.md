@@ -8,4 +8,4 @@
 
 **Fix.** `/v1/activity` takes a `limit`, and both clients ask for one block. The reply is dated as before. An earlier release's node ignores the limit.
 
-**Test.** `the_activity_can_be_limited_to_the_latest_block` in `crates/cli/tests/nodes/api/client.rs`, its like in `web/test/client.test.ts`, and `known-bugs/run F363`.
+**Test.** `the_activity_can_be_limited_to_the_latest_block` in `crates/cli/tests/nodes/api/client.rs`, its like in `web/test/client.test.ts`, and `tests/regression/run F363`.

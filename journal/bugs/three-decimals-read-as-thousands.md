@@ -9,7 +9,7 @@
 **Fix.** Cells that end in `000` prove nothing, unless the delimiter is that of the locales which group by that mark. Refusing them all
 would refuse an ordinary `"1,000"` beside `500`.
 
-**Test.** `three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row` in `crates/treasury/tests/sheet.rs`, and `known-bugs/run F206`.
+**Test.** `three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row` in `crates/treasury/tests/sheet.rs`, and `tests/regression/run F206`.
 
 **Cost.** Such columns are refused between tabs. Three places with a point between semicolons, as in Switzerland, still read as a German
 sheet once a bare row is added, since the bytes are the same.

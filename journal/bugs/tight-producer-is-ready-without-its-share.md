@@ -8,7 +8,7 @@
 
 **Fix.** A try that lacked room excuses no segment, so the producer stays `rebuilding`. It votes meanwhile.
 
-**Test.** `a_wiped_producer_with_no_room_for_its_share_is_rebuilding_until_room_is_made` in `crates/sim/tests/cluster/salvage.rs`, which failed without the fix, and `known-bugs/run F379`. That script had taken readiness for granted, and now accepts a producer that says why it is not ready.
+**Test.** `a_wiped_producer_with_no_room_for_its_share_is_rebuilding_until_room_is_made` in `crates/sim/tests/cluster/salvage.rs`, which failed without the fix, and `tests/regression/run F379`. That script had taken readiness for granted, and now accepts a producer that says why it is not ready.
 
 **Cost, and what is left.** Such a producer is not ready until room is made, however small its share. Each segment that it will not ask for also holds up the mending of older ones for 60 s (`--mend`). There was no time for that.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A cursor was a bare place at the chain's end. The restored chain took it for one of its own.
 
-**Fix.** A cursor of a history or of events lies just after the last thing read, and has that block's hash. [The entry on cursors](../cursors.md) has the design. `clients/cursor_outlives_its_block` covers events, undone blocks and older cursors.
+**Fix.** A cursor of a history or of events lies just after the last thing read, and has that block's hash. [The entry on cursors](../cursors.md) has the design. `api/cursor_outlives_its_block` covers events, undone blocks and older cursors.
 
-**Test.** `known-bugs/run F1053`.
+**Test.** `tests/regression/run F1053`.
 
 **Cost.** Each page looks up two or three blocks' hashes. Archives of 0.4.0 refuse the new cursors.

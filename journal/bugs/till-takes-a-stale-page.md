@@ -8,6 +8,6 @@
 
 **Fix.** It sends `max_age_ms=0`, and prints the node's reason while it waits.
 
-**Test.** `known-bugs/run F1064`.
+**Test.** `tests/regression/run F1064`.
 
 **Cost.** The till books nothing while its node is cut off or the chain has stopped.

@@ -13,4 +13,4 @@ now has that limit too, and its own error. A treasury's `--dry-run` had made a c
 
 **Cost.** A command whose simulation needs more than its `--timeout` fails, and sends nothing.
 
-**Test.** `a_series_of_requests_into_silence…` and `a_simulation_keeps_to_the_reply_limit…` in `crates/client/tests/silence.rs`, and `known-bugs/run F255`.
+**Test.** `a_series_of_requests_into_silence…` and `a_simulation_keeps_to_the_reply_limit…` in `crates/client/tests/silence.rs`, and `tests/regression/run F255`.

@@ -8,4 +8,4 @@
 
 **Fix.** If only one column is wanted, a row with one value is a title if the next row names that column too. Looking further down could take the names above a second heading for titles.
 
-**Test.** [`years/title_makes_the_heading_a_candidate`](../../known-bugs/cases/years/title_makes_the_heading_a_candidate.py).
+**Test.** [`treasury/title_makes_the_heading_a_candidate`](../../tests/regression/cases/treasury/title_makes_the_heading_a_candidate.py).

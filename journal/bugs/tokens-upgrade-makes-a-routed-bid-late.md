@@ -10,4 +10,4 @@
 
 **Cost.** [Such a call can follow a later one](own-wallets-bid-follows-the-settlement.md).
 
-**Test.** [`clocks/tokens_upgrade_makes_a_routed_bid_late`](../../known-bugs/cases/clocks/tokens_upgrade_makes_a_routed_bid_late.py).
+**Test.** [`contracts/tokens_upgrade_makes_a_routed_bid_late`](../../tests/regression/cases/contracts/tokens_upgrade_makes_a_routed_bid_late.py).

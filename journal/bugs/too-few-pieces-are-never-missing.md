@@ -16,4 +16,4 @@ some holder comes to offer it. The poll is one that 0.4.0 answers. Counting clai
 
 **Limit.** A follower cannot be polled, so a running leaver's piece still counts as an offer. So does a damaged piece.
 
-**Test.** [`upkeep/too_few_pieces_are_never_missing`](../../known-bugs/cases/upkeep/too_few_pieces_are_never_missing.py).
+**Test.** [`backup/too_few_pieces_are_never_missing`](../../tests/regression/cases/backup/too_few_pieces_are_never_missing.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Only the class of waiting calls has lanes.
 
-**Test.** `a_top_up_stays_behind_its_call_to_a_locked_and_reserved_contract` in `crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F191`.
+**Test.** `a_top_up_stays_behind_its_call_to_a_locked_and_reserved_contract` in `crates/sim/tests/cluster/admission/floods.rs`, and `tests/regression/run F191`.
 
 **Cost.** None.

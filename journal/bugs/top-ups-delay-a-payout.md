@@ -9,6 +9,6 @@
 **Fix.** What the board of a reserved contract sends has a kind of batch of its own, which goes first. Making only useful top-ups urgent was the first idea,
 and would have left the same flood with cancels.
 
-**Test.** `no_urgent_transactions_of_a_stranger_delay_a_reserved_contracts_board` in `crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F119`.
+**Test.** `no_urgent_transactions_of_a_stranger_delay_a_reserved_contracts_board` in `crates/sim/tests/cluster/admission/floods.rs`, and `tests/regression/run F119`.
 
 **Cost.** A batch has a fourth kind, in the protocol and in format 3.

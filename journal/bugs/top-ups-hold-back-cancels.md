@@ -9,7 +9,7 @@
 **Fix.** Only admission bounds them. Cancels are a kind of batch of their own, which is always sealed and sent. A leader drops one only if its author alone has 6 blocks of them, which admission allows only [after a restart](restart-doubles-cancels.md).
 A batch of that kind which holds anything else is not kept, so its weight bounds its size.
 
-**Tests.** `a_cancel_wins_though_top_ups_fill_the_mesh` in `crates/sim/tests/cluster/admission/floods.rs`, `only_an_author_who_sends_more_cancels_than_it_may_take_loses_any` in `crates/replica/src/batches/tests.rs`, and `known-bugs/run F301`.
+**Tests.** `a_cancel_wins_though_top_ups_fill_the_mesh` in `crates/sim/tests/cluster/admission/floods.rs`, `only_an_author_who_sends_more_cancels_than_it_may_take_loses_any` in `crates/replica/src/batches/tests.rs`, and `tests/regression/run F301`.
 
 **Cost.** Blocks and messages have a fifth kind of batch. Cancels have an eighth of a block to themselves, so with every kind flooded ordinary transactions keep a half, where they kept five eighths.
 Each lying producer can make the others hold 17 MB of cancels.

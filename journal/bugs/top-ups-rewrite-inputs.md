@@ -8,6 +8,6 @@
 
 **Fix.** Under rules 3 an input of over 1 KiB lies behind a link, which a top-up, a cancel and a status neither read nor write. Counting those bytes as effort would have bounded nothing, since a block must run all its top-ups.
 
-**Test.** `a_top_up_does_not_write_a_waiting_calls_input_again` in `crates/ledger/tests/ledger/memory.rs`, which made 12 MB without the fix, and `known-bugs/run F369`.
+**Test.** `a_top_up_does_not_write_a_waiting_calls_input_again` in `crates/ledger/tests/ledger/memory.rs`, which made 12 MB without the fix, and `tests/regression/run F369`.
 
 **Cost, and what is left.** One more chunk for each such waiting call. Calls that earlier rules parked keep their form, and are still written whole.

@@ -8,7 +8,7 @@
 
 **Fix.** Its numbers are read wherever they stand, and one must be the sum of the shares. A lone number may count the members instead. A column in which members have other numbers keeps its own total.
 
-**Test.** `a_total_is_checked_wherever_its_row_states_it`, and `known-bugs/run F134`.
+**Test.** `a_total_is_checked_wherever_its_row_states_it`, and `tests/regression/run F134`.
 
 **Cost.** A label such as `Total 2027` is refused, with its line.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The label is read first. It may also follow shares that are the first column.
 
-**Test.** `a_formula_counts_only_if_it_was_computed`, and `known-bugs/run F164`.
+**Test.** `a_formula_counts_only_if_it_was_computed`, and `tests/regression/run F164`.
 
 **Cost.** None.
 

@@ -11,4 +11,4 @@ dividend twice. With --control the page is not translated.
 
 **Fix.** The page tells browsers not to translate it. The cost is that a member cannot have it translated.
 
-**Test.** [`outside/translated_page_shows_old_money`](../../known-bugs/cases/outside/translated_page_shows_old_money.py).
+**Test.** [`console/translated_page_shows_old_money`](../../tests/regression/cases/console/translated_page_shows_old_money.py).

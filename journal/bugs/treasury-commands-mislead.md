@@ -16,6 +16,6 @@
 At first `approve` hashed each dividend's action, which could find no grant or withdrawal. The fund now records which id each proposal
 paid. `Ahead` also compared ids by their likeness, where the fund uses the skeleton, and so passed `q²` behind `q2`.
 
-**Test.** Four tests in `crates/cli/tests/nodes/treasury/reruns.rs`, and `known-bugs/run F101`.
+**Test.** Four tests in `crates/cli/tests/nodes/treasury/reruns.rs`, and `tests/regression/run F101`.
 
 **Cost.** A few more reads before each payment, and one more write in it. A proposal that an earlier release paid is not found. A dividend ahead counts in full, so a payment that needs its remainder must wait until it has landed.

@@ -8,7 +8,7 @@
 
 **Fix.** The fix of F367 now holds only for a lone producer.
 
-**Test.** `three_of_four_go_on_though_one_lost_its_last_blocks_to_damage` in `crates/sim/tests/cluster/restored_followers.rs`, which failed without the fix, and `known-bugs/run F377`.
+**Test.** `three_of_four_go_on_though_one_lost_its_last_blocks_to_damage` in `crates/sim/tests/cluster/restored_followers.rs`, which failed without the fix, and `tests/regression/run F377`.
 
 **Cost.** If every one of several producers loses the same last blocks to damage, they do not wait for a follower, unless `data/chain/COPY` is created.
 

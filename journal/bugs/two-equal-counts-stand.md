@@ -12,4 +12,4 @@ become candidates, though the manual says that a count is refused. With --contro
 
 **Fix.** The fix of [F2394](district-is-taken-for-a-count.md), which caused it, is undone. Two rows with one figure can be a district or two counts, so such a list is refused again.
 
-**Test.** [`ends/two_equal_counts_stand`](../../known-bugs/cases/ends/two_equal_counts_stand.py).
+**Test.** [`treasury/two_equal_counts_stand`](../../tests/regression/cases/treasury/two_equal_counts_stand.py).

@@ -10,4 +10,4 @@ member's old links stop working, and both links work. With --control the second 
 
 **Fix.** Batches are ranked by their dates, and then by their keys. See [late words](../late-words.md).
 
-**Test.** [`disputes/two_invitations_share_a_block`](../../known-bugs/cases/disputes/two_invitations_share_a_block.py).
+**Test.** [`treasury/two_invitations_share_a_block`](../../tests/regression/cases/treasury/two_invitations_share_a_block.py).

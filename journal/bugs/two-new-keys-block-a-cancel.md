@@ -12,4 +12,4 @@ With --control she is moved once.
 
 **Fix.** None has been tried yet.
 
-**Test.** [`assigns/two_new_keys_block_a_cancel`](../../known-bugs/cases/assigns/two_new_keys_block_a_cancel.py), which is expected to fail.
+**Test.** [`treasury/two_new_keys_block_a_cancel`](../../tests/regression/cases/treasury/two_new_keys_block_a_cancel.py), which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** None yet. Skipping every holder who is no leaver would also bring back a key that its owner has since lost, so the register would have to check that each went back.
 
-**Test.** [`doubts/two_slips_retire_a_leaver`](../../known-bugs/cases/doubts/two_slips_retire_a_leaver.py).
+**Test.** [`treasury/two_slips_retire_a_leaver`](../../tests/regression/cases/treasury/two_slips_retire_a_leaver.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Each column of deductions needs a stated sum. See [checks before money moves](../checks-before-money-moves.md).
 
-**Test.** `known-bugs/run F1155`, and `a_deduction_counts_only_if_a_stated_sum_or_the_rows_own_paid_bears_it_out`.
+**Test.** `tests/regression/run F1155`, and `a_deduction_counts_only_if_a_stated_sum_or_the_rows_own_paid_bears_it_out`.
 
 **Cost.** One or two more options for such a list.

@@ -9,6 +9,6 @@
 **Fix.** One place says which proposals can undo what a command asks for. `import` stops at its officer's approval of any import or amendment. `move` stops at one that
 moves or removes that member, and at an import whose rows cannot be seen.
 
-**Test.** `an_undo_is_not_called_done_while_its_officer_approves_the_mistake` in `crates/cli/tests/nodes/treasury/boards.rs`, and `known-bugs/run F362`.
+**Test.** `an_undo_is_not_called_done_while_its_officer_approves_the_mistake` in `crates/cli/tests/nodes/treasury/boards.rs`, and `tests/regression/run F362`.
 
 **Cost.** A `move` that has nothing to do reads the whole register if its officer approves a pending import.

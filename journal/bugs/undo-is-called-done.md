@@ -10,7 +10,7 @@ then landed, and the next dividend went to the wrong address. `officers` did the
 **Fix.** Before they or `import` say so, they wait three blocks, and until none of the officer's calls to the register waits. Then they read it again.
 Sending the change anyway would be surer, but that is F208: it lapses everyone's approvals.
 
-**Test.** `an_undo_that_comes_before_its_mistake_has_landed_still_undoes_it` in `crates/cli/tests/nodes/treasury/reruns.rs`, and `known-bugs/run F266`.
+**Test.** `an_undo_that_comes_before_its_mistake_has_landed_still_undoes_it` in `crates/cli/tests/nodes/treasury/reruns.rs`, and `tests/regression/run F266`.
 
 **Cost, and what is left.** A command that changes nothing takes three blocks longer. A mistake that a cut-off node holds can still land later, like any
 transaction whose outcome is unknown. `cancel` settles that.

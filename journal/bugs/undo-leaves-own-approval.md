@@ -10,6 +10,6 @@ other officer then completed the mistake. `move` did the same.
 **Fix.** Before `officers`, `move` or `import` says that nothing is to do, it reads the pending proposals. If this officer approves other officers, another
 address for that member, or an import, it fails and names the `revoke`. It does not revoke by itself, since the approval may be meant.
 
-**Test.** `an_undo_is_not_called_done_while_its_officer_approves_the_mistake` in `crates/cli/tests/nodes/treasury/boards.rs`, and `known-bugs/run F352`.
+**Test.** `an_undo_is_not_called_done_while_its_officer_approves_the_mistake` in `crates/cli/tests/nodes/treasury/boards.rs`, and `tests/regression/run F352`.
 
 **Cost.** One more read. A command that would change nothing also fails if the register's proposals are too large to list.

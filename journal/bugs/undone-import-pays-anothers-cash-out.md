@@ -8,6 +8,6 @@
 
 **Fix.** A request whose address has since been another member's needs a row by its reference. A cancel or a return still credits the member whom the fund recorded, which only the fund can change.
 
-**Test.** `known-bugs/run F1156`.
+**Test.** `tests/regression/run F1156`.
 
 **Cost.** One view for each 500 requests.

@@ -11,4 +11,4 @@ An import's chunks add the member and retire the address in either order, so bot
 It added 1.9 KB to the register, and 0.1.0's dearest chunk then ran out of its 400 units. Plain loops in two views won most of that back, and `#[inline]` made it worse.
 A mistake from before rules 4 is not undone so, since no moves were recorded then.
 
-**Test.** [`payers/undone_import_retires_a_leaver`](../../known-bugs/cases/payers/undone_import_retires_a_leaver.py).
+**Test.** [`treasury/undone_import_retires_a_leaver`](../../tests/regression/cases/treasury/undone_import_retires_a_leaver.py).

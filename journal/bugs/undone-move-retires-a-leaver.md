@@ -9,4 +9,4 @@
 **Fix.** A move back puts the leaver's departure in place again, and records the mover's as a handover, so a vote of the mover that still waits is not counted for the leaver.
 Any other move still retires the address, since its key may be stolen.
 
-**Test.** [`year/undone_move_retires_a_leaver`](../../known-bugs/cases/year/undone_move_retires_a_leaver.py). `an_undone_move_gives_a_leaver_their_address_back_but_no_vote_that_waited` in `crates/treasury/tests/sandbox/identity.rs` has the vote.
+**Test.** [`treasury/undone_move_retires_a_leaver`](../../tests/regression/cases/treasury/undone_move_retires_a_leaver.py). `an_undone_move_gives_a_leaver_their_address_back_but_no_vote_that_waited` in `crates/treasury/tests/sandbox/identity.rs` has the vote.

@@ -12,4 +12,4 @@ which has the very number of May's payment, and June's file pays both. With --co
 
 **Fix.** A request that is ruled out no longer ends the search. The export asks about the next one that the payment may be.
 
-**Test.** [`stamps/unpaid_twin_hides_the_paid_request`](../../known-bugs/cases/stamps/unpaid_twin_hides_the_paid_request.py).
+**Test.** [`treasury/unpaid_twin_hides_the_paid_request`](../../tests/regression/cases/treasury/unpaid_twin_hides_the_paid_request.py).

@@ -9,4 +9,4 @@
 **Fix.** `chain propose` and every node refuse a rise after which all the chain's money would not pay for one full block. That is no rule of the ledger, so it holds under rules 4 too.
 A lower price can still be too high for some, which only the producers can judge.
 
-**Test.** `changes::a_price_may_not_rise_until_all_the_money_would_not_fill_a_block` in the ledger, and `known-bugs/run F1529`.
+**Test.** `changes::a_price_may_not_rise_until_all_the_money_would_not_fill_a_block` in the ledger, and `tests/regression/run F1529`.

@@ -8,7 +8,7 @@
 
 **Fix.** It also waits for each of its seeds, unless it is linked to a producer that is free of that doubt. Its log names the silent ones.
 
-**Test.** The case `starts/unproven_founder_goes_on_alone`, which fails without the fix.
+**Test.** The case `recovery/unproven_founder_goes_on_alone`, which fails without the fix.
 
 **Cost.** If every producer has lost its mark, one dead seed holds them up until it is taken off the list, or they get `--trust-disk`.
 

@@ -6,4 +6,4 @@
 
 **Fix.** `officers` and `approve` refuse a board whose threshold cannot be met by keys that have signed a transaction. See [Calls that carry their context](../calls-with-context.md).
 
-**Test.** `known-bugs/run F471`.
+**Test.** `tests/regression/run F471`.

@@ -8,4 +8,4 @@
 
 **Fix.** It begins again with each node that turns up. That came with [finding followers](../finding-followers.md), and this bug needed no change of its own.
 
-**Test.** The case `starts/unproven_producers_outrun_the_follower`, which fails on 0.4.0.
+**Test.** The case `recovery/unproven_producers_outrun_the_follower`, which fails on 0.4.0.

@@ -17,6 +17,6 @@ refusal.
 **Cost, and what is left.** A file whose shares are all under 1,000 and are followed by a code of three digits
 must be saved with semicolons, with quotes or as a workbook.
 
-**Since then.** A row that also leaves out its last cell is still misread: see F166, and `known-bugs/run F13`.
+**Since then.** A row that also leaves out its last cell is still misread: see F166, and `tests/regression/run F13`.
 
 **Ended by** [control totals](../sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

@@ -6,6 +6,6 @@ An independent, model-run test of the clients and the network found it.
 
 **Cause, as far as known.** `crates/cli/src/send/unresolved.rs` ignores the error.
 
-**Test.** `known-bugs/cases/clients/unreadable_notes_pay_twice.py`, which `known-bugs/run F128` runs.
+**Test.** `tests/regression/cases/api/unreadable_notes_pay_twice.py`, which `tests/regression/run F128` runs.
 
 Fixed by the change for F72, and no change was made for it alone.

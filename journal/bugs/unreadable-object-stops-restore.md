@@ -8,6 +8,6 @@
 
 **Fix.** A lasting error is that object's damage, if the place still answers for a name that does not exist.
 
-**Test.** `known-bugs/run outside/unreadable_object_stops_restore`, which shows the bug on 0.4.0.
+**Test.** `tests/regression/run backup/unreadable_object_stops_restore`, which shows the bug on 0.4.0.
 
 **Cost, and what is left.** An object that keeps failing with a server's error takes a minute to give up.

@@ -8,6 +8,6 @@
 
 **Fix.** A later seal counts too, if the backups' blocks lead to it without a gap. Failing that, `--partial` takes the backup up to the last earlier segment whose seal the home has.
 
-**Test.** [`backups/unsealed_home_refuses_older_backup`](../../known-bugs/cases/backups/unsealed_home_refuses_older_backup.py).
+**Test.** [`backup/unsealed_home_refuses_older_backup`](../../tests/regression/cases/backup/unsealed_home_refuses_older_backup.py).
 
 **Cost, and what is left.** Blocks that no hash or seal of the home leads to are not taken. A backup of a branch that was given up has true certificates too, so nothing tells the two apart.

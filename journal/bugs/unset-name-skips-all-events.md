@@ -8,4 +8,4 @@
 
 **Fix.** The one place that writes a URL leaves out parameters with no value, and escapes the others.
 
-**Test.** `known-bugs/run F1065`.
+**Test.** `tests/regression/run F1065`.

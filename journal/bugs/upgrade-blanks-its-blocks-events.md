@@ -13,4 +13,4 @@ upgrade a call ran, though it has the upgrade's position. With --control the cal
 
 **Fix.** Where the state cannot tell, `Snapshot::module_of` reads the block, and counts the upgrades whose receipts come before the call's. The position in the state's key would not do: under rules 5 it numbers the contract's upgrades.
 
-**Test.** [`authors/upgrade_blanks_its_blocks_events`](../../known-bugs/cases/authors/upgrade_blanks_its_blocks_events.py).
+**Test.** [`contracts/upgrade_blanks_its_blocks_events`](../../tests/regression/cases/contracts/upgrade_blanks_its_blocks_events.py).

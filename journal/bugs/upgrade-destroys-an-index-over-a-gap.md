@@ -10,7 +10,7 @@
 
 **Rejected.** Converting every index. Old rows lack callees' memos. The conversion takes one from the callee's events, which cannot say which of several calls in a transaction gave it. Running the chain is exact, so it is kept wherever it can be done.
 
-**Test.** `known-bugs/run F1290`, and `every_row_is_converted_if_and_only_if_a_block_cannot_be_read` in the index.
+**Test.** `tests/regression/run F1290`, and `every_row_is_converted_if_and_only_if_a_block_cannot_be_read` in the index.
 
 **Cost.** An archive reads its blocks once more at the upgrade. A conversion needs room for a second tree.
 

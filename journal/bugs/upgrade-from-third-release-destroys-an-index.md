@@ -11,4 +11,4 @@ one waits at the gap for ever. With --control no segment is lost.
 
 **Fix.** The index of 0.3.0 is converted too, and its events are read from the blocks that are here. One of 0.2.0 is set aside. See [An index that is never thrown away](../irreplaceable-index.md).
 
-**Test.** [`converts/upgrade_from_third_release_destroys_an_index`](../../known-bugs/cases/converts/upgrade_from_third_release_destroys_an_index.py).
+**Test.** [`backup/upgrade_from_third_release_destroys_an_index`](../../tests/regression/cases/backup/upgrade_from_third_release_destroys_an_index.py).

@@ -11,14 +11,14 @@
 **Wrong guess.** The first estimate took a step to be one file of 64 MB, packed to 70%. The script's 170 MB are calls that do not pack, nearly all in one segment, and the move failed in the room that it had asked for.
 The segments' ends now come from the old index, and the packing from the number of receipts.
 
-**Tests.** `an_upgrade_that_the_disk_has_no_room_for_changes_nothing`, the tests of `crates/node/src/home/room.rs`, and `known-bugs/run F28`. Two scripts demanded that the move succeed in no room.
+**Tests.** `an_upgrade_that_the_disk_has_no_room_for_changes_nothing`, the tests of `crates/node/src/home/room.rs`, and `tests/regression/run F28`. Two scripts demanded that the move succeed in no room.
 They now also accept a refusal that leaves the home to 0.1.0, if the room that it asks for then gets it through.
 
 **Cost.** The estimate errs high, so some full disks that would just have got through are refused. It does not count a long absence, whose blocks need room too.
 
 **The segments that most producers had deleted** rested on the disks that kept them. Their blocks are proved by their hashes, but their receipts by nothing,
 and letting the others seal one producer's word would let one liar give every node false receipts. The others now [salvage](follower-backup-restores-nothing.md) them, which computes the receipts anew.
-So a producer that had pruned gets its share of that history, and needs the room for it. `known-bugs/cases/admitted/upgrade_lacks_for_ever.py --blocks` shows it.
+So a producer that had pruned gets its share of that history, and needs the room for it. `tests/regression/cases/upgrade/upgrade_lacks_for_ever.py --blocks` shows it.
 
 **Left.** If every node had deleted block 1, the chain cannot be run again, and nothing can prove what one producer says of the later blocks that only it kept.
 Those are [counted apart](pruned-producer-unready-at-every-start.md), and last as long as that disk, as they did under 0.1.0. The script shows it with `--all`.

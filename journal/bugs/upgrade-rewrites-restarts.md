@@ -11,4 +11,4 @@ starts, in a form that 0.4.0 calls damaged. With --control the operator gave the
 
 **Fix.** The file is written in the first format whenever that can say all. The fix of F2000 had caused this.
 
-**Test.** [`branching/upgrade_rewrites_restarts`](../../known-bugs/cases/branching/upgrade_rewrites_restarts.py).
+**Test.** [`recovery/upgrade_rewrites_restarts`](../../tests/regression/cases/recovery/upgrade_rewrites_restarts.py).

@@ -10,4 +10,4 @@ An independent, model-run test of the operators' tools found it.
 
 **Cost.** An upgrade asks for up to 96 MiB that it may not need. On a nearly full disk an account's history answers 503.
 
-**Test.** `known-bugs/run F221`.
+**Test.** `tests/regression/run F221`.

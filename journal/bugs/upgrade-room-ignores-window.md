@@ -8,6 +8,6 @@ An independent, model-run test of the disks, backups and history found it.
 
 **Fix.** The list of format 1 says where each block ends, so the window is measured there. What is not listed counts as inside.
 
-**Tests.** `the_list_of_format_1_shows_where_a_segment_ends_and_a_window_begins` in `crates/node/src/home/room.rs`, and `known-bugs/run F176`.
+**Tests.** `the_list_of_format_1_shows_where_a_segment_ends_and_a_window_begins` in `crates/node/src/home/room.rs`, and `tests/regression/run F176`.
 
 **Cost.** Such an upgrade asks for more room.

@@ -8,7 +8,7 @@
 
 **Fix.** The audit follows upgrades itself, and checks a fund only while it and its register have run nothing but a treasury's code. It names any other fund that pays as unchecked, and sizes nothing by a contract's figures.
 
-**Test.** `treasuries::a_dividend_that_other_code_announces_is_named_as_unchecked_though_that_then_becomes_a_fund` in the testkit, and `known-bugs/run F1081`.
+**Test.** `treasuries::a_dividend_that_other_code_announces_is_named_as_unchecked_though_that_then_becomes_a_fund` in the testkit, and `tests/regression/run F1081`.
 
 **Wrong guesses.** A contract's `past` in the state looked like the record to use. By reading, two upgrades in different helpings of one block can have the same key there, so one could hide the other. Failing the audit for an unchecked fund would let a stranger fail it for good.
 

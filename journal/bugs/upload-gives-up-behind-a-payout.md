@@ -8,4 +8,4 @@ A trial of the treasurer's tasks found it.
 
 **Fix.** So does each step of the call that locks the contract. That holds for lists, imports and candidates alike.
 
-**Test.** `known-bugs/run F827`.
+**Test.** `tests/regression/run F827`.

@@ -8,6 +8,6 @@
 
 **Fix.** IBANs of PK and HN pass by their checksum and length, and VES is accepted.
 
-**Test.** `known-bugs/run F1103`, and `only_payments_within_sepa_are_marked_so`.
+**Test.** `tests/regression/run F1103`, and `only_payments_within_sepa_are_marked_so`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** This release is 0.3.0, and the changelog has a section for each. The release of format 2 is called 0.2.0 there, though its binary will always say 0.1.0.
 
-**Test.** `known-bugs/cases/operations/version_names_no_release.py`.
+**Test.** `tests/regression/cases/upgrade/version_names_no_release.py`.
 
 **Cost.** A crate's version enters its symbols' hashes, so the contracts' modules have other bytes. That will hold for every later version: raising it needs `contracts/build`, and must leave the copies in the ledger's folders of rules alone.

@@ -10,4 +10,4 @@
 
 **Cost.** `void` reads the list of former addresses, and makes one view for each account that anyone was moved from.
 
-**Test.** [`year/void_misses_an_earlier_account`](../../known-bugs/cases/year/void_misses_an_earlier_account.py).
+**Test.** [`treasury/void_misses_an_earlier_account`](../../tests/regression/cases/treasury/void_misses_an_earlier_account.py).

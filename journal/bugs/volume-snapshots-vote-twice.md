@@ -6,7 +6,7 @@ The project's own records admitted it.
 
 **Cause, as far as known.** Bytes that are written back in place show no sign of being a copy. See [old-disks.md](../old-disks.md).
 
-**Test.** `known-bugs/cases/admitted/snapshots_replace_final_block.py`, which `known-bugs/run F2` runs.
+**Test.** `tests/regression/cases/recovery/snapshots_replace_final_block.py`, which `tests/regression/run F2` runs.
 
 **No fix keeps the other promises.** Take four producers A, B, C and D, and two runs.
 
@@ -41,7 +41,7 @@ after a power cut, one dead machine of 60 would stop finality until an operator 
 
 The last two would turn the script clear, which writes into the files under `data`, and would leave the bug. So it stays open, and an operator who restores a snapshot must create `data/chain/COPY`.
 
-**Since then.** The third way was built, with the mark outside the whole home: see [marks-and-one-verdict.md](../marks-and-one-verdict.md). `disks/volume_snapshots_on_two_devices.py` puts back a real image of the homes' volume, and fails without it.
+**Since then.** The third way was built, with the mark outside the whole home: see [marks-and-one-verdict.md](../marks-and-one-verdict.md). `recovery/volume_snapshots_on_two_devices.py` puts back a real image of the homes' volume, and fails without it.
 
 **What no design can fix** is the same two runs where *everything* that the three machines store is put back, the marks included. Step 1 then holds again, whatever a node writes and wherever on its
 machine. Only something outside the machines differs: D, which step 3 forbids waiting for, or a counter in hardware or a service. So a quorum of whole machines that is rolled back is in the

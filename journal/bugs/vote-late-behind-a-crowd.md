@@ -8,7 +8,7 @@
 
 **Fix.** Each locked contract has a lane in that queue, and lanes get equal bytes. A full pool still takes calls to a contract that has few.
 
-**Test.** `a_crowd_of_calls_to_one_locked_contract_delays_no_call_to_another` in `crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F12`.
+**Test.** `a_crowd_of_calls_to_one_locked_contract_delays_no_call_to_another` in `crates/sim/tests/cluster/admission/floods.rs`, and `tests/regression/run F12`.
 
 **Cost.** The pool can hold a quarter more than `pool_bytes`. A call still waits behind the two blocks' worth that are already in batches.
 If its node is lost, its keeper waits as if the crowd were ahead of it, for up to 64 blocks.

@@ -17,7 +17,7 @@ Halving the estimate there refused short calls that did fit, and failed the test
 The test demands 30 s and the six slots of a prompt call, on three sizes of block, and measures 27 to 29 s.
 
 **Tests.** `a_short_call_passes_a_crowd_at_its_own_contract` (21.6 s before, 2 s after) and `a_node_refuses_calls_that_would_wait_long_for_a_block_however_many_keys_send_them` (107 s before) in
-`crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F190`.
+`crates/sim/tests/cluster/admission/floods.rs`, and `tests/regression/run F190`.
 
 **Cost.** A node takes 33 MB of calls to one locked contract at once, or 160,000 short ones, where it took 128 MiB. The rest must be sent again.
 

@@ -14,6 +14,6 @@ Transfers choked it too: the least window took longer than the 3 s after which a
 
 Large calls still choke a link that is [thin both ways](thin-both-ways.md).
 
-**Tests.** `a_crowd_of_transfers_gets_through_half_a_megabit`, `a_crowd_that_keeps_asking_gets_through_half_a_megabit` and `a_crowd_gets_through_a_link_on_which_every_answer_is_late`, at 0.2 Mbit/s, in `crates/sim/tests/cluster/admission/custody.rs`, and `known-bugs/run F25`.
+**Tests.** `a_crowd_of_transfers_gets_through_half_a_megabit`, `a_crowd_that_keeps_asking_gets_through_half_a_megabit` and `a_crowd_gets_through_a_link_on_which_every_answer_is_late`, at 0.2 Mbit/s, in `crates/sim/tests/cluster/admission/custody.rs`, and `tests/regression/run F25`.
 
 **Cost.** A follower's requests are half as large. If one is lost on a link that stays up, its senders are answered `in_doubt` for 10 s before it is made again.

@@ -9,6 +9,6 @@
 **Fix.** Both read the dates of the waiting votes, and then the one that stands, so that none is missed as it lands.
 
 **Test.** `a_vote_is_dated_after_one_from_a_fast_clock_that_still_waits` in `crates/cli/tests/nodes/treasury/reruns.rs`, its like in
-`web/test/voting.test.ts`, and `known-bugs/run F265`.
+`web/test/voting.test.ts`, and `tests/regression/run F265`.
 
 **Cost.** One more round trip before a vote, and two while another waits.

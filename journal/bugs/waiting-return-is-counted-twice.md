@@ -11,4 +11,4 @@ left. In truth 900 are. With --control the return is credited before the dividen
 
 **Fix.** The forecast takes a return's coins from those that are set aside. If its run is settled after all, the fund refuses what it cannot pay.
 
-**Test.** [`stamps/waiting_return_is_counted_twice`](../../known-bugs/cases/stamps/waiting_return_is_counted_twice.py).
+**Test.** [`treasury/waiting_return_is_counted_twice`](../../tests/regression/cases/treasury/waiting_return_is_counted_twice.py).

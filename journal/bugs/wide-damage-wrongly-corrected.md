@@ -22,7 +22,7 @@ Refusing would lose 5 million sound blocks for each wrong one. The script shows 
 
 The same goes for a chain that does not give its roots when run again. The tests' lone home of format 1 is one: it is older than 0.1.0, whose own audit stops at its block 7.
 
-**Tests.** `crates/cli/tests/nodes/corrections.rs`, and `known-bugs/run F4 F179`.
+**Tests.** `crates/cli/tests/nodes/corrections.rs`, and `tests/regression/run F4 F179`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).
 

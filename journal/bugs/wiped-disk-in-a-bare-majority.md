@@ -22,6 +22,6 @@ only confirmed blocks, and only with a snapshot beside the wipe. But one snapsho
 The wait ends when one more producer is back. `--trust-disk` is the operator's word for the first past.
 
 **Tests.** `crates/consensus/tests/committee/two_pasts.rs` runs both pasts for 3, 4, 5 and 6 producers. It checks that the disks are equal, and that the second has a block which they lack.
-`known-bugs/run F21` shows the wait on real nodes.
+`tests/regression/run F21` shows the wait on real nodes.
 
 **Since then.** `--trust-disk` did not end the even case, where the wiped producer has witnesses but they cannot vote. It does now: see [marks-and-one-verdict.md](../marks-and-one-verdict.md), and `the_operators_word_ends_the_wait_of_a_copy_whose_witnesses_have_restarted_too`.

@@ -17,4 +17,4 @@ This breaks only those that repeat one amount to one address within 6 days. A fu
 
 `transfer` keeps its rule. A node that has pruned a payment cannot tell its age, so the same rule would refuse a monthly rent on any node with a short history.
 
-**Test.** [`series/withdrawal_after_a_lapsed_one_pays_twice`](../../known-bugs/cases/series/withdrawal_after_a_lapsed_one_pays_twice.py).
+**Test.** [`api/withdrawal_after_a_lapsed_one_pays_twice`](../../tests/regression/cases/api/withdrawal_after_a_lapsed_one_pays_twice.py).

@@ -13,4 +13,4 @@ holds it.
 
 **Fix.** An upgrade keeps its date in line. See [Late words](../late-words.md).
 
-**Test.** [`queues/withdrawal_in_the_upgrades_block_is_ignored`](../../known-bugs/cases/queues/withdrawal_in_the_upgrades_block_is_ignored.py).
+**Test.** [`contracts/withdrawal_in_the_upgrades_block_is_ignored`](../../tests/regression/cases/contracts/withdrawal_in_the_upgrades_block_is_ignored.py).

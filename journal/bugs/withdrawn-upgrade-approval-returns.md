@@ -13,4 +13,4 @@ sends it once.
 
 **Fix.** An approval's expiry dates it, and it fails if its sender has withdrawn or the term has ended since. The same holds for the upgrade itself and for a stop. The first guess was that this needed a new action. See [Dated approvals](../dated-approvals.md).
 
-**Test.** [`motions/withdrawn_upgrade_approval_returns`](../../known-bugs/cases/motions/withdrawn_upgrade_approval_returns.py), also with `--board`, and the model in `crates/ledger/tests/ledger/authority/terms/model.rs`.
+**Test.** [`ledger/withdrawn_upgrade_approval_returns`](../../tests/regression/cases/ledger/withdrawn_upgrade_approval_returns.py), also with `--board`, and the model in `crates/ledger/tests/ledger/authority/terms/model.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried yet.
 
-**Test.** [`years/withheld_tax_is_called_a_shortfall`](../../known-bugs/cases/years/withheld_tax_is_called_a_shortfall.py), which is expected to fail.
+**Test.** [`treasury/withheld_tax_is_called_a_shortfall`](../../tests/regression/cases/treasury/withheld_tax_is_called_a_shortfall.py), which is expected to fail.

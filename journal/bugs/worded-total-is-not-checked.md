@@ -8,4 +8,4 @@
 
 **Fix.** That part is undone. The other is enough for F1917: a row with other words goes unchecked only beside a right total of all shares. Without one, a footer such as `Total pages: 1` is refused by its line.
 
-**Test.** [`payers/worded_total_is_not_checked`](../../known-bugs/cases/payers/worded_total_is_not_checked.py).
+**Test.** [`treasury/worded_total_is_not_checked`](../../tests/regression/cases/treasury/worded_total_is_not_checked.py).

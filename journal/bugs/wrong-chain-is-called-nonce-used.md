@@ -8,4 +8,4 @@
 
 **Fix.** `wrong_chain` is not checked, since no block here can hold that transaction. The other refusals still are: for a transaction of this chain, `nonce_used` is true, and signing anew pays once.
 
-**Tests.** `another_chains_transaction_is_refused_as_that_though_its_nonce_is_used_here` in `crates/cli/tests/nodes/api/verdicts.rs`, and `known-bugs/run F412`.
+**Tests.** `another_chains_transaction_is_refused_as_that_though_its_nonce_is_used_here` in `crates/cli/tests/nodes/api/verdicts.rs`, and `tests/regression/run F412`.

@@ -8,7 +8,7 @@
 
 **Fix.** The second fix of F428, which was made before this was known, asks about the id and the shares instead.
 
-**Test.** `known-bugs/run F383`.
+**Test.** `tests/regression/run F383`.
 
 **Cost.** That of F428.
 
