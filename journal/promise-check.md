@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-Tests that share code with the node share its mistakes. So `promise-check/` was written in Python from the user docs,
+Tests that share code with the node share its mistakes. So `tests/promises/` was written in Python from the user docs,
 without reading the source.
 
 ## Design

@@ -10,7 +10,7 @@ import pytest
 from promisecheck import api, proofs
 
 VECTORS = json.loads(
-    Path(__file__).parents[2].joinpath("crates/client/tests/vectors/vectors.json").read_text()
+    Path(__file__).parents[3].joinpath("crates/client/tests/vectors/vectors.json").read_text()
 )
 GENESIS = msgspec.convert(VECTORS["geneses"][0][0], api.Genesis)
 
