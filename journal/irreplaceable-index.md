@@ -30,4 +30,4 @@ The same goes for an index of 0.2.0, and for a restore after which none of the n
 
 ## Tests
 
-`tests/regression/run converts/ indexes/`, the tests of pages in `crates/index`, and `crates/testkit/tests/hostile.rs`, which now indexes the chains of generated contracts.
+`tests/regression/run converts/ indexes/`, the tests of pages in `crates/index`, and `crates/audit/tests/hostile.rs`, which now indexes the chains of generated contracts.

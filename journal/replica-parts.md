@@ -25,7 +25,7 @@ So `Syncer::pass` returns the heights, and the router asks the pool and then cal
 ## How it was checked
 
 The simulator counts what each sweep reaches, down to single delayed messages. Over seeds 2,000,000 to 2,000,299 every count was the same before and after.
-`crates/testkit/tests/layers.rs` fails if a part imports from a higher one.
+`crates/replica/tests/layers.rs` fails if a part imports from a higher one.
 
 The router is now 1,200 lines, nearly all of it lending. Its cost was not measured. A result takes one more allocation and up to five comparisons of type ids, beside a job that reads a disk or runs a block.
 

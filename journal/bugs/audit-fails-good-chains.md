@@ -11,6 +11,6 @@
 **Wrong guess.** The first try also took back cancels that followed a call's start. A cancel runs before a call of its own block, so the test could not
 bring that about, and the code went.
 
-**Tests.** `crates/testkit/tests/audit/alarms.rs`. All three failed before. Two of them plant the real fault beside the false alarm, and see it caught.
+**Tests.** `crates/audit/tests/audit/alarms.rs`. All three failed before. Two of them plant the real fault beside the false alarm, and see it caught.
 
 **Cost.** One more pass over the contracts in the block of a move. P6 covers slightly fewer calls.

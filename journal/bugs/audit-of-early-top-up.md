@@ -8,6 +8,6 @@
 
 **Fix.** It applies the block's earlier top-ups too.
 
-**Test.** `and_be_topped_up_meanwhile` in `crates/testkit/tests/audit/alarms.rs`, which also plants the real fault.
+**Test.** `and_be_topped_up_meanwhile` in `crates/audit/tests/audit/alarms.rs`, which also plants the real fault.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The run is given up at 256 MiB, and the report does not count it as run again.
 
-**Test.** `a_call_that_holds_too_much_in_one_piece_is_not_counted_as_run_again` in `crates/testkit/tests/audit/alarms.rs`, and `tests/regression/run F171`.
+**Test.** `a_call_that_holds_too_much_in_one_piece_is_not_counted_as_run_again` in `crates/audit/tests/audit/alarms.rs`, and `tests/regression/run F171`.
 
 **Cost.** Such a call is checked only by the replay of its steps.

@@ -6,7 +6,7 @@
 been given up as refused.
 
 **What was done.** The bench keeps the id of each transaction that it gives up, and a block that holds one is a violation of its own
-(`a_block_that_holds_a_refused_transaction_is_a_violation` in `crates/testkit/src/bench/record.rs`). It also lost two excuses: it retried
+(`a_block_that_holds_a_refused_transaction_is_a_violation` in `crates/bench/src/record.rs`). It also lost two excuses: it retried
 `cannot_pay` 200 times, and let computations that start park ordinary calls. With 499 starting at 200 ms and at 50 ms slots, none was parked.
 
 Four producers with `ordinary_units=900000` were then offered 40,000 transfers a second for 30 s, with no retries and no faults:

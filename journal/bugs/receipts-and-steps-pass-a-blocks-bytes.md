@@ -8,7 +8,7 @@
 
 **Fix.** Under rules 5 every call's receipt is counted where it is made. A step ends once it has made 8 bytes for each fuel that it was offered, which is 1 MB for a guaranteed one. No fee changes.
 
-**Test.** `crates/testkit/tests/hostile.rs` sends waves of calls to generated contracts, in slots of 200 ms. It checks each block's heap, written bytes and effort ahead of the slot, and audits the chain.
+**Test.** `crates/audit/tests/hostile.rs` sends waves of calls to generated contracts, in slots of 200 ms. It checks each block's heap, written bytes and effort ahead of the slot, and audits the chain.
 The worst block wrote 40 MB under rules 4, and 18 MB under rules 5. Its first version passed under rules 4 too, because its floods did not wait behind a lock.
 The steps have `memory::guaranteed_steps_under_keys_that_they_made_deep_make_little_and_cost_the_same` in the ledger.
 

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
-use marrowgate_testkit::devnet::{Devnet, Plan};
+use marrowgate_devnet::{Devnet, Plan};
 use marrowgate_types::Params;
 use serde_json::Value;
 

@@ -25,7 +25,7 @@ use rustix::time::{ClockId, clock_gettime};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const TOKEN: &[u8] = include_bytes!("../../testkit/wasm/token.wasm");
+const TOKEN: &[u8] = include_bytes!("../../bench/wasm/token.wasm");
 const CACHE_BYTES: u64 = 192 << 20;
 const CHECKPOINT_BYTES: u64 = 96 << 20;
 const EACH: u128 = 1_000_000_000;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_testkit::audit::{self, Accounts, Dividend, Report, Span};
+use marrowgate_audit::{self as audit, Accounts, Dividend, Report, Span};
 use marrowgate_types::{Hash, Timestamp, check_trust};
 
 use crate::Global;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use marrowgate_testkit::bench::{self, News, Report, Scenario, Target};
+use marrowgate_bench::{self as bench, News, Report, Scenario, Target};
 
 use crate::Global;
 use crate::progress::Progress;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use marrowgate_bench::{Fault, Harm, Load, Moment, Network, Payout, Scenario, When};
 use marrowgate_node::Profile;
-use marrowgate_testkit::bench::{Fault, Harm, Load, Moment, Network, Payout, Scenario, When};
 
 use super::bench;
 use crate::Global;

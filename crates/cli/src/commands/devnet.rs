@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
+use marrowgate_devnet::{Devnet, DevnetError, Manifest, Plan, START_TIME, write_homes};
 use marrowgate_node::{Profile, assign, genesis_params, stop_signal};
-use marrowgate_testkit::devnet::{Devnet, DevnetError, Manifest, Plan, START_TIME, write_homes};
 use marrowgate_types::Params;
 
 use crate::Global;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::{Command, Stdio};
 
-use marrowgate_testkit::devnet::Ports;
+use marrowgate_devnet::Ports;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 

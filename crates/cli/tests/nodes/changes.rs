@@ -7,8 +7,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Stdio;
 
+use marrowgate_devnet::Ports;
 use marrowgate_node::{Home, Settings};
-use marrowgate_testkit::devnet::Ports;
 use marrowgate_types::Height;
 use serde_json::Value;
 use tempfile::TempDir;

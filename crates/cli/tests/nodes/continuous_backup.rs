@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use marrowgate_client::Wait;
+use marrowgate_devnet::{Node, Plan};
 use marrowgate_node::{Home, genesis_params};
-use marrowgate_testkit::devnet::{Node, Plan};
 use marrowgate_types::Height;
 use rustix::process::Signal;
 use serde_json::Value;

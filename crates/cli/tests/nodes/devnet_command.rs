@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
+use marrowgate_devnet::{Manifest, Role};
 use marrowgate_node::Home;
-use marrowgate_testkit::devnet::{Manifest, Role};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{Running, block_on, client, json, refusal, until};

@@ -14,7 +14,7 @@ use std::process::Command;
 
 use marrowgate_client::Wait;
 use marrowgate_client::api::{CallRequest, ErrorCode, TransactionInfo, TxStatus};
-use marrowgate_testkit::devnet::Devnet;
+use marrowgate_devnet::Devnet;
 use marrowgate_treasury::{Member, Reader};
 use marrowgate_types::{Action, Address, Amount, Height, Transaction, TxId, Units};
 use serde::de::DeserializeOwned;

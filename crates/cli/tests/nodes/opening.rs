@@ -2,8 +2,8 @@
 
 use std::fs;
 
+use marrowgate_devnet::{Devnet, Plan};
 use marrowgate_node::{Home, genesis_params, write_genesis};
-use marrowgate_testkit::devnet::{Devnet, Plan};
 use marrowgate_types::Timestamp;
 
 use crate::support::{BLOCK_TIME, PROGRAM, until};

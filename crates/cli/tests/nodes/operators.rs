@@ -5,8 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use marrowgate_client::Wait;
+use marrowgate_devnet::Ports;
 use marrowgate_node::{DISK_FORMAT, Home};
-use marrowgate_testkit::devnet::Ports;
 
 use crate::support::{Network, Running, block_on, client, json, refusal, until};
 

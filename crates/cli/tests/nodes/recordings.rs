@@ -10,11 +10,11 @@ use std::path::{Path, PathBuf};
 
 use marrowgate_client::Wait;
 use marrowgate_client::api::TxStatus;
+use marrowgate_devnet::Ports;
 use marrowgate_ledger::Ledger;
 use marrowgate_state::Store;
 use marrowgate_store::LoggedBlock;
 use marrowgate_store::packing::{pack, unpack};
-use marrowgate_testkit::devnet::Ports;
 use marrowgate_types::{Address, Amount, Genesis, Height, Rules, TxId};
 use serde::Deserialize;
 

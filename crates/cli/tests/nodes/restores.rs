@@ -3,8 +3,8 @@
 use std::process::Command;
 
 use marrowgate_client::Wait;
+use marrowgate_devnet::Node;
 use marrowgate_node::{Home, Settings, read_genesis};
-use marrowgate_testkit::devnet::Node;
 
 use crate::old_data::{open_copy, take_for_the_original};
 use crate::support::{BLOCK_TIME, Network, PATIENCE, block_on, until};

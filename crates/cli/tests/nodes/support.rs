@@ -5,8 +5,8 @@ use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 use marrowgate_client::{Client, Signer, Wait};
+use marrowgate_devnet::{Devnet, Plan};
 use marrowgate_node::genesis_params;
-use marrowgate_testkit::devnet::{Devnet, Plan};
 use marrowgate_types::{Action, Address, Amount, Height, SecretKey, Transaction};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use marrowgate_client::Wait;
 use marrowgate_client::api::TxStatus;
-use marrowgate_testkit::devnet::Devnet;
+use marrowgate_devnet::Devnet;
 use marrowgate_types::{Address, Amount, Height, TxId};
 use serde::Deserialize;
 use serde_json::{Value, json};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use marrowgate_client::{Client, Error, Wait};
-use marrowgate_testkit::devnet::Plan;
+use marrowgate_devnet::Plan;
 use marrowgate_types::Amount;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;

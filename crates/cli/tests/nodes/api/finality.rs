@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use marrowgate_client::api::{ErrorCode, Level, TxStatus};
 use marrowgate_client::{Error, Wait};
-use marrowgate_testkit::devnet::Plan;
+use marrowgate_devnet::Plan;
 use marrowgate_types::{Amount, Params};
 
 use super::harness::{CONFIRMED, FINAL, pay, plan, until, user};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use marrowgate_client::api::{ErrorCode, JsonTransaction, Verdict, header};
-use marrowgate_testkit::devnet::Plan;
+use marrowgate_devnet::Plan;
 use marrowgate_types::{Address, Amount, Body, Transaction};
 use serde_json::json;
 use tokio::time::sleep;

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use marrowgate_client::{Client, Error};
-use marrowgate_testkit::devnet::{Plan, Ports};
+use marrowgate_devnet::{Plan, Ports};
 use marrowgate_types::{Address, Amount, Hash, Height, encode};
 
 use super::harness::{FINAL, pay, plan, user};

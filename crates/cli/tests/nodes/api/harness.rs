@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use marrowgate_client::Wait;
 use marrowgate_client::api::{TransactionInfo, TxStatus};
-use marrowgate_testkit::devnet::Plan;
+use marrowgate_devnet::Plan;
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Nonce, Params, SecretKey, Transaction, Units,
 };

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use marrowgate_client::api::TxStatus;
-use marrowgate_testkit::devnet::Plan;
+use marrowgate_devnet::Plan;
 use marrowgate_types::{Params, TxId};
 
 use super::harness::{FINAL, endless, http_client, pay, plan, user};

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use marrowgate_testkit::devnet::Plan;
+use marrowgate_devnet::Plan;
 use marrowgate_treasury::likeness;
 use marrowgate_types::{Action, Address, Amount, Hash, Timestamp, Transaction, TxId, encode};
 use serde_json::json;

@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use marrowgate_client::Signer;
 use marrowgate_client::api::{TransactionInfo, TxStatus};
-use marrowgate_testkit::devnet::Plan;
+use marrowgate_devnet::Plan;
 use marrowgate_treasury::{Change, Member, Sender, Treasury, load};
 use marrowgate_types::{
     Action, Address, Amount, Call, Hash, Height, Params, Transaction, TxId, Units,

@@ -1,6 +1,0 @@
-//! Local networks, with load, faults and checks of the promises.
-
-pub mod audit;
-pub mod bench;
-pub mod devnet;
-pub mod steps;
