@@ -51,7 +51,7 @@ pub(super) async fn record<Never>(api: &Arc<Api>) -> Never {
     let mut seen_final = None;
     loop {
         latest.changed().await.expect("the history outlives its watchers");
-        let (snapshot, now) = (latest.borrow_and_update().clone(), marrowgate_process::now());
+        let (snapshot, now) = (latest.borrow_and_update().clone(), marrowgate_os::now());
         let Some(snapshot) = snapshot else {
             seen_final = None;
             continue;

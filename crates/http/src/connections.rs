@@ -27,7 +27,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use marrowgate_api::{ErrorCode, Problem};
-use marrowgate_process::{Naps, Strain, open_file_limit, resend_sooner};
+use marrowgate_os::{Naps, Strain, open_file_limit, resend_sooner};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};

@@ -16,7 +16,7 @@ use hyper::body::Incoming;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use marrowgate_api::{Demand, ErrorCode};
-use marrowgate_process::moment;
+use marrowgate_os::moment;
 use marrowgate_types::Address;
 
 use super::panics::contain_async;

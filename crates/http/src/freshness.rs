@@ -16,7 +16,7 @@ use axum::response::Response;
 use marrowgate_api::{Demand, ErrorCode, Health, Level, Problem, header};
 use marrowgate_index::Snapshot;
 use marrowgate_ledger::State;
-use marrowgate_process::moment;
+use marrowgate_os::moment;
 use marrowgate_replica::{Activity, AsOf, Hindrance, Moment, PassedOn, View, window_ms};
 use marrowgate_types::{Height, Round, Timestamp};
 use tokio::time::{Instant, timeout_at};
@@ -148,7 +148,7 @@ impl Freshness {
         let age_ms = self
             .as_of
             .age_ms(now)
-            .unwrap_or_else(|| marrowgate_process::now().ms_since(self.block_time));
+            .unwrap_or_else(|| marrowgate_os::now().ms_since(self.block_time));
         let (height, final_height) = (self.height, self.final_height);
         Health { height, final_height, age_ms, stale: !self.is_current(now) }
     }
@@ -178,9 +178,7 @@ impl Freshness {
     }
 
     fn with_hindrance(&self, cause: String) -> String {
-        if let Some(why) =
-            crate::early_start(self.height, self.block_time, marrowgate_process::now())
-        {
+        if let Some(why) = crate::early_start(self.height, self.block_time, marrowgate_os::now()) {
             return format!("{cause}; {why}");
         }
         match self.hindrance {
@@ -475,7 +473,7 @@ mod tests {
             as_of: AsOf::Time(moment()),
             final_as_of: AsOf::Never,
             doubts_finality: false,
-            block_time: marrowgate_process::now(),
+            block_time: marrowgate_os::now(),
             saved_at: moment(),
             confirmed_at: moment(),
         };

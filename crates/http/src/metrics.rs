@@ -50,7 +50,7 @@ impl Metrics {
         registry.register_collector(Box::new(Gauges {
             views: node.watch(),
             freshness,
-            started: marrowgate_process::now(),
+            started: marrowgate_os::now(),
         }));
         let registry = registry.sub_registry_with_prefix("marrowgate");
         let metrics = Self::default();

@@ -23,7 +23,7 @@ use marrowgate_api::limits::SUBMIT_TRANSACTIONS;
 use marrowgate_api::{
     Demand, ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
 };
-use marrowgate_process::moment;
+use marrowgate_os::moment;
 use marrowgate_replica::{Door, Passage, Refusal, Shortage};
 use marrowgate_types::{Action, Body, Signature, Transaction, Transactions};
 use serde::de::IgnoredAny;

@@ -19,7 +19,7 @@ impl BareLink {
     /// Links, as `key`, to the node whose peer port is at `endpoint`.
     pub async fn open(endpoint: &str, chain: ChainId, key: &SecretKey) -> io::Result<Self> {
         let greeting =
-            Greeting::new(PROTOCOL_VERSIONS, chain, key.address(), marrowgate_process::now().0);
+            Greeting::new(PROTOCOL_VERSIONS, chain, key.address(), marrowgate_os::now().0);
         let open = |lane: Lane| async move {
             let (socket, tls) = (TcpStream::connect(endpoint).await?, Tls::new(key));
             let opened = tls.connect(socket, greeting.opening(0, lane as u8)).await;

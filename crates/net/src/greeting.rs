@@ -98,7 +98,7 @@ impl Greeting {
     /// Sends this greeting and returns the other end's, if the two can work together.
     pub(super) async fn exchange(&self, socket: &mut TcpStream) -> Result<Self, HandshakeError> {
         socket.set_nodelay(true)?;
-        marrowgate_process::resend_sooner(socket);
+        marrowgate_os::resend_sooner(socket);
         socket.write_all(&encode(self)).await?;
         let mut bytes = [0; Self::BYTES];
         socket.read_exact(&mut bytes[..Self::FIXED_BYTES]).await?;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use marrowgate_process::send_evenly;
+use marrowgate_os::send_evenly;
 use marrowgate_replica::{Allowance, Pace};
 use marrowgate_types::Address;
 use prometheus_client::metrics::counter::Counter;

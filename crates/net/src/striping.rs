@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Buf;
 use futures_util::future::try_join_all;
-use marrowgate_process::send_evenly;
+use marrowgate_os::send_evenly;
 use marrowgate_replica::{Lane, Pace, wide_connections};
 use marrowgate_types::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};

@@ -397,7 +397,7 @@ async fn a_restarted_peer_replaces_a_link_that_still_looks_alive() {
 
 #[tokio::test]
 async fn a_node_full_of_guests_refuses_another_but_takes_a_producer() {
-    marrowgate_process::raise_open_file_limit();
+    marrowgate_os::raise_open_file_limit();
     let mut b = End::new(1).await;
     let mut guests = Vec::new();
     for number in 0..MAX_GUESTS as u16 {
@@ -445,7 +445,7 @@ async fn a_follower_is_read_no_faster_than_its_pace_and_loses_its_link_by_a_fram
 
 #[tokio::test]
 async fn idle_and_garbled_connections_do_not_keep_a_producer_out() {
-    marrowgate_process::raise_open_file_limit();
+    marrowgate_os::raise_open_file_limit();
     let mut b = End::new(1).await;
     let mut strangers = Vec::new();
     for _ in 0..MAX_HANDSHAKES + 100 {

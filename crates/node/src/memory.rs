@@ -22,7 +22,7 @@ pub(crate) fn most_checkpoint_bytes() -> u64 {
 }
 
 fn memory_bytes() -> u64 {
-    let limits = [limit_bytes(Path::new("/")), marrowgate_process::data_limit_bytes()];
+    let limits = [limit_bytes(Path::new("/")), marrowgate_os::data_limit_bytes()];
     limits.into_iter().flatten().min().unwrap_or(u64::MAX)
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join;
-use marrowgate_process::{Naps, Strain, moment};
+use marrowgate_os::{Naps, Strain, moment};
 use marrowgate_replica::{Lap, Refusal};
 use marrowgate_types::Transaction;
 use parking_lot::Mutex;

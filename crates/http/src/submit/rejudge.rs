@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use marrowgate_api::{ErrorCode, Problem};
-use marrowgate_process::moment;
+use marrowgate_os::moment;
 use marrowgate_replica::{Moment, Refusal};
 use marrowgate_types::{Rules, Transaction};
 use tokio::sync::Semaphore;

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use marrowgate_process::Strain;
+use marrowgate_os::Strain;
 use marrowgate_replica::Moment;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use marrowgate_http::Submission;
 use marrowgate_net::{FramePermit, Handler, Handling, Transport};
-use marrowgate_process::{Checker, Naps, clocks, moment};
+use marrowgate_os::{Checker, Naps, clocks, moment};
 use marrowgate_replica::{
     Action, BadMessage, Event, Halt, JobKind, Message, Packet, Peer, Refusal, Replica, Update,
     Verifier, View,
@@ -325,7 +325,7 @@ impl Driver {
 #[cfg(test)]
 mod tests {
     use marrowgate_disk::MemDisk;
-    use marrowgate_process::{Gather, Priority};
+    use marrowgate_os::{Gather, Priority};
     use marrowgate_replica::{Config, HeldBatch};
     use marrowgate_types::{
         Action, Amount, Batch, BatchKind, Body, Genesis, Nonce, Params, Producer, ProducerId,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use marrowgate_process::{Strain, moment};
+use marrowgate_os::{Strain, moment};
 use marrowgate_replica::Moment;
 use marrowgate_state::Store;
 

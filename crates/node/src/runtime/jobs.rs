@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use marrowgate_process::{Checker, Priority};
+use marrowgate_os::{Checker, Priority};
 use marrowgate_replica::{Event, Job, JobKind, Queue};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};

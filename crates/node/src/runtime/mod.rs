@@ -43,9 +43,7 @@ use marrowgate_disk::DiskError;
 use marrowgate_http::{Handle, Listener};
 use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
-use marrowgate_process::{
-    Checker, Gather, Naps, Priority, Strain, ignore_hangups, napping_pool, pool,
-};
+use marrowgate_os::{Checker, Gather, Naps, Priority, Strain, ignore_hangups, napping_pool, pool};
 use marrowgate_replica::{
     Config, Event, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS, Replica, View,
 };

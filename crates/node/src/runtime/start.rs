@@ -4,7 +4,7 @@
 //! node that starts as a follower may turn out to have a seat, and is guarded as if it had one.
 
 use marrowgate_net::AddressBook;
-use marrowgate_process::clocks;
+use marrowgate_os::clocks;
 use marrowgate_replica::{Config, Replica};
 use marrowgate_types::Height;
 

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use marrowgate_process::Priority;
+use marrowgate_os::Priority;
 use marrowgate_replica::{BlockStore, Need, View};
 use marrowgate_types::{Address, Genesis, Height};
 use prometheus_client::registry::Registry;

@@ -12,7 +12,7 @@ use std::sync::mpsc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use marrowgate_process::Priority;
+use marrowgate_os::Priority;
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
 use marrowgate_types::{Hash, Height, Ranges};
 use tokio::sync::watch;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use marrowgate_archive::backup::is_whole;
 use marrowgate_disk::{Disk, FsDisk, Overlay};
-use marrowgate_process::Priority;
+use marrowgate_os::Priority;
 use marrowgate_state::{Options, Store};
 use marrowgate_store::{CheckpointList, FileHash, Manifest};
 use marrowgate_types::{BlockRef, Hash, Height, Ranges};

@@ -12,8 +12,7 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::SystemTime;
 
-use marrowgate_replica::{Moment, Now};
-use marrowgate_types::Timestamp;
+use marrowgate_types::{Moment, Now, Timestamp};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};

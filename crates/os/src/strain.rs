@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use marrowgate_replica::Moment;
+use marrowgate_types::Moment;
 use parking_lot::Mutex;
 
 /// Strain lasts for this long after it was last noted.
