@@ -27,6 +27,17 @@ pub enum Number {
 #[schema(pattern = "^([0-9a-f]{2})*$")]
 pub struct Hex(pub String);
 
+/// What the signer of an order had seen. It counts only while all three still hold.
+#[derive(ToSchema)]
+pub struct Basis {
+    /// Rises with each of the signer's orders, withdrawals and cancels that bear on this one.
+    pub turn: u32,
+    /// Stands for the contract's authority, and changes whenever that does.
+    pub term: Number,
+    /// How often the order's subject has been changed.
+    pub version: u32,
+}
+
 /// One step of a computation.
 #[derive(ToSchema)]
 pub struct Continuation {

@@ -4,8 +4,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, ChainId, ChangeStep, Hash, Height, KeyChange, Motion,
-    Nonce, Signature, Timestamp, Transaction, TxId, Units,
+    Action, Address, Amount, Basis, Body, Call, ChainId, ChangeStep, Conditions, Hash, Height,
+    KeyChange, Motion, Nonce, Signature, Timestamp, Transaction, TxId, Units,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -33,6 +33,14 @@ pub struct JsonTransaction {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Address>)]
     pub key: Option<Address>,
+    /// What the signer of an order had seen. From rules 6 on, every order needs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Basis>)]
+    pub basis: Option<Basis>,
+    /// The highest unit price that it pays. At a higher one it fails. It needs rules 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Amount>)]
+    pub max_price: Option<Amount>,
     /// What it does.
     pub action: JsonAction,
     /// The signer's Ed25519 signature.
@@ -200,7 +208,8 @@ pub enum JsonAction {
 
 impl From<&Transaction> for JsonTransaction {
     fn from(transaction: &Transaction) -> Self {
-        let Body { chain, sender, nonce, expires, key, action } = transaction.body().clone();
+        let Body { chain, sender, nonce, expires, key, conditions, action } =
+            transaction.body().clone();
         let max_memory_mib = action.max_memory_mib();
         let action = match action {
             Action::Transfer { to, amount } => JsonAction::Transfer { to, amount, memo: None },
@@ -254,6 +263,8 @@ impl From<&Transaction> for JsonTransaction {
             nonce,
             expires,
             key,
+            basis: conditions.basis,
+            max_price: conditions.max_price.map(|it| Amount(it.into())),
             action,
             signature: transaction.claim().signature,
         }
@@ -263,7 +274,10 @@ impl From<&Transaction> for JsonTransaction {
 impl JsonTransaction {
     /// The body and its signature.
     pub fn into_parts(self) -> (Body, Signature) {
-        let Self { chain, sender, nonce, expires, key, action, signature } = self;
+        let Self { chain, sender, nonce, expires, key, basis, max_price, action, signature } = self;
+        // A price has 64 bits, so no signature holds for a larger one.
+        let max_price = max_price.map(|it| it.0.try_into().unwrap_or(u64::MAX));
+        let conditions = Conditions { basis, max_price };
         let action = match action {
             JsonAction::Transfer { to, amount, memo } => Action::transfer(to, amount, memo),
             JsonAction::Change { step } => Action::Change(step),
@@ -305,7 +319,7 @@ impl JsonTransaction {
                 Action::SetAuthority { contract, authority }
             }
         };
-        (Body { chain, sender, nonce, expires, key, action }, signature)
+        (Body { chain, sender, nonce, expires, key, conditions, action }, signature)
     }
 }
 
@@ -410,6 +424,10 @@ mod tests {
                 nonce: Nonce(3),
                 expires,
                 key: Some(address),
+                conditions: Conditions {
+                    basis: Some(Basis { turn: 1, term: u64::MAX, version: 2 }),
+                    max_price: Some(u64::MAX),
+                },
                 action,
             };
             let signed = body.sign(&key).unwrap();

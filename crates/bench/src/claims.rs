@@ -1,8 +1,8 @@
 //! Members without keys: their invitations, their claims, and the payments that their sponsor pays for.
 
 use marrowgate_types::{
-    Action, Address, Amount, Body, KeyChange, Motion, Nonce, Order, SecretKey, Transaction,
-    invitation,
+    Action, Address, Amount, Body, Conditions, KeyChange, Motion, Nonce, Order, SecretKey,
+    Transaction, invitation,
 };
 
 use super::population::{Account, Population, Purpose};
@@ -57,6 +57,14 @@ fn signed(
     action: Action,
 ) -> Transaction {
     let (chain, sender) = (population.origin.chain, population.address(account));
-    let body = Body { chain, sender, nonce, expires: None, key: Some(key.address()), action };
+    let body = Body {
+        chain,
+        sender,
+        nonce,
+        expires: None,
+        key: Some(key.address()),
+        conditions: Conditions::NONE,
+        action,
+    };
     body.sign(key).expect("the bench's transactions are small")
 }

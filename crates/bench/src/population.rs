@@ -9,7 +9,9 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use marrowgate_treasury::{Member, UNSTATED};
-use marrowgate_types::{Action, Address, Body, ChainId, Hash, Nonce, SecretKey, Transaction};
+use marrowgate_types::{
+    Action, Address, Body, ChainId, Conditions, Hash, Nonce, SecretKey, Transaction,
+};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -212,7 +214,15 @@ impl Population {
         let (key, next_nonce) = &self.signers[account as usize];
         let nonce = Nonce(next_nonce.fetch_add(1, Ordering::Relaxed));
         let (chain, sender) = (self.origin.chain, self.address(account));
-        let body = Body { chain, sender, nonce, expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         body.sign(key).expect("the bench's transactions are small")
     }
 }

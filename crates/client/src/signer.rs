@@ -13,7 +13,9 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use marrowgate_types::{APPROVAL_MS, Action, Address, Amount, Body, ChainId, Nonce, Oversized};
+use marrowgate_types::{
+    APPROVAL_MS, Action, Address, Amount, Body, ChainId, Conditions, Nonce, Oversized,
+};
 use marrowgate_types::{COUNTED_NONCES, NONCES_PER_WORD, SecretKey, Timestamp, Transaction, Units};
 
 use crate::{Client, NonceUse, Result};
@@ -93,8 +95,16 @@ impl Signer {
         action: Action,
     ) -> Result<Transaction, Oversized> {
         let key = self.account.map(|_| self.key.address());
-        Body { chain: self.chain, sender: self.address(), nonce, expires, key, action }
-            .sign(&self.key)
+        Body {
+            chain: self.chain,
+            sender: self.address(),
+            nonce,
+            expires,
+            key,
+            conditions: Conditions::NONE,
+            action,
+        }
+        .sign(&self.key)
     }
 }
 

@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use marrowgate_client::Client;
 use marrowgate_client::api::{ErrorCode, Problem, Verdict};
 use marrowgate_types::{
-    Action, Body, ChainId, Nonce, SecretKey, Signature, Transaction, TxId, encode,
+    Action, Body, ChainId, Conditions, Nonce, SecretKey, Signature, Transaction, TxId, encode,
 };
 
 /// What a link of 500 kbit/s carries in the 10 s that a node gives a body.
@@ -47,6 +47,7 @@ async fn a_request_that_is_too_large_for_the_link_is_sent_again_in_parts() {
             nonce: Nonce(nonce),
             expires: None,
             key: None,
+            conditions: Conditions::NONE,
             action,
         };
         Transaction::new(body, Signature::ZERO).unwrap()

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use marrowgate_ledger::Outcome;
 use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Fuel, Hash, KeyChange, Motion, Nonce, Order, Params,
-    SecretKey, Signature, Timestamp, Transaction, Units, encode,
+    Action, Address, Amount, Body, Call, Conditions, Fuel, Hash, KeyChange, Motion, Nonce, Order,
+    Params, SecretKey, Signature, Timestamp, Transaction, Units, encode,
 };
 use marrowgate_vm::{Guest, Host, Interrupt, Limits, Machine, Module, NoPages};
 
@@ -59,8 +59,15 @@ pub(crate) fn sample_transactions() -> Vec<Transaction> {
         },
     ];
     let transaction = |(action, nonce)| {
-        let body =
-            Body { chain, sender: FAUCET, nonce: Nonce(nonce), expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender: FAUCET,
+            nonce: Nonce(nonce),
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).unwrap()
     };
     actions.into_iter().zip(1..).map(transaction).collect()
@@ -104,7 +111,15 @@ fn of_members() -> Vec<Transaction> {
     let all = all.chain(by_member.map(|it| (account, Some(own), it)));
     let all = all.chain(at_last.map(|it| (FAUCET, None, order(it))));
     let transaction = |((sender, key, action), nonce)| {
-        let body = Body { chain, sender, nonce: Nonce(nonce), expires: None, key, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: Nonce(nonce),
+            expires: None,
+            key,
+            conditions: Conditions::NONE,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).unwrap()
     };
     all.zip(1..).map(transaction).collect()

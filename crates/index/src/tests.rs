@@ -9,8 +9,8 @@ use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_ledger::{Kind, Outcome, Repeat, State, Status};
 use marrowgate_replica::{Branch, Tip};
 use marrowgate_types::{
-    Action, Address, Amount, Block, Body, Call, Nonce, ProducerId, Round, Rules, Signature,
-    Transaction, TxId, Units,
+    Action, Address, Amount, Block, Body, Call, Conditions, Nonce, ProducerId, Round, Rules,
+    Signature, Transaction, TxId, Units,
 };
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -100,7 +100,15 @@ impl World {
 
     fn sign(&mut self, nonce: Nonce, action: Action) -> Transaction {
         let chain = self.tip().state.ledger().genesis().chain();
-        let body = Body { chain, sender: FAUCET, nonce, expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender: FAUCET,
+            nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         self.sent.push_mut(Transaction::new(body, Signature::ZERO).unwrap()).clone()
     }
 

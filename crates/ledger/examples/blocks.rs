@@ -19,7 +19,7 @@ use marrowgate_ledger::sandbox::{FAUCET, Sandbox};
 use marrowgate_ledger::{Outcome, State, Status};
 use marrowgate_state::{Options, Store};
 use marrowgate_types::{
-    Action, Address, Amount, Body, ChainId, Nonce, Params, Signature, Transaction,
+    Action, Address, Amount, Body, ChainId, Conditions, Nonce, Params, Signature, Transaction,
 };
 use puppet::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -107,6 +107,7 @@ impl Chain {
             nonce,
             expires: None,
             key: None,
+            conditions: Conditions::NONE,
             action,
         };
         Transaction::new(body, Signature::ZERO).unwrap()

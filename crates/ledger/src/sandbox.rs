@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use marrowgate_state::Store;
 use marrowgate_types::{
-    Action, Address, Allocation, Amount, Body, Call, Continuation, Fuel, Genesis, Hash, Nonce,
-    Params, Producer, Rules, Signature, Timestamp, Transaction, TxId, Units, encode,
+    Action, Address, Allocation, Amount, Body, Call, Conditions, Continuation, Fuel, Genesis, Hash,
+    Nonce, Params, Producer, Rules, Signature, Timestamp, Transaction, TxId, Units, encode,
 };
 
 use crate::{Begun, Entry, Failure, Ledger, Outcome, Receipt, Result, State};
@@ -212,6 +212,7 @@ impl Sandbox {
             nonce,
             expires: None,
             key: None,
+            conditions: Conditions::NONE,
             action,
         };
         Transaction::new(body, Signature::ZERO).unwrap_or_else(|error| panic!("{error}"))

@@ -22,8 +22,8 @@ use marrowgate_store::{
     LogError, load_going_back, load_handovers, load_overruling, save_handovers,
 };
 use marrowgate_types::{
-    Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committee, Committees, Decision,
-    Handover, Hash, Height, Nonce, Round, Transaction, encode,
+    Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committee, Committees,
+    Conditions, Decision, Handover, Hash, Height, Nonce, Round, Transaction, encode,
 };
 
 use crate::chain::tree::Tree;
@@ -388,6 +388,7 @@ impl Succession {
                 state.time().after_ms(READY_MS.max(3 * state.epoch().params.block_time_ms)),
             ),
             key: None,
+            conditions: Conditions::NONE,
             action: Action::Change(ChangeStep::Ready { proposal, run: self.run }),
         };
         body.sign(&config.key).expect("it is small")

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use marrowgate_replica::Update;
 use marrowgate_sim::{Checked, Cluster, Line, Processor, Setup, key};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Nonce, Params, Signature, Transaction, Units,
+    Action, Address, Amount, Body, Call, Conditions, Nonce, Params, Signature, Transaction, Units,
 };
 
 const PRODUCERS: usize = 60;
@@ -41,7 +41,15 @@ fn main() -> Checked {
         let (contract, method) = (Address([1; 32]), String::new());
         let (value, max_units, tip) = (Amount::ZERO, Units(1), Amount::ZERO);
         let action = Action::Call(Call { contract, method, input, value, max_units, tip });
-        let body = Body { chain, sender, nonce: Nonce(nonce), expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: Nonce(nonce),
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         (nonce as usize % PRODUCERS, Transaction::new(body, Signature::ZERO).expect("it is small"))
     });
     let per_step = (argument(1, 20_000) * STEP_MS / 1_000 / TRANSFERS_PER_CALL) as usize;

@@ -5,7 +5,9 @@
 
 use marrowgate_replica::Update;
 use marrowgate_sim::{Checked, Cluster, Line, Processor, Setup, key};
-use marrowgate_types::{Action, Amount, Body, Nonce, Params, Signature, Transaction, Units};
+use marrowgate_types::{
+    Action, Amount, Body, Conditions, Nonce, Params, Signature, Transaction, Units,
+};
 
 const SLOTS: u64 = 10;
 const STEP_MS: u64 = 10;
@@ -26,7 +28,15 @@ fn main() -> Checked {
         (cluster.committee().chain(), [0, 1].map(|at| key("user", at).address()));
     let mut transfers = (0..).map(|nonce| {
         let action = Action::Transfer { to, amount: Amount(1) };
-        let body = Body { chain, sender, nonce: Nonce(nonce), expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: Nonce(nonce),
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).expect("a transfer is small")
     });
     let mut blocks = Vec::new();

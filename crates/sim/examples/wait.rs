@@ -13,7 +13,9 @@ use std::rc::Rc;
 use marrowgate_consensus as consensus;
 use marrowgate_replica::{Message, Update};
 use marrowgate_sim::{Checked, Cluster, Line, Processor, Setup, key};
-use marrowgate_types::{Action, Address, Amount, Body, Call, Nonce, Signature, Transaction, Units};
+use marrowgate_types::{
+    Action, Address, Amount, Body, Call, Conditions, Nonce, Signature, Transaction, Units,
+};
 
 const PRODUCERS: usize = 60;
 const STEP_MS: u64 = 2;
@@ -65,7 +67,15 @@ fn main() -> Checked {
         }
         let due = (sent_ms.len() as u64..ms.min(load_ms) * rate / 1_000).map(|nonce| {
             let (nonce, action) = (Nonce(nonce), payment());
-            let body = Body { chain, sender, nonce, expires: None, key: None, action };
+            let body = Body {
+                chain,
+                sender,
+                nonce,
+                expires: None,
+                key: None,
+                conditions: Conditions::NONE,
+                action,
+            };
             Transaction::new(body, Signature::ZERO).expect("a payment is small")
         });
         let due: Vec<_> = due.collect();

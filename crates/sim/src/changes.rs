@@ -5,7 +5,8 @@
 
 use marrowgate_ledger::State;
 use marrowgate_types::{
-    Action, Body, Change, ChangeStep, Committee, Nonce, Params, Producer, ProducerId, Rules,
+    Action, Body, Change, ChangeStep, Committee, Conditions, Nonce, Params, Producer, ProducerId,
+    Rules,
 };
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -71,6 +72,7 @@ impl Cluster {
                 nonce: Nonce(self.random.random_range(0..1 << 32)),
                 expires: None,
                 key: None,
+                conditions: Conditions::NONE,
                 action: Action::Change(step),
             };
             body.sign(key).expect("it is small")

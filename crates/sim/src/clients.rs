@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 
 use marrowgate_treasury::{Basis, ImportPlan, Officers, Treasury, on};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, ChainId, Hash, MAX_INPUT_BYTES, Nonce, Rules, SecretKey,
-    Transaction, Units,
+    Action, Address, Amount, Body, Call, ChainId, Conditions, Hash, MAX_INPUT_BYTES, Nonce, Rules,
+    SecretKey, Transaction, Units,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -72,7 +72,15 @@ impl Clients {
     fn body(&mut self, sender: Address, action: Action) -> Body {
         let next = self.nonces.entry(sender).or_default();
         let nonce = std::mem::replace(next, next.next());
-        Body { chain: self.chain, sender, nonce, expires: None, key: None, action }
+        Body {
+            chain: self.chain,
+            sender,
+            nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        }
     }
 
     /// The next transaction of a user who can pay for anything.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use marrowgate_replica::{Relation, Settings, Update};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Nonce, Params, Signature, Transaction, TxId, Units,
+    Action, Address, Amount, Body, Call, Conditions, Nonce, Params, Signature, Transaction, TxId,
+    Units,
 };
 
 use crate::setup::address;
@@ -153,8 +154,15 @@ impl Survey {
         let (value, max_units, tip) = (Amount::ZERO, Units(1), Amount::ZERO);
         let action = Action::Call(Call { contract, method, input, value, max_units, tip });
         let chain = self.cluster.committee().chain();
-        let body =
-            Body { chain, sender: *SENDER, nonce: self.nonce, expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender: *SENDER,
+            nonce: self.nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).expect("it is small")
     }
 

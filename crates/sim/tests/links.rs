@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use marrowgate_replica::{Exchange, Message, Refusal, Response};
 use marrowgate_sim::{Cluster, Line, Setup, key};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Nonce, Signature, Transaction, TxId, Units, encode,
+    Action, Address, Amount, Body, Call, Conditions, Nonce, Signature, Transaction, TxId, Units,
+    encode,
 };
 
 const ALICE: Address = Address([1; 32]);
@@ -54,7 +55,15 @@ impl Load {
             std::sync::LazyLock::new(|| [0, 1].map(|user| key("user", user).address()));
         self.nonce = self.nonce.next();
         let (chain, sender) = (self.cluster.committee().chain(), USERS[user]);
-        let body = Body { chain, sender, nonce: self.nonce, expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: self.nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).unwrap()
     }
 

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 
 use marrowgate_replica::{Refusal, Update};
 use marrowgate_sim::{Cluster, Processor, Setup, key};
-use marrowgate_types::{Action, Amount, Body, Nonce, Params, Signature, Transaction, Units};
+use marrowgate_types::{
+    Action, Amount, Body, Conditions, Nonce, Params, Signature, Transaction, Units,
+};
 
 const STEP_MS: u64 = 10;
 /// So many unanswered requests are 200 ms of one door's.
@@ -32,7 +34,15 @@ fn offer_with_seed(processors: [Processor; 4], per_s: u64, seed: u64) -> (usize,
         (cluster.committee().chain(), [0, 1].map(|at| key("user", at).address()));
     let mut transfers = (0..).map(|nonce| {
         let action = Action::Transfer { to, amount: Amount(1) };
-        let body = Body { chain, sender, nonce: Nonce(nonce), expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: Nonce(nonce),
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).unwrap()
     });
     let (mut confirmed, mut last_ms, mut longest_gap_ms) = (0, 0, 0);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use marrowgate_replica::Update;
 use marrowgate_sim::{Cluster, Processor, Setup, key};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Nonce, Params, Signature, Transaction, Units,
+    Action, Address, Amount, Body, Conditions, Nonce, Params, Signature, Transaction, Units,
 };
 
 const STEP_MS: u64 = 5;
@@ -44,8 +44,15 @@ impl Senders {
         let (chain, action) =
             (self.cluster.committee().chain(), Action::Transfer { to, amount: Amount(1) });
         self.sent += 1;
-        let body =
-            Body { chain, sender, nonce: Nonce(self.sent), expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: Nonce(self.sent),
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).unwrap()
     }
 

@@ -115,7 +115,9 @@ impl BorshDeserialize for HeldBatch {
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_types::{Address, Amount, BatchKind, Body, Nonce, ProducerId, Signature};
+    use marrowgate_types::{
+        Address, Amount, BatchKind, Body, Conditions, Nonce, ProducerId, Signature,
+    };
     use proptest::prelude::*;
 
     use super::*;
@@ -130,6 +132,7 @@ mod tests {
                 nonce: Nonce(300),
                 expires: None,
                 key: None,
+                conditions: Conditions::NONE,
                 action,
             };
             Transaction::new(body, Signature([at; 64])).unwrap()

@@ -20,8 +20,8 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_state::{Options, Store};
 use marrowgate_treasury::{Decision, ImportPlan, Member, Officers, Summary, Treasury};
 use marrowgate_types::{
-    Action, Address, Amount, Body, ChainId, Hash, Nonce, Params, Signature, Transaction, Units,
-    encode,
+    Action, Address, Amount, Body, ChainId, Conditions, Hash, Nonce, Params, Signature,
+    Transaction, Units, encode,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -86,7 +86,15 @@ fn load(store: Store, addresses: Vec<Address>) {
 }
 
 fn transaction(sender: Address, nonce: Nonce, action: Action) -> Transaction {
-    let body = Body { chain: ChainId::ZERO, sender, nonce, expires: None, key: None, action };
+    let body = Body {
+        chain: ChainId::ZERO,
+        sender,
+        nonce,
+        expires: None,
+        key: None,
+        conditions: Conditions::NONE,
+        action,
+    };
     Transaction::new(body, Signature::ZERO).unwrap()
 }
 

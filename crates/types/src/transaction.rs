@@ -19,7 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::action_tag::Tag;
 use crate::hash::digest;
 use crate::{
-    Address, Amount, ChainId, ChangeStep, Claim, Hash, KeyChange, MAX_NAME_BYTES,
+    Address, Amount, ChainId, ChangeStep, Claim, Conditions, Hash, KeyChange, MAX_NAME_BYTES,
     MAX_ORDER_MEMBERS, Motion, Nonce, Params, SecretKey, Signature, Statement, Timestamp, TxId,
     Units, encode, hash_each, invitation,
 };
@@ -210,6 +210,8 @@ pub struct Body {
     pub expires: Option<Timestamp>,
     /// The key that signs, if the sender is a member's account.
     pub key: Option<Address>,
+    /// What must hold when a block first holds it.
+    pub conditions: Conditions,
     /// What it does.
     pub action: Action,
 }
@@ -217,14 +219,22 @@ pub struct Body {
 /// The bits of the byte that says which of a body's optional fields follow.
 const HAS_EXPIRY: u8 = 1;
 const HAS_KEY: u8 = 2;
+const HAS_BASIS: u8 = 4;
+const HAS_MAX_PRICE: u8 = 8;
 
 impl BorshSerialize for Body {
     fn serialize<W: Write>(&self, out: &mut W) -> io::Result<()> {
-        let Self { chain, sender, nonce, expires, key, action } = self;
-        let form = expires.map_or(0, |_| HAS_EXPIRY) | key.map_or(0, |_| HAS_KEY);
+        let Self { chain, sender, nonce, expires, key, conditions, action } = self;
+        let Conditions { basis, max_price } = conditions;
+        let form = expires.map_or(0, |_| HAS_EXPIRY)
+            | key.map_or(0, |_| HAS_KEY)
+            | basis.map_or(0, |_| HAS_BASIS)
+            | max_price.map_or(0, |_| HAS_MAX_PRICE);
         (chain, sender, nonce, form).serialize(out)?;
         expires.iter().try_for_each(|time| time.serialize(out))?;
         key.iter().try_for_each(|key| key.serialize(out))?;
+        basis.iter().try_for_each(|basis| basis.serialize(out))?;
+        max_price.iter().try_for_each(|price| price.serialize(out))?;
         action.serialize(out)
     }
 }
@@ -232,15 +242,27 @@ impl BorshSerialize for Body {
 impl BorshDeserialize for Body {
     fn deserialize_reader<R: Read>(input: &mut R) -> io::Result<Self> {
         let (chain, sender, nonce, form): (_, _, _, u8) = <_>::deserialize_reader(input)?;
-        if form & !(HAS_EXPIRY | HAS_KEY) != 0 {
-            let why = format!("the byte after the nonce is {form}, and must be at most 3");
+        if form & !(HAS_EXPIRY | HAS_KEY | HAS_BASIS | HAS_MAX_PRICE) != 0 {
+            let why = format!("the byte after the nonce is {form}, and must be at most 15");
             return Err(io::Error::new(io::ErrorKind::InvalidData, why));
         }
-        let expires =
-            (form & HAS_EXPIRY != 0).then(|| <_>::deserialize_reader(input)).transpose()?;
-        let key = (form & HAS_KEY != 0).then(|| <_>::deserialize_reader(input)).transpose()?;
-        Ok(Self { chain, sender, nonce, expires, key, action: <_>::deserialize_reader(input)? })
+        Ok(Self {
+            chain,
+            sender,
+            nonce,
+            expires: read_if(form & HAS_EXPIRY != 0, input)?,
+            key: read_if(form & HAS_KEY != 0, input)?,
+            conditions: Conditions {
+                basis: read_if(form & HAS_BASIS != 0, input)?,
+                max_price: read_if(form & HAS_MAX_PRICE != 0, input)?,
+            },
+            action: <_>::deserialize_reader(input)?,
+        })
     }
+}
+
+fn read_if<T: BorshDeserialize>(is_there: bool, input: &mut impl Read) -> io::Result<Option<T>> {
+    is_there.then(|| T::deserialize_reader(input)).transpose()
 }
 
 /// A part of a transaction is past its limit.
@@ -301,6 +323,18 @@ impl Action {
             | Action::Upgrade { call, .. } => Some(call),
             _ => None,
         }
+    }
+
+    /// Whether it is an *order*: an upgrade, a stop, or an approval of an upgrade or a motion. From rules 6
+    /// on, an order names its [basis](crate::Basis).
+    pub fn is_order(&self) -> bool {
+        matches!(
+            self,
+            Action::Upgrade { .. }
+                | Action::Stop { .. }
+                | Action::ApproveUpgrade { digest: Some(_), .. }
+                | Action::Guard { approval: Some(_), .. }
+        )
     }
 
     /// A transfer's reference.

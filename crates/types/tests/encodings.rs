@@ -22,7 +22,15 @@ fn genesis(producers: u8) -> Genesis {
 
 fn body(action: Action) -> Body {
     let (chain, sender) = (ChainId([7; 16]), key(1).address());
-    Body { chain, sender, nonce: Nonce(3), expires: None, key: None, action }
+    Body {
+        chain,
+        sender,
+        nonce: Nonce(3),
+        expires: None,
+        key: None,
+        conditions: Conditions::NONE,
+        action,
+    }
 }
 
 fn transfer() -> Transaction {
@@ -155,11 +163,23 @@ fn the_reserved_values_of_the_expiry_byte_are_refused() {
     let keyed = Body { key: Some(key(2).address()), ..expiring.clone() };
     assert_eq!(borsh::from_slice::<Body>(&encode(&keyed)).unwrap(), keyed);
     for mut bytes in [encode(transfer().body()), encode(&expiring), encode(&keyed)] {
-        for flags in 4..=u8::MAX {
+        for flags in 16..=u8::MAX {
             bytes[EXPIRES_AT] = flags;
             assert!(<Body as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).is_err());
         }
     }
+}
+
+#[test]
+fn conditions_lie_between_the_key_and_the_action() {
+    let plain = transfer().body().clone();
+    let basis = Some(Basis { turn: 1, term: 2, version: 3 });
+    let body = Body { conditions: Conditions { basis, max_price: Some(4) }, ..plain.clone() };
+    let fields = encode(&(12u8, 1u32, 2u64, 3u32, 4u64));
+    let mut expected = encode(&plain);
+    expected.splice(EXPIRES_AT..=EXPIRES_AT, fields);
+    assert_eq!(encode(&body), expected);
+    assert_eq!(borsh::from_slice::<Body>(&expected).unwrap(), body);
 }
 
 #[test]

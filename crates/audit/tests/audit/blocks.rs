@@ -44,7 +44,15 @@ fn certify(phase: Phase, block: BlockRef, voters: u8) -> Certificate {
 
 fn body(nonce: u64, action: Action) -> Body {
     let (chain, sender) = (genesis().chain(), key(9).address());
-    Body { chain, sender, nonce: Nonce(nonce), expires: None, key: None, action }
+    Body {
+        chain,
+        sender,
+        nonce: Nonce(nonce),
+        expires: None,
+        key: None,
+        conditions: Conditions::NONE,
+        action,
+    }
 }
 
 fn transfer(nonce: u64) -> Body {

@@ -11,7 +11,7 @@ use marrowgate_client::api::Event;
 use marrowgate_node::{BareLink, Home, now};
 use marrowgate_replica::{Lane, MAX_MESSAGE_BYTES, Message, Place, Request};
 use marrowgate_types::{
-    Action, Address, Amount, BYTES_PER_UNIT, Body, ChainId, Height, Nonce, SecretKey,
+    Action, Address, Amount, BYTES_PER_UNIT, Body, ChainId, Conditions, Height, Nonce, SecretKey,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -49,8 +49,15 @@ fn unpayable_transfers(chain: ChainId) -> Message {
     let pauper = SecretKey::from_seed([9; 32]);
     let unpayable = |nonce| {
         let action = Action::Transfer { to: Address([1; 32]), amount: Amount(1) };
-        let body =
-            Body { chain, sender: pauper.address(), nonce, expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender: pauper.address(),
+            nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         body.sign(&pauper).unwrap()
     };
     Message::Transactions((0..1_000).map(Nonce).map(unpayable).collect())

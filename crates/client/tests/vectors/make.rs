@@ -8,9 +8,9 @@ use marrowgate_client::api::{BalanceProof, Bytes};
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_types::{
     Action, Address, Allocation, Amount, BlockHash, BlockRef, Body, Call, Certificate, ChainId,
-    Epochs, Genesis, Hash, Height, KeyChange, Motion, Nonce, Order, Params, Phase, Producer,
-    ProducerId, Round, Rules, SecretKey, Signature, Timestamp, Transaction, Units, Vote, encode,
-    invitation,
+    Conditions, Epochs, Genesis, Hash, Height, KeyChange, Motion, Nonce, Order, Params, Phase,
+    Producer, ProducerId, Round, Rules, SecretKey, Signature, Timestamp, Transaction, Units, Vote,
+    encode, invitation,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha512};
@@ -146,6 +146,7 @@ fn transactions(chain: ChainId) -> Vec<Signed> {
         nonce: Nonce(nonce),
         expires,
         key: None,
+        conditions: Conditions::NONE,
         action,
     };
     let sign = |nonce, expires, action| body(nonce, expires, action).sign(&key(0)).unwrap();
@@ -241,7 +242,17 @@ fn of_members(chain: ChainId) -> Vec<(&'static str, Transaction, bool)> {
     let (account, members) = (Address::of_member(guardian, 0x0102_0304), vec![1, u32::MAX]);
     let sign = |expires, action| {
         let (nonce, signer) = (Nonce(7), Some(key(0).address()));
-        Body { chain, sender: account, nonce, expires, key: signer, action }.sign(&key(0)).unwrap()
+        Body {
+            chain,
+            sender: account,
+            nonce,
+            expires,
+            key: signer,
+            conditions: Conditions::NONE,
+            action,
+        }
+        .sign(&key(0))
+        .unwrap()
     };
     let claim = |signer: Address| {
         let invitation = key(3).sign(&invitation(chain, account, signer));

@@ -209,10 +209,7 @@ impl Ledger {
     ) -> Result<(State, Outcome)> {
         let mut block = begun.at(time)?;
         let (rulebook, procedures) = (block.world.rulebook, block.procedures);
-        let known = transactions.into_iter().filter(|it| {
-            rulebook.has_action(&it.body().action)
-                && (rulebook.has_members || it.body().key.is_none())
-        });
+        let known = transactions.into_iter().filter(|it| rulebook.has_form(it.body()));
         (procedures.finish)(&mut block, &(procedures.order)(known.collect()))?;
         handover.map_or(Ok(()), |handover| block.world.hand_over(handover))?;
         block.seal()

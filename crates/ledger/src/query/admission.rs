@@ -185,7 +185,8 @@ impl Admission {
         if let Err(refusal) = check_chain(ledger.chain(), transaction) {
             return Ok(Err(refusal));
         }
-        if !Rulebook::of(self.state.next_rules().max(Rules::FOURTH))?.has_action(&body.action) {
+        let rulebook = Rulebook::of(self.state.next_rules().max(Rules::FOURTH))?;
+        if !rulebook.has_form(body) {
             return Ok(Err(Refusal::NotInRules));
         }
         let Some(bill) = Bill::of(ledger.genesis(), &mut self.world, transaction, now)? else {

@@ -5,8 +5,8 @@
 //! each least step, and end with its error.
 
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Fuel, MAX_MEMORY_MIB, Nonce, Params, Signature, Timestamp,
-    Transaction, Units,
+    Action, Address, Amount, Body, Call, Conditions, Fuel, MAX_MEMORY_MIB, Nonce, Params,
+    Signature, Timestamp, Transaction, Units,
 };
 
 use crate::query::forecast::Forecast;
@@ -295,7 +295,15 @@ impl State {
         let chain = self.ledger().chain();
         // A member's transaction names its key, and any key is as long as this.
         let key = sender.as_member().map(|_| sender);
-        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, key, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: Nonce::ZERO,
+            expires: None,
+            key,
+            conditions: Conditions::NONE,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).map_or(Units::ZERO, |sized| sized.size_units())
     }
 

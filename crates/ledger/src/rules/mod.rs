@@ -10,7 +10,7 @@ mod limits;
 pub(crate) mod memory;
 mod rates;
 
-use marrowgate_types::{Action, KeyChange, Rules, Units};
+use marrowgate_types::{Action, Body, Conditions, KeyChange, Rules, Units};
 use marrowgate_vm::Features;
 
 use self::calls::CallRules;
@@ -74,6 +74,8 @@ pub(crate) struct Rulebook {
     /// Whether a new price leaves members the same units of their default allowance, and the last slot of an
     /// earlier block time is no halt.
     pub(crate) follows_new_params: bool,
+    /// Whether a transaction can have [conditions](Conditions), and an order must name its basis.
+    pub(crate) has_conditions: bool,
 }
 
 const FIRST: Rulebook = Rulebook {
@@ -100,6 +102,7 @@ const FIRST: Rulebook = Rulebook {
     has_terms: false,
     has_disputes: false,
     follows_new_params: false,
+    has_conditions: false,
 };
 
 const SECOND: Rulebook = Rulebook {
@@ -179,9 +182,15 @@ impl Rulebook {
         Units(each * u64::from(max_memory_mib))
     }
 
-    /// Whether this version has the action. A block ignores a transaction whose action it lacks:
+    /// Whether this version has the transaction's form. A block ignores one whose form it lacks:
     /// that version's release could not decode it, so only a lying leader includes one.
-    pub(crate) fn has_action(&self, action: &Action) -> bool {
+    pub(crate) fn has_form(&self, body: &Body) -> bool {
+        self.has_action(&body.action)
+            && (self.has_members || body.key.is_none())
+            && (self.has_conditions || body.conditions == Conditions::NONE)
+    }
+
+    fn has_action(&self, action: &Action) -> bool {
         let since = match action {
             Action::Transfer { .. }
             | Action::Deploy { .. }

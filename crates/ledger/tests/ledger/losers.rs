@@ -6,7 +6,8 @@ use marrowgate_ledger::Cause;
 use marrowgate_ledger::costs::FREE_LOSER_BYTES;
 use marrowgate_ledger::sandbox::{self, SUPPLY, Sandbox};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Nonce, Params, Rules, Signature, Transaction, Units,
+    Action, Address, Amount, Body, Call, Conditions, Nonce, Params, Rules, Signature, Transaction,
+    Units,
 };
 use proptest::prelude::*;
 
@@ -15,7 +16,15 @@ use crate::puppet::*;
 fn signed(chain: &Sandbox, sender: Address, nonce: u64, action: Action) -> Transaction {
     let (chain, nonce) = (chain.state().ledger().genesis().chain(), Nonce(nonce));
     Transaction::new(
-        Body { chain, sender, nonce, expires: None, key: None, action },
+        Body {
+            chain,
+            sender,
+            nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        },
         Signature::ZERO,
     )
     .unwrap()

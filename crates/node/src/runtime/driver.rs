@@ -328,8 +328,8 @@ mod tests {
     use marrowgate_os::{Gather, Priority};
     use marrowgate_replica::{Config, HeldBatch};
     use marrowgate_types::{
-        Action, Amount, Batch, BatchKind, Body, Genesis, Nonce, Params, Producer, ProducerId,
-        SecretKey,
+        Action, Amount, Batch, BatchKind, Body, Conditions, Genesis, Nonce, Params, Producer,
+        ProducerId, SecretKey,
     };
 
     use super::*;
@@ -369,7 +369,15 @@ mod tests {
         let (links, author, sender) = (links(), ProducerId(1), key(2).address());
         let chain = links.epochs.current().committee.chain();
         let action = Action::Transfer { to: sender, amount: Amount(1) };
-        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: Nonce::ZERO,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         let batch = Batch::new(author, BatchKind::Ordinary, vec![body.sign(&key(2)).unwrap()]);
         let (from, message) =
             (Peer::Producer(author), Message::Batches(vec![HeldBatch::new(batch)]));

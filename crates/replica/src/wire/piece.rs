@@ -141,8 +141,8 @@ impl Piece {
 #[cfg(test)]
 mod tests {
     use marrowgate_types::{
-        Action, Address, BatchKind, Body, ChainId, MAX_CODE_BYTES, Nonce, Signature, Transaction,
-        encode,
+        Action, Address, BatchKind, Body, ChainId, Conditions, MAX_CODE_BYTES, Nonce, Signature,
+        Transaction, encode,
     };
     use proptest::prelude::*;
     use rand::SeedableRng;
@@ -158,7 +158,15 @@ mod tests {
         let code = (0..code_bytes).map(|at| (at * 31 / 7) as u8).collect();
         let (chain, sender, action) =
             (ChainId::ZERO, Address([0; 32]), Action::Deploy { code, reads: vec![] });
-        let body = Body { chain, sender, nonce: Nonce(1), expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: Nonce(1),
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         let transaction = Transaction::new(body, Signature::ZERO).unwrap();
         HeldBatch::new(Batch::new(ProducerId(1), BatchKind::Ordinary, vec![transaction]))
     }

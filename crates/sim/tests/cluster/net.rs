@@ -6,7 +6,9 @@ use marrowgate_disk::Disk;
 use marrowgate_replica::{Event, Halt, Message, Peer, Refusal, Settings, Update, View};
 use marrowgate_sim::{Checker, Cluster, Setup};
 pub(crate) use marrowgate_sim::{FUNDS, key};
-use marrowgate_types::{Action, Address, Amount, Body, Call, Nonce, Params, Transaction, Units};
+use marrowgate_types::{
+    Action, Address, Amount, Body, Call, Conditions, Nonce, Params, Transaction, Units,
+};
 
 pub(crate) const SLOT_MS: u64 = 400;
 
@@ -103,7 +105,17 @@ impl Net {
         let (key, nonce) = (key("client", 0), self.next_nonce);
         self.next_nonce = nonce.next();
         let (chain, sender) = (self.committee().chain(), key.address());
-        Body { chain, sender, nonce, expires: None, key: None, action }.sign(&key).unwrap()
+        Body {
+            chain,
+            sender,
+            nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        }
+        .sign(&key)
+        .unwrap()
     }
 
     /// Deploys a contract whose method loops for ever, and returns a call of it.

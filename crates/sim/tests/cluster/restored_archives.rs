@@ -2,7 +2,7 @@
 
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_replica::{ArchiveMessage, Lookup, Message};
-use marrowgate_types::{Action, Amount, Body, Height, Nonce};
+use marrowgate_types::{Action, Amount, Body, Conditions, Height, Nonce};
 
 use crate::ALICE;
 use crate::archive::recall_all;
@@ -186,7 +186,17 @@ fn of_60_producers_45_are_wiped_and_one_rots_and_each_gets_its_share_back() {
     let pay = |nonce| {
         let action = Action::Transfer { to: ALICE, amount: Amount(1) };
         let (sender, nonce) = (payer.address(), Nonce(nonce));
-        Body { chain, sender, nonce, expires: None, key: None, action }.sign(&payer).unwrap()
+        Body {
+            chain,
+            sender,
+            nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        }
+        .sign(&payer)
+        .unwrap()
     };
     assert_eq!(net.submit(0, (0..3_000).map(pay).collect()), vec![Ok(()); 3_000]);
     net.run_slots(10);

@@ -3,8 +3,8 @@
 use std::io::{self, ErrorKind::InvalidData};
 
 use marrowgate_types::{
-    Action, Address, Amount, Batch, BatchKind, Body, Call, ChainId, Nonce, ProducerId, Signature,
-    Timestamp, Transaction, Transactions, Units,
+    Action, Address, Amount, Batch, BatchKind, Body, Call, ChainId, Conditions, Nonce, ProducerId,
+    Signature, Timestamp, Transaction, Transactions, Units,
 };
 
 use super::{Reader, Writer};
@@ -15,8 +15,11 @@ const EXPIRES: u8 = 2;
 const OTHER_CHAIN: u8 = 4;
 const CALL: u8 = 8;
 const KEY: u8 = 16;
+/// No node takes a transaction with these before rules 6, so none reaches a release that lacks them.
+const BASIS: u8 = 32;
+const MAX_PRICE: u8 = 64;
 /// The other bits are refused.
-const KNOWN_FLAGS: u8 = TRANSFER | EXPIRES | OTHER_CHAIN | CALL | KEY;
+const KNOWN_FLAGS: u8 = TRANSFER | EXPIRES | OTHER_CHAIN | CALL | KEY | BASIS | MAX_PRICE;
 
 /// What a transfer takes beside its addresses, with some to spare.
 const TRANSFER_BYTES: usize = 84;
@@ -33,13 +36,16 @@ pub(crate) fn pack_batch(ours: ChainId, batch: &Batch, out: &mut Vec<u8>) {
 }
 
 fn write_transaction(section: &mut Writer, ours: ChainId, transaction: &Transaction) {
-    let Body { chain, sender, nonce, expires, key, action } = transaction.body();
+    let Body { chain, sender, nonce, expires, key, conditions, action } = transaction.body();
+    let Conditions { basis, max_price } = conditions;
     let flag = |bit, is_set| if is_set { bit } else { 0 };
     section.bytes.push(
         flag(TRANSFER, matches!(action, Action::Transfer { .. }))
             | flag(CALL, matches!(action, Action::Call(_)))
             | flag(EXPIRES, expires.is_some())
             | flag(KEY, key.is_some())
+            | flag(BASIS, basis.is_some())
+            | flag(MAX_PRICE, max_price.is_some())
             | flag(OTHER_CHAIN, *chain != ours),
     );
     if *chain != ours {
@@ -49,6 +55,8 @@ fn write_transaction(section: &mut Writer, ours: ChainId, transaction: &Transact
     section.number(nonce.0);
     expires.iter().for_each(|time| section.number(time.0));
     key.iter().for_each(|key| section.address(key));
+    basis.iter().for_each(|basis| section.plain(basis));
+    max_price.iter().for_each(|&price| section.number(price));
     match action {
         Action::Transfer { to, amount } => {
             section.address(to);
@@ -105,12 +113,22 @@ fn read_body(section: &mut Reader<'_>, ours: ChainId, flags: u8) -> io::Result<B
     let (sender, nonce) = (section.address()?, Nonce(section.number()?));
     let expires = if flags & EXPIRES == 0 { None } else { Some(Timestamp(section.number()?)) };
     let key = if flags & KEY == 0 { None } else { Some(section.address()?) };
+    let basis = if flags & BASIS == 0 { None } else { Some(section.plain()?) };
+    let max_price = if flags & MAX_PRICE == 0 { None } else { Some(section.number()?) };
     let action = match flags & (TRANSFER | CALL) {
         TRANSFER => Action::Transfer { to: section.address()?, amount: Amount(section.number()?) },
         CALL => Action::Call(read_call(section.address()?, section)?),
         _ => section.sparse()?,
     };
-    Ok(Body { chain, sender, nonce, expires, key, action })
+    Ok(Body {
+        chain,
+        sender,
+        nonce,
+        expires,
+        key,
+        conditions: Conditions { basis, max_price },
+        action,
+    })
 }
 
 fn read_call(contract: Address, section: &mut Reader<'_>) -> io::Result<Call> {

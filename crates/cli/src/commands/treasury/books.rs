@@ -4,7 +4,7 @@ use marrowgate_client::Client;
 use marrowgate_client::api::{Computation, Level};
 use marrowgate_treasury::{Reader, Treasury, without_basis};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Nonce, Params, Signature, Transaction, TxId,
+    Action, Address, Amount, Body, Call, Conditions, Nonce, Params, Signature, Transaction, TxId,
 };
 
 use crate::Global;
@@ -83,7 +83,15 @@ impl Books {
     ) -> anyhow::Result<Transaction> {
         let (chain, action) = (self.client.genesis().await?.chain(), Action::Call(call));
         Ok(Transaction::new(
-            Body { chain, sender, nonce, expires: None, key: None, action },
+            Body {
+                chain,
+                sender,
+                nonce,
+                expires: None,
+                key: None,
+                conditions: Conditions::NONE,
+                action,
+            },
             Signature::ZERO,
         )?)
     }

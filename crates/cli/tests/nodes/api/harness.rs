@@ -8,7 +8,7 @@ use marrowgate_client::Wait;
 use marrowgate_client::api::{TransactionInfo, TxStatus};
 use marrowgate_devnet::Plan;
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Nonce, Params, SecretKey, Transaction, Units,
+    Action, Address, Amount, Body, Call, Conditions, Nonce, Params, SecretKey, Transaction, Units,
 };
 use serde_json::Value;
 
@@ -68,7 +68,15 @@ impl Network {
 
     pub(crate) fn body(&self, nonce: u64, action: Action) -> Body {
         let (chain, sender) = (self.devnet.genesis().chain(), self.signer.address());
-        Body { chain, sender, nonce: Nonce(nonce), expires: None, key: None, action }
+        Body {
+            chain,
+            sender,
+            nonce: Nonce(nonce),
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        }
     }
 
     /// Sends `action`, which must succeed, and waits until it is final.

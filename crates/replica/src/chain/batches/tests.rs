@@ -1,7 +1,7 @@
 //! Who gets a block's room, and whose batches are dropped, when authors compete.
 
 use marrowgate_types::{
-    Action, Address, Batch, Body, Call, ChainId, Nonce, Signature, Transaction,
+    Action, Address, Batch, Body, Call, ChainId, Conditions, Nonce, Signature, Transaction,
 };
 use proptest::prelude::*;
 
@@ -60,7 +60,15 @@ impl Leader {
 
     fn transaction(&self, action: Action) -> Transaction {
         let (chain, sender, nonce) = (ChainId::ZERO, Address([0; 32]), Nonce(self.made));
-        let body = Body { chain, sender, nonce, expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).unwrap()
     }
 

@@ -276,7 +276,7 @@ impl Journal {
 #[cfg(test)]
 mod tests {
     use marrowgate_disk::Position;
-    use marrowgate_types::{Action, Address, Amount, Body, Nonce, Signature, encode};
+    use marrowgate_types::{Action, Address, Amount, Body, Conditions, Nonce, Signature, encode};
 
     use super::*;
 
@@ -288,7 +288,15 @@ mod tests {
         assert_eq!(stored(Record::Mark(mark)), MARK_BYTES);
         let (chain, sender) = (ChainId::deserialize(&mut { zeros }).unwrap(), Address([0; 32]));
         let action = Action::Transfer { to: sender, amount: Amount::ZERO };
-        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, key: None, action };
+        let body = Body {
+            chain,
+            sender,
+            nonce: Nonce::ZERO,
+            expires: None,
+            key: None,
+            conditions: Conditions::NONE,
+            action,
+        };
         let action_bytes = encode(&body.action).len() as u64;
         let transaction = Arc::new(Transaction::new(body, Signature::ZERO).unwrap());
         assert!(stored(Record::Kept(vec![transaction])) - action_bytes > MARK_BYTES);

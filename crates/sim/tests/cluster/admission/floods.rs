@@ -2,7 +2,9 @@
 
 use marrowgate_ledger::Refusal::{CannotPay, NonceUsed};
 use marrowgate_replica::{Refusal, Update};
-use marrowgate_types::{Action, Address, Amount, Body, Call, KeyChange, Nonce, Transaction, Units};
+use marrowgate_types::{
+    Action, Address, Amount, Body, Call, Conditions, KeyChange, Nonce, Transaction, Units,
+};
 
 use crate::ALICE;
 use crate::net::{Net, SLOT_MS, key};
@@ -14,9 +16,17 @@ fn other() -> Address {
 
 fn signed(net: &Net, role: &str, nonce: u64, action: Action) -> Transaction {
     let (key, chain) = (key(role, 0), net.committee().chain());
-    Body { chain, sender: key.address(), nonce: Nonce(nonce), expires: None, key: None, action }
-        .sign(&key)
-        .unwrap()
+    Body {
+        chain,
+        sender: key.address(),
+        nonce: Nonce(nonce),
+        expires: None,
+        key: None,
+        conditions: Conditions::NONE,
+        action,
+    }
+    .sign(&key)
+    .unwrap()
 }
 
 fn pay(amount: u128) -> Action {

@@ -1,0 +1,37 @@
+//! What a signer can make a transaction depend on. Rules 6 added these.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// How far ahead an order's expiry may lie. A chain that is restored from a backup counts its turns again,
+/// so an order from before must not last.
+pub const ORDER_LIFE_MS: u64 = 3_600_000;
+
+/// What the signer of an [order](crate::Action::is_order) had seen. It counts only while all three still hold.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Basis {
+    /// Rises with each of the signer's orders, withdrawals and cancels that bear on this one.
+    pub turn: u32,
+    /// Stands for the contract's authority, and changes whenever that does.
+    #[serde(with = "crate::json_number")]
+    pub term: u64,
+    /// How often the order's subject has been changed.
+    pub version: u32,
+}
+
+/// A transaction fails unless these hold in the block that first holds it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Conditions {
+    /// Every order needs one, and no other action reads it.
+    pub basis: Option<Basis>,
+    /// The most base units that it pays for a unit, beside any tip.
+    pub max_price: Option<u64>,
+}
+
+impl Conditions {
+    /// The only ones that rules 5 and earlier ones know.
+    pub const NONE: Self = Self { basis: None, max_price: None };
+}
