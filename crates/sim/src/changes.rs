@@ -99,7 +99,7 @@ impl Setup {
 }
 
 /// What the operators are after.
-struct Goal {
+pub(crate) struct Goal {
     epoch: u64,
     change: Change,
     until_ms: u64,
@@ -163,7 +163,7 @@ impl Run {
     }
 
     /// Sends the approvals of the present goal again, or of a new one.
-    fn govern(&mut self, goal: &mut Option<Goal>) {
+    pub(crate) fn govern(&mut self, goal: &mut Option<Goal>) {
         let (epoch, now_ms) = (self.cluster.seated().epoch(), self.cluster.now_ms());
         goal.take_if(|it| it.epoch != epoch || it.until_ms <= now_ms);
         let until_ms = now_ms + PATIENT_SLOTS * self.cluster.slot_ms();

@@ -9,6 +9,7 @@
 //! | `check`, `history` | the checkers, which watch what the nodes say |
 //! | `clients`, `worker` | the traffic, and the contract that most of it calls |
 //! | `faults`, `lies`, `strangers` | what goes wrong, within the fault model |
+//! | `changes`, `story` | operators who change the chain, and who recover it from disasters |
 //! | `run`, `sweep` | one seed from its start to its healing, and many seeds |
 //! | `survey` | measures the follower tree under load |
 
@@ -25,6 +26,7 @@ mod members;
 mod relay;
 mod run;
 mod setup;
+mod story;
 mod strangers;
 mod survey;
 mod sweep;
@@ -38,7 +40,7 @@ pub use lies::Lie;
 pub use run::{
     FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY, FIRST_SEED_WITH_LARGE_RIVALS,
     FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_NEW_RULES, FIRST_SEED_WITH_READ_ERRORS,
-    FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_UPGRADE, Report, Run,
+    FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_STORY, FIRST_SEED_WITH_UPGRADE, Report, Run,
 };
 pub use setup::{FUNDS, Setup, key};
 pub use strangers::Stranger;

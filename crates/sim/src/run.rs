@@ -27,6 +27,8 @@ pub const FIRST_SEED_WITH_CHANGES: u64 = 3_000_000;
 pub const FIRST_SEED_WITH_NEW_RULES: u64 = 3_500_000;
 /// From this seed on, a site is lost and the other operators restart the chain without it.
 pub const FIRST_SEED_WITH_EMERGENCY: u64 = 4_000_000;
+/// From this seed on, disasters strike, and operators recover from them by the runbook.
+pub const FIRST_SEED_WITH_STORY: u64 = 5_000_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a
 /// node are about 30 s: a shunned peer, and a round's longest time-out.
 const HEALING_MS: u64 = 90_000;
@@ -94,6 +96,9 @@ impl Run {
 
     /// The whole run of a seed. Each seed uses only some kinds of fault, so that those meet often.
     pub(crate) fn of_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
+        if seed >= FIRST_SEED_WITH_STORY {
+            return Self::of_story_seed(seed, producers);
+        }
         if seed >= FIRST_SEED_WITH_EMERGENCY {
             return Self::of_emergency_seed(seed, producers);
         }
@@ -336,7 +341,7 @@ impl Run {
     }
 
     /// Sends each node a transaction of its own, again and again until it is final.
-    fn probe(&mut self, nodes: &[usize]) -> Checked {
+    pub(crate) fn probe(&mut self, nodes: &[usize]) -> Checked {
         let transfer = Action::Transfer { to: address("user", 1), amount: Amount(1) };
         let mut probes: Vec<_> =
             nodes.iter().map(|&at| (at, self.clients.next(transfer.clone()), 0)).collect();

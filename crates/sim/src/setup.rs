@@ -79,6 +79,8 @@ pub struct Setup {
     /// Whether seats may change. Followers must then get theirs in their order, so that a producer's id
     /// is its node's index.
     pub seats_change: bool,
+    /// Whether every machine has a second volume, on which its node marks its votes.
+    pub has_marks: bool,
 }
 
 impl Setup {
@@ -102,6 +104,7 @@ impl Setup {
             members: 0,
             signer: None,
             seats_change: false,
+            has_marks: false,
         }
     }
 

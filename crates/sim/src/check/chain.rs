@@ -1,4 +1,4 @@
-//! Every block that any node has confirmed, and which of them are final.
+//! Every block that any node has confirmed, and which of them are final on each timeline.
 //!
 //! Each is run once more on a ledger that never crashes, restarts or syncs. If that gives the same
 //! root, its state is the one that clients are served, and the branch's checkers read it.
@@ -15,6 +15,7 @@ use marrowgate_types::{Block, BlockHash, BlockRef, Change, Genesis, Height, Tran
 use super::lines::Lines;
 use super::money::Money;
 use super::steps::Steps;
+use super::timelines::Timeline;
 use super::{Checked, demand, violation};
 use crate::{Counts, Seen, Setup};
 
@@ -27,6 +28,8 @@ pub(super) struct Known {
     pub(super) open_calls: Vec<TxId>,
     dividends: usize,
     pub(super) undone: bool,
+    /// The timeline on which it was made.
+    pub(super) timeline: usize,
 }
 
 /// The checkers of one branch, as of its last block.
@@ -50,10 +53,11 @@ pub(super) struct Chain {
     known: BTreeMap<BlockHash, Known>,
     /// By their last block.
     branches: BTreeMap<BlockHash, Branch>,
-    /// By height.
-    finals: Vec<BlockRef>,
-    pub(super) confirmed_height: Height,
-    /// The transactions of final blocks, and the computations that landed in those.
+    /// In the order in which they were assembled.
+    pub(super) timelines: Vec<Timeline>,
+    /// The timeline that the operators have last chosen.
+    pub(super) standing: usize,
+    /// The transactions of its final blocks, and the computations that landed in any final block.
     pub(super) held: BTreeSet<TxId>,
     pub(super) landed: BTreeSet<TxId>,
 }
@@ -73,14 +77,15 @@ impl Chain {
             open_calls: Vec::new(),
             dividends: 0,
             undone: false,
+            timeline: 0,
         };
         Self {
             setup: setup.clone(),
             ledger,
             known: [(reference.hash, first)].into(),
             branches: BTreeMap::new(),
-            finals: vec![reference],
-            confirmed_height: Height::ZERO,
+            timelines: vec![Timeline::first(reference)],
+            standing: 0,
             held: BTreeSet::new(),
             landed: BTreeSet::new(),
         }
@@ -91,7 +96,7 @@ impl Chain {
     }
 
     pub(super) fn finalized(&self) -> BlockRef {
-        self.finals[self.finals.len() - 1]
+        self.timelines[self.standing].finalized()
     }
 
     /// Whether the block is known, and with this outcome.
@@ -101,17 +106,17 @@ impl Chain {
     }
 
     pub(super) fn final_at(&self, height: Height) -> Option<BlockRef> {
-        self.finals.get(height.0 as usize).copied()
+        self.timelines[self.standing].final_at(height)
     }
 
     /// A known block and its ancestors, without the genesis.
-    fn lineage(&self, hash: BlockHash) -> impl Iterator<Item = (&Arc<LoggedBlock>, &Known)> {
+    pub(super) fn lineage(&self, hash: BlockHash) -> impl Iterator<Item = (&Arc<LoggedBlock>, &Known)> {
         let entry = |hash| self.get(hash).and_then(|known| Some((known.block.as_ref()?, known)));
         std::iter::successors(entry(hash), move |(child, _)| entry(child.block.parent))
     }
 
-    /// Takes a block that a node has confirmed, after its parent.
-    pub(super) fn confirm(&mut self, block: &Arc<LoggedBlock>, may_fork: bool) -> Checked {
+    /// Takes a block that a node has confirmed on timeline `on`, after its parent.
+    pub(super) fn confirm(&mut self, block: &Arc<LoggedBlock>, on: usize, may_fork: bool) -> Checked {
         let BlockRef { hash, height, .. } = block.reference;
         if let Some(known) = self.get(hash) {
             let same = known.block.as_ref().is_some_and(|it| it.outcome == block.outcome);
@@ -120,17 +125,13 @@ impl Chain {
                 P1Agreement,
                 "two nodes ran block {height} differently"
             );
-            return Ok(());
+            return self.check_belongs(hash, on);
         }
-        demand!(
-            may_fork || height > self.confirmed_height,
-            Confirmed,
-            "two blocks are confirmed at height {height}"
-        );
-        self.confirmed_height = self.confirmed_height.max(height);
+        self.timelines[on].confirm(block.reference, may_fork)?;
         let parent = self.get(block.block.parent);
         let parent = parent
             .ok_or_else(|| violation!(P1Agreement, "block {height} has no confirmed parent"))?;
+        self.check_belongs(block.block.parent, on)?;
         let begun =
             self.ledger.begin_as(&block.block, &parent.state).expect("memory does not fail");
         let finished = self.ledger.finish_as(&begun, &block.block, block.transactions());
@@ -151,10 +152,10 @@ impl Chain {
         );
         let (open_calls, dividends) = (branch.money.open_calls(), branch.money.dividends.len());
         let (reference, block) = (block.reference, Some(block.clone()));
-        self.known
-            .insert(hash, Known { reference, state, block, open_calls, dividends, undone: false });
+        let known = Known { reference, state, block, open_calls, dividends, undone: false, timeline: on };
+        self.known.insert(hash, known);
         self.branches.insert(hash, branch);
-        Ok(())
+        self.check_claims(may_fork)
     }
 
     /// Forks are rare, so a new branch replays the checks from the genesis.
@@ -196,23 +197,27 @@ impl Chain {
         self.final_at(block.height).is_some_and(|other| other.hash != hash)
     }
 
-    /// Takes a block that a node calls final.
-    pub(super) fn finalize(&mut self, block: BlockRef, counts: &mut Counts) -> Checked {
-        let (last, height) = (self.finalized(), block.height);
+    /// Takes a block that a node calls final on timeline `on`.
+    pub(super) fn finalize(&mut self, block: BlockRef, on: usize, counts: &mut Counts) -> Checked {
+        self.check_belongs(block.hash, on)?;
+        let (last, height) = (self.timelines[on].finalized(), block.height);
         let new = self.lineage(block.hash).take_while(|(it, _)| it.block.height > last.height);
         let new: Vec<_> = new.map(|(block, _)| block.clone()).collect();
         let joins = new.last().is_none_or(|first| first.block.parent == last.hash);
         for block in new.iter().rev() {
-            self.finals.push(block.reference);
+            self.timelines[on].finals.push(block.reference);
+            if on == self.standing {
+                self.held.extend(block.transactions().map(|transaction| transaction.id()));
+            }
             self.count(block, counts);
         }
         demand!(
-            joins && self.final_at(height) == Some(block),
+            joins && self.timelines[on].final_at(height) == Some(block),
             P1Agreement,
             "final block {height} conflicts with another"
         );
         counts[Seen::Dividend] = self.known[&self.finalized().hash].dividends as u64;
-        Ok(())
+        self.check_claims(true)
     }
 
     /// How many confirmed blocks have decided on another change than the one that became final.
@@ -234,7 +239,6 @@ impl Chain {
     }
 
     fn count(&mut self, block: &LoggedBlock, counts: &mut Counts) {
-        self.held.extend(block.transactions().map(|transaction| transaction.id()));
         counts[Seen::FinalBlock] += 1;
         if let Some(pledges) = block.block.handover.as_ref().and_then(|it| it.pledges()) {
             let parent = &self.known[&block.block.parent].state;

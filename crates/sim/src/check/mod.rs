@@ -3,6 +3,7 @@
 //! | Module | Watches |
 //! | --- | --- |
 //! | `chain` | every confirmed block, on every branch, and which of them are final |
+//! | `timelines` | which timeline each block and node belongs to, and what each restart claimed |
 //! | `steps`, `lines`, `money` | one branch's continuations, locks and balances |
 //! | `votes` | the votes on the wire |
 //! | `served` | what each node has told its clients |
@@ -13,6 +14,7 @@ mod members;
 mod money;
 mod served;
 mod steps;
+mod timelines;
 mod votes;
 
 use std::collections::BTreeMap;
@@ -48,6 +50,16 @@ pub enum Checker {
     WaitingCalls,
     /// Confirmed blocks conflict only if enough producers vote twice.
     Confirmed,
+    /// A node holds only blocks of its own timeline's history.
+    Stray,
+    /// A restart that was not declared to lose blocks loses none.
+    Lossless,
+    /// A restart keeps the final blocks within the operators' reach, and those that it drops lie in a backup.
+    Kept,
+    /// A majority with sound disks makes blocks with no operator.
+    Stuck,
+    /// Operators who follow the runbook are refused nothing, and need no further step.
+    Runbook,
     /// An honest producer votes once in a phase, and only forward.
     DoubleVote,
     /// An honest producer votes for no forged block, and against no lock of its own.
@@ -194,7 +206,7 @@ impl Audit {
 
     /// The greatest height that is confirmed anywhere.
     pub fn confirmed_height(&self) -> Height {
-        self.chain.confirmed_height
+        self.chain.timelines[self.chain.standing].confirmed.height
     }
 
     /// Whether a final block holds the transaction.
@@ -274,7 +286,7 @@ impl Audit {
         if self.nodes[from].votes_twice || self.nodes[from].rolled_back {
             return Ok(());
         }
-        self.votes.check(from, message, self.unreliable() == 0)
+        self.votes.check(from, self.nodes[from].timeline, message, self.unreliable() == 0)
     }
 
     /// Counts the fork switches. Call it once, at the end, when it is known which branch stood.

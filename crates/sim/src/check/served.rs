@@ -17,6 +17,8 @@ use crate::Seen;
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Served {
+    /// The timeline on which its operator has put it.
+    pub(super) timeline: usize,
     /// The last block of its stream of updates.
     tip: Option<BlockHash>,
     confirmed: Height,
@@ -61,10 +63,10 @@ impl Audit {
             next = block.block.parent;
             untold.push(Arc::new(block));
         }
-        let may_fork = self.may_fork();
-        untold.iter().rev().try_for_each(|block| self.chain.confirm(block, may_fork))?;
+        let (may_fork, on) = (self.may_fork(), self.nodes[at].timeline);
+        untold.iter().rev().try_for_each(|block| self.chain.confirm(block, on, may_fork))?;
         self.nodes[at].tip = Some(view.confirmed.block.hash);
-        self.nodes[at].final_at_start = self.finalized().height;
+        self.nodes[at].final_at_start = self.chain.timelines[on].finalized().height;
         self.viewed(at, &view)
     }
 
@@ -79,9 +81,11 @@ impl Audit {
                     "node {at} published block {} out of order",
                     block.block.height
                 );
-                self.chain.confirm(block, may_fork)?;
+                // A lone producer's votes reach no wire.
+                node.has_voted |= block.block.producer.index() == at && self.chain.get(block.reference.hash).is_none();
+                self.chain.confirm(block, node.timeline, may_fork)?;
             }
-            Update::Final(block) => self.chain.finalize(*block, &mut self.counts)?,
+            Update::Final(block) => self.chain.finalize(*block, node.timeline, &mut self.counts)?,
             Update::Abandoned { above } => {
                 demand!(may_fork, Confirmed, "node {at} undid the blocks above {above}");
                 node.given_back
@@ -98,7 +102,9 @@ impl Audit {
     }
 
     pub(crate) fn viewed(&mut self, at: usize, view: &View) -> Checked {
-        self.chain.finalize(view.finalized.block, &mut self.counts)?;
+        let on = self.nodes[at].timeline;
+        self.chain.check_belongs(view.confirmed.block.hash, on)?;
+        self.chain.finalize(view.finalized.block, on, &mut self.counts)?;
         for tip in [&view.confirmed, &view.finalized] {
             let known = self.chain.get(tip.block.hash).map(|known| known.state.root());
             demand!(
@@ -155,6 +161,11 @@ impl Audit {
         node.given_back.clear();
         node.has_voted = false;
         self.votes.forget_lock(at);
+    }
+
+    /// Notes that nothing shows any more that a node's disk is its latest.
+    pub(crate) fn lost_marks(&mut self, at: usize) {
+        self.nodes[at].has_voted = false;
     }
 
     pub(crate) fn has_voted_again(&self, at: usize) -> bool {

@@ -10,8 +10,8 @@ use super::{Checked, demand};
 
 #[derive(Default)]
 pub(super) struct Votes {
-    /// Each producer's votes.
-    pub(super) cast: BTreeMap<ProducerId, BTreeMap<(Round, Phase), BlockRef>>,
+    /// Each producer's votes on each timeline.
+    cast: BTreeMap<(ProducerId, usize), BTreeMap<(Round, Phase), BlockRef>>,
     /// The round of each producer's last confirm or finalize vote on its present disk.
     locks: BTreeMap<ProducerId, Round>,
     proposed: BTreeMap<BlockHash, Arc<Block>>,
@@ -37,9 +37,9 @@ impl Votes {
         }
     }
 
-    /// Checks a message from an honest producer. While `nobody_lies`, no anchor can conflict with
+    /// Checks a message from an honest producer on timeline `on`. While `nobody_lies`, no anchor can conflict with
     /// a soft lock, so the lock holds without exception.
-    pub(super) fn check(&mut self, from: usize, message: &Message, nobody_lies: bool) -> Checked {
+    pub(super) fn check(&mut self, from: usize, on: usize, message: &Message, nobody_lies: bool) -> Checked {
         let votes = match message {
             Message::Vote(vote) => std::slice::from_ref(vote),
             Message::Status(status) => &status.votes,
@@ -48,12 +48,12 @@ impl Votes {
         let mut own: Vec<_> = votes.iter().filter(|vote| vote.voter.index() == from).collect();
         own.sort_by_key(|vote| (vote.block.round, vote.phase));
         let first_hand = matches!(message, Message::Vote(_));
-        own.into_iter().try_for_each(|vote| self.check_vote(vote, first_hand, nobody_lies))
+        own.into_iter().try_for_each(|vote| self.check_vote(vote, on, first_hand, nobody_lies))
     }
 
-    fn check_vote(&mut self, vote: &Vote, first_hand: bool, nobody_lies: bool) -> Checked {
+    fn check_vote(&mut self, vote: &Vote, on: usize, first_hand: bool, nobody_lies: bool) -> Checked {
         let &Vote { voter, phase, block, .. } = vote;
-        let (cast, round) = (self.cast.entry(voter).or_default(), block.round);
+        let (cast, round) = (self.cast.entry((voter, on)).or_default(), block.round);
         if let Some(earlier) = cast.get(&(round, phase)) {
             demand!(
                 *earlier == block,

@@ -19,6 +19,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::line::Line;
+pub(crate) use self::node::Bucket;
 pub use self::node::Node;
 use self::processor::EarlierBatches;
 pub use self::processor::Processor;
@@ -27,6 +28,8 @@ use crate::{Audit, Checked, Seen, Setup, key};
 
 /// How often producers try to link to those that they lack.
 const REDIAL_MS: u64 = 100;
+/// How often a running node syncs its marks.
+const MARK_SYNC_MS: u64 = 1_000;
 
 /// Something that is due at one node.
 enum Step {
@@ -260,6 +263,9 @@ impl Cluster {
         if self.redial_ms <= self.now_ms {
             self.redial_ms = self.now_ms + REDIAL_MS;
             self.keep_mesh();
+            if self.now_ms % MARK_SYNC_MS < REDIAL_MS {
+                self.nodes.iter().filter(|node| node.is_awake()).for_each(Node::sync_marks);
+            }
         }
         for (at, starts, step) in self.agenda.remove(&self.now_ms).unwrap_or_default() {
             match &mut self.nodes[at] {

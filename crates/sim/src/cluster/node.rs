@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, MemDisk};
+use marrowgate_replica::trust::MarkPlace;
 use marrowgate_replica::{Config, Halt, Peer, Queue, Replica, Update, create_producer};
-use marrowgate_types::{BatchHash, Committee, Genesis, SecretKey};
+use marrowgate_types::{BatchHash, Committee, Genesis, Height, SecretKey};
 use rand::RngExt;
 
 use super::line::Queues;
@@ -14,10 +15,27 @@ use super::wire::Link;
 use super::{Cluster, Delivery, Line, Processor, Step};
 use crate::{Checked, Lie, Seen, Setup};
 
+/// The name of the one file on a volume of marks.
+const MARK: &str = "mark";
+
+/// A node's continuous backup, and the truth about it.
+#[derive(Clone, Default)]
+pub(crate) struct Bucket {
+    pub(crate) disk: MemDisk,
+    pub(crate) timeline: usize,
+    /// That of its last final block.
+    pub(crate) height: Height,
+}
+
 /// A machine.
 pub struct Node {
     /// Its disk. Replace it only while the node is down.
     pub disk: MemDisk,
+    /// Its second volume, if its votes are marked there.
+    pub(crate) marks: Option<MemDisk>,
+    pub(crate) bucket: Option<Bucket>,
+    /// Whether its operator keeps it stopped.
+    pub(crate) is_off: bool,
     /// What it is next started with.
     pub config: Config,
     /// Its process, if that is running.
@@ -98,6 +116,9 @@ impl Node {
         };
         Self {
             disk,
+            marks: setup.has_marks.then(MemDisk::new),
+            bucket: None,
+            is_off: false,
             config,
             replica: None,
             halt: None,
@@ -130,6 +151,22 @@ impl Node {
         }
     }
 
+    fn mark_place(&self) -> Option<MarkPlace> {
+        let (disk, name) = (Arc::new(self.marks.clone()?), MARK.into());
+        Some(MarkPlace { disk, name, earlier_names: Vec::new(), is_outside_home: true })
+    }
+
+    pub(crate) fn sync_marks(&self) {
+        self.mark_place().iter().for_each(|it| it.sync().expect("memory does not fail"));
+    }
+
+    /// What its process or a command is given, with this `entropy`.
+    pub(crate) fn configured(&self, entropy: [u8; 32]) -> Config {
+        let mut config = Config { entropy, ..self.config.clone() };
+        config.marks.extend(self.mark_place());
+        config
+    }
+
     /// Whether it is running and not paused.
     pub(crate) fn is_awake(&self) -> bool {
         self.replica.is_some() && self.backlog.is_none()
@@ -147,7 +184,7 @@ impl Cluster {
         (node.halt, node.deadline_ms, node.stirred) = (None, self.now_ms, false);
         node.queues_free_ms = Default::default();
         node.updates.iter_mut().for_each(Vec::clear);
-        let config = Config { entropy: self.random.random(), ..node.config.clone() };
+        let config = node.configured(self.random.random());
         match Replica::open(config, Arc::new(node.disk.clone()), clock) {
             Ok(replica) => self.audit.started(at, node.replica.insert(replica)),
             Err(halt) => self.halted(at, halt),
@@ -170,6 +207,7 @@ impl Cluster {
         let lost = left.used_bytes() < node.disk.used_bytes();
         self.audit.counts[Seen::UnsyncedLost] += u64::from(lost);
         node.disk = left;
+        node.marks = node.marks.take().map(|it| it.crash(self.random.random()));
         self.audit.lost_power(at);
     }
 
@@ -193,6 +231,13 @@ impl Cluster {
         self.nodes[at].disk = disk;
         self.audit.lost_disk(at);
         self.count_forfeits();
+    }
+
+    /// Kills a node and empties its volume of marks.
+    pub fn lose_marks(&mut self, at: usize) {
+        self.kill(at);
+        self.nodes[at].marks = Some(MemDisk::new());
+        self.audit.lost_marks(at);
     }
 
     /// Freezes a running node. Its links stay up.

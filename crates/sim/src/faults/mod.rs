@@ -196,7 +196,7 @@ impl Run {
                 let node = &cluster.nodes[at];
                 node.disk.fail_after(None);
                 node.disk.set_capacity(None);
-                if node.replica.is_none() {
+                if node.replica.is_none() && !node.is_off {
                     // With a failed write, this is a power cut in the middle of a job.
                     if node.halt.is_some() && cluster.random.random() {
                         cluster.cut_power(at);

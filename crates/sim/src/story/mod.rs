@@ -1,0 +1,170 @@
+//! Runs that tell a story of disasters, and of the operators who recover from them.
+//!
+//! Each machine has a home, a volume of marks and perhaps a bucket, which fail separately. A story has
+//! up to three acts. In each the chain lives for a while, a disaster strikes, and the operators follow
+//! the runbook. In half the stories they sometimes slip. A slip may cost a further restart, but never a
+//! promise, and a story without one needs no step beyond the runbook's.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `disasters` | what the machines lose, and the backups that are left |
+//! | `runbook` | what the operators do about it, and what they may expect |
+//! | `restart` | card, assemble and join |
+
+mod disasters;
+mod restart;
+mod runbook;
+
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::disasters::Backup;
+use crate::changes::FAULTS;
+use crate::faults::{Fault, Repair};
+use crate::setup::pick;
+use crate::{Checked, Report, Run, Seen, Setup};
+
+/// A mistake of the operators.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Slip {
+    /// A node is left out of a recovery, and so stays on the branch that is lost.
+    ForgetsNode,
+    /// A backup is restored that is not the newest, and may be of a timeline that has ended.
+    RestoresOldBackup,
+    /// The cards are made before the heights agree.
+    Hurries,
+}
+
+impl Slip {
+    const ALL: [Self; 3] = [Self::ForgetsNode, Self::RestoresOldBackup, Self::Hurries];
+
+    fn seen(self) -> Seen {
+        match self {
+            Self::ForgetsNode => Seen::ForgottenNode,
+            Self::RestoresOldBackup => Seen::OldBackup,
+            Self::Hurries => Seen::Hurry,
+        }
+    }
+}
+
+struct Story {
+    run: Run,
+    random: ChaCha8Rng,
+    /// The faults of ordinary life, which lose nothing.
+    faults: Vec<Fault>,
+    /// The slips that these operators are prone to.
+    slips: Vec<Slip>,
+    has_slipped: bool,
+    /// Every backup that was made by hand, and the buckets that are no longer written.
+    shelf: Vec<Backup>,
+    /// By machine, snapshots of its volumes.
+    snapshots: Vec<Vec<disasters::Snapshot>>,
+    /// The machines that the operators cannot reach, or have forgotten.
+    absent: Vec<usize>,
+}
+
+impl Run {
+    pub(crate) fn of_story_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let founders = producers.unwrap_or_else(|| pick(&mut random, &[1, 1, 2, 3, 3, 4, 4, 4, 5, 6]));
+        let mut setup = Setup::draw_changing(&mut random, Some(founders));
+        setup.has_marks = true;
+        // Only real signatures show whether a vote names its timeline.
+        setup.signer = random.random_ratio(1, 8).then(|| crate::setup::address("client", 0));
+        let run = Self::new(setup, random.random())?;
+        let [faults, slips] = [0..=3, 1..=Slip::ALL.len()].map(|it| random.random_range(it));
+        let slips = if random.random() { slips } else { 0 };
+        let mut story = Story {
+            faults: FAULTS.sample(&mut random, faults).copied().collect(),
+            slips: Slip::ALL.sample(&mut random, slips).copied().collect(),
+            has_slipped: false,
+            shelf: Vec::new(),
+            snapshots: vec![Vec::new(); run.size()],
+            absent: Vec::new(),
+            run,
+            random,
+        };
+        tracing::info!(faults = ?story.faults, slips = ?story.slips);
+        story.give_buckets();
+        for _ in 0..story.random.random_range(1..=3) {
+            story.live()?;
+            story.strike()?;
+            story.recover()?;
+        }
+        story.live()?;
+        story.tidy_up()?;
+        story.run.heal_story()
+    }
+}
+
+impl Story {
+    fn count(&mut self, seen: Seen) {
+        tracing::info!(ms = self.run.cluster.now_ms(), ?seen);
+        self.run.cluster.audit.counts[seen] += 1;
+    }
+
+    /// Whether the operators make this slip now.
+    fn slips(&mut self, slip: Slip) -> bool {
+        let slips = self.slips.contains(&slip) && self.random.random();
+        if slips {
+            self.has_slipped = true;
+            self.count(slip.seen());
+        }
+        slips
+    }
+
+    /// The machines within the operators' reach.
+    fn present(&self) -> Vec<usize> {
+        (0..self.run.size()).filter(|at| !self.absent.contains(at)).collect()
+    }
+
+    /// Stops a node, and keeps anything else from starting it.
+    fn switch_off(&mut self, at: usize) {
+        self.run.cluster.kill(at);
+        self.run.cluster.nodes[at].is_off = true;
+    }
+
+    fn switch_on(&mut self, at: usize) -> Checked {
+        self.run.cluster.nodes[at].is_off = false;
+        self.run.repair(Repair::Restart(at))
+    }
+
+    /// Ordinary life: traffic, changes, backups, nodes that sleep, and absent ones that come back as they are.
+    fn live(&mut self) -> Checked {
+        let (slot_ms, size) = (self.run.cluster.slot_ms(), self.run.size());
+        let (governs, mut goal) = (self.random.random_ratio(2, 3), None);
+        for _ in 0..pick(&mut self.random, &[2, 6, 12, 24]) {
+            if governs {
+                self.run.govern(&mut goal);
+            }
+            self.run.pass_ms(self.random.random_range(slot_ms / 2..3 * slot_ms))?;
+            self.fill_buckets();
+            let at = self.random.random_range(0..size);
+            match self.random.random_range(0..12) {
+                0 | 1 => self.back_up(at),
+                2 | 3 => (0..size).for_each(|at| self.take_snapshot(at)),
+                4 if self.present().iter().all(|&it| !self.run.cluster.nodes[it].is_off) => {
+                    self.switch_off(at);
+                }
+                5 => {
+                    let off = (0..size).filter(|&it| self.run.cluster.nodes[it].is_off);
+                    off.choose(&mut self.random).map_or(Ok(()), |at| self.switch_on(at))?;
+                }
+                6 => self.run.repair(Repair::Network)?,
+                7 | 8 if !self.faults.is_empty() => {
+                    self.run.inflict(pick(&mut self.random, &self.faults))?;
+                }
+                _ => {}
+            }
+        }
+        // The moments of a handover are few, and a disaster would seldom hit them by chance.
+        if governs && self.random.random_ratio(1, 3) {
+            self.run.govern(&mut goal);
+            self.run.pass_until(4 * slot_ms, |it| it.audit.is_handing_over())?;
+            let most_ms = pick(&mut self.random, &[10, 40, slot_ms]);
+            self.run.pass_ms(self.random.random_range(0..most_ms))?;
+        }
+        Ok(())
+    }
+}
