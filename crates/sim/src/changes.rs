@@ -35,8 +35,8 @@ pub(crate) const FAULTS: [Fault; 13] = [
 ];
 /// Operators think again if their change has not been decided after so many slots.
 const PATIENT_SLOTS: u64 = 12;
-/// A producer goes on on its operator's word within this time.
-pub(crate) const TRUSTING_MS: u64 = 20_000;
+/// A wiped producer that can recover does so within this time.
+const RECOVERY_MS: u64 = 20_000;
 
 impl Cluster {
     /// The state after the last block that is final anywhere.
@@ -154,7 +154,7 @@ impl Run {
         }
         run.stop_lying();
         let mended_ms = run.cluster.now_ms();
-        wiped.into_iter().try_for_each(|id| run.trust_if_stranded(id))?;
+        wiped.into_iter().try_for_each(|id| run.restart_if_stranded(id))?;
         // The operators' wait is part of the time for healing.
         let left_ms = run.time_for_healing_ms().saturating_sub(run.cluster.now_ms() - mended_ms);
         let report = run.heal()?;
@@ -205,11 +205,11 @@ impl Run {
     }
 
     /// A newcomer's disk counts as empty until it has recovered. If those are a majority with the `wiped` one,
-    /// the chain stops and must say so. Their operators then start every node, and restart theirs with
-    /// `--trust-disk`. No block may be lost by that.
-    fn trust_if_stranded(&mut self, wiped: ProducerId) -> Checked {
+    /// the chain stops and must say so. Their operators then start every node, and restart the
+    /// chain. No block may be lost by that.
+    fn restart_if_stranded(&mut self, wiped: ProducerId) -> Checked {
         self.repair_all()?;
-        self.pass_until(TRUSTING_MS, |cluster| {
+        self.pass_until(RECOVERY_MS, |cluster| {
             let replica = cluster.nodes[wiped.index()].replica.as_ref();
             replica.is_some_and(|it| !it.has_old_disk() && it.view().ready)
         })?;
@@ -224,16 +224,13 @@ impl Run {
         let is_empty = |&id: &ProducerId| {
             (id == wiped || id.index() >= setup.producers) && hindered(id).is_some()
         };
-        let empty_majority = |it: &Committee| {
-            Some(Vec::from_iter(it.ids().filter(is_empty))).filter(|ids| ids.len() >= it.majority())
-        };
-        if let Some(empty) = committees.active().iter().find_map(|it| empty_majority(it)) {
-            self.cluster.audit.counts[Seen::TrustedAfterWipe] += 1;
-            for at in empty.into_iter().map(ProducerId::index) {
-                self.cluster.kill(at);
-                self.cluster.nodes[at].config.trust_disk = true;
-                self.repair(Repair::Restart(at))?;
-            }
+        let is_empty_majority = |it: &Committee| it.ids().filter(is_empty).count() >= it.majority();
+        if committees.active().iter().any(|it| is_empty_majority(it)) {
+            self.cluster.audit.counts[Seen::RestartAfterWipe] += 1;
+            let (all, before) = (Vec::from_iter(0..self.size()), self.cluster.audit.confirmed_height());
+            let base = self.cluster.restart(&all, true)?.base.height;
+            demand!(base >= before, Kept, "a restart from block {base} loses block {before}");
+            self.repair_all()?;
         }
         Ok(())
     }
@@ -289,7 +286,7 @@ mod tests {
 
     /// About one seed in 20,000 comes to this.
     #[test]
-    fn a_wipe_beside_a_newcomer_that_has_not_recovered_stops_the_chain_until_both_are_trusted()
+    fn a_wipe_beside_a_newcomer_that_has_not_recovered_stops_the_chain_until_a_restart()
     -> Checked {
         let mut run = Run::new(Setup { seats_change: true, seeds: 3, ..Setup::new(2, 1) }, 0)?;
         let seat = run.cluster.next_seat().unwrap();
@@ -307,9 +304,9 @@ mod tests {
         run.pass_slots(100)?;
         assert_eq!(run.cluster.audit.confirmed_height(), stopped_at);
 
-        run.trust_if_stranded(ProducerId(1))?;
+        run.restart_if_stranded(ProducerId(1))?;
         let counts = run.heal()?.counts;
-        assert_eq!([counts[Seen::TrustedAfterWipe], counts[Seen::SeatAdded]], [1, 1]);
+        assert_eq!([counts[Seen::RestartAfterWipe], counts[Seen::Restart]], [1, 1]);
         Ok(())
     }
 }

@@ -40,15 +40,39 @@ macro_rules! seen {
                 Self::Untimely,
             ];
 
-            /// Those that only a run with an emergency restart reaches.
-            pub const OF_EMERGENCIES: [Self; 7] = [
+            /// Those that a run which loses a site reaches, and none of a lower seed needs to.
+            pub const OF_EMERGENCIES: [Self; 10] = [
                 Self::Restart,
                 Self::RestartUnderComputation,
                 Self::RestartDropsDecision,
-                Self::RestartEndsEmptyEpoch,
-                Self::PledgedAgain,
-                Self::StoppedForRestart,
+                Self::LosslessRestart,
+                Self::OtherTimeline,
+                Self::LostSite,
+                Self::DisasterInHandover,
+                Self::SoundMajority,
+                Self::Resumed,
                 Self::WipedAfterRestart,
+            ];
+
+            /// Those that a story reaches, beside those.
+            pub const OF_STORIES: [Self; 17] = [
+                Self::LossyRestart,
+                Self::SetAside,
+                Self::RivalNamed,
+                Self::SecondRestart,
+                Self::LostMarks,
+                Self::RolledBackHome,
+                Self::RolledBackData,
+                Self::RolledBackMachine,
+                Self::RolledBackToCard,
+                Self::ForgottenNode,
+                Self::OldBackup,
+                Self::Hurry,
+                Self::KeptMark,
+                Self::StartAfterCard,
+                Self::RivalFile,
+                Self::ReusedFile,
+                Self::PulledPlug,
             ];
 
             /// What it is, for a report.
@@ -132,15 +156,19 @@ seen! {
     BareMajorityInHandover: "bare majority goes on in a handover",
     WipedInHandover: "disk wiped in a handover",
     LiarInHandover: "handover beside a liar",
-    Restart: "emergency restart",
+    LosslessRestart: "lossless restart assembled",
+    LossyRestart: "restart assembled that may lose blocks",
+    Restart: "restart made final",
     RestartUnderComputation: "restart with a computation live",
     RestartDropsDecision: "restart in place of a decided change",
-    RestartEndsEmptyEpoch: "restart of an epoch that had no block",
-    PledgedAgain: "pledge overtaken by a change",
-    StoppedForRestart: "node stops at a restart that it has not accepted",
+    SetAside: "data set aside by a join",
+    OtherTimeline: "link refused to a node of another timeline",
+    RivalNamed: "assemble that asked which timeline stands",
     WipedAfterRestart: "disk wiped after a restart",
     LostMarks: "marks lost",
     RolledBackHome: "home rolled back beside its marks",
+    RolledBackData: "data rolled back beside its home",
+    RolledBackToCard: "home rolled back to a card that it has used",
     RolledBackMachine: "whole machine rolled back",
     LostSite: "site lost or cut off",
     DisasterInHandover: "disaster in a handover",
@@ -150,7 +178,12 @@ seen! {
     ForgottenNode: "slip: node forgotten",
     OldBackup: "slip: old backup restored",
     Hurry: "slip: cards made before the heights agree",
-    TrustedAfterWipe: "wipe that stopped the chain until operators trusted their disks",
+    KeptMark: "slip: mark rolled back too, behind its bucket",
+    StartAfterCard: "slip: node started between its card and its join",
+    RivalFile: "slip: second file assembled from the same cards",
+    ReusedFile: "slip: file of another timeline joined",
+    PulledPlug: "slip: power cut in a card or a join",
+    RestartAfterWipe: "wipe that stopped the chain until a restart",
     SleptThroughTwo: "node slept through two changes",
     Untimely: "message passed over for its epoch or its seats",
     HeldPlaces: "stranger takes the places",

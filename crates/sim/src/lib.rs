@@ -18,7 +18,6 @@ mod check;
 mod clients;
 mod cluster;
 mod counts;
-mod emergency;
 mod faults;
 mod history;
 mod lies;
@@ -34,7 +33,7 @@ mod worker;
 
 pub use check::{Audit, Checked, Checker, Position, Violation};
 pub use clients::Clients;
-pub use cluster::{Cluster, Line, Node, Processor, Tamper, Weather};
+pub use cluster::{Cluster, Joined, Line, Node, Processor, Tamper, Weather};
 pub use counts::{Counts, Seen};
 pub use lies::Lie;
 pub use run::{

@@ -25,7 +25,7 @@ pub const FIRST_SEED_WITH_UPGRADE: u64 = 2_000_000;
 pub const FIRST_SEED_WITH_CHANGES: u64 = 3_000_000;
 /// From this seed to the next kind, such a chain begins under rules 4, and one of its changes brings rules 5.
 pub const FIRST_SEED_WITH_NEW_RULES: u64 = 3_500_000;
-/// From this seed on, a site is lost and the other operators restart the chain without it.
+/// From this seed on, a site is lost and the other operators restart the chain without it, and lose no block.
 pub const FIRST_SEED_WITH_EMERGENCY: u64 = 4_000_000;
 /// From this seed on, disasters strike, and operators recover from them by the runbook.
 pub const FIRST_SEED_WITH_STORY: u64 = 5_000_000;

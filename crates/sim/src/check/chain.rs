@@ -127,7 +127,7 @@ impl Chain {
             );
             return self.check_belongs(hash, on);
         }
-        self.timelines[on].confirm(block.reference, may_fork)?;
+        let timeline = self.place(block.reference, on, may_fork)?;
         let parent = self.get(block.block.parent);
         let parent = parent
             .ok_or_else(|| violation!(P1Agreement, "block {height} has no confirmed parent"))?;
@@ -152,9 +152,10 @@ impl Chain {
         );
         let (open_calls, dividends) = (branch.money.open_calls(), branch.money.dividends.len());
         let (reference, block) = (block.reference, Some(block.clone()));
-        let known = Known { reference, state, block, open_calls, dividends, undone: false, timeline: on };
+        let known = Known { reference, state, block, open_calls, dividends, undone: false, timeline };
         self.known.insert(hash, known);
         self.branches.insert(hash, branch);
+        self.inherit();
         self.check_claims(may_fork)
     }
 
@@ -240,12 +241,11 @@ impl Chain {
 
     fn count(&mut self, block: &LoggedBlock, counts: &mut Counts) {
         counts[Seen::FinalBlock] += 1;
-        if let Some(pledges) = block.block.handover.as_ref().and_then(|it| it.pledges()) {
+        if let Some(handover) = block.block.handover.as_ref().filter(|it| it.restart().is_some()) {
             let parent = &self.known[&block.block.parent].state;
-            let dropped = parent.decision(pledges.epoch + 1).expect("memory does not fail");
+            let dropped = parent.decision(handover.epoch()).expect("memory does not fail");
             counts[Seen::Restart] += 1;
             counts[Seen::RestartDropsDecision] += u64::from(dropped.is_some());
-            counts[Seen::RestartEndsEmptyEpoch] += pledges.epoch - parent.epoch().number;
             counts[Seen::RestartUnderComputation] +=
                 u64::from(!block.block.continuations.is_empty());
         } else if let Some(handover) = &block.block.handover {

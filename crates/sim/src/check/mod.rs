@@ -153,10 +153,6 @@ pub struct Audit {
     /// The founders.
     producers: usize,
     seats_change: bool,
-    /// The nodes whose operators have yet to accept an emergency restart.
-    pub(crate) unaware: Vec<usize>,
-    /// The epoch which that restart begins, once anyone has accepted it.
-    pub(crate) restart_epoch: Option<u64>,
     /// What each call that was ever sent has prepaid.
     offered: BTreeMap<TxId, Units>,
 }
@@ -170,8 +166,6 @@ impl Audit {
             nodes: vec![Served::default(); setup.producers + setup.followers],
             producers: setup.producers,
             seats_change: setup.seats_change,
-            unaware: Vec::new(),
-            restart_epoch: None,
             offered: BTreeMap::new(),
         }
     }

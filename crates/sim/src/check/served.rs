@@ -10,7 +10,7 @@ use marrowgate_disk::DiskError;
 use marrowgate_ledger::{Fault, State};
 use marrowgate_replica::{Halt, LogError, LoggedBlock, Replica, Update, View};
 use marrowgate_state::StateError;
-use marrowgate_types::{BlockHash, Height, Ranges, Transaction, TxId};
+use marrowgate_types::{BlockHash, BlockRef, Height, Ranges, Transaction, TxId};
 
 use super::{Audit, Checked, demand, violation};
 use crate::Seen;
@@ -163,9 +163,15 @@ impl Audit {
         self.votes.forget_lock(at);
     }
 
-    /// Notes that nothing shows any more that a node's disk is its latest.
-    pub(crate) fn lost_marks(&mut self, at: usize) {
+    /// Notes that nothing shows any more that a node's disk has all its votes.
+    pub(crate) fn lost_proof(&mut self, at: usize) {
         self.nodes[at].has_voted = false;
+    }
+
+    /// The last final block that a node has served from its present disk.
+    pub(crate) fn final_held_by(&self, at: usize) -> Option<BlockRef> {
+        let node = &self.nodes[at];
+        self.chain.timelines[node.timeline].final_at(node.finalized).filter(|it| it.height.0 > 0)
     }
 
     pub(crate) fn has_voted_again(&self, at: usize) -> bool {
@@ -218,9 +224,6 @@ impl Audit {
             (Some(ErrorKind::Other), _) => self.counts[Seen::FailedWrite] += 1,
             _ if matches!(state, Some(StateError::Stopped)) => {}
             (_, Halt::OwnKeyInUse(_)) if node.votes_twice => {}
-            (_, Halt::Restarted { .. }) if self.unaware.contains(&at) => {
-                self.counts[Seen::StoppedForRestart] += 1;
-            }
             _ if damage && node.damaged => {
                 (node.confirmed, node.finalized) = Default::default();
                 node.damage_stops += 1;

@@ -9,18 +9,23 @@ use super::{Audit, Checked, demand};
 
 /// One history, begun by the genesis or by a restart.
 pub(super) struct Timeline {
-    /// By height. Those up to its base are inherited.
+    /// By height. Those up to its base are inherited, and are filled in once some node has shown the base.
     pub(super) finals: Vec<BlockRef>,
     /// Its highest confirmed block.
     pub(super) confirmed: BlockRef,
-    base: Height,
-    /// The timeline of which it loses nothing, if the operators were told so.
-    keeps: Option<usize>,
+    base: BlockRef,
+    /// The timeline on which the base was made.
+    ends: usize,
+    /// Whether the operators were told that it loses nothing of that one.
+    is_lossless: bool,
+    /// A final block that it must inherit.
+    must_keep: Option<BlockRef>,
 }
 
 impl Timeline {
     pub(super) fn first(genesis: BlockRef) -> Self {
-        Self { finals: vec![genesis], confirmed: genesis, base: Height::ZERO, keeps: None }
+        let (finals, is_lossless, must_keep) = (vec![genesis], false, None);
+        Self { finals, confirmed: genesis, base: genesis, ends: 0, is_lossless, must_keep }
     }
 
     pub(super) fn finalized(&self) -> BlockRef {
@@ -31,27 +36,40 @@ impl Timeline {
         self.finals.get(height.0 as usize).copied()
     }
 
-    /// Takes a block that is new to the checkers.
-    pub(super) fn confirm(&mut self, block: BlockRef, may_fork: bool) -> Checked {
-        let height = block.height;
-        demand!(height > self.base, Stray, "another block {height} is confirmed below the base");
-        demand!(
-            may_fork || height > self.confirmed.height,
-            Confirmed,
-            "two blocks are confirmed at height {height}"
-        );
-        if height > self.confirmed.height {
-            self.confirmed = block;
-        }
-        Ok(())
+    /// A base may be a block that was only prepared, which no node shows until it has joined.
+    fn lacks_base(&self) -> bool {
+        self.final_at(self.base.height).is_none()
+    }
+
+    fn has_made_a_block(&self) -> bool {
+        self.confirmed.height > self.base.height
     }
 
     fn inherits(&self, block: BlockRef) -> bool {
-        block.height <= self.base && self.final_at(block.height) == Some(block)
+        let is_unknown = || self.final_at(block.height).is_none();
+        block.height <= self.base.height && (self.final_at(block.height) == Some(block) || is_unknown())
     }
 }
 
 impl Chain {
+    /// Takes a block that is new to the checkers, and gives the timeline on which it was made.
+    pub(super) fn place(&mut self, block: BlockRef, on: usize, may_fork: bool) -> Checked<usize> {
+        let (timeline, height) = (&mut self.timelines[on], block.height);
+        if height <= timeline.base.height {
+            demand!(timeline.lacks_base(), Stray, "another block {height} is confirmed below the base");
+            return Ok(timeline.ends);
+        }
+        demand!(
+            may_fork || height > timeline.confirmed.height,
+            Confirmed,
+            "two blocks are confirmed at height {height}"
+        );
+        if height > timeline.confirmed.height {
+            timeline.confirmed = block;
+        }
+        Ok(on)
+    }
+
     /// Demands that a known block was made on timeline `on`, or leads to its base.
     pub(super) fn check_belongs(&self, block: BlockHash, on: usize) -> Checked {
         let Some(known) = self.get(block) else { return Ok(()) };
@@ -65,13 +83,39 @@ impl Chain {
         Ok(())
     }
 
+    /// Fills in what each timeline inherits, if its base is known by now.
+    pub(super) fn inherit(&mut self) {
+        for at in 0..self.timelines.len() {
+            let base = self.timelines[at].base;
+            if self.timelines[at].lacks_base() && self.get(base.hash).is_some() {
+                let lineage = self.lineage(base.hash).map(|(it, _)| it.reference);
+                let mut finals: Vec<_> = lineage.chain([self.timelines[0].base]).collect();
+                finals.reverse();
+                self.timelines[at].finals = finals;
+                self.let_stand(self.standing);
+            }
+        }
+    }
+
+    fn let_stand(&mut self, timeline: usize) {
+        self.standing = timeline;
+        let held = self.held_above(self.finalized().hash, Height::ZERO);
+        self.held = held.iter().map(|it| it.id()).collect();
+    }
+
     /// A restart that was called lossless, and has made a block, must hold every block that the timeline
     /// before it has ever confirmed, and have no such rival. If that `may_fork`, only its final blocks count.
     pub(super) fn check_claims(&self, may_fork: bool) -> Checked {
-        let running = || self.timelines.iter().enumerate().filter(|(_, it)| it.confirmed.height > it.base);
-        for (at, timeline) in running() {
-            let Some(ended) = timeline.keeps else { continue };
-            let old = &self.timelines[ended];
+        let all = || self.timelines.iter().enumerate();
+        for (at, timeline) in all() {
+            if let Some(kept) = timeline.must_keep.filter(|&it| !timeline.inherits(it)) {
+                let height = kept.height;
+                demand!(false, Kept, "timeline {at} lacks final block {height}, which a running node had");
+            }
+        }
+        let claims = || all().filter(|(_, it)| it.is_lossless && it.has_made_a_block());
+        for (at, timeline) in claims() {
+            let (ended, old) = (timeline.ends, &self.timelines[timeline.ends]);
             let last = if may_fork { old.finalized() } else { old.confirmed };
             demand!(
                 timeline.inherits(last),
@@ -80,7 +124,7 @@ impl Chain {
                 last.height
             );
             demand!(
-                running().all(|(other, it)| other == at || it.keeps != Some(ended)),
+                claims().all(|(other, it)| other == at || it.ends != ended),
                 Lossless,
                 "two restarts of timeline {ended} were called lossless, and both make blocks"
             );
@@ -90,16 +134,13 @@ impl Chain {
 }
 
 impl Audit {
-    /// Notes a restart from a known `base`, and returns the number of its timeline.
-    pub(crate) fn begin_timeline(&mut self, base: BlockHash, is_lossless: bool) -> usize {
+    /// Notes a restart from `base`, which is said to have been made on timeline `ends`.
+    pub(crate) fn begin_timeline(&mut self, base: BlockRef, ends: usize, is_lossless: bool) {
         let chain = &mut self.chain;
-        let known = chain.get(base).expect("the base is known");
-        let (confirmed, keeps) = (known.reference, is_lossless.then_some(known.timeline));
-        let mut finals: Vec<_> = chain.lineage(base).map(|(it, _)| it.reference).collect();
-        finals.push(chain.timelines[0].finals[0]);
-        finals.reverse();
-        chain.timelines.push(Timeline { finals, confirmed, base: confirmed.height, keeps });
-        chain.timelines.len() - 1
+        let ends = chain.get(base.hash).map_or(ends, |it| it.timeline);
+        let first = Timeline::first(chain.timelines[0].base);
+        chain.timelines.push(Timeline { confirmed: base, base, ends, is_lossless, ..first });
+        chain.inherit();
     }
 
     /// The timeline that the operators have last chosen. The checks of progress concern only that.
@@ -108,10 +149,17 @@ impl Audit {
     }
 
     pub(crate) fn let_stand(&mut self, timeline: usize) {
-        let chain = &mut self.chain;
-        chain.standing = timeline;
-        let held = chain.held_above(chain.finalized().hash, Height::ZERO);
-        chain.held = held.iter().map(|it| it.id()).collect();
+        self.chain.let_stand(timeline);
+    }
+
+    pub(crate) fn has_made_a_block(&self) -> bool {
+        self.chain.timelines[self.chain.standing].has_made_a_block()
+    }
+
+    /// Demands that the standing timeline inherits this final block.
+    pub(crate) fn demand_kept(&mut self, block: BlockRef) -> Checked {
+        self.chain.timelines[self.chain.standing].must_keep = Some(block);
+        self.chain.check_claims(true)
     }
 
     /// The timeline on which the operator of node `at` has put it.
@@ -120,7 +168,10 @@ impl Audit {
     }
 
     pub(crate) fn put_on(&mut self, at: usize, timeline: usize) {
-        self.nodes[at].timeline = timeline;
+        if std::mem::replace(&mut self.nodes[at].timeline, timeline) != timeline {
+            self.votes.forget_lock(at);
+            self.lost_proof(at);
+        }
     }
 
     /// Whether a block is in the history of a timeline, and final there.
@@ -128,14 +179,21 @@ impl Audit {
         self.chain.timelines[timeline].final_at(block.height) == Some(block)
     }
 
+    /// The committee of the children of a known block.
+    pub(crate) fn committee_after(&self, block: BlockRef) -> Committee {
+        self.chain.get(block.hash).expect("it is known").state.epoch().committee.clone()
+    }
+
     /// The committees that may still vote on the standing timeline, or soon will.
     pub(crate) fn committees_at_work(&self) -> Vec<Committee> {
         let timeline = &self.chain.timelines[self.chain.standing];
         let mut committees = Vec::new();
-        for block in [timeline.finalized(), timeline.confirmed] {
-            let state = &self.chain.get(block.hash).expect("it is known").state;
-            let epoch = state.epoch();
-            let decision = state.decision(epoch.number + 1).expect("memory does not fail");
+        // The base's committee has no say once the restart's has made a block.
+        let is_past = |it: &BlockRef| *it == timeline.base && it.height.0 > 0 && timeline.has_made_a_block();
+        let blocks = [timeline.finalized(), timeline.confirmed].into_iter().filter(|it| !is_past(it));
+        for known in blocks.filter_map(|it| self.chain.get(it.hash)) {
+            let epoch = known.state.epoch();
+            let decision = known.state.decision(epoch.number + 1).expect("memory does not fail");
             committees.extend(decision.map(|it| epoch.committee.after(&it.change)));
             committees.push(epoch.committee.clone());
         }

@@ -6,6 +6,7 @@
 mod line;
 mod node;
 mod processor;
+mod restart;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,7 @@ use std::rc::Rc;
 use marrowgate_replica::{
     Action, Endpoint, Event, Job, JobKind, Lane, Message, Moment, Now, Refusal, Replica, View,
 };
-use marrowgate_types::{Address, Claim, Committee, Epochs, Genesis, Timestamp, Transaction, TxId};
+use marrowgate_types::{Address, Claim, Committee, Epochs, Genesis, Lineage, Timestamp, Transaction, TxId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -23,6 +24,8 @@ pub(crate) use self::node::Bucket;
 pub use self::node::Node;
 use self::processor::EarlierBatches;
 pub use self::processor::Processor;
+pub use self::restart::Joined;
+pub(crate) use self::restart::restore;
 pub use self::wire::{Tamper, Weather};
 use crate::{Audit, Checked, Seen, Setup, key};
 
@@ -76,6 +79,8 @@ pub struct Cluster {
     pub audit: Audit,
     /// The source of all chance.
     pub random: ChaCha8Rng,
+    /// The file of every timeline, in the order in which they were assembled.
+    pub(crate) lineages: Vec<Lineage>,
     /// The segments of history that were lost with disks.
     pub(crate) forfeits: BTreeSet<u64>,
     pub(crate) earlier_batches: EarlierBatches,
@@ -111,6 +116,7 @@ impl Cluster {
             weather: Weather::default(),
             tamper: None,
             random: ChaCha8Rng::seed_from_u64(seed),
+            lineages: vec![Lineage::default()],
             forfeits: BTreeSet::new(),
             earlier_batches: EarlierBatches::default(),
             now_ms: 0,
@@ -149,6 +155,11 @@ impl Cluster {
         &self.committee
     }
 
+    /// The file of the timeline that the operators have last chosen.
+    pub fn standing(&self) -> &Lineage {
+        &self.lineages[self.audit.standing()]
+    }
+
     /// A checksum of every message so far, with its time and its sender.
     pub fn trace(&self) -> u32 {
         self.trace.clone().finalize()
@@ -178,8 +189,11 @@ impl Cluster {
                 let heights = (view.confirmed.block.height.0, view.finalized.block.height.0);
                 let (activity, voting, round, lie) =
                     (view.activity, view.voting, view.round, node.lie);
+                let (on, seat) = (self.audit.timeline_of(at), view.producer.is_some());
+                let hindrance = view.hindrance.map(|it| format!(", {it:?}")).unwrap_or_default();
                 format!(
-                    "\n  {at}: {activity} at {heights:?}, round {round}, voting {voting}, lie {lie:?}"
+                    "\n  {at}: {activity} at {heights:?}, timeline {on}, round {round}, seated {seat}, \
+                     voting {voting}, lie {lie:?}{hindrance}"
                 )
             }
             None => format!("\n  {at}: down, {:?}", node.halt),

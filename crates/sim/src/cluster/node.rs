@@ -6,7 +6,7 @@ use std::sync::Arc;
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_replica::trust::MarkPlace;
 use marrowgate_replica::{Config, Halt, Peer, Queue, Replica, Update, create_producer};
-use marrowgate_types::{BatchHash, Committee, Genesis, Height, SecretKey};
+use marrowgate_types::{BatchHash, BlockRef, Committee, Genesis, SecretKey, Timeline};
 use rand::RngExt;
 
 use super::line::Queues;
@@ -23,8 +23,8 @@ const MARK: &str = "mark";
 pub(crate) struct Bucket {
     pub(crate) disk: MemDisk,
     pub(crate) timeline: usize,
-    /// That of its last final block.
-    pub(crate) height: Height,
+    /// Its last final block.
+    pub(crate) block: Option<BlockRef>,
 }
 
 /// A machine.
@@ -62,6 +62,8 @@ pub struct Node {
     pub sent_bytes: u64,
     /// The index of the first node with its key.
     pub(crate) identity: usize,
+    /// The one that its process names in a handshake.
+    pub(super) timeline: Timeline,
     /// Its side of the partition.
     pub(crate) side: bool,
     /// Whether nothing that it sends reaches the other side.
@@ -132,6 +134,7 @@ impl Node {
             has_lied: false,
             sent_bytes: 0,
             identity,
+            timeline: Timeline::FIRST,
             side: false,
             cut_off: false,
             camp: false,
@@ -164,6 +167,7 @@ impl Node {
     pub(crate) fn configured(&self, entropy: [u8; 32]) -> Config {
         let mut config = Config { entropy, ..self.config.clone() };
         config.marks.extend(self.mark_place());
+        config.backed_up = self.bucket.as_ref().and_then(|it| it.block).or(config.backed_up);
         config
     }
 
@@ -185,6 +189,7 @@ impl Cluster {
         node.queues_free_ms = Default::default();
         node.updates.iter_mut().for_each(Vec::clear);
         let config = node.configured(self.random.random());
+        node.timeline = config.lineage.timeline();
         match Replica::open(config, Arc::new(node.disk.clone()), clock) {
             Ok(replica) => self.audit.started(at, node.replica.insert(replica)),
             Err(halt) => self.halted(at, halt),
@@ -237,7 +242,7 @@ impl Cluster {
     pub fn lose_marks(&mut self, at: usize) {
         self.kill(at);
         self.nodes[at].marks = Some(MemDisk::new());
-        self.audit.lost_marks(at);
+        self.audit.lost_proof(at);
     }
 
     /// Freezes a running node. Its links stay up.

@@ -120,8 +120,6 @@ impl Cluster {
     fn claims(&self, from: usize, to: usize, message: &Message) -> Checked<Option<Vec<Claim>>> {
         match self.replica(to).verifier().claims(self.peer_at(to, from), message) {
             Err(error) if self.setup.seats_change && error.is_untimely() => Ok(None),
-            // It was shown to be sound by its sender's committees when it was sent.
-            Err(_) if self.is_overruled(from) != self.is_overruled(to) => Ok(None),
             claims => {
                 claims.map(Some).map_err(|error| violation!(Wire, "node {from} to {to}: {error}"))
             }
@@ -202,6 +200,13 @@ impl Cluster {
     }
 
     fn link(&mut self, from: usize, to: usize, dialled: Option<Endpoint>) {
+        let [ours, theirs] = [from, to].map(|at| self.nodes[at].timeline);
+        if ours != theirs {
+            self.audit.counts[Seen::OtherTimeline] += 1;
+            self.hand(from, Event::OtherTimeline(theirs.tag()));
+            self.hand(to, Event::OtherTimeline(ours.tag()));
+            return dialled.into_iter().for_each(|endpoint| self.hand(from, Event::DialFailed { endpoint }));
+        }
         self.serial += 1;
         self.unlink(from, self.nodes[to].identity);
         self.unlink(to, self.nodes[from].identity);

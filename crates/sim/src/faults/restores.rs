@@ -1,13 +1,11 @@
 //! Honest producers that are restored from a backup, at the moments when that does most harm.
 
-use std::sync::Arc;
-
-use marrowgate_archive::backup::{Choices, Restore, Source};
 use marrowgate_disk::{COPY_MARK, Disk, MemDisk};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::Repair;
+use crate::cluster::restore;
 use crate::{Checked, Run, Seen};
 
 /// Whether a restored disk can be told from the node's own.
@@ -52,14 +50,9 @@ impl Run {
 
     /// Gives a producer an empty disk, and whatever `marrowgate restore --partial` makes of `backup`.
     fn restore_offline(&mut self, at: usize, backup: &MemDisk) {
-        let (disk, setup) = (MemDisk::new(), self.cluster.nodes[at].config.backup_setup());
-        let restore = || {
-            let backups =
-                vec![Source::open("the backup".into(), Arc::new(backup.snapshot()), &setup)?];
-            let choices = Choices { is_partial: true, replays_all: false };
-            Restore::plan(&(Arc::new(disk.clone()) as _), &setup, backups, choices)?.run()
-        };
-        let restored = restore().expect("a partial restore takes what it can");
+        let disk = MemDisk::new();
+        let restored = restore(&self.cluster.nodes[at].config, &disk, backup);
+        let restored = restored.expect("a partial restore takes what it can");
         self.cluster.audit.restored_unverified(at, &restored.unverified);
         self.cluster.replace_disk(at, disk);
         self.count(Seen::OfflineRestore);

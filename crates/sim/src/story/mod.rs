@@ -8,13 +8,18 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `disasters` | what the machines lose, and the backups that are left |
+//! | `site` | a site that is lost, perhaps in the middle of a change |
 //! | `runbook` | what the operators do about it, and what they may expect |
 //! | `restart` | card, assemble and join |
 
 mod disasters;
 mod restart;
 mod runbook;
+mod site;
 
+use std::collections::BTreeSet;
+
+use marrowgate_types::Rules;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -34,18 +39,28 @@ enum Slip {
     RestoresOldBackup,
     /// The cards are made before the heights agree.
     Hurries,
+    /// A machine is rolled back with its mark, which nobody deletes. Only its bucket shows that.
+    KeepsMark,
+    StartsAfterCard,
+    /// A second file is made from the same cards, and some nodes join that.
+    AssemblesTwice,
+    /// A node joins an earlier or a rival restart.
+    ReusesFile,
+    /// The power fails in a card or a join, which is then run again.
+    PullsThePlug,
 }
 
 impl Slip {
-    const ALL: [Self; 3] = [Self::ForgetsNode, Self::RestoresOldBackup, Self::Hurries];
-
-    fn seen(self) -> Seen {
-        match self {
-            Self::ForgetsNode => Seen::ForgottenNode,
-            Self::RestoresOldBackup => Seen::OldBackup,
-            Self::Hurries => Seen::Hurry,
-        }
-    }
+    const ALL: [(Self, Seen); 8] = [
+        (Self::ForgetsNode, Seen::ForgottenNode),
+        (Self::RestoresOldBackup, Seen::OldBackup),
+        (Self::Hurries, Seen::Hurry),
+        (Self::KeepsMark, Seen::KeptMark),
+        (Self::StartsAfterCard, Seen::StartAfterCard),
+        (Self::AssemblesTwice, Seen::RivalFile),
+        (Self::ReusesFile, Seen::ReusedFile),
+        (Self::PullsThePlug, Seen::PulledPlug),
+    ];
 }
 
 struct Story {
@@ -54,7 +69,7 @@ struct Story {
     /// The faults of ordinary life, which lose nothing.
     faults: Vec<Fault>,
     /// The slips that these operators are prone to.
-    slips: Vec<Slip>,
+    slips: Vec<(Slip, Seen)>,
     has_slipped: bool,
     /// Every backup that was made by hand, and the buckets that are no longer written.
     shelf: Vec<Backup>,
@@ -62,6 +77,8 @@ struct Story {
     snapshots: Vec<Vec<disasters::Snapshot>>,
     /// The machines that the operators cannot reach, or have forgotten.
     absent: Vec<usize>,
+    /// Those whose data was replaced, and may be of another timeline than their homes.
+    needs_join: BTreeSet<usize>,
 }
 
 impl Run {
@@ -69,22 +86,15 @@ impl Run {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let founders = producers.unwrap_or_else(|| pick(&mut random, &[1, 1, 2, 3, 3, 4, 4, 4, 5, 6]));
         let mut setup = Setup::draw_changing(&mut random, Some(founders));
-        setup.has_marks = true;
         // Only real signatures show whether a vote names its timeline.
         setup.signer = random.random_ratio(1, 8).then(|| crate::setup::address("client", 0));
-        let run = Self::new(setup, random.random())?;
-        let [faults, slips] = [0..=3, 1..=Slip::ALL.len()].map(|it| random.random_range(it));
-        let slips = if random.random() { slips } else { 0 };
-        let mut story = Story {
-            faults: FAULTS.sample(&mut random, faults).copied().collect(),
-            slips: Slip::ALL.sample(&mut random, slips).copied().collect(),
-            has_slipped: false,
-            shelf: Vec::new(),
-            snapshots: vec![Vec::new(); run.size()],
-            absent: Vec::new(),
-            run,
-            random,
-        };
+        // A chain that 0.5.0 may have run keeps some doubts until its first restart.
+        if random.random_ratio(1, 4) {
+            setup.rules = Rules::FIFTH;
+        }
+        let mut story = Story::new(setup, random)?;
+        let slips = if story.random.random() { story.random.random_range(1..=5) } else { 0 };
+        story.slips = Slip::ALL.sample(&mut story.random, slips).copied().collect();
         tracing::info!(faults = ?story.faults, slips = ?story.slips);
         story.give_buckets();
         for _ in 0..story.random.random_range(1..=3) {
@@ -99,6 +109,22 @@ impl Run {
 }
 
 impl Story {
+    fn new(setup: Setup, mut random: ChaCha8Rng) -> Checked<Self> {
+        let run = Run::new(Setup { has_marks: true, ..setup }, random.random())?;
+        let kinds = random.random_range(0..=3);
+        Ok(Self {
+            faults: FAULTS.sample(&mut random, kinds).copied().collect(),
+            slips: Vec::new(),
+            has_slipped: false,
+            shelf: Vec::new(),
+            snapshots: vec![Vec::new(); run.size()],
+            absent: Vec::new(),
+            needs_join: BTreeSet::new(),
+            run,
+            random,
+        })
+    }
+
     fn count(&mut self, seen: Seen) {
         tracing::info!(ms = self.run.cluster.now_ms(), ?seen);
         self.run.cluster.audit.counts[seen] += 1;
@@ -106,12 +132,10 @@ impl Story {
 
     /// Whether the operators make this slip now.
     fn slips(&mut self, slip: Slip) -> bool {
-        let slips = self.slips.contains(&slip) && self.random.random();
-        if slips {
-            self.has_slipped = true;
-            self.count(slip.seen());
-        }
-        slips
+        let prone = self.slips.iter().find(|it| it.0 == slip).map(|it| it.1);
+        let seen = prone.filter(|_| self.random.random());
+        self.has_slipped |= seen.is_some();
+        seen.inspect(|&it| self.count(it)).is_some()
     }
 
     /// The machines within the operators' reach.
@@ -126,6 +150,11 @@ impl Story {
     }
 
     fn switch_on(&mut self, at: usize) -> Checked {
+        // Its start would be refused, with the advice to join.
+        if self.needs_join.contains(&at) && self.run.cluster.lineages.len() > 1 {
+            return Ok(());
+        }
+        self.needs_join.remove(&at);
         self.run.cluster.nodes[at].is_off = false;
         self.run.repair(Repair::Restart(at))
     }
@@ -143,7 +172,7 @@ impl Story {
             let at = self.random.random_range(0..size);
             match self.random.random_range(0..12) {
                 0 | 1 => self.back_up(at),
-                2 | 3 => (0..size).for_each(|at| self.take_snapshot(at)),
+                2 | 3 => (0..size).for_each(|at| self.take_snapshot(at, false)),
                 4 if self.present().iter().all(|&it| !self.run.cluster.nodes[it].is_off) => {
                     self.switch_off(at);
                 }

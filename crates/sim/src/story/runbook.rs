@@ -1,47 +1,35 @@
 //! What the operators do after a disaster, and what they may expect of the chain.
 
-use std::sync::Arc;
-
-use marrowgate_archive::backup::{Choices, Restore, Source};
 use marrowgate_disk::MemDisk;
-use marrowgate_types::{BlockRef, Committee};
+use marrowgate_types::{BlockRef, Committee, ProducerId};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Slip, Story};
-use crate::check::demand;
-use crate::faults::Repair;
+use crate::check::{demand, violation};
 use crate::{Checked, Cluster, Report, Run, Seen};
 
 /// The operators give the chain this long, and as many slots again as `PATIENT_SLOTS`, to go on by itself.
-const PATIENT_MS: u64 = 20_000;
-const PATIENT_SLOTS: u64 = 20;
+const PATIENT_MS: u64 = 4_000;
+const PATIENT_SLOTS: u64 = 16;
 
 impl Story {
     /// Gives a machine a new home with its key, the genesis and the pin, and restores the newest backup.
     pub(super) fn rebuild_home(&mut self, at: usize) -> Checked {
-        let standing = self.run.cluster.audit.standing();
-        let backups: Vec<_> = self.backups().collect();
-        let newest = backups.iter().filter(|it| it.timeline == standing).max_by_key(|it| it.height);
+        let (backups, cluster) = (self.backups(), &mut self.run.cluster);
+        cluster.replace_disk(at, MemDisk::new());
+        cluster.pin(at, &cluster.standing().clone());
+        let of_standing = backups.iter().filter(|it| it.timeline == cluster.audit.standing());
+        let newest = of_standing.max_by_key(|it| it.block.height);
         let backup = match self.slips(Slip::RestoresOldBackup) {
             true => backups.choose(&mut self.random),
             false => newest.filter(|_| self.random.random_ratio(3, 4)),
         };
-        let (disk, setup) = (MemDisk::new(), self.run.cluster.nodes[at].config.backup_setup());
-        if let Some(backup) = backup {
-            tracing::info!(at, backup.timeline, %backup.height, "restoring");
-            let restore = || {
-                let source = Source::open("the backup".into(), Arc::new(backup.disk.snapshot()), &setup)?;
-                let choices = Choices { is_partial: true, replays_all: false };
-                Restore::plan(&(Arc::new(disk.clone()) as _), &setup, vec![source], choices)?.run()
-            };
-            let restored = restore().expect("a partial restore takes what it can");
-            self.run.cluster.audit.restored_unverified(at, &restored.unverified);
-        }
         self.count(if backup.is_some() { Seen::OfflineRestore } else { Seen::EmptyDisk });
-        self.run.cluster.replace_disk(at, disk);
-        self.run.cluster.audit.put_on(at, backup.map_or(standing, |it| it.timeline));
-        Ok(())
+        let Some(backup) = backup else { return Ok(()) };
+        tracing::info!(at, backup.timeline, %backup.block.height, "restoring");
+        let restored = self.run.cluster.restore(at, &backup.disk);
+        restored.map(drop).map_err(|flaw| violation!(Runbook, "a restore is refused: {flaw}"))
     }
 
     /// Starts every machine within reach. If the chain then makes no block final, it is restarted.
@@ -74,7 +62,7 @@ impl Story {
         }
     }
 
-    fn start_all(&mut self) -> Checked {
+    pub(super) fn start_all(&mut self) -> Checked {
         for at in self.present() {
             self.bring_to_standing_timeline(at)?;
             self.switch_on(at)?;
@@ -100,21 +88,28 @@ impl Story {
         audit.committees_at_work().iter().all(has_majority)
     }
 
-    /// A sound majority needs no operator, whatever else runs beside it.
-    fn demand_resumption(&mut self) -> Checked {
+    /// A sound majority needs no operator, whatever else runs beside it. If all the other producers run
+    /// too, they recover, and blocks become final.
+    pub(super) fn demand_resumption(&mut self) -> Checked {
         let (running, before) = (self.running(), self.run.cluster.audit.confirmed_height());
-        if !self.is_sound_majority(&running) {
-            return Ok(());
-        }
-        self.count(Seen::SoundMajority);
-        let mut is_due = true;
         let end_ms = self.run.cluster.now_ms() + self.run.time_for_healing_ms();
-        while is_due && self.run.cluster.audit.confirmed_height().0 < before.0 + 2 {
+        if self.is_sound_majority(&running) {
+            self.count(Seen::SoundMajority);
+        }
+        // A change that was on its way may take a sound producer's seat.
+        while self.is_sound_majority(&running) {
+            let audit = &self.run.cluster.audit;
+            let runs = |it: &Committee| it.ids().all(|id| running.contains(&id.index()));
+            let (height, what) = match audit.committees_at_work().iter().all(runs) {
+                true => (audit.finalized().height, "final"),
+                false => (audit.confirmed_height(), "confirmed"),
+            };
+            if height.0 >= before.0 + 2 {
+                break;
+            }
             let nodes = || self.run.cluster.describe();
-            demand!(self.run.cluster.now_ms() < end_ms, Stuck, "a sound majority makes no block{}", nodes());
+            demand!(self.run.cluster.now_ms() < end_ms, Stuck, "a sound majority makes no block {what}{}", nodes());
             self.run.pass_slots(1)?;
-            // A change that was on its way may have taken a sound producer's seat.
-            is_due = self.is_sound_majority(&running);
         }
         Ok(())
     }
@@ -146,41 +141,47 @@ impl Story {
         self.finalizes_within(self.patience_ms())
     }
 
-    /// Step 1 of a restart ends when the heights agree. Gives the last final block within reach.
+    /// Step 1 of a restart ends when the producers have the last final block within reach, which this gives.
     fn await_agreement(&mut self) -> Checked<Option<BlockRef>> {
         let running = self.running();
         let last = Self::last_final_of(&self.run.cluster, &running);
-        if self.slips(Slip::Hurries) {
-            return Ok(None);
-        }
-        self.run.await_that("the heights agree", |run| {
-            let heights = running.iter().map(|&at| Self::last_final_of(&run.cluster, &[at]));
-            heights.map(|it| it.map(|it| it.height)).all(|it| it >= last.map(|it| it.height))
+        let Some(last) = last.filter(|_| !self.slips(Slip::Hurries)) else { return Ok(None) };
+        let committee = self.run.cluster.audit.committee_after(last);
+        let producers = || running.iter().filter(|&&at| committee.has(ProducerId(at as u16)));
+        self.run.await_that("the heights agree", |Run { cluster, .. }| {
+            let has_it = |&at| Self::last_final_of(cluster, &[at]).is_some_and(|it| it.height >= last.height);
+            producers().all(has_it)
         })?;
-        Ok(last)
+        Ok(producers().next().map(|_| last))
     }
 
     /// One restart must do, unless the operators slip in it. They then make another by the book.
-    fn restart_until_it_runs(&mut self) -> Checked {
-        let (had_slipped, slips) = (std::mem::take(&mut self.has_slipped), self.slips.clone());
+    pub(super) fn restart_until_it_runs(&mut self) -> Checked {
+        let slips = self.slips.clone();
         loop {
+            self.has_slipped = false;
             let kept = self.await_agreement()?;
-            self.restart(kept)?;
-            let has_slipped = std::mem::take(&mut self.has_slipped);
-            let ms = if has_slipped { self.patience_ms() } else { self.run.time_for_healing_ms() };
-            if self.finalizes_within(ms)? {
-                break;
+            if self.restart(kept)? {
+                let has_slipped = self.has_slipped;
+                let ms = if has_slipped { self.patience_ms() } else { self.run.time_for_healing_ms() };
+                if self.finalizes_within(ms)? {
+                    break;
+                }
+                let nodes = self.run.cluster.describe();
+                demand!(has_slipped, Runbook, "a restart by the book makes no block final{nodes}");
+                self.count(Seen::SecondRestart);
+            } else {
+                // No producer is within reach, so they wait until the others are.
+                self.absent.clear();
+                self.run.repair_all()?;
             }
-            let nodes = self.run.cluster.describe();
-            demand!(has_slipped, Runbook, "a restart by the book makes no block final{nodes}");
-            self.count(Seen::SecondRestart);
             self.slips.clear();
             self.start_all()?;
         }
-        (self.has_slipped, self.slips) = (had_slipped, slips);
+        self.slips = slips;
         // Step 4 ends with a backup.
         self.running().into_iter().for_each(|at| self.back_up(at));
-        self.run.repair(Repair::Weather)
+        Ok(())
     }
 }
 

@@ -1,0 +1,189 @@
+//! Steps 2 to 4 of a restart: card, assemble and join, with what can go wrong in each.
+
+use marrowgate_replica::restart::{Assembled, Card, Choices, RestartError};
+use marrowgate_types::{BlockRef, Lineage};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::disasters::Backup;
+use super::{Slip, Story};
+use crate::check::{demand, violation};
+use crate::cluster::restore;
+use crate::{Checked, Seen, Violation};
+
+fn refused(step: &str) -> impl Fn(RestartError) -> Violation {
+    move |error| violation!(Runbook, "{step} is refused: {error}")
+}
+
+impl Story {
+    /// A restart among the nodes that run, which must keep the final block `kept`. It says whether they
+    /// include any producer of the base, without which there can be none.
+    pub(super) fn restart(&mut self, kept: Option<BlockRef>) -> Checked<bool> {
+        let running = self.running();
+        let (cards, is_sound) = self.gather_cards(&running)?;
+        let Some((assembled, choices)) = self.assemble(&cards, is_sound)? else { return Ok(false) };
+        let mut files = vec![assembled.lineage.clone()];
+        if assembled.next.size() > 1 && self.slips(Slip::AssemblesTwice) {
+            let mut rival = Choices { may_lose_blocks: self.random.random(), ..choices.clone() };
+            rival.without.extend(Vec::from_iter(assembled.next.keys()).choose(&mut self.random));
+            files.extend(self.run.cluster.assemble(&cards, &rival).map(|it| it.lineage));
+            self.run.cluster.assemble(&cards, &choices).map_err(refused("a rerun of assemble"))?;
+        }
+        let audit = &mut self.run.cluster.audit;
+        kept.into_iter().try_for_each(|block| audit.demand_kept(block))?;
+
+        let mut order = running;
+        order.shuffle(&mut self.random);
+        for at in order {
+            if self.slips(Slip::StartsAfterCard) {
+                self.switch_on(at)?;
+                self.dawdle()?;
+            }
+            let file = files.choose(&mut self.random).expect("there is one").clone();
+            let is_forgotten = self.random.random_ratio(1, 3) && self.slips(Slip::ForgetsNode);
+            if is_forgotten || file != assembled.lineage {
+                self.absent.push(at);
+            }
+            if !is_forgotten {
+                self.join(at, &file)?;
+            }
+            self.switch_on(at)?;
+            self.dawdle()?;
+        }
+        Ok(true)
+    }
+
+    fn dawdle(&mut self) -> Checked {
+        let most_ms = crate::setup::pick(&mut self.random, &[1, 1, 20, 3 * self.run.cluster.slot_ms()]);
+        self.run.pass_ms(self.random.random_range(0..most_ms))
+    }
+
+    /// Runs a command whose disk may fail under it, with the power, and then runs it again.
+    fn despite_a_crash<T>(
+        &mut self,
+        at: usize,
+        mut command: impl FnMut(&mut Self) -> Result<T, RestartError>,
+    ) -> Result<T, RestartError> {
+        if self.slips(Slip::PullsThePlug) {
+            self.run.cluster.nodes[at].disk.fail_after(Some(self.random.random_range(0..12)));
+            let result = command(self);
+            self.run.cluster.cut_power(at);
+            if result.is_ok() {
+                return result;
+            }
+        }
+        command(self)
+    }
+
+    /// Stops the producers one by one. Also says whether their disks are truly those of a sound majority.
+    fn gather_cards(&mut self, running: &[usize]) -> Checked<(Vec<Card>, bool)> {
+        let (mut order, mut cards) = (running.to_vec(), Vec::new());
+        order.shuffle(&mut self.random);
+        let (asks_followers, mut signers) = (self.random.random_ratio(1, 4), Vec::new());
+        // A follower may get a seat while the others are being stopped.
+        while let Some(next) = order.iter().position(|&at| asks_followers || self.may_produce(at)) {
+            let at = order.remove(next);
+            self.switch_off(at);
+            let card = self.despite_a_crash(at, |story| story.run.cluster.card(at));
+            let card = card.map_err(refused("a card"))?;
+            // The command refuses a blank disk whose bucket is ahead, until that is given up.
+            let bucket = &self.run.cluster.nodes[at].bucket;
+            let backed_up = bucket.as_ref().and_then(|it| it.block).map(|it| it.height);
+            if card.holdings.lock.is_none() && backed_up > Some(card.holdings.block.height) {
+                self.renew_bucket(at);
+            }
+            if self.random.random() {
+                self.take_snapshot(at, true);
+            }
+            cards.push(card);
+            signers.push(at);
+            self.dawdle()?;
+        }
+        let is_sound = self.is_sound_majority(&signers) && self.run.cluster.audit.has_made_a_block();
+        Ok((cards, is_sound))
+    }
+
+    /// Whether a node has a seat in any block that the operators know, or takes itself for a producer.
+    fn may_produce(&self, at: usize) -> bool {
+        let (node, audit) = (&self.run.cluster.nodes[at], &self.run.cluster.audit);
+        node.replica.as_ref().is_none_or(|it| it.view().producer.is_some())
+            || audit.committees_at_work().iter().any(|it| it.id_of(node.config.key.address()).is_some())
+    }
+
+    /// The operators give each option only when a refusal asks for it.
+    fn assemble(&mut self, cards: &[Card], is_sound: bool) -> Checked<Option<(Assembled, Choices)>> {
+        let mut choices = Choices::default();
+        let standing = self.run.cluster.standing().timeline();
+        loop {
+            let cluster = &mut self.run.cluster;
+            match cluster.assemble(cards, &choices) {
+                Ok(assembled) => {
+                    let is_lossless = assembled.is_lossless;
+                    self.count(if is_lossless { Seen::LosslessRestart } else { Seen::LossyRestart });
+                    return Ok(Some((assembled, choices)));
+                }
+                Err(RestartError::Rivals(_)) if choices.timeline.is_none() => {
+                    demand!(cluster.lineages.len() > 1, Runbook, "the only timeline has a rival");
+                    choices.timeline = Some(standing);
+                    self.count(Seen::RivalNamed);
+                }
+                Err(RestartError::TooFewCards { .. }) if choices.without.is_empty() => {
+                    choices.without = cluster.lacking_cards(cards, &choices).map_err(refused("assemble"))?;
+                    demand!(!choices.without.is_empty(), Runbook, "the cards of all are too few");
+                }
+                Err(RestartError::MayLoseBlocks { .. }) if !choices.may_lose_blocks && !is_sound => {
+                    choices.may_lose_blocks = true;
+                }
+                Err(RestartError::NobodyStays | RestartError::NoBlock(_)) if !self.absent.is_empty() => {
+                    return Ok(None);
+                }
+                Err(error) => return Err(refused("assemble")(error)),
+            }
+        }
+    }
+
+    /// Has a node join. Whatever final block it then lacks must lie in the backup that the join has made.
+    fn join(&mut self, at: usize, file: &Lineage) -> Checked {
+        self.switch_off(at);
+        let (node, audit) = (&self.run.cluster.nodes[at], &self.run.cluster.audit);
+        let (config, timeline, held) = (node.config.clone(), audit.timeline_of(at), audit.final_held_by(at));
+        let mut aside = None;
+        let mut join = |story: &mut Self| {
+            story.run.cluster.join(at, file).map(|joined| aside = joined.aside.or(aside.take()))
+        };
+        match self.despite_a_crash(at, &mut join) {
+            Err(RestartError::MarkGone) => self.run.cluster.card(at).and_then(|_| join(self)),
+            joined => joined,
+        }
+        .map_err(refused("a join"))?;
+        self.needs_join.remove(&at);
+        let (Some(disk), Some(held)) = (aside, held) else { return Ok(()) };
+        let restored = restore(&config, &marrowgate_disk::MemDisk::new(), &disk).map(|it| it.final_height);
+        demand!(
+            restored.as_ref().is_ok_and(|&it| it >= held.height),
+            Kept,
+            "node {at} had final block {}, and what its join set aside gives {restored:?}",
+            held.height
+        );
+        self.shelf.push(Backup { disk, timeline, block: held });
+        Ok(())
+    }
+
+    /// Has a node join the standing timeline, if it is on another or its data has been replaced.
+    pub(super) fn bring_to_standing_timeline(&mut self, at: usize) -> Checked {
+        let cluster = &self.run.cluster;
+        let is_there = cluster.audit.timeline_of(at) == cluster.audit.standing();
+        if cluster.lineages.len() == 1 || is_there && !self.needs_join.contains(&at) {
+            return Ok(());
+        }
+        let own = &cluster.nodes[at].config.lineage;
+        let older = cluster.lineages[1..].iter().filter(|it| own.end_of(it.timeline()).is_none());
+        let older: Vec<_> = older.filter(|&it| it != cluster.standing()).cloned().collect();
+        let mut file = cluster.standing().clone();
+        if let Some(older) = older.choose(&mut self.random).filter(|_| self.slips(Slip::ReusesFile)) {
+            file = older.clone();
+            self.absent.push(at);
+        }
+        self.join(at, &file)
+    }
+}
