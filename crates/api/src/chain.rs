@@ -6,7 +6,7 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
     Batch, Block, BlockHash, BlockRef, Certificate, ChainId, Continuation, Genesis, Hash, Height,
-    ProducerId, Ranges, Round, Timestamp, TxId, Vote,
+    ProducerId, Ranges, Round, Timeline, Timestamp, TxId, Vote,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -74,6 +74,10 @@ pub struct Status {
     /// The id of its chain.
     #[schema(value_type = schema::Hex)]
     pub chain: ChainId,
+    /// The timeline that it has joined: `first`, or the hash of a restart.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub timeline: Timeline,
     /// The version of its software.
     pub version: String,
     /// Its id as a producer, or null for a follower.

@@ -2,7 +2,7 @@
 
 use marrowgate_types::{
     Address, Amount, Certificate, Change, Handover, Hash, Height, Params, ProducerId, Rules,
-    Timestamp, Warrant,
+    Timeline, Timestamp, Warrant,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -33,6 +33,10 @@ pub struct ChainInfo {
     /// The hash of their committee, which a light client can take as its starting point.
     #[schema(value_type = schema::Hex)]
     pub committee: Hash,
+    /// `first`, or the hash of the last restart.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub timeline: Timeline,
     /// Every change that has been decided, in order.
     pub changes: Vec<DecidedChange>,
     /// The proposals that are open.
@@ -117,11 +121,15 @@ pub enum HandoverProof {
         #[schema(value_type = schema::Hex)]
         proof: Bytes,
     },
-    /// An emergency restart. Only the hash of this or a later committee can vouch for it.
+    /// A restart. Only the hash of this or a later committee can vouch for it.
     Restart {
         /// The ids of those who lost their seats.
         #[schema(value_type = Vec<u16>)]
         leavers: Vec<ProducerId>,
+        /// The timeline that it began. An emergency restart of 0.4.0 or 0.5.0 began none.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<String>)]
+        timeline: Option<Timeline>,
     },
 }
 
@@ -131,7 +139,12 @@ impl From<Handover> for HandoverProof {
             (Warrant::Final(it), _) => {
                 Self::Final { certificate: it.certificate, proof: Bytes(it.proof) }
             }
-            (Warrant::Pledged(_), Change::Restart(leavers)) => Self::Restart { leavers },
+            (Warrant::Pledged(_), Change::Restart(leavers)) => {
+                Self::Restart { leavers, timeline: None }
+            }
+            (Warrant::Restart(it), _) => {
+                Self::Restart { timeline: Some(it.timeline()), leavers: it.leavers }
+            }
             (Warrant::Pledged(_), _) => unreachable!("pledges warrant only a restart"),
         }
     }

@@ -29,7 +29,7 @@ pub struct Trusted<'a> {
     /// The chain's genesis.
     pub genesis: &'a Genesis,
     /// The hash of a recent committee, as `chain show` prints it. Keys that had retired by then can
-    /// forge nothing. After an emergency restart, no proof holds without it.
+    /// forge nothing. After a restart, no proof holds without it.
     pub committee: Option<Hash>,
 }
 
@@ -50,9 +50,9 @@ fn step(known: Committees, shown: &HandoverProof) -> Result<Committees> {
             let decision = decision.ok_or_else(|| invalid("a handover shows no decision"))?;
             follow(&known, [&Handover::new(decision, certificate, proof.0)]).map_err(invalid)
         }
-        HandoverProof::Restart { leavers } => {
+        HandoverProof::Restart { leavers, timeline } => {
             known.latest().without(&leavers).map_err(invalid)?;
-            Ok(known.then(&Change::Restart(leavers)))
+            Ok(known.then_on(timeline.unwrap_or_default(), &Change::Restart(leavers)))
         }
     }
 }

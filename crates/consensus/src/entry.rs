@@ -43,7 +43,7 @@ pub struct Ask {
 }
 
 fn statement(committee: &Committee, from: Round, to: Round) -> Statement {
-    Statement::new("marrowgate.ask", committee.chain(), &(from, to))
+    Statement::new("marrowgate.ask", committee.signs_as(), &(from, to))
 }
 
 impl Ask {
@@ -81,7 +81,7 @@ pub enum Entry {
     Certified(Arc<Certificate>),
     /// A majority asked, from one round, in ascending order of asker.
     Asked(Arc<Vec<Ask>>),
-    /// The first round of this epoch needs none, since an emergency restart began it.
+    /// The first round of this epoch needs none, since a restart began it.
     Restart(u64),
 }
 

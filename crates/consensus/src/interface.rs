@@ -7,7 +7,7 @@ use marrowgate_types::{
     SecretKey, Signature, Slots, Statement, Timestamp, Vote,
 };
 
-use crate::{DoubleVote, Message, Pledged, Record};
+use crate::{DoubleVote, Message, Record};
 
 /// What a producer starts with.
 #[derive(Debug, Clone)]
@@ -16,7 +16,7 @@ pub struct Config {
     pub committees: Committees,
     /// The slots, until [`Chain::slots_after`] gives others.
     pub slots: Slots,
-    /// Block 0, which is final without any votes.
+    /// The block that the timeline goes on from without any votes: block 0, or its restart's base.
     pub genesis: BlockRef,
     /// Which producer this is.
     pub me: ProducerId,
@@ -24,13 +24,8 @@ pub struct Config {
     pub signer: Signer,
     /// The last record saved, or `None` if the disk is empty or damaged.
     pub record: Option<Record>,
-    /// The emergency restart that it has last pledged for.
-    pub pledged: Option<Pledged>,
     /// Randomness that no earlier start has used.
     pub challenge: [u8; 32],
-    /// Whether the operator vouches for the disk where too few producers can. What the disk has
-    /// forgotten may then be lost, even if it was final.
-    pub trust_disk: bool,
 }
 
 /// How a producer signs.
@@ -157,8 +152,6 @@ pub enum Action {
     Final(Arc<Certificate>),
     /// Keep the first proof that a producer voted twice.
     DoubleVote(DoubleVote),
-    /// Tell the operator that this producer goes on from this block on their word alone.
-    Trusted(BlockRef),
     /// Tell the operator that this producer has stopped voting.
     Halt(OwnKeyInUse),
 }
@@ -172,7 +165,7 @@ pub enum Standing {
     Recovering,
     /// It votes.
     Voting,
-    /// It only follows, because its key votes elsewhere or it has pledged for an emergency restart.
+    /// It only follows, because its key votes elsewhere.
     Halted,
 }
 
@@ -192,10 +185,10 @@ pub enum Fitness {
 }
 
 /// The way out of every wait for witnesses, in an order that loses nothing which some copy still holds.
-const LAST_RESORT: &str = "first `marrowgate restore` every node's latest backup, also a follower's, into a \
-    producer. Start every node that you can, followers too, and list the producers in `peers.seeds`. \
-    Only once the producers show the same height, restart those that wait with --trust-disk. Blocks \
-    that no running node holds are then lost, even final ones";
+pub const LAST_RESORT: &str = "restart the chain. First `marrowgate restore` the newest backups, and run \
+    every node, followers too, until their heights agree. Then stop the producers, run `marrowgate chain \
+    restart card` on each, `assemble` the cards once, and `join` on every node. A lone producer does \
+    those three by one start with --trust-disk";
 
 /// What doubts about the producers' disks are holding up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -216,7 +209,7 @@ pub enum Hindrance {
     #[error(
         "this producer has restarted, and helps to make blocks final only once {needed} others \
          have shown that its disk is not an old one; {answered} have. Start the others. If they are \
-         gone for good and this disk was not restored, restart this one with --trust-disk"
+         gone for good, {LAST_RESORT}"
     )]
     Unsure { answered: usize, needed: usize },
     #[error(
@@ -232,41 +225,15 @@ pub enum Hindrance {
     )]
     Unprovable { doubtful: usize },
     #[error(
-        "this producer's disk cannot be told from a copy made before the chain had other producers, \
-         so it does not vote until every node in `peers.seeds` has answered. Start them. If they are \
-         gone for good, {LAST_RESORT}"
-    )]
-    SilentSeeds,
-    #[error(
-        "another node has proved that block {height} is final, which this disk lacks, so the chain \
-         goes on from no earlier one. Start the node that holds it. If this producer does not catch up, \
-         make a `backup --partial` of that node, and `restore` it here together with your latest full \
-         backup. To give those blocks up, start the producers with --trust-disk --ignore-followers"
-    )]
-    LaterBlock { height: Height },
-    #[error(
-        "this producer's marks show that it has voted after a later change than its disk knows, which \
-         may have added producers. Start those and list one in `peers.seeds`, or `marrowgate restore` a \
-         later backup. To give that change and all later blocks up, add --ignore-followers"
-    )]
-    LaterChange,
-    #[error(
         "this producer's log has lost block {height}, which it is locked on, and no other producer \
          has given it back. Start the others. If none has it, {LAST_RESORT}"
     )]
     LostBlock { height: Height },
     #[error(
-        "this producer has no blocks, and --trust-disk does not begin a chain again. Start the nodes \
-         that still have their disks, and list one in `peers.seeds`. Or `marrowgate restore` the \
-         latest backup, of any node, into a producer. Only if no disk and no backup holds a block of \
-         this chain, add --from-genesis"
+        "this restart is lossless, so it makes no block until {needed} of the producers with sound cards \
+         have joined it, and {joined} have. Have the others join and start. If they cannot, {LAST_RESORT}"
     )]
-    NoBlocks,
-    #[error(
-        "this producer has signed an emergency restart, and votes no more until that begins. Stop \
-         the node, run `marrowgate chain restart accept` with the signers' files, and start it again"
-    )]
-    Pledged,
+    Unopened { joined: usize, needed: usize },
 }
 
 /// Evidence that another process votes with this producer's key.

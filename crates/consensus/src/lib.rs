@@ -9,7 +9,6 @@
 //! Signatures are checked beforehand, with [`Message::claims`].
 
 mod certified;
-mod emergency;
 mod entry;
 mod interface;
 mod machine;
@@ -18,17 +17,14 @@ mod pacing;
 mod peers;
 mod record;
 mod restart;
-mod restarts;
 mod rules;
 mod tally;
 
-pub use emergency::{CannotPledge, Pledged, Pledger};
 pub use entry::{Ask, Entry, leader};
 pub use interface::{
-    Action, Chain, Config, Fitness, Hindrance, Holding, OwnKeyInUse, Signer, Standing,
+    Action, Chain, Config, Fitness, Hindrance, Holding, LAST_RESORT, OwnKeyInUse, Signer, Standing,
 };
 pub use machine::Consensus;
 pub use message::{Answer, BadMessage, Message, Proposal, Readiness, Status, Summary};
 pub use record::{Progress, Record};
-pub use restarts::{Restarts, RivalAccepted};
 pub use tally::DoubleVote;

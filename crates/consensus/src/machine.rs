@@ -27,8 +27,8 @@ use crate::restart::Restart;
 use crate::rules::{Proposed, Rules};
 use crate::tally::Tally;
 use crate::{
-    Action, Ask, Chain, Config, DoubleVote, Entry, Holding, Message, Pledged, Readiness, Record,
-    Signer, Standing,
+    Action, Ask, Chain, Config, DoubleVote, Entry, Holding, Message, Readiness, Record, Signer,
+    Standing,
 };
 
 /// A slot that starts within this time is near.
@@ -55,7 +55,6 @@ struct Due {
     pull: Ms,
     challenge: Ms,
     fetch: Ms,
-    overrule: Option<Ms>,
 }
 
 /// One producer's part in consensus.
@@ -73,8 +72,6 @@ pub struct Consensus {
     /// What waits for the save that is under way.
     saving: Option<Unsent>,
     restart: Restart,
-    /// The emergency restart that it has pledged for, until one begins.
-    pledged: Option<Pledged>,
     /// The record that it started with, while that names an epoch which is not known.
     unrecalled: Option<Record>,
 
@@ -92,7 +89,6 @@ pub struct Consensus {
     /// Whether the current round has timed out for want of its leader's block.
     blames_leader: bool,
     is_running_ahead: bool,
-    is_awaiting_blocks: bool,
     /// The current round's block, if the next one's steps are to be run on it already.
     favourite: Option<BlockRef>,
     /// When it last voted.
@@ -112,21 +108,13 @@ pub struct Consensus {
 impl Consensus {
     /// Starts a producer. It votes only after enough others have answered its challenge.
     pub fn new(config: Config, now: Timestamp) -> Self {
-        let Config {
-            committees,
-            slots,
-            genesis,
-            me,
-            signer,
-            record,
-            pledged,
-            challenge,
-            trust_disk,
-        } = config;
-        let mut record = record.unwrap_or_else(Record::lost);
-        record.unproven &= !trust_disk;
-        let entry = Some(record.entry.clone()).filter(|it| committees.of(it.round()).is_some());
-        let (timing, entry) = (Timing::new(slots), entry.unwrap_or(Entry::Genesis));
+        let Config { committees, slots, genesis, me, signer, record, challenge } = config;
+        let record = record.unwrap_or_else(Record::lost);
+        let first = committees.restart().map_or(Entry::Genesis, |it| Entry::Restart(it.epoch()));
+        let is_usable =
+            |it: &Entry| it.round() >= first.round() && committees.of(it.round()).is_some();
+        let entry = Some(record.entry.clone()).filter(is_usable).unwrap_or(first);
+        let timing = Timing::new(slots);
         let committee = committees.of(entry.round()).expect("its epoch is known");
         let ever = committees.latest().roster().len();
         let mut machine = Self {
@@ -138,8 +126,7 @@ impl Consensus {
             unsaved: None,
             saving: None,
             unrecalled: Some(record.clone()),
-            restart: Restart::new(me, committee, &committees, &record, challenge, trust_disk),
-            pledged,
+            restart: Restart::new(me, committee, &committees, &record, challenge),
             tally: Tally::new(ever),
             certified: Certified::new(genesis),
             proposals: BTreeMap::new(),
@@ -150,7 +137,6 @@ impl Consensus {
             asked: Round::ZERO,
             blames_leader: false,
             is_running_ahead: false,
-            is_awaiting_blocks: false,
             favourite: None,
             voted_at: 0,
             due: Due::default(),
@@ -215,8 +201,10 @@ impl Consensus {
 
     /// How far this producer has got since it started.
     pub fn standing(&self) -> Standing {
-        // Rule 1 of an emergency restart.
-        if self.pledged.is_some() { Standing::Halted } else { self.restart.standing(&self.record) }
+        match self.restart.standing(&self.record) {
+            Standing::Voting if self.unopened().is_some() => Standing::Challenging,
+            standing => standing,
+        }
     }
 
     /// The round that it has entered.
@@ -335,7 +323,8 @@ impl Consensus {
                 return;
             }
             self.voted_at = self.clock.ms;
-            let vote = self.signer.vote(self.committees.chain(), phase, block, self.me);
+            let voters = self.committees.of(block.round).expect("it has a seat in that round");
+            let vote = self.signer.vote(voters.signs_as(), phase, block, self.me);
             allowed.lock(&mut self.record);
             self.record.last_vote = Some(vote);
             let backs = self.backs(phase, &block).then_some(block);

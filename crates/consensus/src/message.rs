@@ -174,6 +174,9 @@ pub(crate) fn committee_of(
     committees: &Committees,
     round: Round,
 ) -> Result<&Committee, BadMessage> {
+    if committees.has_discarded(round) {
+        return Err(BadCertificate::Discarded.into());
+    }
     Ok(committees.of(round).ok_or(BadMessage::UnknownEpoch(round.epoch()))?)
 }
 
@@ -280,7 +283,7 @@ impl<'a> Check<'a> {
         self.claims.extend(handover.claims(self.committees)?);
         // A restart takes the place of a change that became final without its signers' knowledge.
         let old = committee_of(self.committees, Round::first_of(epoch - 1))?;
-        let is_known = old.after(&handover.decision.change) == *next;
+        let is_known = handover.successor(old) == *next;
         is_known.then_some(()).ok_or(BadMessage::UnknownEpoch(epoch))
     }
 

@@ -82,7 +82,7 @@ impl Record {
         }
     }
 
-    /// The same for a producer that gets its seat in a later `epoch`, and so votes in no earlier round.
+    /// The same for a producer that gets its seat or joins a timeline in `epoch`. It votes in no earlier round.
     pub fn joining(epoch: u64) -> Self {
         Self { floor: Round(Round::first_of(epoch).0 - 1), ..Self::first() }
     }
@@ -105,6 +105,16 @@ impl Record {
     /// The blocks that it is locked on.
     pub fn locks(&self) -> impl Iterator<Item = BlockRef> {
         self.soft_lock.iter().chain(&self.hard_lock).map(|lock| lock.block)
+    }
+
+    /// The last block that it has voted to confirm, or has heard at a start that another has.
+    pub fn soft_lock(&self) -> Option<&Arc<Certificate>> {
+        self.soft_lock.as_ref()
+    }
+
+    /// The same for its votes to finalize.
+    pub fn hard_lock(&self) -> Option<&Arc<Certificate>> {
+        self.hard_lock.as_ref()
     }
 
     /// How far it has come, unless it is behind and so cannot say.
@@ -133,25 +143,6 @@ impl Record {
     /// Whether it is [unproven](Self::unproven), and the others have yet to settle that.
     pub fn is_unproven(&self) -> bool {
         self.unproven
-    }
-
-    /// The same record without whatever names a block that the disk has `lost`. A copy that was
-    /// taken file by file can be locked on a block that nobody holds, and would wait for ever.
-    /// This breaks promises, so it is only for a disk that the operator vouches for.
-    ///
-    /// A record that loses a lock counts as a copy, so its producer first asks who has a later block.
-    #[must_use]
-    pub fn without(mut self, lost: impl Fn(&BlockRef) -> bool) -> Self {
-        for lock in [&mut self.soft_lock, &mut self.hard_lock] {
-            self.behind |= lock.take_if(|lock| lost(&lock.block)).is_some();
-        }
-        if let Some(vote) = self.last_vote.take_if(|vote| lost(&vote.block)) {
-            self.floor = self.floor.max(vote.block.round);
-        }
-        if matches!(&self.entry, Entry::Certified(proof) if lost(&proof.block)) {
-            self.entry = Entry::Genesis;
-        }
-        self
     }
 
     /// The last round that any proof in it is of.

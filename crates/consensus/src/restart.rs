@@ -16,8 +16,8 @@
 //! In a [thin](Committee::is_thin) committee every producer recovers after every start. One whose
 //! record looks good votes meanwhile, but is not *sure* of its past, and backs no anchor.
 //!
-//! An *unproven* record may be a copy, and so may those of a majority. Its producer is a witness,
-//! but votes only once every other has answered and shown no vote that it lacks, or it has recovered.
+//! An *unproven* record, as of release 0.1.0, may be a copy, and so may those of a majority. Its producer is a
+//! witness, but votes only once every other has answered and shown no vote that it lacks, or it has recovered.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,8 +41,6 @@ enum State {
     Waiting(Round),
     /// It has recovered in this run, from this horizon.
     Recovered(Round),
-    /// It has given up recovering, on its operator's word.
-    Overruled,
     Halted,
 }
 
@@ -56,7 +54,6 @@ pub(crate) struct Restart {
     greeted: BTreeSet<ProducerId>,
     /// Who has answered, or said that it cannot.
     replied: BTreeSet<ProducerId>,
-    trust_disk: bool,
     me: ProducerId,
     /// That of the round that it has entered.
     committee: Arc<Committee>,
@@ -93,18 +90,16 @@ impl Restart {
         committees: &Committees,
         record: &Record,
         challenge: [u8; 32],
-        trust_disk: bool,
     ) -> Self {
         let active = committees.active().to_vec();
         let is_thin = active.iter().any(|it| it.is_thin() && it.has(me));
-        let recovers = record.behind || record.unproven || is_thin && !trust_disk;
+        let recovers = record.behind || record.unproven || is_thin;
         Self {
             challenge,
             state: if recovers { State::Bounding(record.floor) } else { State::Trusting },
             answered: BTreeSet::new(),
             greeted: BTreeSet::new(),
             replied: BTreeSet::new(),
-            trust_disk,
             me,
             committee: committee.clone(),
             active,
@@ -118,7 +113,7 @@ impl Restart {
         (self.committee, self.active) = (committee.clone(), active.to_vec());
         // It started on a disk from before the committee became thin.
         let is_thin = active.iter().any(|it| it.is_thin());
-        if matches!(self.state, State::Trusting) && is_thin && !self.has_begun && !self.trust_disk {
+        if matches!(self.state, State::Trusting) && is_thin && !self.has_begun {
             self.state = State::Bounding(Round::ZERO);
             self.answered.clear();
         }
@@ -176,12 +171,18 @@ impl Restart {
     pub(crate) fn standing(&self, record: &Record) -> Standing {
         match self.state {
             State::Halted => Standing::Halted,
-            State::Recovered(_) | State::Overruled => Standing::Voting,
+            State::Recovered(_) => Standing::Voting,
             State::Waiting(_) if record.behind => Standing::Recovering,
             _ if record.behind || record.unproven => Standing::Challenging,
             _ if self.has_enough_answers() => Standing::Voting,
             _ => Standing::Challenging,
         }
+    }
+
+    /// How many of `some` have answered, or are this producer.
+    pub(crate) fn heard_among(&self, some: &[ProducerId], record: &Record) -> usize {
+        let is_heard = |id| self.greeted.contains(id) || *id == self.me && !record.behind;
+        some.iter().filter(|&id| is_heard(id)).count()
     }
 
     /// Whether another process votes with its key.
@@ -191,7 +192,7 @@ impl Restart {
 
     /// Whether it has no recovery ahead of it.
     pub(crate) fn is_sure(&self) -> bool {
-        matches!(self.state, State::Trusting | State::Recovered(_) | State::Overruled)
+        matches!(self.state, State::Trusting | State::Recovered(_))
     }
 
     /// The answers that its recovery still waits for, if any.
@@ -240,7 +241,7 @@ impl Restart {
     pub(crate) fn wants_answer(&self, peer: ProducerId, voted: impl FnOnce() -> Round) -> bool {
         !self.answered.contains(&peer)
             && match self.state {
-                State::Trusting | State::Bounding(_) | State::Overruled => true,
+                State::Trusting | State::Bounding(_) => true,
                 State::Waiting(horizon) => voted() > horizon,
                 State::Recovered(_) | State::Halted => false,
             }
@@ -281,7 +282,7 @@ impl Restart {
             }
             // It has forgotten its own asks too, and will be a witness for others.
             State::Waiting(_) => record.reach = record.reach.max(reach),
-            State::Trusting | State::Recovered(_) | State::Overruled | State::Halted => {}
+            State::Trusting | State::Recovered(_) | State::Halted => {}
         }
     }
 
@@ -289,7 +290,7 @@ impl Restart {
     pub(crate) fn finish(&mut self, finalized: &Proof, record: &mut Record) -> bool {
         let done = self.horizon().filter(|_| self.shortfall().is_none());
         // A final block stands in for the locks of the committees that are no longer asked, and so
-        // do the pledges of an emergency restart.
+        // does a restart.
         let earliest = &self.active[0];
         let is_covered = round_of(finalized).epoch() >= earliest.epoch() || earliest.is_restart();
         let Some(horizon) = done.filter(|_| is_covered) else { return false };
@@ -300,29 +301,6 @@ impl Restart {
         (record.floor, record.behind, record.unproven) = (horizon, false, false);
         self.state = State::Recovered(horizon);
         true
-    }
-
-    /// Whether it is recovering, may give that up, and has heard from a majority.
-    ///
-    /// That includes the wait for votes above the horizon. Witnesses that have restarted too may
-    /// need this producer's answer before they vote, and it gives none while it is behind.
-    pub(crate) fn may_overrule(&self) -> bool {
-        self.may_overrule_in(&self.committee)
-    }
-
-    /// The same, if it had entered the epoch of `committee`.
-    pub(crate) fn may_overrule_in(&self, committee: &Committee) -> bool {
-        let is_recovering = matches!(self.state, State::Bounding(_) | State::Waiting(_));
-        let heard = || members(committee, &self.replied) + usize::from(committee.has(self.me));
-        self.trust_disk && is_recovering && heard() >= committee.majority()
-    }
-
-    /// Gives up the recovery. It will vote only above `round`, and above all that it knows of.
-    pub(crate) fn overrule(&mut self, round: Round, record: &mut Record) {
-        if let State::Bounding(horizon) | State::Waiting(horizon) = self.state {
-            (record.floor, record.behind) = (horizon.max(round), false);
-            self.state = State::Overruled;
-        }
     }
 
     /// Takes note of a vote by this producer's key that the record does not account for. Up to the
@@ -339,7 +317,6 @@ impl Restart {
             State::Waiting(horizon) | State::Recovered(horizon) if round > horizon => {
                 self.state = State::Halted;
             }
-            State::Overruled => record.floor = record.floor.max(round),
             State::Trusting | State::Waiting(_) | State::Recovered(_) | State::Halted => {}
         }
     }

@@ -43,6 +43,7 @@ fn chain_info(state: &State) -> Reply<ChainInfo> {
         producers: seats.map(|((id, name), key)| Seat { id, name: name.clone(), key }).collect(),
         final_quorum: committee.final_quorum(),
         committee: committee.hash(),
+        timeline: committee.timeline(),
         changes,
         proposals: state.proposals()?.into_iter().map(|it| describe(state, it)).collect(),
     })

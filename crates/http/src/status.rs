@@ -28,6 +28,7 @@ pub(super) async fn status(api: App) -> Reply {
         reason: freshness.ailment(),
         time_warning: view.doubts_time.then(|| TIME_IN_DOUBT.into()),
         chain: api.genesis.chain,
+        timeline: view.timeline,
         version: env!("CARGO_PKG_VERSION").into(),
         producer: view.producer,
         confirmed_height: height,

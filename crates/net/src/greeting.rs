@@ -5,12 +5,15 @@
 //!
 //! Each end names the versions of the protocol that it speaks, and a link uses the latest that both do.
 //! So operators can upgrade one at a time. Every later version keeps this form of the greeting.
+//!
+//! Nodes link only if they are on one timeline. On a later one than the first, its tag takes the place
+//! of the second half of the chain's id. So release 0.5.0 counts as being on the first.
 
 use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, ChainId, encode};
+use marrowgate_types::{Address, ChainId, Timeline, TimelineTag, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -43,6 +46,10 @@ pub(super) enum HandshakeError {
     Version { theirs: u16, ours: u16 },
     #[error("it is on chain {theirs} and this node on {ours}: compare the genesis hashes")]
     Chain { theirs: ChainId, ours: ChainId },
+    #[error(
+        "it is on another timeline than this node. One of the two has yet to run `marrowgate chain restart join`"
+    )]
+    Timeline(ChainId),
     #[error("the connections of one link reached different nodes: list each node's own address")]
     Scattered,
     #[error("it did not answer in time")]
@@ -62,6 +69,20 @@ impl HandshakeError {
     }
 }
 
+/// How many bytes of the chain's id every timeline keeps.
+const SHARED_BYTES: usize = 8;
+
+impl HandshakeError {
+    /// The timeline of the other end, if that is of this `chain` and was refused for its timeline.
+    pub(super) fn timeline(&self, chain: ChainId) -> Option<TimelineTag> {
+        match *self {
+            Self::Timeline(theirs) if theirs == chain => Some(Timeline::FIRST.tag()),
+            Self::Timeline(theirs) => theirs.0.last_chunk().copied().map(TimelineTag),
+            _ => None,
+        }
+    }
+}
+
 impl Greeting {
     /// The length of the encoding.
     pub const BYTES: usize = 79;
@@ -75,6 +96,14 @@ impl Greeting {
     ) -> Self {
         let (earliest_version, version) = versions.into_inner();
         Self { magic: MAGIC, version, earliest_version, chain, key, incarnation, dial: 0, lane: 0 }
+    }
+
+    /// The same greeting from a node on `timeline`.
+    pub(super) fn on(mut self, timeline: Timeline) -> Self {
+        if !timeline.is_first() {
+            self.chain.0[SHARED_BYTES..].copy_from_slice(&timeline.tag().0);
+        }
+        self
     }
 
     /// The latest version that both ends speak.
@@ -112,8 +141,11 @@ impl Greeting {
         let theirs = Self::decode(&bytes);
         let version = self.agree(&theirs)?;
         tracing::trace!(version, peer = %theirs.key, "agreed on a protocol");
-        if theirs.chain != self.chain {
+        if theirs.chain.0[..SHARED_BYTES] != self.chain.0[..SHARED_BYTES] {
             return Err(HandshakeError::Chain { theirs: theirs.chain, ours: self.chain });
+        }
+        if theirs.chain != self.chain {
+            return Err(HandshakeError::Timeline(theirs.chain));
         }
         Ok(theirs)
     }

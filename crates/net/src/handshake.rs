@@ -86,6 +86,7 @@ impl Transport {
             }
         };
         let note = |error: &HandshakeError| {
+            self.note_timeline(error);
             let lasting = self.failing.lock().note(endpoint, began);
             if lasting || error.is_misconfiguration() && self.may_warn() {
                 tracing::warn!(?endpoint, "cannot link to a peer: {error}");
@@ -97,6 +98,12 @@ impl Transport {
             attempt.await.inspect_err(note).inspect(|_| self.failing.lock().clear(endpoint));
         let was_slow = dial.answered.get().is_some_and(|since| since.elapsed() >= SLOW_HANDSHAKE);
         DialOutcome { found: found.ok(), was_slow }
+    }
+
+    fn note_timeline(&self, error: &HandshakeError) {
+        if let Some(timeline) = error.timeline(self.epochs.committees().chain()) {
+            self.handler.other_timeline(timeline);
+        }
     }
 
     async fn dial_in_time(
@@ -199,7 +206,10 @@ impl Transport {
         };
         let result = timeout(HANDSHAKE_TIME, handshake).await;
         // Anyone can connect, so a failure here is no reason to alarm the operator.
-        let note = |error: &HandshakeError| tracing::debug!("dropped a connection: {error}");
+        let note = |error: &HandshakeError| {
+            self.note_timeline(error);
+            tracing::debug!("dropped a connection: {error}");
+        };
         result.unwrap_or(Err(HandshakeError::Silent)).inspect_err(note).ok()
     }
 

@@ -16,10 +16,11 @@ use std::time::{Duration, Instant};
 
 use marrowgate_disk::{Disk, FsDisk, create_folder, if_found, replace_file, sync_path, sync_tree};
 use marrowgate_keyfile::KeyFileError;
+use marrowgate_replica::restart::{BadFile, LINEAGE_FILE, load_lineage};
 use marrowgate_replica::{Config, Halt, StoreError, trust};
-use marrowgate_types::{Address, BadGenesis, Epochs, Genesis, SecretKey};
+use marrowgate_types::{Address, BadGenesis, Epochs, Genesis, Lineage, SecretKey};
 
-pub use self::emergency::{RestartError, Signing};
+pub use self::marks::Marks;
 pub(crate) use self::marks::keep_marks_synced;
 use crate::backup::{RESTORE_MARK, UNFINISHED_MARK};
 use crate::memory::{file_cache_bytes, most_cache_bytes, most_checkpoint_bytes};
@@ -67,7 +68,7 @@ pub enum HomeError {
     UnfinishedRestore(PathBuf),
     #[error(
         "the folder of marks, {folder}, {reason}, so a rollback of this home could go unnoticed: give \
-         --marks a folder on a volume that lasts, other than the home's"
+         --marks a folder on a volume that lasts, other than the home's. Without one, give --marks none"
     )]
     FleetingMarks { folder: PathBuf, reason: &'static str },
     /// Its message already holds its cause.
@@ -245,6 +246,15 @@ impl Home {
         if exists(&path)? { read_genesis(&path) } else { Err(HomeError::Missing(path)) }
     }
 
+    /// The timeline that the home has joined.
+    pub fn lineage(&self) -> Result<Lineage, HomeError> {
+        let path = self.0.join(LINEAGE_FILE);
+        load_lineage(&FsDisk::read_only(&self.0)).map_err(|error| match error {
+            BadFile::Io(error) => at(&path)(error),
+            damaged => invalid(&path)(damaged),
+        })
+    }
+
     /// The operator's choices.
     pub fn settings(&self) -> Result<Settings, HomeError> {
         let path = self.settings_file();
@@ -263,6 +273,7 @@ impl Home {
         let kept_all = genesis.name == DEVNET_NAME || self.is_upgraded()?;
         let mut config = Config::new(genesis, key, marrowgate_keyfile::generate().seed());
         (config.settings, config.restarts) = (settings.chain.clone(), self.restarts()?);
+        config.lineage = self.lineage()?;
         (config.latest_rules, config.has_started) = (crate::latest_rules(), self.has_started()?);
         config.settings.archive.get_or_insert(kept_all && settings.chain.keep_blocks.is_none());
         config.settings.cache_bytes = settings.chain.cache_bytes.min(most_cache_bytes());

@@ -6,15 +6,14 @@ mod backup;
 mod crash;
 mod home;
 mod memory;
+pub mod restart;
 mod runtime;
 mod settings;
 
 pub use assign::{BadAssignment, Profile, assign, genesis_params};
 pub use backup::{BackupError, Full, Verified, backup, forget, restore, trust_for_buckets, verify};
 pub use crash::{CRASH_NOTICE, CrashPoint, DEVNET_NAME};
-pub use home::{
-    DISK_FORMAT, Home, HomeError, HomeLock, RestartError, Signing, read_genesis, write_genesis,
-};
+pub use home::{DISK_FORMAT, Home, HomeError, HomeLock, Marks, read_genesis, write_genesis};
 pub use marrowgate_archive::Seal;
 pub use marrowgate_archive::backup::{Choices, Remote, Restored};
 pub use marrowgate_http::{
@@ -22,6 +21,7 @@ pub use marrowgate_http::{
 };
 pub use marrowgate_net::{BadEndpoint, BareLink, Endpoint, Greeting};
 pub use marrowgate_os::{now, raise_open_file_limit, stop_signal};
+pub use marrowgate_replica::LAST_RESORT;
 pub use marrowgate_store::{Contents, Manifest};
 pub use runtime::{NodeError, Options, run};
 pub use settings::{BackupSettings, PeerSettings, ProcessSettings, Settings};

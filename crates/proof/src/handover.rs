@@ -4,8 +4,8 @@
 //! comes to know them all. A final quorum of any *earlier* committee's keys could sign another future,
 //! so those who leave must destroy their keys.
 //!
-//! An emergency restart needs only a majority's keys. It is checked here like any handover, and the
-//! caller must also see to it that its user has accepted it.
+//! A restart needs no signature, and an emergency restart only a majority's. So the caller must see to it
+//! that its user has accepted each.
 
 use marrowgate_state::Proof;
 use marrowgate_types::{
@@ -52,6 +52,7 @@ fn proves_decisions(known: &Committees, handover: &Handover) -> bool {
     let proven = |it: &FinalDecision| proven_decision(&it.certificate, &it.proof);
     match &handover.warrant {
         Warrant::Final(it) => proven(it).as_ref() == Some(&handover.decision),
+        Warrant::Restart(_) => true,
         Warrant::Pledged(pledges) => pledges.previous.as_ref().is_none_or(|it| {
             let before = known.of(it.certificate.block.round);
             let led_to = before.zip(proven(it)).map(|(old, it)| old.after(&it.change));

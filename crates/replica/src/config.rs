@@ -1,15 +1,16 @@
 //! What a replica is started with.
 
 use std::sync::Arc;
-use std::{fmt, io};
 
 use marrowgate_archive as archive;
-use marrowgate_consensus::{Restarts, Signer};
+use marrowgate_consensus::Signer;
 use marrowgate_state::Options;
 use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
-use marrowgate_types::{Committees, Genesis, Rules, SecretKey, Timestamp};
+use marrowgate_types::{BlockRef, Committees, Genesis, Lineage, Rules, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use crate::Restarts;
 
 /// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
 pub type Endpoint = String;
@@ -34,30 +35,12 @@ pub struct Config {
     pub advertise: Option<Endpoint>,
     /// The operator's choices.
     pub settings: Settings,
-    /// Whether the operator vouches for the disk where too few other producers can.
-    ///
-    /// It lets a chain go on after most of its producers, or its only one, were restored from
-    /// copies. It is off because a copy may lack final blocks, which are then lost and may be
-    /// contradicted. Turn it on for one start, when the node says that it waits for witnesses who
-    /// will not come. See `journal/old-disks.md`. A follower then shows its disk without a peer's word.
-    pub trust_disk: bool,
-    /// Whether a producer that trusts its disk goes on though a follower proves later blocks.
-    ///
-    /// It ends a wait for a follower that will not or cannot give its blocks. It is off because those
-    /// blocks may be final, and are then lost. Turn it on for one start, on every restored producer,
-    /// once it is clear that they cannot be had. See `journal/restore.md`.
-    pub ignore_followers: bool,
-    /// Whether a producer that trusts its disk goes on even from block 0.
-    ///
-    /// It begins a chain long after its genesis, or begins it again. It is off because running nodes
-    /// with no blocks cannot know what a backup or a stopped node holds, nor who the producers have
-    /// become. Turn it on for one start, if the chain has never made a block or no copy of any is left.
-    /// See `journal/absence-proves-nothing.md`.
-    pub from_genesis: bool,
-    /// The emergency restarts that the operator has signed and accepted.
+    /// The timeline that the operator has [joined](crate::restart).
+    pub lineage: Lineage,
+    /// The last final block in this node's own continuous backup, if that can be read.
+    pub backed_up: Option<BlockRef>,
+    /// The emergency restarts of earlier releases that the operator has signed and accepted.
     pub restarts: Restarts,
-    /// Where those are saved when a peer shows this producer a restart. Only a running node has one.
-    pub restarts_file: Option<Arc<dyn RestartsFile>>,
     /// Where a producer marks its votes outside its disk, to notice when that is rolled back.
     pub marks: Vec<MarkPlace>,
     /// Whether a release that kept no such marks has started in this home. A vote record that has
@@ -77,12 +60,6 @@ pub struct Config {
     pub rules: Rules,
     /// The latest rules that it has. Only tests differ in this from the program that they run.
     pub latest_rules: Rules,
-}
-
-/// The place, outside the node's disk, where its [`Restarts`] are kept.
-pub trait RestartsFile: fmt::Debug + Send + Sync {
-    /// Makes them durable, in place of the earlier ones.
-    fn save(&self, restarts: &Restarts) -> io::Result<()>;
 }
 
 impl Config {
@@ -107,7 +84,8 @@ impl Config {
             now,
             marks: &self.marks,
             has_started: self.has_started,
-            trust_disk: self.trust_disk,
+            timeline: self.lineage.timeline(),
+            is_behind_backup: false,
             recognise_copies: self.settings.recognise_copies,
         }
     }
@@ -134,6 +112,7 @@ impl Config {
         archive::backup::Setup {
             key: Some(self.key.address()),
             genesis: self.genesis.clone(),
+            lineage: self.lineage.clone(),
             archive: self.archive_options(),
             state: Options { cache_bytes, pack_bytes: self.pack_bytes, ..Options::default() },
             checks_signatures: self.sign_votes,
@@ -152,11 +131,9 @@ impl Config {
             remembered: vec![],
             advertise: None,
             settings,
-            trust_disk: false,
-            ignore_followers: false,
-            from_genesis: false,
+            lineage: Lineage::default(),
+            backed_up: None,
             restarts: Restarts::default(),
-            restarts_file: None,
             marks: vec![],
             has_started: false,
             sign_votes: true,

@@ -4,7 +4,9 @@ use marrowgate_consensus::OwnKeyInUse;
 use marrowgate_disk::DiskError;
 use marrowgate_ledger::{BadHandover, Fault};
 use marrowgate_state::StateError;
-use marrowgate_types::{BadCertificate, BadWarrant, BlockHash, Hash, Height, Nonce, Rules};
+use marrowgate_types::{
+    BadCertificate, BadWarrant, BlockHash, Hash, Height, Nonce, Rules, Timeline,
+};
 
 use crate::{LogError, MAX_MESSAGE_BYTES, StoreError};
 
@@ -44,10 +46,20 @@ pub enum Halt {
     LacksRules { rules: Rules, release: String },
     #[error(
         "a majority of the producers has restarted the chain without the others, in epoch {epoch}. \
-         No node follows that unasked: get its hash and its pledges from operators whom you trust, run \
-         `marrowgate chain restart accept`, and start this node again"
+         No node follows that unasked: get its hash from operators whom you trust, run `marrowgate chain \
+         restart accept`, and start this node again. If it still stops, move its data folder aside"
     )]
     Restarted { epoch: u64 },
+    #[error(
+        "this node's data is of timeline {data}, and does not fit timeline {joined}, which its home has \
+         joined. Ask the other operators which stands, and run `marrowgate chain restart join` with that hash"
+    )]
+    OtherTimeline { data: Timeline, joined: Timeline },
+    #[error(
+        "this producer has signed an emergency restart under an earlier release, and may not vote. Finish \
+         that restart with that release, or make a new one with `marrowgate chain restart card`"
+    )]
+    Pledged,
     #[error(
         "a peer had shown this node another change for epoch {epoch} than its own final blocks have \
          decided, from a branch that a restore has given up. Start it again, and it goes on"
@@ -135,7 +147,7 @@ impl BadMessage {
         matches!(
             self,
             Self::Misplaced(_)
-                | Self::Certificate(BadCertificate::UnknownEpoch(_))
+                | Self::Certificate(BadCertificate::UnknownEpoch(_) | BadCertificate::Discarded)
                 | Self::Handover(BadHandover::Warrant(
                     _,
                     BadWarrant::Certificate(BadCertificate::UnknownEpoch(_))

@@ -1,6 +1,6 @@
 //! What goes into a replica, and what comes out.
 
-use marrowgate_types::{Peer, Transaction};
+use marrowgate_types::{Peer, TimelineTag, Transaction};
 
 use crate::{Done, Endpoint, Halt, Job, Message, Pace, Packet, Refusal, Update};
 
@@ -23,6 +23,8 @@ pub enum Event {
     },
     /// The driver has learnt that the other producers listen here.
     Addresses(Vec<Endpoint>),
+    /// A node that says it is on another timeline was refused a link.
+    OtherTimeline(TimelineTag),
     /// A link is down.
     Disconnected {
         /// Who was at the other end.

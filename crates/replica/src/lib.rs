@@ -20,6 +20,7 @@
 //! | `freshness` | how old this node's knowledge may be, whether it is ready, and the common time |
 //! | `health` | how each producer is doing |
 //! | `producer` | drives consensus, saves votes and builds blocks |
+//! | [`restart`] | what operators do to stopped nodes to begin a new timeline |
 //! | `replica` | the router, with one file for each part that it lends to |
 
 mod chain;
@@ -33,10 +34,12 @@ mod io;
 mod job;
 mod limits;
 mod overlay;
+mod past;
 mod peers;
 mod pool;
 mod producer;
 mod replica;
+pub mod restart;
 mod sample;
 mod stages;
 mod succession;
@@ -47,8 +50,8 @@ mod time;
 mod view;
 mod wire;
 
-pub use config::{Config, Endpoint, RestartsFile, Settings};
-pub use emergency::{BadPledges, SignedPledge, Stopped};
+pub use config::{Config, Endpoint, Settings};
+pub use emergency::Restarts;
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Event};
 pub use job::{Done, Job, JobKind, Queue};
@@ -57,7 +60,7 @@ pub use marrowgate_archive::{
     ArchiveMessage, BlockStore, Holding, Holdings, Item, Lookup, Need, Report as HistoryReport,
     Seal, Supply, has_pieces,
 };
-pub use marrowgate_consensus::{CannotPledge, Hindrance, Restarts, RivalAccepted};
+pub use marrowgate_consensus::{Hindrance, LAST_RESORT};
 pub use marrowgate_store::{
     BlockLog, Branch, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary,
     create_producer, trust,

@@ -8,22 +8,17 @@
 //! saves it ahead of its next vote record. It saves all earlier ones with it, since it must know its seat and
 //! its colleagues to mend a damaged state.
 //!
-//! A handover proves that a change was final, but not that its branch still stands. A producer that has
-//! *gone back* to an old disk on its operator's word may have given that change up. So from then on it leaves
-//! an epoch only by its own blocks, or at the word of a colleague, or of a newcomer among its seeds. One whose
-//! blocks are becoming final takes nobody's word, since it may have joined after the others went back.
+//! Only its operator changes a node's timeline, so it takes a restart from its [`Config`] alone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Proposal, READY_MS, State};
-use marrowgate_store::{
-    LogError, load_going_back, load_handovers, load_overruling, save_handovers,
-};
+use marrowgate_store::{load_handovers, save_handovers};
 use marrowgate_types::{
     Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committee, Committees,
-    Conditions, Decision, Handover, Hash, Height, Nonce, Round, Transaction, encode,
+    Conditions, Decision, Handover, Hash, Height, Lineage, Nonce, Round, Transaction, encode,
 };
 
 use crate::chain::tree::Tree;
@@ -48,10 +43,6 @@ pub(crate) struct Succession {
     /// For each open proposal, the height at which this node last said that it is ready.
     declared: BTreeMap<Hash, Height>,
     declarations: u64,
-    /// The epoch in which this node last went on by its operator's word.
-    pub(crate) gone_back_to: Option<u64>,
-    /// A restart that a peer has shown to have taken the place of a change which this disk holds.
-    overruling: Option<Arc<Handover>>,
     /// Where producers were last reached, for the day on which this node changes its role.
     pub(crate) met: BTreeMap<Peer, Endpoint>,
 }
@@ -75,27 +66,56 @@ pub(crate) fn has_had_seat(committees: &Committees, peer: Peer) -> bool {
     committees.key(peer).is_some_and(|key| committees.latest().roster().contains(&key))
 }
 
+/// The committees up to the restart with which `lineage` ends.
+pub(crate) fn committees_of(config: &Config, lineage: &Lineage) -> Committees {
+    let founders = Committees::new(&config.genesis);
+    lineage.handovers().iter().fold(founders, |known, it| known.after(it))
+}
+
+fn check_rules(config: &Config, handover: &Handover) -> Result<(), Halt> {
+    match &handover.decision.change {
+        Change::Rules { rules, release } if *rules > config.latest_rules => {
+            Err(Halt::LacksRules { rules: *rules, release: release.clone() })
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Succession {
     pub(crate) fn open(config: &Config, disk: &dyn Disk, tree: &Tree) -> Result<Self, Halt> {
+        let (handovers, timeline) = (config.lineage.handovers(), config.lineage.timeline());
+        handovers.iter().try_for_each(|it| check_rules(config, it))?;
         let mut this = Self {
-            committees: Committees::new(&config.genesis),
-            handovers: Vec::new(),
+            committees: committees_of(config, &config.lineage),
+            handovers: handovers.into(),
             run: Hash::of(&encode(&("run", config.entropy))),
             searched: Default::default(),
             declared: BTreeMap::new(),
             declarations: 0,
-            gone_back_to: load_going_back(disk)?,
-            overruling: load_overruling(disk)?,
             met: BTreeMap::new(),
         };
-        // These go first, since a restart takes the place of a change that its signers had not seen.
-        this.take(config, config.restarts.handovers().iter().cloned())?;
-        this.take_after(0, config, &tree.trunk.confirmed().state)?;
-        // It may have voted on a block that it had yet to see confirmed.
-        let logged =
-            tree.upward().into_iter().filter_map(|it| tree.get(it)?.block.handover.clone());
-        this.take(config, logged.map(Arc::from))?;
+        let state = &tree.trunk.confirmed().state;
+        if timeline.is_first() {
+            // These go first, since a restart takes the place of a change that its signers had not seen.
+            this.take(config, config.restarts.handovers().iter().cloned())?;
+        }
+        this.take_after(0, config, state)?;
+        // It may have voted on a block that it had yet to see confirmed. The log may also hold blocks of
+        // an earlier timeline.
+        for logged in
+            tree.upward().into_iter().filter_map(|it| tree.get(it)?.block.handover.clone())
+        {
+            if timeline.is_first()
+                || state.decision(logged.epoch())?.as_ref() == Some(&logged.decision)
+            {
+                this.take(config, [Arc::from(logged)])?;
+            }
+        }
         let mut saved = load_handovers(disk)?;
+        if Lineage::of(&saved).timeline() != timeline {
+            saved.clear();
+        }
+        // An earlier release may have saved the handovers of a branch that it then lost.
         let is_given_up = |it: &Arc<Handover>| {
             let Tip { block: ours, state, .. } = tree.trunk.finalized();
             let Some(decided) = it.final_decision().map(|it| it.certificate.block) else {
@@ -106,13 +126,7 @@ impl Succession {
             }
             Ok::<_, Halt>(match state.decision(it.epoch())? {
                 Some(own) => own != it.decision,
-                None if decided.round <= ours.round => true,
-                // Whoever gives later blocks up also gives up the changes that those decided.
-                None => {
-                    config.ignore_followers
-                        && it.epoch() > this.committees.latest().epoch()
-                        && !tree.knows(decided.hash)
-                }
+                None => decided.round <= ours.round,
             })
         };
         let given_up = saved.iter().map(is_given_up).collect::<Result<Vec<_>, _>>()?;
@@ -138,7 +152,7 @@ impl Succession {
         self.handovers.last()
     }
 
-    /// What made the last change final, unless that was an emergency restart.
+    /// What made the last change final, unless that was a restart.
     pub(crate) fn last_certificate(&self) -> Option<Arc<Certificate>> {
         Some(Arc::new(self.latest()?.final_decision()?.certificate.clone()))
     }
@@ -152,46 +166,28 @@ impl Succession {
         self.handovers.iter().find(|it| it.decision.run == Some(self.run)).map(|it| it.epoch())
     }
 
-    /// The overruling restart, if it begins `epoch`, that is the next, and the operator has accepted it.
-    fn accepted_restart(&self, config: &Config, epoch: u64) -> Option<Arc<Handover>> {
-        self.overruling.clone().filter(|it| {
-            [it.epoch(), self.committees.latest().epoch() + 1] == [epoch; 2]
-                && config.restarts.has_accepted(self.committees.after(it).latest().hash())
-        })
-    }
-
     /// Takes handovers that have been checked, in order. It stops the node at one whose rules it lacks,
-    /// and at a restart that its operator has not accepted.
+    /// and at an emergency restart that its operator has not accepted.
     pub(crate) fn take(
         &mut self,
         config: &Config,
         handovers: impl IntoIterator<Item = Arc<Handover>>,
     ) -> Result<(), Halt> {
         for handover in handovers {
-            let overruling = self.accepted_restart(config, handover.epoch());
-            let handover = overruling.filter(|_| handover.pledges().is_none()).unwrap_or(handover);
-            let (epoch, Decision { change, .. }) = (handover.epoch(), &handover.decision);
+            let epoch = handover.epoch();
             if self.committees.is_overruled_by(&handover) {
                 return Err(Halt::Restarted { epoch });
             }
-            if epoch != self.committees.latest().epoch() + 1 {
+            if epoch != self.committees.latest().epoch() + 1 || handover.restart().is_some() {
                 continue;
             }
-            if let Change::Rules { rules, release } = change
-                && *rules > config.latest_rules
-            {
-                return Err(Halt::LacksRules { rules: *rules, release: release.clone() });
-            }
+            check_rules(config, &handover)?;
             let next = self.committees.after(&handover);
-            let committee = next.latest().clone();
-            if committee.is_restart() && !config.restarts.has_accepted(committee.hash()) {
+            if next.latest().is_restart() && !config.restarts.has_accepted(next.latest().hash()) {
                 return Err(Halt::Restarted { epoch });
             }
             self.committees = next;
             self.handovers.push(handover);
-            if committee.is_restart() && committee.id_of(config.key.address()).is_some() {
-                self.bind(config)?;
-            }
         }
         Ok(())
     }
@@ -202,20 +198,17 @@ impl Succession {
             .try_for_each(|epoch| self.take(config, state.handover(epoch)?.map(Arc::new)))
     }
 
-    /// Binds this producer to the restart that it has just taken, if its operator gave only the hash.
-    /// Otherwise it could vote in a rival too, once that is accepted or the disk is lost.
-    fn bind(&self, config: &Config) -> Result<(), Halt> {
-        let is_bound = self.handovers.len() <= config.restarts.handovers().len();
-        let Some(file) = config.restarts_file.as_ref().filter(|_| !is_bound) else { return Ok(()) };
-        let mut restarts = config.restarts.clone();
-        restarts.bind(&self.handovers).expect("those that it was bound to were taken first");
-        Ok(file.save(&restarts).map_err(LogError::io("restarts"))?)
-    }
-
     /// Takes in what the chain's final blocks have decided.
     pub(crate) fn follow(&mut self, config: &Config, tree: &Tree) -> Result<(), Halt> {
         // A state that has just been mended could not be read at the start.
         self.take_after(self.committees.latest().epoch(), config, &tree.trunk.confirmed().state)?;
+        let (data, joined) = (
+            tree.trunk.confirmed().state.epoch().committee.timeline(),
+            self.committees.latest().timeline(),
+        );
+        if data != joined && !config.lineage.includes(data) {
+            return Err(Halt::OtherTimeline { data, joined });
+        }
         // One that knows the change whose place a restart took may get the restart's block first.
         let ours = &tree.trunk.confirmed().state.epoch().committee;
         let known = self.committees.of(Round::first_of(ours.epoch()));
@@ -227,7 +220,7 @@ impl Succession {
             && let Some(certificate) = certificate
             && let Some(own) = state.prove_decision(certificate)?
         {
-            let shown = self.handover(own.epoch()).filter(|it| it.pledges().is_none());
+            let shown = self.handover(own.epoch()).filter(|it| it.final_decision().is_some());
             if shown.is_some_and(|it| it.decision != own.decision) {
                 return Err(Halt::GivenUpChange { epoch: own.epoch() });
             }
@@ -255,10 +248,10 @@ impl Succession {
     ///
     /// A producer's word is believed, so it shows only what it holds. A follower shows no more than that to
     /// a producer, since only its own blocks tell whether they are on one branch. The exception is a producer
-    /// that seeks the chain, which must be able to check every offer.
+    /// that seeks the chain, which must be able to check every certificate.
     ///
-    /// After a conflict either branch may be the lost one. So the peer is shown none, unless it seeks the
-    /// chain and must not go on in ignorance, or this node `is_making_blocks`, which shows that its own stands.
+    /// After a conflict either branch may be the lost one. So the peer is shown none, unless this node
+    /// `is_making_blocks`, which shows that its own stands.
     pub(crate) fn show(
         &self,
         io: &mut Io<'_>,
@@ -284,8 +277,7 @@ impl Succession {
             epoch -= u64::from(is_restart && !link.status.is_restarted);
             let knows_less =
                 epoch < shown as u64 || epoch == latest && is_handing_over && settled.is_some();
-            let may_mislead =
-                link.is_on_other_branch && !link.status.seeks_chain && !is_making_blocks;
+            let may_mislead = link.is_on_other_branch && !is_making_blocks;
             if link.wants_handovers
                 && knows_less
                 && link.comparisons == 0

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use marrowgate_consensus::Hindrance;
 use marrowgate_ledger::State;
-use marrowgate_types::{BlockRef, Certificate, Epoch, Height, ProducerId, Round, Vote};
+use marrowgate_types::{BlockRef, Certificate, Epoch, Height, ProducerId, Round, Timeline, Vote};
 
 use crate::{AsOf, Branch, Endpoint, LoggedBlock, Peer, StageTimes, WaitStage};
 
@@ -65,6 +65,10 @@ pub struct View {
     pub log_start: Height,
     /// Which history those belong to. What was derived from the blocks of another is void.
     pub branch: Branch,
+    /// The timeline that it has joined.
+    pub timeline: Timeline,
+    /// How many other timelines it has met since it started.
+    pub other_timelines: usize,
     /// What its followers may show already. It passes a block on before it has run and saved it.
     pub passed_on: PassedOn,
     /// How each producer of the current epoch is doing, by id.

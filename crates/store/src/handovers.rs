@@ -4,25 +4,23 @@
 //! leave every producer with such a record, and none with the handover that explains it. Nor would one whose state
 //! is damaged know who its colleagues are.
 //!
-//! A second file names the last epoch in which the producer went on by its operator's word. A third holds
-//! the certificates of final blocks that the node has been shown and lacks, and a fourth an emergency
-//! restart that has taken the place of a change on this disk.
+//! A second file lists the rival timelines that the node has met, for its next restart card.
 
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use marrowgate_disk::{Disk, Format, load_record, save_record};
-use marrowgate_types::{Certificate, Handover, encode};
+use marrowgate_types::{Handover, TimelineTag, encode};
 
 use crate::{LogError, StoreError, intact};
 
 const NAME: &str = "handovers";
 const FORMAT: Format = Format { magic: *b"MGHO", version: 1 };
-const GOING_BACK: &str = "gone-back";
-const GOING_BACK_FORMAT: Format = Format { magic: *b"MGGB", version: 1 };
-const OFFERS: &str = "offers";
-const OFFERS_FORMAT: Format = Format { magic: *b"MGOF", version: 1 };
-const OVERRULING: &str = "overruling";
+/// Releases 0.4.0 and 0.5.0 left this file on a producer that went on from an old disk.
+const GONE_BACK: &str = "gone-back";
+const MET: &str = "other-timelines";
+/// What counts only on the timeline on which it was written. The last two are of 0.5.0.
+const OF_ONE_TIMELINE: [&str; 5] = [NAME, GONE_BACK, MET, "offers", "overruling"];
 
 /// Makes `handovers` durable, in place of any earlier ones.
 pub fn save_handovers(disk: &dyn Disk, handovers: &[Arc<Handover>]) -> Result<(), StoreError> {
@@ -34,34 +32,29 @@ pub fn load_handovers(disk: &dyn Disk) -> Result<Vec<Arc<Handover>>, StoreError>
     Ok(load(disk, NAME, FORMAT)?.unwrap_or_default())
 }
 
-/// Saves that this producer has gone on in `epoch` by its operator's word.
-pub fn save_going_back(disk: &dyn Disk, epoch: u64) -> Result<(), StoreError> {
-    Ok(save_record(disk, GOING_BACK, GOING_BACK_FORMAT, &encode(&epoch))?)
+/// Whether an earlier release has discarded blocks here, without beginning a new timeline.
+pub fn has_gone_back(disk: &dyn Disk) -> Result<bool, StoreError> {
+    Ok(disk.list().map_err(LogError::io(GONE_BACK))?.iter().any(|name| name == GONE_BACK))
 }
 
-/// The last such epoch, unless the file is damaged or cannot be read.
-pub fn load_going_back(disk: &dyn Disk) -> Result<Option<u64>, StoreError> {
-    load(disk, GOING_BACK, GOING_BACK_FORMAT)
+/// Saves the rival timelines that this node has `met`.
+pub fn save_met(disk: &dyn Disk, met: &[TimelineTag]) -> Result<(), StoreError> {
+    Ok(save_record(disk, MET, FORMAT, &encode(met))?)
 }
 
-/// Makes `offers` durable, in place of any earlier ones.
-pub fn save_offers(disk: &dyn Disk, offers: &[Arc<Certificate>]) -> Result<(), StoreError> {
-    Ok(save_record(disk, OFFERS, OFFERS_FORMAT, &encode(offers))?)
+/// Those timelines, unless the file is damaged or cannot be read.
+pub fn load_met(disk: &dyn Disk) -> Result<Vec<TimelineTag>, StoreError> {
+    Ok(load(disk, MET, FORMAT)?.unwrap_or_default())
 }
 
-/// The saved offers. There are none if the file is damaged or cannot be read.
-pub fn load_offers(disk: &dyn Disk) -> Result<Vec<Arc<Certificate>>, StoreError> {
-    Ok(load(disk, OFFERS, OFFERS_FORMAT)?.unwrap_or_default())
-}
-
-/// Saves a verified `restart` that has taken the place of a change which this disk holds.
-pub fn save_overruling(disk: &dyn Disk, restart: &Handover) -> Result<(), StoreError> {
-    Ok(save_record(disk, OVERRULING, FORMAT, &encode(restart))?)
-}
-
-/// That restart, unless the file is damaged or cannot be read.
-pub fn load_overruling(disk: &dyn Disk) -> Result<Option<Arc<Handover>>, StoreError> {
-    load(disk, OVERRULING, FORMAT)
+/// Removes what the node has learnt of the timeline that it is leaving.
+pub fn leave_timeline(disk: &dyn Disk) -> Result<(), StoreError> {
+    for name in disk.list().map_err(LogError::io(NAME))? {
+        if OF_ONE_TIMELINE.contains(&name.as_str()) {
+            disk.remove(&name).map_err(LogError::io(&name))?;
+        }
+    }
+    Ok(())
 }
 
 fn load<T: BorshDeserialize>(

@@ -7,6 +7,7 @@
 //! No sign proves that a disk is the latest. When a whole machine is rolled back, its disk is
 //! judged sound, and only the other producers can show that it is not.
 
+mod card;
 mod claim;
 mod mark;
 #[cfg(test)]
@@ -17,12 +18,13 @@ use std::sync::Arc;
 
 use marrowgate_consensus::Record;
 use marrowgate_disk::{COPY_MARK, Disk};
-use marrowgate_types::{Address, BlockRef, Genesis, Hash, Timestamp, encode};
+use marrowgate_types::{Address, BlockRef, Genesis, Hash, Timeline, Timestamp, encode};
 
+pub use self::card::{SavedCard, begin_timeline, draw_card, saved_card, void_card};
 use self::claim::Claim;
 pub(crate) use self::mark::Era;
 use self::mark::Marks;
-pub use self::mark::{MarkPlace, Marked};
+pub use self::mark::{MarkPlace, expect_no_mark};
 use crate::votes::{self, Saved, VoteFile};
 use crate::{LogError, StoreError};
 
@@ -35,7 +37,8 @@ pub const FIRST_START_MS: u64 = 2 * 3_600_000;
 pub enum Trust {
     /// Nothing shows that it is old.
     Sound,
-    /// It cannot be told from a copy. Its producer votes once every other has answered.
+    /// Its record cannot show that it is no copy, as none of 0.1.0 can. Its producer votes once every other
+    /// has answered.
     Unproven,
     /// Its log has lost this block, which its producer is locked on. It answers as little as a copy
     /// does until it has the block again. Its record is sound, or says that it is unproven.
@@ -57,10 +60,12 @@ pub enum Sign {
     RolledBack,
     /// Its producer has never voted, and the genesis is [long past](FIRST_START_MS).
     LateStart,
-    /// Its log has lost a locked block, and the operator's word has dropped the lock.
-    LostBlock,
-    /// It is [unproven](Trust::Unproven), and its operator will not wait for the proof.
-    Unproven,
+    /// The mark that would show a rollback is gone.
+    MarkGone,
+    /// Its node's own continuous backup has later blocks.
+    BehindBackup,
+    /// Its votes are of another timeline.
+    OtherTimeline,
     /// An earlier start found one of these, and its recovery has not ended.
     Remembered,
 }
@@ -76,11 +81,17 @@ impl fmt::Display for Sign {
             }
             Self::LateStart => {
                 "the data has no vote though the genesis is over two hours old, and may be a copy \
-                 from before the chain began (if the chain has never made a block, start the producers \
-                 once with --trust-disk --from-genesis)"
+                 from before the chain began"
             }
-            Self::LostBlock => "the log has lost a block that this producer voted for",
-            Self::Unproven => "the data cannot be told from a copy or a snapshot",
+            Self::MarkGone => {
+                "the mark of this producer's votes is gone from its folder of marks, so its data may \
+                 be a snapshot (always give --marks the same folder, on a volume that lasts)"
+            }
+            Self::BehindBackup => {
+                "this node's continuous backup holds later final blocks than its data (`marrowgate \
+                 restore` that backup)"
+            }
+            Self::OtherTimeline => "the data has only votes of another timeline",
             Self::Remembered => "an earlier start found that the data is old",
         })
     }
@@ -99,8 +110,10 @@ pub struct Start<'a> {
     pub marks: &'a [MarkPlace],
     /// Whether a release before disk format 4, which kept no marks, has started in this home.
     pub has_started: bool,
-    /// Whether the operator vouches for the disk.
-    pub trust_disk: bool,
+    /// The timeline that the node has joined.
+    pub timeline: Timeline,
+    /// Whether the node's own continuous backup has later blocks than this disk.
+    pub is_behind_backup: bool,
     /// Whether data in new files is taken for a copy.
     pub recognise_copies: bool,
 }
@@ -113,14 +126,20 @@ pub struct Votes {
 }
 
 impl Votes {
-    /// What the marks showed at the start.
-    pub fn marked(&self) -> Marked {
-        self.marks.latest()
+    /// Opens both, and returns the last record, if there is one.
+    fn open(disk: &Arc<dyn Disk>, start: &Start<'_>) -> Result<(Self, Option<Saved>), StoreError> {
+        let (file, saved) = VoteFile::open(disk.clone(), start.genesis, start.timeline)?;
+        Ok((Self { file, marks: read_marks(disk, start)? }, saved))
     }
 
-    /// Has later marks say that so many keys have ever had a seat.
-    pub fn set_roster(&mut self, keys: usize) {
-        self.marks.roster = keys.try_into().unwrap_or(u16::MAX);
+    /// Makes every earlier mark void, once the next is written.
+    fn begin_era(&mut self, now: Timestamp) {
+        self.file.era = self.marks.era_after(self.file.era, now);
+    }
+
+    /// The last epoch in which the marks showed a vote at the start.
+    pub fn marked_epoch(&self) -> u64 {
+        self.marks.epoch()
     }
 
     /// Makes `record` durable. The marks follow, so a crash never leaves one ahead of the record.
@@ -147,57 +166,47 @@ pub fn judge_producer(
     start: &Start<'_>,
     lost: impl Fn(&BlockRef) -> bool,
 ) -> Result<ProducerDisk, StoreError> {
-    let (mut file, saved) = VoteFile::open(disk.clone(), start.genesis)?;
-    let owner = Hash::of(&encode(&(start.genesis.hash(), start.key)));
-    let marks = Marks::read(disk, start.marks, owner)?;
+    let (mut votes, saved) = Votes::open(disk, start)?;
     let Some(saved) = saved else {
-        if file.is_readable() {
+        if votes.file.is_readable() {
             remove_copy_mark(&**disk)?;
         }
-        file.era = marks.era_after(file.era, start.now);
-        let votes = Votes { file, marks };
+        votes.begin_era(start.now);
         return Ok(ProducerDisk { trust: Trust::Old(Sign::Empty), record: None, votes });
     };
-    let is_rolled_back = marks.are_ahead_of(file.era, &saved.record);
+    let is_rolled_back = votes.marks.are_ahead_of(votes.file.era, &saved.record);
+    let is_foreign = saved.timeline != start.timeline;
     let (mut trust, mut record) = match find_sign(&**disk, start, &saved, is_rolled_back)? {
+        _ if is_foreign => (Trust::Old(Sign::OtherTimeline), Record::first().copied()),
         Some(sign) => (Trust::Old(sign), saved.record.clone().copied()),
         None if saved.is_proven => (Trust::Sound, saved.record.clone()),
         None => (Trust::Unproven, saved.record.clone().unproven()),
     };
-    if record.is_behind() || start.trust_disk {
-        file.era = marks.era_after(file.era, start.now);
-    }
     // The verdict is saved in one step, since any write to the file changes its times.
-    if saved.differs_from(&record) {
-        file.replace(&record)?;
+    if is_foreign || saved.differs_from(&record) {
+        votes.file.replace(&record)?;
     }
     remove_copy_mark(&**disk)?;
 
-    // This doubt need not be saved here, since no mark is written before a record that carries it. So
-    // a command that only looks, and was given the wrong folder of marks, leaves the disk sound.
-    if trust == Trust::Sound && marks.is_lost {
-        tracing::warn!(
-            "the mark of this producer's votes is gone from its folder of marks, so its data cannot \
-             be told from a snapshot. Always give --marks the same folder, on a volume that lasts"
-        );
-        (trust, record) = (Trust::Unproven, record.unproven());
+    // This doubt need not be saved here, since no mark is written before a recovery has ended. So a
+    // start with the wrong folder of marks leaves the disk sound.
+    if !record.is_behind() && votes.marks.is_kept && !votes.marks.has_outside {
+        (trust, record) = (Trust::Old(Sign::MarkGone), record.copied());
     }
-    // The operator's word ends a wait, and proves nothing. So it first looks for later blocks.
-    if trust == Trust::Unproven && start.trust_disk {
-        (trust, record) = (Trust::Old(Sign::Unproven), record.copied());
+    if record.is_behind() {
+        votes.begin_era(start.now);
     }
 
-    // Its locks keep it safe, and any peer that has the block can give it back. So a lost block
-    // costs the producer its vote only where the operator has the lock dropped.
-    let lost_lock = record.locks().filter(&lost).max_by_key(|block| block.round);
-    if start.trust_disk {
-        record = record.without(lost);
-    }
+    // Its locks keep it safe, and any peer that has the block can give it back.
+    let lost_lock = record.locks().filter(lost).max_by_key(|block| block.round);
     if let (Trust::Sound | Trust::Unproven, Some(block)) = (trust, lost_lock) {
-        trust =
-            if start.trust_disk { Trust::Old(Sign::LostBlock) } else { Trust::LacksBlock(block) };
+        trust = Trust::LacksBlock(block);
     }
-    Ok(ProducerDisk { trust, record: Some(record), votes: Votes { file, marks } })
+    Ok(ProducerDisk { trust, record: Some(record), votes })
+}
+
+fn read_marks(disk: &Arc<dyn Disk>, start: &Start<'_>) -> Result<Marks, StoreError> {
+    Marks::read(disk, start.marks, Hash::of(&encode(&(start.genesis.hash(), start.key))))
 }
 
 fn find_sign(
@@ -217,6 +226,7 @@ fn find_sign(
         (is_marked_as_copy(disk)?, Sign::Marked),
         (has_moved && start.recognise_copies, Sign::Moved),
         (is_rolled_back, Sign::RolledBack),
+        (start.is_behind_backup, Sign::BehindBackup),
         (is_late && !record.may_have_voted(), Sign::LateStart),
         (record.is_behind(), Sign::Remembered),
     ];

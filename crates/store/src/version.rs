@@ -11,15 +11,17 @@ pub struct Version(pub(crate) u32);
 
 impl Version {
     pub(crate) const FIRST: Self = Self(1);
+    /// That of a later timeline than the first, whatever its rules.
+    pub const TIMELINES: Self = Self(6);
 
     /// The version that a block or a state of these `rules` calls for.
     pub fn of(rules: Rules) -> Self {
         if rules <= Rules::FOURTH { Self::FIRST } else { Self(rules.number().into()) }
     }
 
-    /// Those that this release reads, in order and with repeats.
+    /// Those that this release reads, with repeats.
     pub(crate) fn known() -> impl Iterator<Item = Self> {
-        Rules::ALL.iter().copied().map(Self::of)
+        Rules::ALL.iter().copied().map(Self::of).chain([Self::TIMELINES])
     }
 
     pub(crate) fn latest() -> Self {

@@ -18,7 +18,7 @@ use marrowgate_consensus::Record;
 use marrowgate_disk::{
     Disk, Format, Identity, RecordReader, RecordWriter, Scanned, save_record, save_record_with,
 };
-use marrowgate_types::{BlockHash, Genesis, encode};
+use marrowgate_types::{BlockHash, Genesis, Timeline, encode};
 
 use crate::segments::ASIDE;
 use crate::trust::{Era, remove_copy_mark};
@@ -36,19 +36,24 @@ struct Origin {
     file: Option<Identity>,
     is_proven: bool,
     era: Era,
+    /// Unless it is the first, it follows the other fields.
+    #[borsh(skip)]
+    timeline: Timeline,
 }
 
 impl Origin {
     fn of(record: &Record, file: Option<Identity>, era: Era) -> Self {
-        Self { file, is_proven: !record.is_unproven(), era }
+        Self { file, is_proven: !record.is_unproven(), era, timeline: Timeline::FIRST }
     }
 
     /// Disk format 3 has no era, format 2 just the file or nothing, and format 1 nothing.
     fn decode(bytes: &[u8]) -> Self {
+        if let Ok((origin, timeline)) = borsh::from_slice(bytes) {
+            return Self { timeline, ..origin };
+        }
         let earlier = borsh::from_slice(bytes).map(|file| (Some(file), true));
         let earlier = earlier.or_else(|_| borsh::from_slice(bytes));
-        let earlier =
-            earlier.map(|(file, is_proven)| Self { file, is_proven, era: Era::default() });
+        let earlier = earlier.map(|(file, is_proven)| Self { file, is_proven, ..Self::default() });
         earlier.or_else(|_| borsh::from_slice(bytes)).unwrap_or_default()
     }
 }
@@ -121,8 +126,14 @@ fn is_younger_than_its_votes(reader: &RecordReader, genesis: &Genesis) -> Result
     Ok(reader.time_in_use()?.is_some_and(|time| time < least))
 }
 
-fn stored(genesis: BlockHash, record: &Record, file: Identity, era: Era) -> Vec<u8> {
-    encode(&(genesis, record, Origin::of(record, Some(file), era)))
+fn stored(
+    (genesis, timeline): (BlockHash, Timeline),
+    record: &Record,
+    file: Identity,
+    era: Era,
+) -> Vec<u8> {
+    let stored = (genesis, record, Origin::of(record, Some(file), era));
+    if timeline.is_first() { encode(&stored) } else { encode(&(stored, timeline)) }
 }
 
 /// The record that a start finds.
@@ -135,6 +146,8 @@ pub(crate) struct Saved {
     pub(crate) was_written_at_once: bool,
     /// Whether it was saved as [proven](Record::unproven).
     pub(crate) is_proven: bool,
+    /// The timeline of its votes.
+    pub(crate) timeline: Timeline,
 }
 
 impl Saved {
@@ -150,7 +163,8 @@ impl Saved {
 #[derive(Debug)]
 pub(crate) struct VoteFile {
     disk: Arc<dyn Disk>,
-    genesis: BlockHash,
+    /// The genesis and the timeline of the records to come.
+    history: (BlockHash, Timeline),
     /// It is saved with each record.
     pub(crate) era: Era,
     /// `None` while the file is one that could not be read, or is yet to be replaced.
@@ -162,6 +176,7 @@ impl VoteFile {
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
         chain: &Genesis,
+        timeline: Timeline,
     ) -> Result<(Self, Option<Saved>), StoreError> {
         let (last, is_readable) = match last_saved(&*disk, chain) {
             Err(StoreError::Log(error)) if error.is_unreadable() => {
@@ -171,14 +186,15 @@ impl VoteFile {
             last => (last?, true),
         };
         let (mut saved, era) = (None, last.as_ref().map(|it| it.1.era).unwrap_or_default());
-        if let Some((record, Origin { file, is_proven, .. })) = last {
+        if let Some((record, Origin { file, is_proven, timeline, .. })) = last {
             let reader = RecordReader::open(&*disk, NAME, FORMAT)?;
             let identity = reader.identity()?;
             let was_written_at_once = file.is_none() && is_younger_than_its_votes(&reader, chain)?;
             let is_in_its_file = file.map(|file| file == identity);
-            saved = Some(Saved { record, is_in_its_file, was_written_at_once, is_proven });
+            saved =
+                Some(Saved { record, is_in_its_file, was_written_at_once, is_proven, timeline });
         }
-        let mut file = Self { disk, genesis: chain.hash(), era, writer: None };
+        let mut file = Self { disk, history: (chain.hash(), timeline), era, writer: None };
         // Opening the writer may cut a torn tail, which would spoil the times of a file that is
         // judged by them. Such a file is replaced before anything is added to it.
         if is_readable && saved.as_ref().is_none_or(|it| it.is_in_its_file.is_some()) {
@@ -201,7 +217,7 @@ impl VoteFile {
     /// Replaces the file by one that holds only `record`.
     pub(crate) fn replace(&mut self, record: &Record) -> Result<(), StoreError> {
         save_record_with(&*self.disk, NAME, FORMAT, |file| {
-            stored(self.genesis, record, file, self.era)
+            stored(self.history, record, file, self.era)
         })?;
         self.open_writer()
     }
@@ -210,7 +226,7 @@ impl VoteFile {
     pub(crate) fn save(&mut self, record: &Record) -> Result<(), StoreError> {
         match &mut self.writer {
             Some((identity, writer)) if writer.size() < COMPACT_BYTES => {
-                writer.append(&stored(self.genesis, record, *identity, self.era));
+                writer.append(&stored(self.history, record, *identity, self.era));
                 return Ok(writer.sync()?);
             }
             Some(_) => {}

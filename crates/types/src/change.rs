@@ -33,8 +33,8 @@ pub enum Change {
         /// A release that has them, for the nodes that do not.
         release: String,
     },
-    /// Takes the seats of all these producers at once, in an emergency restart, and sets `final_quorum`
-    /// back to its default. It cannot be proposed.
+    /// Takes the seats of all these producers at once, in a restart. If there are any, it sets
+    /// `final_quorum` back to its default. It cannot be proposed.
     Restart(Vec<ProducerId>),
 }
 

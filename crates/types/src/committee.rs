@@ -5,12 +5,13 @@
 //! of a committee may have gaps.
 
 use crate::hash::digest;
-use crate::{Address, BadWarrant, ChainId, Change, Genesis, Hash, Phase, ProducerId};
+use crate::{Address, BadWarrant, ChainId, Change, Genesis, Hash, Phase, ProducerId, Timeline};
 
 /// Everything needed to check a vote or a certificate.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Committee {
     chain: ChainId,
+    timeline: Timeline,
     epoch: u64,
     /// The key of everyone who has ever had a seat, by id.
     roster: Vec<Address>,
@@ -75,6 +76,7 @@ impl Committee {
         let chosen_quorum = genesis.params.final_quorum;
         Self {
             chain: genesis.chain(),
+            timeline: Timeline::FIRST,
             epoch: 0,
             roster,
             ids,
@@ -86,7 +88,7 @@ impl Committee {
 
     /// The committee of the next epoch. It differs by one seat at most, so every quorum of the one
     /// has a member in common with every quorum of the other. All safety across a change rests on that.
-    /// Only an emergency restart takes more seats, and it has rules of its own.
+    /// Only a restart takes more seats, and it has rules of its own.
     #[must_use]
     pub fn after(&self, change: &Change) -> Self {
         let is_restart = matches!(change, Change::Restart(_));
@@ -108,31 +110,51 @@ impl Committee {
             Change::Restart(leavers) => {
                 let seats = self.ids().zip(self.names.iter().cloned());
                 (next.ids, next.names) = seats.filter(|(id, _)| !leavers.contains(id)).unzip();
-                next.chosen_quorum = None;
+                next.chosen_quorum = self.chosen_quorum.filter(|_| leavers.is_empty());
             }
         }
         next
     }
 
-    /// The committee after an emergency restart, if the `leavers` are some of this one, in order.
+    /// The same producers on another `timeline`.
+    #[must_use]
+    pub fn on(self, timeline: Timeline) -> Self {
+        Self { timeline, ..self }
+    }
+
+    /// The committee after a restart, if the `leavers` are some of this one, in order.
     pub fn without(&self, leavers: &[ProducerId]) -> Result<Self, BadWarrant> {
-        let are_some = (1..self.size()).contains(&leavers.len())
+        let are_some = leavers.len() < self.size()
             && leavers.is_sorted_by(|left, right| left < right)
             && leavers.iter().all(|&id| self.has(id));
         are_some.then(|| self.after(&Change::Restart(leavers.into()))).ok_or(BadWarrant::BadLeavers)
     }
 
-    /// Whether its epoch began with an emergency restart.
+    /// Whether its epoch began with a restart.
     pub fn is_restart(&self) -> bool {
         self.is_restart
     }
 
-    /// Names all that a certificate is checked against. People compare it to accept an emergency
-    /// restart, or to give a light client a recent starting point.
+    /// Names all that a certificate is checked against. People compare it to give a light client a
+    /// recent starting point.
     pub fn hash(&self) -> Hash {
         let seats: Vec<_> = self.ids().zip(self.keys()).collect();
         let ever = self.roster.len() as u16;
-        Hash(digest(b"cmte", &(self.chain, self.epoch, seats, ever, self.chosen_quorum)))
+        let terms = (self.chain, self.epoch, seats, ever, self.chosen_quorum);
+        Hash(match self.timeline {
+            Timeline::FIRST => digest(b"cmte", &terms),
+            later => digest(b"cmte", &(terms, later)),
+        })
+    }
+
+    /// The timeline on which they vote.
+    pub fn timeline(&self) -> Timeline {
+        self.timeline
+    }
+
+    /// What their votes name, so that those count on no other chain or timeline.
+    pub fn signs_as(&self) -> ChainId {
+        self.timeline.signed_as(self.chain)
     }
 
     /// The chain that they produce.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::{
     Address, BadCertificate, Certificate, ChainId, Change, Committee, Genesis, Handover, Locks,
-    Params, Peer, ProducerId, Round,
+    Params, Peer, ProducerId, Restart, Round, Timeline,
 };
 
 /// The committees of one chain, by epoch. Clones are cheap, and never change.
@@ -21,6 +21,8 @@ pub struct Committees {
     is_settled: bool,
     /// Those that the last emergency restart showed.
     pledged_locks: Locks,
+    /// Those that began a timeline.
+    restarts: Arc<[Restart]>,
 }
 
 impl Committees {
@@ -29,13 +31,20 @@ impl Committees {
     pub fn new(genesis: &Genesis) -> Self {
         let roomiest = Arc::new(genesis.params.clone());
         let all = Arc::new([Arc::new(Committee::new(genesis))]);
-        Self { all, roomiest, is_settled: true, pledged_locks: Locks::default() }
+        let (pledged_locks, restarts) = Default::default();
+        Self { all, roomiest, is_settled: true, pledged_locks, restarts }
     }
 
     /// These and one more. The caller has seen that `change` is final.
     #[must_use]
     pub fn then(&self, change: &Change) -> Self {
-        let next = Arc::new(self.latest().after(change));
+        self.then_on(self.latest().timeline(), change)
+    }
+
+    /// The same where the next one votes on `timeline`.
+    #[must_use]
+    pub fn then_on(&self, timeline: Timeline, change: &Change) -> Self {
+        let next = Arc::new(self.latest().after(change).on(timeline));
         let roomiest = match change {
             Change::Params(new) if new.ordinary_units > self.roomiest.ordinary_units => {
                 Arc::from(new.clone())
@@ -44,12 +53,17 @@ impl Committees {
         };
         let (is_settled, pledged_locks) = (next.is_restart(), self.pledged_locks.clone());
         let all = self.all.iter().cloned().chain([next]).collect();
-        Self { all, roomiest, is_settled, pledged_locks }
+        Self { all, roomiest, is_settled, pledged_locks, restarts: self.restarts.clone() }
     }
 
     /// These and the one that `handover` leads to. The caller has checked it.
     #[must_use]
     pub fn after(&self, handover: &Handover) -> Self {
+        if let Some(restart) = handover.restart() {
+            let restarts = self.restarts.iter().chain([restart]).cloned().collect();
+            let next = self.then_on(restart.timeline(), &handover.decision.change);
+            return Self { restarts, pledged_locks: Locks::default(), ..next };
+        }
         let pledged_locks = handover.pledges().map_or(&self.pledged_locks, |it| &it.locks).clone();
         Self { pledged_locks, ..self.then(&handover.decision.change) }
     }
@@ -60,7 +74,17 @@ impl Committees {
         handover.pledges().is_some() && known.is_some_and(|it| !it.is_restart())
     }
 
-    /// The first round after the last emergency restart, or round 0 if there has been none.
+    /// The restart that began the latest timeline.
+    pub fn restart(&self) -> Option<&Restart> {
+        self.restarts.last()
+    }
+
+    /// Whether a restart [discards](Restart::discards) `round`.
+    pub fn has_discarded(&self, round: Round) -> bool {
+        self.restarts.iter().any(|it| it.discards(round))
+    }
+
+    /// The first round after the last restart, or round 0 if there has been none.
     pub fn restarted_at(&self) -> Round {
         Round::first_of(self.all.iter().rfind(|it| it.is_restart()).map_or(0, |it| it.epoch()))
     }
@@ -96,6 +120,9 @@ impl Committees {
     /// The producers whose votes count in `certificate`.
     pub fn voters(&self, certificate: &Certificate) -> Result<&Committee, BadCertificate> {
         let round = certificate.block.round;
+        if self.has_discarded(round) {
+            return Err(BadCertificate::Discarded);
+        }
         Ok(self.of(round).ok_or(BadCertificate::UnknownEpoch(round.epoch()))?)
     }
 

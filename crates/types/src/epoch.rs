@@ -10,7 +10,9 @@
 
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
-use crate::{BlockRef, Change, Committee, Committees, Genesis, Height, Params, Rules, Timestamp};
+use crate::{
+    BlockRef, Change, Committee, Committees, Genesis, Height, Params, Rules, Timeline, Timestamp,
+};
 
 /// How an epoch divides time into slots, each of which holds at most one block.
 ///
@@ -108,11 +110,25 @@ impl Epochs {
     /// block must be in the current epoch, or be an emergency restart that has just begun it.
     #[must_use]
     pub fn followed_by(&self, height: Height, time: Timestamp, change: &Change) -> Self {
+        self.followed_on(self.committee().timeline(), height, time, change)
+    }
+
+    /// The same where the next epoch is of `timeline`.
+    #[must_use]
+    pub fn followed_on(
+        &self,
+        timeline: Timeline,
+        height: Height,
+        time: Timestamp,
+        change: &Change,
+    ) -> Self {
         let last = self.current();
         assert!(height.next() >= last.first_height, "epochs begin in order");
         let params = match change {
             Change::Params(params) => (**params).clone(),
-            Change::Restart(_) => Params { final_quorum: None, ..last.params.clone() },
+            Change::Restart(leavers) if !leavers.is_empty() => {
+                Params { final_quorum: None, ..last.params.clone() }
+            }
             _ => last.params.clone(),
         };
         let rules = if let Change::Rules { rules, .. } = change { *rules } else { last.rules };
@@ -121,7 +137,7 @@ impl Epochs {
             number: last.number + 1,
             first_height: height.next(),
             slots: Slots { first, start, length_ms: params.block_time_ms },
-            committee: last.committee.after(change),
+            committee: last.committee.after(change).on(timeline),
             params,
             rules,
         };

@@ -1,7 +1,7 @@
 //! Handovers: what entitles each epoch after the first to begin.
 //!
-//! Usually that is a final block which has decided on a change. When too many producers are gone for
-//! any block to become final, it is the pledges of a majority instead: an *emergency restart*.
+//! Usually that is a final block which has decided on a change. Otherwise it is a [`Restart`]. Releases
+//! 0.4.0 and 0.5.0 made *emergency restarts* from the pledges of a majority, and those are still checked.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BadCertificate, Certificate, Change, Claim, Committee, Committees, Decision, Phase, ProducerId,
-    Round, Signature, Statement,
+    Restart, Round, Signature, Statement,
 };
 
 /// The proof that an epoch's producers have agreed on a change, so that the next may begin.
@@ -32,6 +32,8 @@ pub enum Warrant {
     Final(FinalDecision),
     /// Off the chain, for an emergency restart.
     Pledged(Pledges),
+    /// On the word of the operators, who have begun a new timeline.
+    Restart(Restart),
 }
 
 /// Shows that a decision is final.
@@ -80,9 +82,9 @@ pub struct Pledges {
 pub enum BadWarrant {
     #[error(transparent)]
     Certificate(#[from] BadCertificate),
-    #[error("a restart must rest on pledges, and any other change on a final block")]
+    #[error("a restart cannot rest on a final block, and any other change must")]
     WrongKind,
-    #[error("a restart must leave out at least one producer, and none that has no seat")]
+    #[error("a restart must keep at least one producer, and leave out none that has no seat")]
     BadLeavers,
     #[error("the pledges are not by distinct producers who stay, in ascending order")]
     BadSigners,
@@ -92,6 +94,8 @@ pub enum BadWarrant {
     HiddenLock,
     #[error("it does not show how the epoch before it began")]
     NoPrevious,
+    #[error("it goes on from a block of another chain or timeline")]
+    OtherParent,
 }
 
 fn round_of(lock: &Option<Arc<Certificate>>) -> Round {
@@ -143,6 +147,9 @@ impl Pledges {
     fn claims(&self, known: &Committees, leavers: &[ProducerId]) -> Result<Vec<Claim>, BadWarrant> {
         let old = known.of(Round::first_of(self.epoch));
         let old = old.ok_or(BadCertificate::UnknownEpoch(self.epoch))?;
+        if leavers.is_empty() {
+            return Err(BadWarrant::BadLeavers);
+        }
         let next = old.without(leavers)?;
         let (found, majority) = (self.signed.len(), old.majority());
         if found < majority {
@@ -190,6 +197,7 @@ impl Handover {
         match &self.warrant {
             Warrant::Final(it) => it.certificate.block.round.epoch() + 1,
             Warrant::Pledged(it) => it.epoch.saturating_add(1),
+            Warrant::Restart(it) => it.epoch(),
         }
     }
 
@@ -198,7 +206,18 @@ impl Handover {
         if let Warrant::Final(it) = &self.warrant { Some(it) } else { None }
     }
 
-    /// Its pledges, if it is a restart.
+    /// The restart that it is, if it begins a timeline.
+    pub fn restart(&self) -> Option<&Restart> {
+        if let Warrant::Restart(it) = &self.warrant { Some(it) } else { None }
+    }
+
+    /// The committee that it leads to from `old`.
+    pub fn successor(&self, old: &Committee) -> Committee {
+        let timeline = self.restart().map_or(old.timeline(), Restart::timeline);
+        old.after(&self.decision.change).on(timeline)
+    }
+
+    /// Its pledges, if it is an emergency restart.
     pub fn pledges(&self) -> Option<&Pledges> {
         if let Warrant::Pledged(it) = &self.warrant { Some(it) } else { None }
     }
@@ -209,9 +228,16 @@ impl Handover {
             (Warrant::Pledged(it), Decision { change: Change::Restart(leavers), run: None }) => {
                 it.claims(known, leavers)
             }
-            (Warrant::Pledged(_), _) | (_, Decision { change: Change::Restart(_), .. }) => {
-                Err(BadWarrant::WrongKind)
+            (Warrant::Restart(it), Decision { change: Change::Restart(leavers), run: None })
+                if *leavers == it.leavers =>
+            {
+                let old = known.of(it.base.round);
+                let old = old.ok_or(BadCertificate::UnknownEpoch(it.base.round.epoch()))?;
+                old.without(leavers)?;
+                (old.hash() == it.parent).then(Vec::new).ok_or(BadWarrant::OtherParent)
             }
+            (Warrant::Pledged(_) | Warrant::Restart(_), _)
+            | (_, Decision { change: Change::Restart(_), .. }) => Err(BadWarrant::WrongKind),
             (Warrant::Final(it), _) => Ok(it.claims(known)?),
         }
     }

@@ -26,6 +26,7 @@ mod peer;
 mod positions;
 mod ranges;
 mod signature;
+mod timeline;
 mod transaction;
 mod vote;
 
@@ -55,6 +56,7 @@ pub use peer::Peer;
 pub use positions::Positions;
 pub use ranges::Ranges;
 pub use signature::{Claim, SecretKey, Signature, Statement};
+pub use timeline::{Lineage, Restart, Timeline, TimelineTag};
 pub use transaction::{
     Action, BYTES_PER_UNIT, Body, Call, MAX_CODE_BYTES, MAX_INPUT_BYTES, MAX_MEMO_BYTES,
     MAX_MEMORY_MIB, MAX_METHOD_BYTES, MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES,

@@ -57,7 +57,7 @@ pub struct Vote {
 }
 
 impl Vote {
-    /// Signs a vote.
+    /// Signs a vote, for a committee that [signs as](Committee::signs_as) `chain`.
     pub fn sign(
         chain: ChainId,
         phase: Phase,
@@ -72,7 +72,7 @@ impl Vote {
     pub fn claim(&self, committee: &Committee) -> Option<Claim> {
         Some(Claim {
             signer: committee.key(self.voter)?,
-            statement: statement(committee.chain(), self.phase, &self.block),
+            statement: statement(committee.signs_as(), self.phase, &self.block),
             signature: self.signature,
         })
     }
@@ -122,6 +122,8 @@ pub enum BadCertificate {
     BadSignature,
     #[error("the certificate is of epoch {0}, whose handover has not been shown")]
     UnknownEpoch(u64),
+    #[error("the certificate is of a block that a restart has discarded")]
+    Discarded,
 }
 
 impl Certificate {

@@ -27,7 +27,7 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::Fault;
 use marrowgate_state::StateError;
 use marrowgate_store::{Contents, LogError, StoreError};
-use marrowgate_types::{Address, Genesis, Height, Ranges};
+use marrowgate_types::{Address, Genesis, Height, Lineage, Ranges};
 
 pub use self::complete::{Remote, complete};
 use self::merge::Merged;
@@ -47,6 +47,8 @@ pub fn has_given_up(disk: &dyn Disk) -> Result<bool, Flaw> {
 pub struct Setup {
     /// The chain.
     pub genesis: Arc<Genesis>,
+    /// The node's timeline. A restore takes an earlier one only up to the block that this goes on from.
+    pub lineage: Lineage,
     /// What the node keeps of history. Only a restore depends on which node it is.
     pub archive: Options,
     /// The key of the node, which tells whether it has a seat in the restored chain.
@@ -96,6 +98,10 @@ pub enum Flaw {
         "nothing shows that {one} is of the same branch as {other}, since blocks between them are missing"
     )]
     Unrelated { one: String, other: String },
+    #[error(
+        "this home's data has blocks that its timeline has discarded: first run `marrowgate chain restart join`"
+    )]
+    Unjoined,
     #[error("the last final block on this disk is {0}, and no later one can be given up")]
     NotFinal(Height),
 }

@@ -94,7 +94,18 @@ impl Restore {
     ) -> Result<Self, Flaw> {
         let mut own = Source::open("this home's data".into(), disk.clone(), setup)?;
         own.is_own = true;
-        let sources: Vec<_> = [own].into_iter().chain(backups).collect();
+        let mut sources: Vec<_> = [own].into_iter().chain(backups).collect();
+        for source in &mut sources {
+            match source.end_at_fork()? {
+                true if source.is_own => return Err(Flaw::Unjoined),
+                true => tracing::warn!(
+                    "{} is of another timeline than this home, so it counts only up to block {}",
+                    source.name,
+                    source.last()
+                ),
+                false => {}
+            }
+        }
         let forgotten = sources.iter().fold(Ranges::default(), |all, it| all.with(&it.forgotten));
         let mut merged = Merged::whole(sources)?;
         let mut inventory = merged.inventory()?;
@@ -202,7 +213,7 @@ impl Restore {
             let lacking = Ranges::from(state.0 + 1..=newest.0).without(&self.inventory.blocks);
             return Err(if lacking.is_empty() { Flaw::State(state) } else { Flaw::Lacks(lacking) });
         }
-        for backup in self.merged.sources[1..].iter() {
+        for backup in self.merged.sources[1..].iter().filter(|it| !it.is_cut) {
             match backup.tip() {
                 Err(Flaw::Short { due, .. }) if due <= last => {}
                 Err(Flaw::DamagedEnd { last: its_last, .. }) if its_last < last => {}
@@ -364,7 +375,7 @@ impl Restore {
                     && !self.has_room_for_wholes(),
                 committee: self.setup.archive.committees.latest().clone(),
                 restarts: (self.setup.archive.committees.all().iter())
-                    .filter(|it| it.is_restart())
+                    .filter(|it| it.is_restart() && it.timeline().is_first())
                     .map(|it| it.hash())
                     .collect(),
                 segments: 0,

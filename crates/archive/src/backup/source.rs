@@ -6,7 +6,7 @@ use std::sync::Arc;
 use marrowgate_disk::{Disk, Overlay};
 use marrowgate_state::Store;
 use marrowgate_store::{BlockLog, Checkpoint, CheckpointList, LogError, intact};
-use marrowgate_types::{Certificate, Claim, Committee, Committees, Hash, Height, Ranges};
+use marrowgate_types::{Certificate, Claim, Committee, Committees, Hash, Height, Lineage, Ranges};
 
 use super::succession::Succession;
 use super::{Flaw, Setup};
@@ -32,6 +32,8 @@ pub struct Source {
     pub(super) forgotten: Ranges,
     /// Whether it is the data of the node that is being restored, which vouches for its own receipts.
     pub(super) is_own: bool,
+    /// Whether it has later blocks, which the node's timeline has discarded.
+    pub(super) is_cut: bool,
     /// The last final block that its files tell of.
     recorded: Height,
     /// The final block that it must reach, if that is known from outside its files.
@@ -111,6 +113,7 @@ impl Source {
             blocks: BlockStore::open(&disk, log, &setup.reader())?,
             setup: setup.clone(),
             is_own: false,
+            is_cut: false,
             due: None,
             states: OnceCell::new(),
             name,
@@ -140,6 +143,36 @@ impl Source {
         self.checkpoints.retain(|it| it.block.height <= last);
         self.certificates.retain(|it| it.block.height <= last);
         (self.recorded, self.due) = (last, self.due.map(|_| last));
+    }
+
+    /// Passes over the blocks that the node's timeline has discarded, and says whether it had any.
+    pub(super) fn end_at_fork(&mut self) -> Result<bool, Flaw> {
+        let handovers = Vec::from_iter(self.succession.handovers.iter().cloned().map(Arc::new));
+        let Some(base) = self.setup.lineage.fork_from(&Lineage::of(&handovers)) else {
+            return Ok(false);
+        };
+        // It may have another block at the height of a base that was never confirmed, and then a later one.
+        let mut last = base.height.min(self.last_known());
+        while self.blocks.log().entry(last)?.is_some_and(|it| it.block.round > base.round) {
+            last = Height(last.0 - 1);
+        }
+        if last == self.last_known() {
+            return Ok(false);
+        }
+        self.claimed.0.retain(|it| it.block.height <= last);
+        self.claimed.1.retain(|it| it.block.height <= last);
+        self.judge_by(self.succession.up_to(&self.setup, base.round.epoch()));
+        let proof = (self.blocks.log().oldest().0..=last.0).rev().find_map(|height| {
+            let entry = self.blocks.log().entry(Height(height)).ok()??;
+            self.blocks.log().final_certificate(entry).ok()?
+        });
+        self.claimed.1.extend(proof);
+        self.judge_by(self.succession.clone());
+        // Without a certificate near the base, its blocks count once another source proves a later one.
+        let proven = self.best_certificate().map(|it| it.block.height);
+        (self.recorded, self.due) = (last, self.due.and(proven));
+        self.is_cut = true;
+        Ok(true)
     }
 
     /// The last epoch of which it has a certificate, true or not.

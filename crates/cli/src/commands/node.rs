@@ -6,7 +6,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::Context;
-use marrowgate_node::{CrashPoint, Home, Options};
+use marrowgate_node::{CrashPoint, Home, LAST_RESORT, Marks, Options};
 use tracing_subscriber::EnvFilter;
 
 use crate::Global;
@@ -26,27 +26,18 @@ pub(crate) struct Args {
     #[arg(long, env = "MARROWGATE_LOG", value_name = "FILTER")]
     #[arg(default_value = "warn,marrowgate=info")]
     log: String,
-    /// Let a restored producer go on where too few others can vouch for the chain. Blocks that no
-    /// running node holds are lost, even final ones, so restore your backups first. Use it for one
-    /// start only. A follower that reaches no producer then shows what its disk has, as stale
-    // It gains a chain that goes on, and is off because of that loss. `Config::trust_disk` says when
-    // to turn it on, and `journal/old-disks.md` why nothing safer will do.
+    /// Let a chain's lone producer go on from a restored or copied disk, on a new timeline. Later blocks
+    /// are lost, even final ones, so restore your backups first. Use it for one start only
+    // It gains a chain that goes on, and is off because of that loss. Turn it on when the log asks
+    // for it. See `journal/timelines.md`.
     #[arg(long)]
     trust_disk: bool,
-    /// With --trust-disk, go on even though a follower proves that it has later blocks. They are lost
-    // It ends a wait that a follower could make endless, and is off because of that loss.
-    // `Config::ignore_followers` says when to turn it on, and `journal/restore.md` why.
-    #[arg(long, requires = "trust_disk")]
+    #[arg(long, hide = true, alias = "from-genesis")]
     ignore_followers: bool,
-    /// With --trust-disk, go on even from block 0. Any block that the chain has ever made is lost
-    // It begins a chain late, or anew, and is off because empty disks prove nothing about backups.
-    // `Config::from_genesis` says when to turn it on, and `journal/absence-proves-nothing.md` why.
-    #[arg(long, requires = "trust_disk")]
-    from_genesis: bool,
     /// Where a producer marks its votes, to notice when its home is rolled back. Choose another
-    /// volume than the home's [default: ~/.local/state/marrowgate-marks]
+    /// volume than the home's, or `none` [default: ~/.local/state/marrowgate-marks]
     #[arg(long, env = "MARROWGATE_MARKS", value_name = "DIR")]
-    marks: Option<PathBuf>,
+    marks: Option<Marks>,
     /// Stop when standard input ends
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
@@ -83,18 +74,16 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }));
     let home = Home::new(args.home);
     crate::memory::suit_to_node(home.chain_data())?;
-    let Args {
-        trust_disk, ignore_followers, from_genesis, marks, stop_with_stdin, crash_at, ..
-    } = args;
-    let options = Options {
-        trust_disk,
-        ignore_followers,
-        from_genesis,
-        marks,
-        stop_with_stdin,
-        crash_at,
-        finish_log: Some(log::finish),
-    };
+    let Args { trust_disk, ignore_followers, marks, stop_with_stdin, crash_at, .. } = args;
+    if ignore_followers {
+        tracing::error!(
+            "--ignore-followers and --from-genesis are gone. If no blocks are made, {LAST_RESORT}"
+        );
+        log::finish();
+        std::process::exit(NEEDS_OPERATOR);
+    }
+    let (marks, finish_log) = (marks.unwrap_or_default(), Some(log::finish as fn()));
+    let options = Options { trust_disk, marks, stop_with_stdin, crash_at, finish_log };
     let Err(error) = marrowgate_node::run(&home, options) else {
         log::finish();
         return Ok(());

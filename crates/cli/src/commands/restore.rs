@@ -56,7 +56,7 @@ pub(crate) fn run(
     if is_short {
         lines.push(format!(
             "Later blocks, up to {newest_height}, were final and could not be restored. Unless a peer has \
-             them, starting with --trust-disk gives them up."
+             them, a restart of the chain gives them up."
         ));
     }
     lines.push(format!("Wrote {segments} segments of history."));
@@ -74,8 +74,17 @@ pub(crate) fn run(
                 .into(),
         );
     }
+    let timeline = committee.timeline();
+    if !Home::new(&home).lineage()?.includes(timeline) {
+        lines.push(format!(
+            "These blocks are of timeline {timeline}, which this home has not joined. If the operators have \
+             published that hash, run `marrowgate chain restart join` with it."
+        ));
+    }
     lines.push(
-        "Start the node. If most producers were restored, start those with --trust-disk.".into(),
+        "Start the node. If most producers were restored, the chain then needs `marrowgate chain restart`, \
+         which a lone producer does by one start with --trust-disk."
+            .into(),
     );
     let mut value = json!({
         "home": home.to_string_lossy(),
@@ -86,6 +95,7 @@ pub(crate) fn run(
         "lacking": lacking,
         "unverified": unverified,
         "restarts": restarts,
+        "timeline": timeline,
         "pieces_only": has_pieces_only,
     });
     lines.push(super::backup::keys_needed(&committee, &mut value));

@@ -41,8 +41,10 @@ impl Consensus {
         self.committees.of(self.round()).expect("no round of an unknown epoch is entered")
     }
 
+    /// Whether `round` is of a known epoch of this timeline. The base stands for all earlier ones.
     pub(super) fn knows(&self, round: Round) -> bool {
-        self.committees.of(round).is_some()
+        let is_earlier = self.committees.restart().is_some_and(|it| round.epoch() < it.epoch());
+        !is_earlier && self.committees.of(round).is_some()
     }
 
     pub(super) fn has_seat(&self) -> bool {
@@ -62,12 +64,12 @@ impl Consensus {
         self.add_certificates(&record.soft_lock);
         self.add_anchor(&record.hard_lock);
         self.add_entry(&record.entry);
-        self.unrecalled = Some(record).filter(|it| !self.knows(it.furthest_round()));
+        self.unrecalled =
+            Some(record).filter(|it| self.committees.of(it.furthest_round()).is_none());
     }
 
-    /// Takes in the last [emergency restart](crate::emergency), if there has been one.
+    /// Takes in the last emergency restart, if there has been one on this timeline.
     pub(super) fn follow_restart(&mut self) {
-        self.pledged.take_if(|it| !it.is_open(&self.committees));
         let Locks { soft, hard } = self.committees.pledged_locks().clone();
         soft.iter().chain(&hard).for_each(|it| _ = raise(&mut self.record.soft_lock, it));
         hard.iter().for_each(|it| _ = raise(&mut self.record.hard_lock, it));
@@ -80,7 +82,6 @@ impl Consensus {
     pub(super) fn follow_committees(&mut self) {
         let current = self.committee().clone();
         let active = self.committees.with_final(round_of(&self.certified.finalized));
-        self.pledged.take_if(|it| !it.is_open(&active));
         self.restart.follow(&current, active.active());
         self.peers.seat(current);
     }

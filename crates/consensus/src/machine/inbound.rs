@@ -89,7 +89,8 @@ impl Consensus {
     ) {
         for anchor in anchor {
             self.add_certificates([anchor]);
-            if let Some(voters) = self.committees.of(anchor.block.round) {
+            let round = anchor.block.round;
+            if let Some(voters) = self.committees.of(round).filter(|_| self.knows(round)) {
                 self.certified.add(voters, anchor, true);
             }
         }
@@ -218,9 +219,8 @@ impl Consensus {
     }
 
     fn on_challenge(&mut self, from: ProducerId, challenge: [u8; 32]) {
-        // A producer that has forgotten its votes has forgotten its locks, and is no witness. Nor is
-        // one that has pledged, but its reply lets another go on on its operator's word, and pledge too.
-        if self.record.behind || self.pledged.is_some() {
+        // A producer that has forgotten its votes has forgotten its locks, and is no witness.
+        if self.record.behind {
             return self.reply(from, Reply::Answer, |_| Message::Forgotten(challenge));
         }
         if self.is_retiring() {

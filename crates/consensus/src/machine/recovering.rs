@@ -8,12 +8,8 @@
 use marrowgate_types::{BlockRef, Phase, ProducerId};
 
 use super::Consensus;
-use crate::pacing::Ms;
 use crate::record::round_of;
 use crate::{Action, Hindrance, Holding, Message, Readiness, Standing};
-
-/// How long a producer that may do without witnesses still waits for them, and for their blocks.
-const LAST_CALL_MS: Ms = 3_000;
 
 impl Consensus {
     /// Whether its votes count in full: it may vote, and they can make blocks final.
@@ -34,14 +30,22 @@ impl Consensus {
 
     /// What doubts about the producers' disks are holding up, if anything.
     pub fn hindrance(&self) -> Option<Hindrance> {
-        if self.pledged.is_some() {
-            return Some(Hindrance::Pledged);
-        }
         let restored = self.peers.count(|it| !it.silent && it.readiness == Readiness::Forgetful);
         let producers = self.committee().size();
         let stranded = restored >= self.committee().majority();
         let stranded = stranded.then_some(Hindrance::TooManyRestored { restored, producers });
-        stranded.or_else(|| self.restart.hindrance(&self.record))
+        stranded.or_else(|| self.unopened()).or_else(|| self.restart.hindrance(&self.record))
+    }
+
+    /// What a lossless restart still waits for. Once a majority of the old committee has joined with the
+    /// cards that it names, the old timeline can make no block, and no rival can be lossless too. An answer
+    /// shows such a join, and any vote shows that its voter has seen enough of them.
+    pub(super) fn unopened(&self) -> Option<Hindrance> {
+        let has_opened = self.record.last_vote.is_some() || self.certified.tip.is_some();
+        let restart = self.committees.restart().filter(|it| !has_opened && !it.sound.is_empty())?;
+        let needed = self.committees.of(restart.base.round)?.majority();
+        let joined = self.restart.heard_among(&restart.sound, &self.record);
+        (joined < needed).then_some(Hindrance::Unopened { joined, needed })
     }
 
     /// Whether too few producers can lead for any block to be made.
@@ -49,49 +53,13 @@ impl Consensus {
         !self.majority_can_lead()
     }
 
-    /// Whether the chain stands still, and this producer is about to go on without witnesses.
-    pub fn is_about_to_trust(&self) -> bool {
-        self.restart.may_overrule() && self.is_stalled()
-    }
-
-    /// Whether it would be, once it had the blocks that lead to the latest committee that it knows.
-    /// Too many of its own epoch's producers may have left since.
-    pub fn would_trust_after_changes(&self) -> bool {
-        self.restart.may_overrule_in(self.committees.latest()) && self.is_stalled()
-    }
-
-    /// Whether the chain stands still, and this producer's unproven disk may yet pass for sound.
-    pub fn is_awaiting_proof(&self) -> bool {
-        self.record.unproven && !self.record.behind && self.is_stalled()
-    }
-
-    /// Reports whether a later block than any producer has may yet turn up. Meanwhile neither the
-    /// operator's word nor the lack of any sign ends a recovery. With that word, witnesses end it only
-    /// if a majority is making blocks, since they may have gone on from old disks themselves.
-    pub fn set_awaiting_blocks(&mut self, is_awaiting: bool) {
-        self.is_awaiting_blocks = is_awaiting;
-    }
-
-    /// Ends the recovery when the witnesses have spoken, or in their stead the operator.
+    /// Ends the recovery when the witnesses have spoken.
     pub(super) fn end_recovery(&mut self, tip: Holding) {
-        if !self.is_awaiting_blocks && self.restart.prove(&mut self.record) {
+        let is_proven = self.restart.prove(&mut self.record);
+        let has_recovered = matches!(tip, Holding::Held { .. })
+            && self.restart.finish(&self.certified.finalized, &mut self.record);
+        if is_proven || has_recovered {
             self.unsaved.get_or_insert_default();
-        }
-        // While a majority makes blocks, the recovery ends by itself and needs nobody's word.
-        let is_about_to_trust = self.is_about_to_trust();
-        self.due.overrule.take_if(|_| !is_about_to_trust);
-        let Holding::Held { block, .. } = tip else { return };
-        let must_wait = is_about_to_trust && self.is_awaiting_blocks;
-        if !must_wait && self.restart.finish(&self.certified.finalized, &mut self.record) {
-            self.unsaved.get_or_insert_default();
-        } else if is_about_to_trust {
-            let wait_ms = if self.committee().size() == 1 { 0 } else { LAST_CALL_MS };
-            let due = *self.due.overrule.get_or_insert(self.clock.ms + wait_ms);
-            if self.reached(due) && !must_wait {
-                self.restart.overrule(self.round(), &mut self.record);
-                self.unsaved.get_or_insert_default();
-                self.actions.push(Action::Trusted(block));
-            }
         }
     }
 

@@ -7,8 +7,8 @@
 //!   themselves that they are ready for it. So the next epoch can make blocks final from its start.
 //!
 //! Nothing changes yet. The decision stands until a block carries the proof that it is final, and the
-//! next epoch begins after that block. A branch has one decision under way at most. Only an emergency
-//! restart drops it, if the restart's signers had not seen it become final.
+//! next epoch begins after that block. A branch has one decision under way at most. Only a restart
+//! drops it.
 
 use std::sync::Arc;
 
@@ -167,6 +167,8 @@ impl World {
                 let decision = self.decided()?.ok_or(Fault::Corrupt("handover"))?;
                 self.start_epoch(&Handover { decision, warrant: Warrant::Final(previous) })?;
             }
+        }
+        if handover.final_decision().is_none() {
             self.facts.decide(handover.epoch(), &handover.decision)?;
         }
         self.start_epoch(handover)
@@ -179,6 +181,7 @@ impl World {
         match change {
             Change::Params(params) => Arc::make_mut(&mut self.charter).params = *params,
             Change::Steward(steward) => Arc::make_mut(&mut self.charter).steward = steward,
+            Change::Restart(leavers) if leavers.is_empty() => {}
             Change::Restart(_) => Arc::make_mut(&mut self.charter).params.final_quorum = None,
             // The next block moves the state to new rules, as it did for those before them.
             Change::AddProducer(_) | Change::RemoveProducer(_) | Change::Rules { .. } => {}

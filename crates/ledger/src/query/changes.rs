@@ -56,6 +56,9 @@ impl State {
             None if block.round.epoch() == epoch.number => None,
             None => Some("its round is not of its parent's epoch, and it carries no handover"),
             Some(it) if block.round.epoch() != it.epoch() => Some(OTHER_EPOCH),
+            Some(it) if it.restart().is_some_and(|it| it.base.hash != block.parent) => {
+                Some("its restart goes on from another block")
+            }
             Some(it) => self.handover_misfit(it)?,
         })
     }
@@ -70,12 +73,12 @@ impl State {
             (!proves).then_some("its handover does not prove the decision")
         };
         Ok(match &handover.warrant {
-            Warrant::Pledged(_) if handover.epoch() == next => None,
+            Warrant::Pledged(_) | Warrant::Restart(_) if handover.epoch() == next => None,
             // The epoch that the restart ends has had no block on this branch.
             Warrant::Pledged(it) if it.epoch == next => {
                 it.previous.as_ref().map_or(Some(OTHER_EPOCH), unproven)
             }
-            Warrant::Pledged(_) => Some(OTHER_EPOCH),
+            Warrant::Pledged(_) | Warrant::Restart(_) => Some(OTHER_EPOCH),
             Warrant::Final(_) if decided.as_ref() != Some(&handover.decision) => {
                 Some("its branch has not decided on the change that it hands over to")
             }

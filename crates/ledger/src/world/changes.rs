@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_proof::layout::decision_key;
 use marrowgate_state::Value;
-use marrowgate_types::{Decision, Epochs, Handover, Hash, Height, ProducerId, Timestamp, encode};
+use marrowgate_types::{
+    Change, Decision, Epochs, Handover, Hash, Height, ProducerId, Timestamp, encode,
+};
 
 use crate::world::facts::Facts;
 use crate::{Fault, Result};
@@ -88,7 +90,12 @@ impl Facts {
             let next = epochs.current().number + 1;
             let Some((height, time)) = self.row(&of_epoch(START, next))? else { return Ok(epochs) };
             let decision = self.decision(next)?.ok_or(Fault::Corrupt("change of the chain"))?;
-            epochs = epochs.followed_by(height, time, &decision.change);
+            let mut timeline = epochs.committee().timeline();
+            if let Change::Restart(_) = decision.change {
+                let handover = self.handover(next)?.ok_or(Fault::Corrupt("handover"))?;
+                timeline = handover.successor(epochs.committee()).timeline();
+            }
+            epochs = epochs.followed_on(timeline, height, time, &decision.change);
         }
     }
 

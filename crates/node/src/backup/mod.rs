@@ -26,8 +26,8 @@ use marrowgate_types::{Committee, Genesis, Height, Ranges};
 pub use self::bucket::trust_for_buckets;
 pub(crate) use self::place::GENESIS as SAVED_GENESIS;
 use self::place::Place;
-pub(crate) use self::restore::RESTORE_MARK;
 pub use self::restore::restore;
+pub(crate) use self::restore::{RESTORE_MARK, restore_locked};
 use crate::{Home, HomeError, raise_open_file_limit};
 
 /// Exists in a copy until it is complete.
@@ -185,7 +185,7 @@ fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
 }
 
 /// Refuses to write as root to the home of a node that runs as another user.
-fn check_user(home: &Home) -> Result<()> {
+pub(crate) fn check_user(home: &Home) -> Result<()> {
     match node_user(home) {
         Some(user) if user != 0 && rustix::process::geteuid().is_root() => {
             Err(BackupError::OtherUser(home.path().into(), user))

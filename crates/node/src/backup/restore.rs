@@ -9,6 +9,7 @@ use std::sync::Arc;
 use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
 use marrowgate_disk::{Disk, Overlay, if_found, replace_file, sync_name};
 use marrowgate_index::{AccountIndex, Inspection};
+use marrowgate_replica::Config;
 use marrowgate_state::Store;
 use marrowgate_store::CheckpointList;
 use marrowgate_types::{Genesis, Height, Ranges};
@@ -35,10 +36,20 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
     raise_open_file_limit();
     check_user(home)?;
     let _lock = home.lock()?;
+    restore_locked(home, &home.replica_config(&home.settings()?)?, paths, choices)
+}
+
+/// The same for the node of `config`, whose home the caller has locked.
+pub(crate) fn restore_locked(
+    home: &Home,
+    config: &Config,
+    paths: &[PathBuf],
+    choices: Choices,
+) -> Result<Restored> {
     let scratch = std::env::var_os("TMPDIR").map_or(home.path().into(), PathBuf::from);
     let places =
         paths.iter().map(|path| Place::open(path, &scratch)).collect::<Result<Vec<_>>>()?;
-    let setup = home.replica_config(&home.settings()?)?.backup_setup();
+    let setup = config.backup_setup();
     let opened = places.iter().map(|place| open(place, &setup, choices));
     let (sources, have_manifests) = opened.collect::<Result<(Vec<_>, Vec<_>)>>()?;
     let disk = home.open_disk()?;

@@ -10,14 +10,15 @@
 //! at another path has neither, so a rehearsal on it does not make the real home look old.
 
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
 use marrowgate_disk::{Disk, FsDisk, identity_of, user_state_folder};
-use marrowgate_replica::trust::MarkPlace;
+use marrowgate_replica::trust::{MarkPlace, expect_no_mark};
 use marrowgate_types::{Address, Genesis, Hash, encode};
-use rustix::fs::statfs;
+use rustix::fs::{major, minor, stat, statfs};
 
 use super::{Home, HomeError, at};
 use crate::DEVNET_NAME;
@@ -32,9 +33,43 @@ const SYNC_GAP: Duration = Duration::from_secs(1);
 /// What `statfs` calls tmpfs, ramfs, and the overlay that is a container's own layer.
 const FLEETING_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x794c_7630];
 
+/// Where a producer marks its votes outside its home.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub enum Marks {
+    /// In the user's folder for such state.
+    #[default]
+    Usual,
+    /// In this folder.
+    In(PathBuf),
+    /// Nowhere.
+    ///
+    /// It lets producers with no second volume that lasts resume by themselves after all have stopped. It is not
+    /// the default because a rollback of their homes then goes unnoticed. Choose it only where homes are never
+    /// put back from snapshots. See `journal/timelines.md`.
+    None,
+}
+
+impl FromStr for Marks {
+    type Err = std::convert::Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(if text == "none" { Self::None } else { Self::In(text.into()) })
+    }
+}
+
 /// Whether `folder` is emptied when its machine restarts, or its container is made anew.
 fn is_fleeting(folder: &Path) -> bool {
     statfs(folder).is_ok_and(|it| FLEETING_SYSTEMS.contains(&(it.f_type as u32)))
+        || is_on_rootless_layer(folder).unwrap_or(false)
+}
+
+/// `statfs` has one number for all file systems in user space, so only the table of mounts shows this.
+fn is_on_rootless_layer(folder: &Path) -> io::Result<bool> {
+    let device = stat(folder)?.st_dev;
+    let device = format!("{}:{}", major(device), minor(device));
+    let mounts = fs::read_to_string("/proc/self/mountinfo")?;
+    let mut own = mounts.lines().filter(|it| it.split(' ').nth(2) == Some(&device));
+    Ok(own.any(|it| it.contains(" - fuse.fuse-overlayfs ")))
 }
 
 fn default_folder() -> io::Result<PathBuf> {
@@ -43,11 +78,11 @@ fn default_folder() -> io::Result<PathBuf> {
 }
 
 impl Home {
-    /// The places of this producer's marks. A `folder` that the operator names must be usable. The
+    /// The places of this producer's marks. A folder that the operator names must be usable. The
     /// default one need not, since an earlier release's service may write nowhere but in the home.
     pub(crate) fn mark_places(
         &self,
-        folder: Option<&Path>,
+        marks: &Marks,
         genesis: &Genesis,
         key: Address,
     ) -> Result<Vec<MarkPlace>, HomeError> {
@@ -55,9 +90,14 @@ impl Home {
         let (name, earlier_names) = (NAME_IN_HOME.into(), vec![]);
         let mut places = vec![MarkPlace { disk, name, earlier_names, is_outside_home: false }];
         let place_in = |folder: &Path| self.mark_place_in(folder, genesis, key);
-        match folder {
-            Some(folder) => places.push(place_in(folder).map_err(at(folder))?),
-            None => match default_folder().and_then(|folder| place_in(&folder)) {
+        // A devnet's marks are swept away.
+        if genesis.name == DEVNET_NAME && !matches!(marks, Marks::In(_)) {
+            expect_no_mark(&*self.open_disk()?)?;
+        }
+        match marks {
+            Marks::None => {}
+            Marks::In(folder) => places.push(place_in(folder).map_err(at(folder))?),
+            Marks::Usual => match default_folder().and_then(|folder| place_in(&folder)) {
                 Ok(place) => places.push(place),
                 Err(error) => tracing::debug!(%error, "the default folder of marks is unusable"),
             },
@@ -69,12 +109,15 @@ impl Home {
     /// that is fleeting itself needs one.
     pub(crate) fn check_marks_last(
         &self,
-        folder: Option<&Path>,
+        marks: &Marks,
         genesis: &Genesis,
         places: &[MarkPlace],
     ) -> Result<(), HomeError> {
-        let folder = folder.map(Path::to_owned).or_else(|| default_folder().ok());
-        let folder = folder.unwrap_or_else(|| "~/.local/state".into());
+        let folder = match marks {
+            Marks::None => return Ok(()),
+            Marks::In(folder) => folder.clone(),
+            Marks::Usual => default_folder().unwrap_or_else(|_| "~/.local/state".into()),
+        };
         let reason = if !places.iter().any(|place| place.is_outside_home) {
             "cannot be written"
         } else if is_fleeting(&folder) {

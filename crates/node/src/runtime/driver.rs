@@ -142,6 +142,10 @@ impl Handler for Links {
         self.report(Event::DialFailed { endpoint });
     }
 
+    fn other_timeline(&self, timeline: marrowgate_types::TimelineTag) {
+        self.report(Event::OtherTimeline(timeline));
+    }
+
     fn addresses_changed(&self, endpoints: Vec<String>) {
         self.report(Event::Addresses(endpoints));
     }

@@ -60,6 +60,11 @@ impl Gauges {
             ("upstream_peers", "Nodes that feed this follower", linked(Relation::Upstream)),
             ("downstream_peers", "Followers that this node feeds", linked(Relation::Downstream)),
             ("tree_depth", "Links from a producer to this follower, or 0", view.depth as u64),
+            (
+                "other_timelines",
+                "Other timelines of this chain that peers have been on",
+                view.other_timelines as u64,
+            ),
             ("double_voters", "Producers seen to vote twice", view.double_votes.len() as u64),
             (
                 "lacking_segments",

@@ -35,7 +35,6 @@ mod vitals;
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -63,7 +62,9 @@ use self::metrics::Gauges;
 use crate::backup::continuous::{self, Origin};
 use crate::crash::Trap;
 use crate::home::{HANDOVER_POLL, HANDOVER_TIME};
-use crate::{CrashPoint, Home, HomeError, Settings, now, raise_open_file_limit, stop_signal};
+use crate::{
+    CrashPoint, Home, HomeError, Marks, Settings, now, raise_open_file_limit, stop_signal,
+};
 
 const _: () = assert!(Lane::ALL.len() == LANES && Lane::Votes as usize == 0);
 const _: () = assert!(MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES);
@@ -87,14 +88,10 @@ const NOT_HANDED_OVER: &str =
 /// What the command line can ask of a node besides its settings.
 #[derive(Debug, Clone, Default)]
 pub struct Options {
-    /// Go on from this disk where too few other producers can vouch for the chain.
+    /// Restart the chain from this disk, if this is its lone producer and cannot vote otherwise.
     pub trust_disk: bool,
-    /// With that, go on though a follower proves later blocks.
-    pub ignore_followers: bool,
-    /// With that, go on even from block 0.
-    pub from_genesis: bool,
-    /// The folder in which a producer marks its votes, in place of the default one.
-    pub marks: Option<PathBuf>,
+    /// Where a producer marks its votes.
+    pub marks: Marks,
     /// Stop when standard input ends, as it does when the process that holds its other end dies.
     pub stop_with_stdin: bool,
     /// Crash at this moment. Only a node of a devnet agrees to.
@@ -121,11 +118,8 @@ pub enum NodeError {
     NoSeeds,
     #[error("`backup.to` in the settings does not work: {0}")]
     Backup(crate::BackupError),
-    #[error(
-        "--trust-disk could lose blocks that are backed up: {0}. Only to give that backup's \
-         blocks up, remove `backup.to` from the settings for this start"
-    )]
-    BehindBackup(crate::BackupError),
+    #[error(transparent)]
+    Restart(#[from] crate::restart::CannotRestart),
     #[error("only a node of a devnet can be told to crash")]
     NotADevnet,
     #[error("the HTTP API has failed")]
@@ -146,7 +140,7 @@ impl NodeError {
                 Halt::Log(_) | Halt::State(_) | Halt::Ledger(_) | Halt::GivenUpChange { .. }
             ),
             Self::Home(home) => !matches!(home, HomeError::Io { .. } | HomeError::InUse(_)),
-            Self::NoSeeds | Self::Backup(_) | Self::BehindBackup(_) | Self::NotADevnet => true,
+            Self::NoSeeds | Self::Backup(_) | Self::Restart(_) | Self::NotADevnet => true,
             Self::Listen { .. } | Self::Api(_) | Self::System(_) => false,
         }
     }

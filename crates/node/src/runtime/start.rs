@@ -6,17 +6,22 @@
 use marrowgate_net::AddressBook;
 use marrowgate_os::clocks;
 use marrowgate_replica::{Config, Replica};
+use marrowgate_store::has_vote_record;
 use marrowgate_types::Height;
 
 use super::{NodeError, Options};
 use crate::backup::continuous;
 use crate::home::keep_marks_synced;
-use crate::{DEVNET_NAME, Endpoint, Home, Settings};
+use crate::restart::restart_alone;
+use crate::{DEVNET_NAME, Endpoint, Home, HomeError, Settings};
 
 pub(super) fn open(
     home: &Home,
     options: &Options,
 ) -> Result<(Config, Settings, Replica), NodeError> {
+    if options.trust_disk {
+        restart_alone(home, &options.marks)?;
+    }
     let (config, settings) = configure(home, options)?;
     let replica = Replica::open(config.clone(), home.open_disk()?, clocks());
     let replica = replica.map_err(NodeError::Halt)?;
@@ -25,14 +30,9 @@ pub(super) fn open(
     if !has_seat && config.seeds.is_empty() {
         return Err(NodeError::NoSeeds);
     }
-    let may_lose_blocks = config.trust_disk && (!has_seat || replica.has_old_disk());
-    if let Some(place) = settings.backup.to.as_ref().filter(|_| may_lose_blocks) {
-        continuous::check_not_ahead(place, &config.genesis, own)
-            .map_err(NodeError::BehindBackup)?;
-    }
     // Only a node that can be dialled is given a seat.
     if has_seat || config.advertise.is_some() {
-        match home.check_marks_last(options.marks.as_deref(), &config.genesis, &config.marks) {
+        match home.check_marks_last(&options.marks, &config.genesis, &config.marks) {
             // Refusing a home that is in use could stop its chain.
             Err(error) if own > Height::ZERO => tracing::warn!("{error}"),
             checked => checked?,
@@ -61,10 +61,12 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
     config.remembered = AddressBook::saved_endpoints(&home.addresses_file(), key.address());
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
-    (config.trust_disk, config.ignore_followers) = (options.trust_disk, options.ignore_followers);
-    config.from_genesis = options.from_genesis;
-    config.restarts_file = Some(std::sync::Arc::new(home.clone()));
-    config.marks = home.mark_places(options.marks.as_deref(), &genesis, key.address())?;
+    if let Some(place) = &settings.backup.to
+        && has_vote_record(&*home.open_disk()?).map_err(HomeError::from)?
+    {
+        config.backed_up = continuous::own_last_block(place, &config);
+    }
+    config.marks = home.mark_places(&options.marks, &genesis, key.address())?;
     keep_marks_synced(config.marks.clone())?;
     Ok((config, settings))
 }

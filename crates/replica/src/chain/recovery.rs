@@ -50,8 +50,12 @@ pub(crate) struct Reads {
 
 impl Reads {
     pub(crate) fn watch(disk: &Arc<dyn Disk>, config: &Config) -> Self {
-        let is_only_copy = config.is_alone() || config.trust_disk;
-        Self { disk: disk.clone(), failed_before: disk.failed_reads(), is_only_copy }
+        Self { is_only_copy: config.is_alone(), ..Self::of_only_copy(disk) }
+    }
+
+    /// The same for a disk from which the chain may be restarted.
+    pub(crate) fn of_only_copy(disk: &Arc<dyn Disk>) -> Self {
+        Self { disk: disk.clone(), failed_before: disk.failed_reads(), is_only_copy: true }
     }
 
     /// Takes note that the others may have left since the genesis.
@@ -356,6 +360,31 @@ fn run(
     let (state, _) = ledger.run_block(parent, block, transactions)?;
     agree(block.reference(state.root()), expected)?;
     Ok(state)
+}
+
+/// The state after a `block` that is logged above the trunk, if all of its branch is, and runs.
+pub(crate) fn run_candidate(
+    ledger: &Ledger,
+    log: &BlockLog,
+    tree: &Tree,
+    block: BlockRef,
+) -> Result<Option<State>, Halt> {
+    let branch: Vec<_> = tree.lineage(block.hash).map(|(_, candidate)| candidate).collect();
+    let Some(fork) = branch.last().and_then(|it| tree.trunk.find(it.block.parent)) else {
+        return Ok(None);
+    };
+    let nearest = tree.trunk.state_up_to(fork.block.height).clone();
+    let from = tree.trunk.at(nearest.height()).expect("its state is the trunk's").block;
+    let mut state = restore(ledger, log, nearest, from, fork.block.height)?;
+    for candidate in branch.into_iter().rev() {
+        let loaded = intact(candidate.stored.location().map(|at| log.load(at)).transpose())?;
+        let is_next = |(child, _): &Loaded| child.height == state.height().next();
+        let Some((child, batches)) = loaded.flatten().filter(is_next) else { return Ok(None) };
+        let transactions = batches.iter().flat_map(|batch| batch.transactions());
+        state = ledger.run_block(&state, &child, transactions)?.0;
+    }
+    agree(BlockRef { state_root: state.root(), ..block }, block)?;
+    Ok(Some(state))
 }
 
 /// Recomputes the state after the logged block at `height` from `state`, an earlier one. It stops

@@ -57,8 +57,6 @@ pub(crate) struct Readiness {
     never_caught_up: bool,
     /// Whether this is a follower that has not been seen to be level since it started.
     may_be_rolled_back: bool,
-    /// Whether its operator has said to show what the disk has, whatever its past.
-    is_trusted: bool,
 }
 
 impl Readiness {
@@ -71,9 +69,7 @@ impl Readiness {
         let is_doubted = me.producer().is_none();
         let never_caught_up =
             is_doubted && judge_follower(disk, &config.start(now))? != Trust::Sound;
-        let may_be_rolled_back = is_doubted && !config.trust_disk;
-        let is_trusted = config.trust_disk;
-        Ok(Self { ready: false, goal: None, never_caught_up, may_be_rolled_back, is_trusted })
+        Ok(Self { ready: false, goal: None, never_caught_up, may_be_rolled_back: is_doubted })
     }
 
     pub(crate) fn is_ready(&self) -> bool {
@@ -139,8 +135,7 @@ impl Readiness {
         let height = around.chain.confirmed().block.height;
         let far = height.0 + around.far_blocks();
         let is_old = around.peers.links.values().any(|link| link.status.confirmed.0 > far);
-        let is_copy = self.never_caught_up && !self.is_trusted;
-        let is_restored = around.has_old_disk || is_copy || self.may_be_rolled_back;
+        let is_restored = around.has_old_disk || self.never_caught_up || self.may_be_rolled_back;
         !is_restored && (self.ready || height > Height::ZERO && !is_old)
     }
 

@@ -18,7 +18,6 @@ use marrowgate_types::{Block, BlockRef, Round};
 use rand::RngExt;
 
 use super::search::{Backoff, Leads, Need};
-use super::seekers::Named;
 use super::watch::Watch;
 use super::{Around, Feed, Tending, Waiting, choice};
 use crate::limits::heartbeat_ms;
@@ -52,7 +51,6 @@ pub(crate) struct Follower {
     move_ms: Option<u64>,
     backoff: Backoff,
     leads: Leads,
-    pub(crate) seekers: Named,
     /// The seeds that it reached while it was asking another, and has yet to ask.
     unasked: BTreeSet<Peer>,
     watch: Watch,
@@ -111,7 +109,6 @@ impl Follower {
     /// Does what is due.
     pub(crate) fn pass(&mut self, around: &mut Around<'_>, feed: &Feed, waiting: Waiting) {
         self.has_unkept = waiting.has_unkept;
-        self.seekers.dial(around, &self.leads);
         match self.watch.upstream_to_leave(around, waiting) {
             Some(upstream) if around.position().is_outlet(&around.peers.links[&upstream]) => {
                 Self::keep_as_spare(around, upstream);
@@ -265,9 +262,9 @@ impl Follower {
     fn leave(&mut self, around: &mut Around<'_>, peer: Peer) {
         let Some(link) = around.peers.links.get_mut(&peer) else { return };
         link.gets = Place::None;
-        let may_offer = link.status.path.is_empty() && link.status.confirmed > around.known;
-        let carries_offers = link.status.seeks_chain || link.has_been_offered || may_offer;
-        if link.gives == Place::None && !carries_offers {
+        // Either end may have handovers or blocks for the other, even in a halt.
+        let is_ahead = link.status.path.is_empty() && link.status.confirmed > around.known;
+        if link.gives == Place::None && !link.status.seeks_chain && !is_ahead {
             around.disconnect(peer, "it has no place to give that this node needs");
         } else {
             around.io.send(vec![peer], &Message::Join(Place::None));

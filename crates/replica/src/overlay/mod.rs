@@ -6,16 +6,12 @@
 //! | `search` | whom it tries next, and how soon |
 //! | `watch`, `choice` | when it leaves its upstream, and for which spare |
 //! | `places`, `feed` | the upper end: giving places, and feeding those who hold one |
-//! | `offer` | the proof of a later final block, which every node keeps and passes on in a halt |
-//! | `seekers` | how followers find the producers that are being restored, with or without a place |
 
 mod choice;
 mod feed;
 mod follow;
-pub(crate) mod offer;
 pub(crate) mod places;
 mod search;
-pub(crate) mod seekers;
 mod watch;
 
 use marrowgate_types::{Height, Params};
@@ -23,7 +19,6 @@ use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::feed::Feed;
 pub(crate) use self::follow::Follower;
-pub(crate) use self::search::LONGEST_PAUSE_BEATS;
 pub(crate) use self::watch::{Headway, Waiting};
 use crate::io::Io;
 use crate::limits::{MAX_DEPTH, blocks_in};

@@ -62,8 +62,6 @@ pub(crate) struct Link {
     pub(crate) round_trip_ms: Option<u64>,
     /// The recent batches that it says it has, until it is fed.
     pub(crate) holds: Option<Vec<u64>>,
-    /// Whether it has been sent an offer, which closing the link at once could lose.
-    pub(crate) has_been_offered: bool,
     /// Whether this node has dialled it.
     pub(crate) is_dialled: bool,
     /// The latest round of a certificate that it has fed to this follower.

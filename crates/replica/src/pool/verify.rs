@@ -30,8 +30,6 @@ pub struct Verifier {
     pub(crate) epochs: SharedEpochs,
     /// This node's, by which it has a seat or not.
     pub(crate) key: Address,
-    /// Whether it may take blocks or state from followers although it is a producer.
-    pub(crate) asks_followers: bool,
     pub(crate) segment_blocks: u64,
     /// What has been checked before, and is not checked again.
     pub(crate) pool: Pool,
@@ -135,7 +133,6 @@ impl Verifier {
     pub fn claims(&self, from: Peer, message: &Message) -> Claims {
         let committees = &self.epochs.committees();
         let is_producer = committees.peer(self.key).producer().is_some();
-        let asks_followers = !is_producer || self.asks_followers;
         match message {
             Message::Consensus(it) => return self.consensus(committees, from, it, is_producer),
             Message::Status(status) => {
@@ -162,9 +159,7 @@ impl Verifier {
                 return self.transactions(transactions);
             }
             Message::Certified { certificate, block } => {
-                let is_offer =
-                    block.is_none() && (asks_followers || certificate.phase == Phase::Finalize);
-                require_seats(!is_producer || is_offer, "only followers are fed")?;
+                require_seats(!is_producer || block.is_none(), "only followers are fed")?;
                 return Self::certificate(committees, certificate, block.as_deref());
             }
             Message::Flush { .. } | Message::Flushed(_) => {
@@ -223,8 +218,6 @@ impl Verifier {
             | Message::Tending(Tending::Beat)
             | Message::Pulse(_) => {}
             Message::Reply { response, .. } => {
-                let asked = asks_followers || from.producer().is_some();
-                require_seats(asked, "producers ask nothing of followers")?;
                 return self.response(committees, response);
             }
         }
@@ -238,9 +231,6 @@ impl Verifier {
         message: &marrowgate_consensus::Message,
         is_producer: bool,
     ) -> Claims {
-        if !is_producer && let marrowgate_consensus::Message::Anchor(offer) = message {
-            return Self::certificate(committees, offer, None);
-        }
         // A producer shows its final block to every peer, since any may know a change of another branch.
         let is_proof = matches!(message, marrowgate_consensus::Message::Proofs { .. });
         let allowed =
@@ -263,6 +253,9 @@ impl Verifier {
         settled: Option<&Certificate>,
     ) -> Claims {
         require(handovers.len() <= MAX_HANDOVERS, "there are too many handovers")?;
+        let known = committees.latest().epoch();
+        let is_unjoined = |it: &Arc<Handover>| it.restart().is_some() && it.epoch() > known;
+        require(!handovers.iter().any(is_unjoined), "only an operator changes the timeline")?;
         // The node stops at such a restart, and has other committees than those that signed the rest.
         if let Some(restart) = handovers.iter().find(|it| committees.is_overruled_by(it)) {
             return Ok(handover_claims(committees, [&**restart])?.1);

@@ -1,32 +1,30 @@
 //! A producer's part: driving consensus, saving its votes and building its blocks.
 
 mod abridge;
-mod restore;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use marrowgate_consensus::{self as consensus, Chain as _, Consensus, Hindrance, Holding, Record};
 use marrowgate_disk::Disk;
-use marrowgate_store::trust::{ProducerDisk, Sign, Trust, Votes, judge_producer};
+use marrowgate_store::trust::{ProducerDisk, Sign, Start, Trust, Votes, judge_producer};
 use marrowgate_store::{load_proofs, save_handovers, save_proof};
 use marrowgate_types::{
-    BatchHash, Block, BlockHash, BlockRef, Committee, Continuation, Handover, Hash, Height, Params,
-    Phase, ProducerId, Round, Rules, Timestamp, Units, Vote, encode,
+    BatchHash, Block, BlockHash, BlockRef, Committee, Committees, Continuation, Handover, Hash,
+    Height, Params, Phase, ProducerId, Round, Rules, Timestamp, Units, Vote, encode,
 };
 use parking_lot::Mutex;
 
 use self::abridge::Abridger;
-use self::restore::Wait;
 use crate::chain::Chain;
 use crate::chain::tree::Tree;
 use crate::health::Health;
 use crate::io::Io;
-use crate::limits::blocks_in;
+use crate::limits::{blocks_in, heartbeat_ms};
 use crate::peers::Peers;
 use crate::stages::Stages;
 use crate::succession::Succession;
-use crate::{Abridged, Config, Halt, Job, JobKind, Lane, Message, Packet, Peer, WaitStage};
+use crate::{Abridged, Config, Halt, Job, JobKind, Lane, Message, Packet, Peer, Tip, WaitStage};
 
 /// Each proposal that fails on one parent halves the next, down to this many halvings. If blocks
 /// are too heavy for the machines, the chain then slows down instead of stopping.
@@ -40,6 +38,8 @@ const FEW_TO_SPARE: usize = 20;
 const PATIENT_SLOTS: u64 = 5;
 const LEAST_PATIENCE_MS: u64 = 5_000;
 const REMINDER_GAP_MS: u64 = 30_000;
+/// In this many heartbeats, a producer that has just linked to the others hears whether they make blocks.
+const HEARING_BEATS: u64 = 4;
 
 pub(crate) struct Producer {
     pub(crate) consensus: Consensus,
@@ -53,11 +53,10 @@ pub(crate) struct Producer {
     pub(crate) unsaved_handovers: Vec<Arc<Handover>>,
     /// The verdict on the disk at the start, until its doubt has been settled.
     trust: Trust,
-    /// Whether it looks for later blocks among the followers before it goes on from an old disk.
-    pub(crate) asks_followers: bool,
-    wait: Wait,
-    /// Whether it began on an old disk with its operator's word, until it is known to have gone on.
-    is_going_back: bool,
+    /// The uptime since which too few producers have been able to make blocks.
+    stalled_ms: Option<u64>,
+    /// The rounds of the last final and confirmed blocks of which it has told consensus.
+    told: [Round; 2],
     /// The block that is to be built as soon as its continuations have run.
     turn: Option<Turn>,
     /// The hindrance at the last pass, and the uptime at which to report it if it lasts.
@@ -109,11 +108,16 @@ pub(crate) fn judge_disk(
     config: &Config,
     disk: &Arc<dyn Disk>,
     tree: &Tree,
+    committees: &Committees,
     now: Timestamp,
 ) -> Result<ProducerDisk, Halt> {
     let finalized = tree.trunk.finalized().block;
     let lost = |block: &BlockRef| block.round > finalized.round && !tree.knows(block.hash);
-    Ok(judge_producer(disk, &config.start(now), lost)?)
+    let logged = tree.best_final.iter().map(|it| it.block.height);
+    let own = logged.fold(tree.trunk.confirmed().block.height, Height::max);
+    let is_behind_backup =
+        config.backed_up.is_some_and(|it| it.height > own && !committees.has_discarded(it.round));
+    Ok(judge_producer(disk, &Start { is_behind_backup, ..config.start(now) }, lost)?)
 }
 
 impl Producer {
@@ -126,8 +130,12 @@ impl Producer {
         succession: &Succession,
         now: Timestamp,
     ) -> Result<Self, Halt> {
+        let committees = succession.committees();
+        if config.restarts.has_open_pledge(committees) {
+            return Err(Halt::Pledged);
+        }
         let ProducerDisk { mut trust, mut record, mut votes } =
-            judge_disk(config, disk, tree, now)?;
+            judge_disk(config, disk, tree, committees, now)?;
         // A newcomer that restarted before its handover cannot tell its empty record from a lost one, and recovers.
         if let Some(epoch) = succession.joined_in() {
             trust = Trust::Sound;
@@ -138,20 +146,15 @@ impl Producer {
         {
             tracing::warn!("{sign}, so this producer recovers before it votes");
         }
-        let is_unproven =
-            record.as_ref().is_some_and(Record::is_unproven) && !matches!(trust, Trust::Old(_));
-        let wait = Wait::new(config, &votes, is_unproven);
         let mut consensus = Consensus::new(
             consensus::Config {
-                committees: succession.committees().clone(),
+                committees: committees.clone(),
                 slots: tree.trunk.confirmed().state.epoch().slots,
-                genesis,
+                genesis: committees.restart().map_or(genesis, |it| it.base),
                 me: id,
                 signer: config.signer(),
                 record,
-                pledged: config.restarts.pledged.clone(),
                 challenge: Hash::of(&encode(&("challenge", config.entropy))).0,
-                trust_disk: config.trust_disk,
             },
             now,
         );
@@ -161,7 +164,6 @@ impl Producer {
             consensus.learn(now, certificate.clone());
         }
         Ok(Self {
-            is_going_back: config.trust_disk && consensus.is_behind(),
             consensus,
             stages: Stages::default(),
             abridger: Abridger::default(),
@@ -170,8 +172,8 @@ impl Producer {
             votes: Arc::new(Mutex::new(votes)),
             unsaved_handovers: succession.all().to_vec(),
             trust,
-            asks_followers: config.trust_disk && !config.ignore_followers || is_unproven,
-            wait,
+            stalled_ms: None,
+            told: Default::default(),
             turn: None,
             hindered: None,
         })
@@ -184,12 +186,31 @@ impl Producer {
 
     /// What doubts about the producers' disks are holding up, if anything.
     pub(crate) fn hindrance(&self) -> Option<Hindrance> {
-        self.lasting_wait().or(self.consensus.hindrance()).or(match self.trust {
+        self.consensus.hindrance().or(match self.trust {
             Trust::LacksBlock(BlockRef { height, .. }) if self.consensus.is_stalled() => {
                 Some(Hindrance::LostBlock { height })
             }
             _ => None,
         })
+    }
+
+    /// Whether its committee can make no blocks, and that is not just because it has yet to hear them.
+    pub(crate) fn is_surely_stalled(&self, params: &Params, uptime_ms: u64) -> bool {
+        let hearing_ms = HEARING_BEATS * heartbeat_ms(params);
+        self.stalled_ms.is_some_and(|since_ms| since_ms + hearing_ms <= uptime_ms)
+    }
+
+    /// Tells consensus of the blocks that have come from followers. It passes them on to the other producers,
+    /// who can now fetch them here.
+    pub(crate) fn tell_of_held_blocks(&mut self, around: &Around<'_>) {
+        let tips = [around.chain.finalized(), around.chain.confirmed()];
+        for (Tip { block, certificate, .. }, told) in tips.into_iter().zip(&mut self.told) {
+            if let Some(certificate) = certificate
+                && std::mem::replace(told, block.round) != block.round
+            {
+                self.consensus.learn(around.io.now, certificate.clone());
+            }
+        }
     }
 
     fn review_trust(&mut self, tree: &Tree) {
@@ -216,11 +237,9 @@ impl Producer {
         }
     }
 
-    /// A recovery is a trouble only once it is slow, but one that cannot end is so at once. One that
-    /// waits for followers will end on its operator's word.
+    /// A recovery is a trouble only once it is slow, but one that cannot end is so at once.
     fn report_hindrance(&mut self, committee: &Committee, uptime_ms: u64, patience_ms: u64) {
-        let is_stranded =
-            |it| matches!(it, Hindrance::TooManyRestored { .. }) && !self.seeks_chain();
+        let is_stranded = |it| matches!(it, Hindrance::TooManyRestored { .. });
         self.hindered = self.hindrance().map(|hindrance| {
             let (before, due_ms) = self.hindered.unzip();
             let due_ms = due_ms.unwrap_or(uptime_ms + patience_ms);
@@ -231,7 +250,6 @@ impl Producer {
                 let sign = if let Trust::Old(sign) = self.trust { Some(sign) } else { None };
                 tracing::error!(
                     waiting_for = awaited.map(tracing::field::debug),
-                    silent_seeds = self.wait.awaited_seeds().map(tracing::field::debug),
                     here = sign.map(tracing::field::display),
                     "{hindrance}"
                 );
@@ -319,6 +337,7 @@ impl Producer {
             self.consensus.receive(now, from, proposal);
         }
         let actions = self.consensus.poll(now, &around.chain.tree);
+        self.stalled_ms = self.consensus.is_stalled().then(|| self.stalled_ms.unwrap_or(uptime_ms));
         let patience_ms = LEAST_PATIENCE_MS.max(PATIENT_SLOTS * params.block_time_ms);
         self.report_hindrance(committee, uptime_ms, patience_ms);
         let wait_ms = self.consensus.deadline().ms_since(now).max(1);
@@ -347,14 +366,11 @@ impl Producer {
             Action::Save(record) => {
                 let (votes, disk) = (self.votes.clone(), around.disk.clone());
                 let handovers = std::mem::take(&mut self.unsaved_handovers);
-                let roster = around.io.committee.roster().len();
                 let save = move || {
                     if !handovers.is_empty() {
                         save_handovers(&*disk, &handovers)?;
                     }
-                    let mut votes = votes.lock();
-                    votes.set_roster(roster);
-                    Ok(votes.save(&record).map(|()| VotesSaved)?)
+                    Ok(votes.lock().save(&record).map(|()| VotesSaved)?)
                 };
                 around.io.act(crate::Action::Run(Job::new(JobKind::SaveVotes, save)));
             }
@@ -382,13 +398,6 @@ impl Producer {
                     .io
                     .run_detached(JobKind::SaveProofs, move || Ok(save_proof(&*disk, &proof)?));
             }
-            Action::Trusted(block) => tracing::warn!(
-                "going on from block {} ({}) on the operator's word. No node that has answered \
-                 holds a later one, so any later block is lost, even if it was final. A node that \
-                 comes back with such a block stops the chain. Start without --trust-disk next time",
-                block.height,
-                block.hash,
-            ),
             Action::Halt(reason) => return Err(Box::new(reason).into()),
         }
         Ok(())

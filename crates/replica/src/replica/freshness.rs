@@ -71,7 +71,6 @@ impl Replica {
 
     pub(super) fn judge_readiness(&mut self) {
         let is_informed = match &self.role {
-            // One that has pledged cannot know whether the restarted chain has gone on without it.
             Role::Producer(producer) => {
                 matches!(producer.consensus.standing(), Standing::Recovering | Standing::Voting)
             }

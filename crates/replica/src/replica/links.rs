@@ -17,7 +17,6 @@ impl Replica {
         }
         if let Some(endpoint) = dialled {
             self.peers.links.entry(peer).and_modify(|link| link.is_dialled = true);
-            self.with_producer(|producer, _| producer.note_reached(&endpoint));
             self.dial_ended(&endpoint, Some(peer));
         }
     }
@@ -47,8 +46,8 @@ impl Replica {
         let is_halt_over = !path.is_empty() && self.heartbeat.has_sent_path();
         if self.heartbeat.beat(&mut self.port.io(), &self.peers, path, refuses_cancels) {
             self.dismiss_guests(is_halt_over);
-            let awaits_offers = self.seeks_chain() || self.wants_offers() && self.stands_still();
-            let is_needed = |peer| awaits_offers || self.role.is_asking(peer);
+            let seeks_chain = self.seeks_chain();
+            let is_needed = |peer| seeks_chain || self.role.is_asking(peer);
             self.peers.expire(&mut self.port.io(), &mut self.counters, is_needed);
             self.forget_closed();
             self.send_status(self.peers.matching(|_, _| true));

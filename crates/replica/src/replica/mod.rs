@@ -11,20 +11,23 @@ mod freshness;
 mod laggards;
 mod links;
 mod mempool;
-mod offers;
 mod overlay;
 mod produce;
 mod report;
 mod role;
+mod stall;
 mod stop;
 mod succession;
 mod sync;
+mod timelines;
 
 use std::sync::Arc;
 
 use marrowgate_archive::Archive;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
+use marrowgate_store::load_met;
+use marrowgate_store::trust::void_card;
 use marrowgate_types::{Committees, Height, SharedEpochs};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -39,7 +42,7 @@ use crate::health::Health;
 use crate::io::Port;
 use crate::limits::heartbeat_ms;
 use crate::overlay::Feed;
-use crate::overlay::offer::Offer;
+use crate::past::{GONE_BACK, Past};
 use crate::peers::{Heartbeat, Peers};
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
@@ -68,7 +71,10 @@ pub struct Replica {
     mempool: Mempool,
     archive: Archive,
     feed: Feed,
-    offer: Offer,
+    past: Past,
+    /// Whether this is a producer that has followers among its sources.
+    uses_followers: bool,
+    met: timelines::Met,
     syncer: Syncer,
     readiness: Readiness,
     health: Health,
@@ -88,8 +94,15 @@ impl Replica {
     pub fn open(config: Config, disk: Arc<dyn Disk>, clocks: Now) -> Result<Self, Halt> {
         let now = clocks.wall;
         let mut reads = Reads::watch(&disk, &config);
+        let recovered = recover(&disk, &config, &mut reads)?;
+        crate::restart::check_fit(&config, &recovered)?;
         let Recovered { ledger, blocks, manifest, tree, log_final, lost, replayed_bytes } =
-            recover(&disk, &config, &mut reads)?;
+            recovered;
+        void_card(&*disk)?;
+        let past = Past::of(&config, &*disk)?;
+        if past == Past::GoneBack {
+            tracing::warn!("{GONE_BACK}");
+        }
         let succession = Succession::open(&config, &*disk, &tree)?;
         let committees = succession.committees().clone();
         let epochs = tree.trunk.confirmed().state.epochs().clone();
@@ -102,13 +115,12 @@ impl Replica {
         });
         reads.check()?;
         let producer = producer.transpose()?;
-        let asks_followers = producer.as_ref().is_some_and(|it| it.asks_followers);
         let height = tree.trunk.confirmed().block.height;
         let mempool = Mempool::open(&config, &epoch, me, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(epoch.clone(), me.producer(), height);
         let health = Health::new(committees.latest(), tree.trunk.confirmed().block, now);
         let final_height = tree.trunk.finalized().block.height;
-        let (settings, mends_state) = (&config.settings, lost.is_some());
+        let settings = &config.settings;
         let chain = Chain::new(tree, ledger, log, manifest, log_final, replayed_bytes, settings);
         let mut replica = Self {
             role: match producer {
@@ -117,7 +129,9 @@ impl Replica {
             },
             readiness: Readiness::open(&*disk, &config, me, now)?,
             succession,
-            offer: Offer::open(&disk)?,
+            past,
+            uses_followers: false,
+            met: timelines::Met { lately: Vec::new(), rivals: load_met(&*disk)? },
             conflict: None,
             damage: None,
             syncer: Syncer::open(&*disk, &chain, lost)?,
@@ -125,7 +139,6 @@ impl Replica {
             verifier: Verifier {
                 epochs,
                 key: config.key.address(),
-                asks_followers: asks_followers || config.trust_disk || mends_state,
                 segment_blocks: config.segment_blocks,
                 pool: mempool.pool(),
                 checked: batches.checked(),
@@ -175,6 +188,7 @@ impl Replica {
             Event::Connected { peer, dialled } => self.connected(peer, dialled),
             Event::DialFailed { endpoint } => self.dial_ended(&endpoint, None),
             Event::Addresses(endpoints) => self.remember(endpoints),
+            Event::OtherTimeline(tag) => self.meet_timeline(tag),
             Event::Disconnected { peer } => {
                 self.peers.close(peer);
                 self.forget_closed();
@@ -267,7 +281,7 @@ impl Replica {
         self.check_state()?;
         self.with_mempool(Mempool::pass);
         self.with_mempool(Mempool::use_visit);
-        self.tend_offer();
+        self.tend_stall();
         loop {
             if std::mem::take(&mut self.chain.tree.changed) {
                 self.work_on_tree()?;
@@ -300,11 +314,6 @@ impl Replica {
         link.hear(&self.port.epoch.params, self.port.uptime_ms);
         let from_upstream = link.gets == crate::Place::Fed || self.role.awaits_feed_from(from);
         match message {
-            Message::Consensus(marrowgate_consensus::Message::Anchor(offer))
-                if !self.role.is_producer() =>
-            {
-                self.hear_offer(from, &offer);
-            }
             Message::Consensus(message) => self.hear_producer(from, message),
             Message::Abridged(abridged) => {
                 self.with_producer(|it, around| it.hear_abridged(around, from, abridged));
@@ -322,7 +331,7 @@ impl Replica {
                     self.note_headway(id);
                 }
                 self.note_holdings(from);
-                self.help_seekers(from);
+                self.help_producer(from);
             }
             Message::Pulse(pulse) => self.hear_pulse(from, pulse),
             Message::UpToDate => {
@@ -349,7 +358,7 @@ impl Replica {
                         && link.gets == crate::Place::None
                         && !self.role.is_asking(from) =>
             {
-                self.hear_offer(from, &certificate);
+                self.hear_of_block(from, &certificate);
             }
             Message::Certified { certificate, block } => {
                 link.fed_round = link.fed_round.max(certificate.block.round);
@@ -372,12 +381,16 @@ impl Replica {
             Message::Tending(Tending::Move) => self.join(from, crate::Place::Fed, true),
             Message::Tending(Tending::Holds(names)) => link.holds = Some(names),
             Message::Tending(Tending::Proposed(block)) if from_upstream => self.foresee(block),
-            Message::Tending(Tending::Leads(leads)) => self.hear_leads(&leads, from_upstream),
-            Message::Tending(Tending::Beat | Tending::Proposed(_)) => {}
+            Message::Tending(Tending::Leads(leads)) if from_upstream => self.take_leads(&leads),
+            Message::Tending(Tending::Beat | Tending::Proposed(_) | Tending::Leads(_)) => {}
             Message::Placed { place, referrals } => self.placed(from, place, referrals),
             Message::Ask { id, request } => {
                 self.with_syncer(|syncer, around| syncer.serve(around, from, id, request))
             }
+            Message::Reply { .. }
+                if self.role.is_producer()
+                    && from.producer().is_none()
+                    && link.gets == crate::Place::None => {}
             Message::Reply { id, response } => {
                 self.with_syncer(|syncer, around| syncer.reply(around, from, id, response))
             }

@@ -7,7 +7,7 @@ use marrowgate_types::Block;
 use super::{Replica, Role};
 use crate::chain::tree::Tree;
 use crate::io::Port;
-use crate::overlay::{Around, Feed, Follower, Headway, Position, Waiting, places, seekers};
+use crate::overlay::{Around, Feed, Follower, Headway, Position, Waiting, places};
 use crate::{Activity, Endpoint, Peer, Place};
 
 /// A chain stands still once it has had no block for this many slots.
@@ -123,25 +123,6 @@ impl Replica {
         let age_ms = self.port.now.ms_since(self.chain.confirmed().state.time());
         self.activity() != Activity::Current
             || age_ms > STILL_SLOTS * self.port.epoch.params.block_time_ms
-    }
-
-    /// Answers the status of `peer`, if that can bring a follower and a seeker of the chain together.
-    pub(super) fn help_seekers(&mut self, peer: Peer) {
-        let own = [self.chain.finalized(), self.chain.confirmed()].map(|it| it.certificate.clone());
-        self.with_follower(|_, _, around| seekers::offer_chain(around, peer, own));
-        if self.stands_still() {
-            self.show_offer(peer);
-            self.with_overlay(|_, _, _, around| seekers::name_seekers(around, peer));
-        }
-    }
-
-    pub(super) fn hear_leads(&mut self, leads: &[Endpoint], from_upstream: bool) {
-        if from_upstream {
-            self.take_leads(leads);
-        }
-        if self.stands_still() {
-            self.with_follower(|follower, _, around| follower.seekers.add(around, leads));
-        }
     }
 
     /// Starts on a block that the upstream says has been proposed.

@@ -4,7 +4,6 @@ use marrowgate_consensus as consensus;
 
 use super::Replica;
 use crate::chain::Naming;
-use crate::overlay::seekers::has_seeking_producer;
 use crate::producer::{Around, Producer};
 use crate::{Halt, Peer};
 
@@ -32,15 +31,6 @@ impl Replica {
     /// Whether this is a producer that may have forgotten blocks that it helped to confirm.
     pub fn has_old_disk(&self) -> bool {
         self.role.producer().is_some_and(Producer::has_old_disk)
-    }
-
-    pub(super) fn seeks_chain(&self) -> bool {
-        self.role.producer().is_some_and(Producer::seeks_chain)
-    }
-
-    /// Whether it seeks the chain, or is a follower that does so on a producer's behalf.
-    pub(super) fn wants_offers(&self) -> bool {
-        self.seeks_chain() || !self.role.is_producer() && has_seeking_producer(&self.peers)
     }
 
     pub(super) fn votes_saved(&mut self) {

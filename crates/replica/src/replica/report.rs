@@ -31,6 +31,8 @@ impl Replica {
             finalized: self.chain.finalized().clone(),
             log_start: self.chain.log_start(),
             branch: self.syncer.branch(),
+            timeline: self.port.committees.latest().timeline(),
+            other_timelines: self.met.lately.len(),
             passed_on: self.feed.passed_on,
             peers: self.peers.view(self.role.is_producer()),
             double_votes: double_votes.map(|proof| (proof.first, proof.second)).collect(),
@@ -60,7 +62,7 @@ impl Replica {
                 || !self.peers.toward_archives().is_empty(),
             is_rebuilding: self.archive.is_rebuilding(),
             holdings: self.archive.holdings(&self.peers.toward_archives()).into(),
-            seeks_chain: self.wants_offers() || self.role.is_producer() && self.syncer.is_mending(),
+            seeks_chain: self.seeks_chain() || self.role.is_producer() && self.syncer.is_mending(),
             way_ms: self
                 .peers
                 .upstream()

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use marrowgate_store::{save_going_back, save_overruling};
 use marrowgate_types::{BlockRef, Certificate, Committees, Handover};
 
+use super::stall::is_later;
 use super::{Replica, Role};
 use crate::freshness::Pulses;
-use crate::overlay::offer::is_later;
+use crate::past::Past;
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::Producer;
 use crate::succession::{Condition, moves_seats};
-use crate::{Action, Activity, Halt, JobKind, Peer, Place, Update};
+use crate::{Action, Activity, Halt, Peer, Place, Update};
 
 impl Replica {
     pub(super) fn take_handovers(
@@ -30,7 +30,6 @@ impl Replica {
         let decided = new.iter().filter_map(|it| it.final_decision());
         let decided = decided.map(|it| Arc::new(it.certificate.clone()));
         let proofs: Vec<_> = decided.chain(settled.iter().cloned()).collect();
-        self.note_offers(from, &proofs);
         let first = match new.first() {
             Some(next) => next.final_decision().map(|it| it.certificate.block),
             None => settled.as_ref().map(|it| it.block),
@@ -39,8 +38,8 @@ impl Replica {
             return Ok(());
         }
         self.succession.take(&self.config, new)?;
-        // A producer shows only what it holds. A follower's word counts for a producer once the blocks have
-        // come, unless it says that the producer has no seat any more.
+        // A producer shows only what it holds. A producer that is to fetch a follower's blocks hears of
+        // those separately, unless it has no seat any more.
         let has_seat =
             self.succession.committees().latest().id_of(self.config.key.address()).is_some();
         let is_hearsay = has_seat && self.role.is_producer() && from.producer().is_none();
@@ -54,7 +53,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Stops at a `restart` that takes the place of a change which is known here, unless it is of a branch
+    /// Stops at an emergency `restart` that takes the place of a change which is known here, unless it is of a branch
     /// that was given up. Its pledges say that the change's epoch never began, so a chain that moves, or
     /// a producer's own block of that epoch, tells against it.
     fn take_overruling(&mut self, from: Peer, restart: &Arc<Handover>) -> Result<(), Halt> {
@@ -66,57 +65,32 @@ impl Replica {
         {
             return Ok(());
         }
-        // The node stops here, so nothing waits for this write.
-        save_overruling(&*self.disk, restart)?;
         Err(Halt::Restarted { epoch: restart.epoch() })
     }
 
-    /// Whether to follow `handovers` on the word of `from`. They prove that the block which `decided` the first
-    /// was final, but not that its branch still stands. A node that does not believe them still reaches
-    /// every change of its own branch by running the blocks.
-    fn believes(
-        &mut self,
-        from: Peer,
-        handovers: &[Arc<Handover>],
-        decided: Option<BlockRef>,
-    ) -> bool {
-        if decided.is_some_and(|it| self.chain.tree.trunk.find(it.hash).is_some()) {
-            return true;
+    /// Whether to follow `handovers` that `from` shows, of which the block `decided` the first. A node that
+    /// does not follow them still reaches every change by running the blocks.
+    fn believes(&self, from: Peer, handovers: &[Arc<Handover>], decided: Option<BlockRef>) -> bool {
+        let (ours, confirmed) = (self.chain.finalized().block, self.chain.confirmed().block);
+        match decided {
+            Some(block) if self.chain.tree.trunk.find(block.hash).is_some() => return true,
+            Some(block) if !is_later(block, ours) => return false,
+            _ if self.past == Past::Single => return true,
+            _ => {}
         }
         let is_newcomer =
             |key| handovers.iter().any(|it| it.decision.change.newcomer() == Some(key));
         let has_seat = !matches!(from, Peer::Follower(key) if !is_newcomer(key));
         let link = self.peers.links.get(&from);
-        let Some(producer) = self.role.producer() else {
-            // A producer that was restored from before it had its seat seeks the chain as the others do.
-            let seeks_seat = self.config.trust_disk
-                && !self.config.ignore_followers
-                && self.stands_still()
-                && is_newcomer(self.config.key.address());
-            return has_seat
-                || seeks_seat
-                || link.is_some_and(|it| it.is_dialled || it.gets != Place::None);
-        };
-        let (ours, confirmed) = (self.chain.finalized().block, self.chain.confirmed().block);
-        let is_finalizing = !self.stands_still() && confirmed.height <= ours.height.next();
-        if is_finalizing || decided.is_some_and(|it| !is_later(it, ours)) {
-            return false;
+        if !self.role.is_producer() {
+            return has_seat || link.is_some_and(|it| it.is_dialled || it.gets != Place::None);
         }
-        // Unless it fetches from followers, it needs their word only to find out who its colleagues are.
-        let has_more = |last: &Arc<Handover>| link.is_some_and(|it| it.status.epoch > last.epoch());
-        let is_of_use = producer.seeks_chain()
-            || handovers.iter().any(|it| moves_seats(&it.decision.change))
-            || handovers.last().is_none_or(has_more);
-        let has_gone_back = self.succession.gone_back_to.is_some() && !producer.has_old_disk();
-        // A newcomer of the branch that it gave up comes uncalled, and may be unable to see the conflict.
-        let endpoint = link.and_then(|it| it.status.endpoint.as_ref());
-        let is_known =
-            from.producer().is_some() || endpoint.is_some_and(|it| self.config.seeds.contains(it));
-        has_seat && (is_known || !has_gone_back)
-            || is_of_use
-                && !has_gone_back
-                && !self.config.ignore_followers
-                && producer.is_surely_stalled(&self.port.io())
+        let is_finalizing = !self.stands_still() && confirmed.height <= ours.height.next();
+        let needs_followers = self.is_stalled()
+            && (self.seeks_chain() || handovers.iter().any(|it| moves_seats(&it.decision.change)));
+        !is_finalizing
+            && (from.producer().is_some()
+                || self.past == Past::Unknown && (has_seat || needs_followers))
     }
 
     /// Lends the chain's epoch and the known committees to the other parts and threads, if they have
@@ -223,19 +197,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Notes the epoch in which a recovery on the operator's word has ended.
-    fn note_going_back(&mut self) {
-        if self.role.producer_mut().is_some_and(Producer::has_just_gone_back) {
-            let (epoch, disk) = (self.port.committees.latest().epoch(), self.disk.clone());
-            self.succession.gone_back_to = Some(epoch);
-            let save = move || Ok(save_going_back(&*disk, epoch)?);
-            self.port.io().run_detached(JobKind::SaveProofs, save);
-        }
-    }
-
     /// Shows handovers to those who lack them, and says so if this node is ready for a change.
     pub(super) fn tend_changes(&mut self) -> Result<(), Halt> {
-        self.note_going_back();
         self.show_handovers()?;
         let is_current = self.activity() == Activity::Current
             && self.role.producer().is_none_or(|it| it.consensus.is_sure());

@@ -9,9 +9,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Around, Syncer};
 use crate::chain::recovery::last_final_from;
-use crate::peers::Link;
 use crate::sync::{Download, Imported, Target};
-use crate::{Branch, JobKind, Peer, Request, Response, Settings, Status, Tip};
+use crate::{JobKind, Peer, Request, Response, Settings, Tip};
 
 /// How often a node asks for a target while it needs one.
 const ASK_GAP_MS: u64 = 500;
@@ -138,10 +137,7 @@ impl Syncer {
     /// The peers that may have the state at `height`.
     fn state_sources(&self, around: &Around<'_>, height: Height) -> Vec<Peer> {
         let sources = around.peers.sources(around.io.is_producer());
-        sources
-            .filter(|&(peer, link)| self.state_offered_by(around, peer, link) >= height)
-            .map(|(peer, _)| peer)
-            .collect()
+        sources.filter(|(_, link)| link.status.checkpoint >= height).map(|(peer, _)| peer).collect()
     }
 
     /// Whether to start towards a final state, or turn to it because the present one has stalled.
@@ -187,7 +183,7 @@ impl Syncer {
         }
         let mut offers = BTreeMap::<Height, Vec<Peer>>::new();
         for (peer, link) in around.peers.sources(around.io.is_producer()) {
-            offers.entry(self.state_offered_by(around, peer, link)).or_default().push(peer);
+            offers.entry(link.status.checkpoint).or_default().push(peer);
         }
         offers.retain(|&height, _| {
             self.progress.is_under_way() || self.is_worth_syncing(around, height)
@@ -244,10 +240,10 @@ impl Syncer {
         response: Response,
     ) {
         let chunks = match response {
-            Response::Checkpoint { certificate, bytes, base, table } => {
+            Response::Checkpoint { certificate, bytes, base, .. } => {
                 self.certify(around, &certificate);
                 if self.is_wanted(around, certificate.block) {
-                    self.vet_offer(around, from, Target { certificate, bytes }, base, table);
+                    self.vet_offer(around, from, Target { certificate, bytes }, base);
                 }
                 return;
             }
@@ -316,8 +312,7 @@ impl Syncer {
         let (disk, ledger, log) =
             (around.disk.clone(), around.chain.ledger.clone(), around.chain.log.clone());
         let mut manifest = around.chain.manifest().clone();
-        let (blocks, unproven) = (around.archive.store().clone(), self.conflict.take_unproven());
-        let (mut branch, own_segment) = (self.branch, self.own_segment(around, certificate.block));
+        let own_segment = self.own_segment(around, certificate.block);
         let work = move || {
             let (block, certificate) = (certificate.block, Some(certificate));
             state.finish()?;
@@ -331,11 +326,6 @@ impl Syncer {
                     (tip, segment)
                 }
                 None => {
-                    if let Some(shared) = unproven {
-                        branch = Branch::begin(&*disk, block.hash)?;
-                        log.set_aside()?;
-                        blocks.doubt_above(shared)?;
-                    }
                     log.skip(log_final, block.height)?;
                     (tip, log.last_segment())
                 }
@@ -343,23 +333,17 @@ impl Syncer {
             (manifest.finals, manifest.confirmed) =
                 (vec![Checkpoint { block, certificate, segment }], None);
             manifest.save(&*disk, ledger.store())?;
-            Ok((tip, manifest, *log.heights().start(), branch))
+            Ok((tip, manifest, *log.heights().start()))
         };
-        around.run(
-            JobKind::Import,
-            work,
-            move |syncer, around, (tip, manifest, log_start, branch)| {
-                tracing::info!(height = %tip.block.height, "fetched a final state");
-                let behind_blocks =
-                    around.chain.target_height().0.saturating_sub(tip.block.height.0);
-                let is_logged = own_segment.is_some();
-                syncer.progress =
-                    if is_logged { Progress::Idle } else { Progress::Jumped { behind_blocks } };
-                syncer.branch = branch;
-                around.counters.state_syncs += 1;
-                around.jumped = Some(Jumped { tip, manifest, log_start, stands, is_logged });
-            },
-        );
+        around.run(JobKind::Import, work, move |syncer, around, (tip, manifest, log_start)| {
+            tracing::info!(height = %tip.block.height, "fetched a final state");
+            let behind_blocks = around.chain.target_height().0.saturating_sub(tip.block.height.0);
+            let is_logged = own_segment.is_some();
+            syncer.progress =
+                if is_logged { Progress::Idle } else { Progress::Jumped { behind_blocks } };
+            around.counters.state_syncs += 1;
+            around.jumped = Some(Jumped { tip, manifest, log_start, stands, is_logged });
+        });
     }
 
     /// Whether this producer can run a follower's blocks. It then skips none.
@@ -370,16 +354,5 @@ impl Syncer {
                 .peers
                 .sources(true)
                 .any(|(peer, link)| peer.producer().is_none() && link.status.has_logged(next))
-    }
-
-    /// The height of the state that this node could fetch from `peer`. A producer takes a follower's
-    /// only if it can then get every block that it has skipped.
-    fn state_offered_by(&self, around: &Around<'_>, peer: Peer, link: &Link) -> Height {
-        let Status { checkpoint, holdings, .. } = &link.status;
-        let skipped = around.chain.finalized().block.height.next()..=*checkpoint;
-        let is_lossless = !around.io.is_producer()
-            || peer.producer().is_some()
-            || around.archive.store().are_sealed_in(holdings, skipped);
-        if is_lossless { *checkpoint } else { Height::ZERO }
     }
 }

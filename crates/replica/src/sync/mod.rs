@@ -67,7 +67,7 @@ pub(crate) struct Around<'a> {
     pub(crate) ready: bool,
     /// Whether it is a producer that looks for later blocks among the followers.
     pub(crate) seeks_chain: bool,
-    /// Whether it is a producer that has once gone on from an old disk, so that a rival branch may exist.
+    /// Whether it is a producer that has [lost a branch](crate::past).
     pub(crate) has_gone_back: bool,
     /// How many followers it feeds at most.
     pub(crate) fan_out: usize,

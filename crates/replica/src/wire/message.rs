@@ -44,7 +44,7 @@ pub struct Packet {
 /// What one node tells another.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// Between producers: proposals, votes and the like. To a follower: an offer.
+    /// Between producers: proposals, votes and the like.
     Consensus(marrowgate_consensus::Message),
     /// The heartbeat.
     Status(Status),
@@ -52,7 +52,7 @@ pub enum Message {
     Batches(Vec<HeldBatch>),
     /// Up the follower tree.
     Transactions(Vec<Transaction>),
-    /// Down the follower tree, or as an offer to a producer: a block is confirmed or final.
+    /// Down the follower tree, or to a producer that seeks the chain: a block is confirmed or final.
     Certified {
         /// The proof.
         certificate: Arc<Certificate>,
@@ -121,7 +121,7 @@ pub struct Status {
     pub epoch: u64,
     /// Whether it knows of no final block of that epoch yet, and so takes a leaver for a producer.
     pub is_handing_over: bool,
-    /// Whether that handover is an emergency restart.
+    /// Whether that handover is a restart.
     pub is_restarted: bool,
     /// The height of its last confirmed block.
     pub confirmed: Height,
@@ -144,8 +144,7 @@ pub struct Status {
     pub is_rebuilding: bool,
     /// The history that it holds.
     pub holdings: Box<crate::Holdings>,
-    /// Whether it is a producer that is about to go on from an old or empty disk, or a follower that is
-    /// linked to one.
+    /// Whether it is a producer that fetches from followers, because its colleagues cannot supply it.
     pub seeks_chain: bool,
     /// The sum of the round trips of the far links on that path.
     pub way_ms: u16,
@@ -228,17 +227,6 @@ impl Message {
             return Err(BadMessage::TooLarge(bytes.len()));
         }
         Ok(borsh::from_slice(bytes)?)
-    }
-
-    /// Shows `to` a final certificate that it is not to follow. Each kind of peer gets the message which it
-    /// has no other use for, and which a node of 0.4.0 therefore passes over.
-    pub(crate) fn offer(to: Peer, certificate: Arc<Certificate>) -> Self {
-        match to {
-            Peer::Producer(_) => Self::Certified { certificate, block: None },
-            Peer::Follower(_) => {
-                Self::Consensus(marrowgate_consensus::Message::Anchor(certificate))
-            }
-        }
     }
 
     /// Encodes it.

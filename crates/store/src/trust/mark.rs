@@ -26,7 +26,7 @@ const KEPT: &str = "marked";
 const COMPACT_BYTES: u64 = 64 << 10;
 
 /// A stretch of a producer's life in which its votes only move forward. A new one begins at a start
-/// on an old disk or on the operator's word, after which the chain may go on from an earlier round.
+/// on an old disk, or when it joins a timeline. After that the chain may go on from an earlier round.
 ///
 /// It is numbered by the clock, and not counted, because such a start may not see every mark: one
 /// that is made by hand has other folders than the service.
@@ -36,19 +36,6 @@ const COMPACT_BYTES: u64 = 64 << 10;
 pub(crate) struct Era(u64);
 
 type Mark = (Era, Progress);
-
-/// How many keys the producer knew to have had a seat, or 0 in a file of 0.4.0. It follows a copy of the
-/// mark, in a record that 0.4.0 passes over, and holds until the next such record.
-type Roster = u16;
-
-/// How far the chain had changed when a producer last voted.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Marked {
-    /// The epoch.
-    pub epoch: u64,
-    /// How many keys had ever had a seat, or 0 if the mark does not say.
-    pub roster: usize,
-}
 
 /// A file in which a producer marks how far it has voted.
 #[derive(Debug, Clone)]
@@ -70,16 +57,15 @@ impl MarkPlace {
     }
 
     /// The last mark in the file `name` that is of this key on this chain.
-    fn read(&self, name: &str, owner: Hash) -> Result<Option<(Mark, Roster)>, DiskError> {
+    fn read(&self, name: &str, owner: Hash) -> Result<Option<Mark>, DiskError> {
         let Some(reader) = RecordReader::find(&*self.disk, name, FORMAT)? else { return Ok(None) };
-        let (mut last, mut roster) = (None, 0);
+        let mut last = None;
         reader.scan(|scanned| {
             if let Scanned::Record(_, mut bytes) = scanned
                 && let Ok((of, mark)) = <(Hash, Mark)>::deserialize(&mut bytes)
                 && of == owner
             {
-                roster = borsh::from_slice(bytes).unwrap_or(roster);
-                last = Some((mark, roster));
+                last = Some(mark);
             }
         })?;
         Ok(last)
@@ -91,27 +77,22 @@ struct MarkFile {
     place: MarkPlace,
     /// `None` before the first mark of this run, and after a failure.
     writer: Option<RecordWriter>,
-    /// The one that `writer` has written.
-    roster: Roster,
     has_warned: bool,
 }
 
 impl MarkFile {
-    fn write(&mut self, bytes: &[u8], roster: Roster) -> Result<(), DiskError> {
+    fn write(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
         let open = self.writer.take().filter(|it| it.size() < COMPACT_BYTES);
         let is_new = open.is_none();
         let mut writer = open.map_or_else(|| self.begin(bytes), Ok)?;
         if !is_new {
             writer.append(bytes);
         }
-        if is_new || roster != self.roster {
-            writer.append(&[bytes, &encode(&roster)].concat());
-        }
         writer.flush()?;
         if is_new {
             self.place.sync().map_err(DiskError::io(&self.place.name))?;
         }
-        (self.writer, self.roster) = (Some(writer), roster);
+        self.writer = Some(writer);
         Ok(())
     }
 
@@ -131,15 +112,13 @@ impl MarkFile {
 pub(super) struct Marks {
     /// The hash of the chain and the key.
     owner: Hash,
-    found: Vec<(Mark, Roster)>,
-    /// That of the marks to come.
-    pub(super) roster: Roster,
+    found: Vec<Mark>,
     files: Vec<MarkFile>,
     data: Arc<dyn Disk>,
     /// Whether the data says that it has a mark outside its home.
     pub(super) is_kept: bool,
-    /// Whether it said so at the start, and no such mark could be read.
-    pub(super) is_lost: bool,
+    /// Whether such a mark could be read at the start.
+    pub(super) has_outside: bool,
 }
 
 impl Marks {
@@ -149,49 +128,48 @@ impl Marks {
         owner: Hash,
     ) -> Result<Self, StoreError> {
         let is_kept = data.find(KEPT).map_err(LogError::io(KEPT))?.is_some();
-        let (mut found, mut is_lost) = (Vec::new(), is_kept);
+        let (mut found, mut has_outside) = (Vec::new(), false);
         for place in places {
             for name in place.earlier_names.iter().chain([&place.name]) {
                 match place.read(name, owner) {
                     Ok(mark) => {
-                        is_lost &= !(place.is_outside_home && mark.is_some());
+                        has_outside |= place.is_outside_home && mark.is_some();
                         found.extend(mark);
                     }
                     Err(error) => tracing::warn!(%error, "starting without a mark of votes"),
                 }
             }
         }
-        let file = |place| MarkFile { place, writer: None, roster: 0, has_warned: false };
+        let file = |place| MarkFile { place, writer: None, has_warned: false };
         let files = places.iter().cloned().map(file).collect();
-        Ok(Self { owner, found, roster: 0, files, data: data.clone(), is_kept, is_lost })
+        Ok(Self { owner, found, files, data: data.clone(), is_kept, has_outside })
     }
 
     /// Whether a mark that was there at the start is ahead of `record`, which was saved in `era`.
     pub(super) fn are_ahead_of(&self, era: Era, record: &Record) -> bool {
-        self.found
-            .iter()
-            .any(|&((of, progress), _)| of > era || of == era && record.lacks(progress))
+        self.found.iter().any(|&(of, progress)| of > era || of == era && record.lacks(progress))
     }
 
-    /// What the latest mark that was there at the start shows.
-    pub(super) fn latest(&self) -> Marked {
-        let found = self.found.iter().map(|((era, it), roster)| (era, it.epoch(), *roster));
-        found.max().map_or_else(Marked::default, |(_, epoch, roster)| Marked {
-            epoch,
-            roster: roster.into(),
-        })
+    /// The epoch of the latest mark that was there at the start.
+    pub(super) fn epoch(&self) -> u64 {
+        self.found.iter().map(|(era, it)| (era, it.epoch())).max().map_or(0, |(_, epoch)| epoch)
+    }
+
+    /// Tells the marks that were there at the start from any others.
+    pub(super) fn digest(&self) -> Hash {
+        Hash::of(&encode(&self.found))
     }
 
     /// An era that follows `era` and that of every mark.
     pub(super) fn era_after(&self, era: Era, now: Timestamp) -> Era {
-        let latest = self.found.iter().fold(era, |latest, (mark, _)| latest.max(mark.0));
+        let latest = self.found.iter().fold(era, |latest, mark| latest.max(mark.0));
         Era(now.0.max(latest.0.saturating_add(1)))
     }
 
     pub(super) fn note(&mut self, mark: Mark) -> Result<(), StoreError> {
         let bytes = encode(&(self.owner, mark));
         for file in &mut self.files {
-            if let Err(error) = file.write(&bytes, self.roster)
+            if let Err(error) = file.write(&bytes)
                 && !std::mem::replace(&mut file.has_warned, true)
             {
                 tracing::warn!(
@@ -205,7 +183,18 @@ impl Marks {
         if !self.is_kept && self.files.iter().any(is_durable) {
             self.data.replace(KEPT, &[]).map_err(LogError::io(KEPT))?;
             self.is_kept = true;
+        } else if self.is_kept && !self.files.iter().any(|it| it.place.is_outside_home) {
+            expect_no_mark(&*self.data)?;
+            self.is_kept = false;
         }
         Ok(())
     }
+}
+
+/// Lets the next start do without a mark outside the home, though there has been one.
+pub fn expect_no_mark(data: &dyn Disk) -> Result<(), StoreError> {
+    if data.find(KEPT).map_err(LogError::io(KEPT))?.is_some() {
+        data.remove(KEPT).map_err(LogError::io(KEPT))?;
+    }
+    Ok(())
 }

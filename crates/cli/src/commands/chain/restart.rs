@@ -1,10 +1,15 @@
-//! `marrowgate chain restart`: going on without producers who are gone, when nothing becomes final.
+//! `marrowgate chain restart`: beginning a new timeline, when the chain cannot go on by itself.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
-use marrowgate_node::Home;
-use marrowgate_types::{Committee, Hash, ProducerId};
+use anyhow::{Context, bail, ensure};
+use marrowgate_disk::replace_file;
+use marrowgate_node::restart::{
+    Assembled, Card, Choices, Joined, SealedFile, assemble, card_reader, join, make_card,
+    read_sealed,
+};
+use marrowgate_node::{Home, LAST_RESORT, Marks};
+use marrowgate_types::{Hash, Timeline};
 use serde_json::json;
 
 use super::seat_named;
@@ -13,138 +18,236 @@ use crate::show::{Fields, printable};
 
 #[derive(clap::Subcommand)]
 pub(super) enum Command {
-    /// Show what a restart would do, and its hash. This signs nothing
-    Plan(Plan),
-    /// Sign a restart. This producer then votes no more until a restart begins
-    Sign {
+    /// Step 1, on each stopped producer: write down what it holds. Starting the node voids the card
+    Card {
         #[command(flatten)]
-        plan: Plan,
-        /// The hash that `plan` printed, which must be the same for every signer
-        #[arg(long)]
-        hash: Hash,
-        /// Where to write the pledge, for the other operators
+        node: Stopped,
+        /// Where to write the card, for the operator who assembles
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
-    /// Let a stopped node follow a restart
+    /// Step 2, once: make the restart from the cards, and print its hash
+    Assemble(Assemble),
+    /// Step 3, on every stopped node: take the restart's timeline
+    Join {
+        #[command(flatten)]
+        node: Stopped,
+        /// The restart's hash, from operators whom you trust
+        #[arg(long)]
+        hash: Hash,
+        /// The file that `assemble` wrote. A home that was restored from that timeline needs none
+        file: Option<PathBuf>,
+    },
+    /// Let a stopped node follow an emergency restart that release 0.4.0 or 0.5.0 has made
     Accept {
         /// The folder with the node's key, genesis, settings and data
         #[arg(long, value_name = "DIR")]
         home: PathBuf,
-        /// The restart's hash, from operators whom you trust
+        /// That restart's hash, from operators whom you trust
         #[arg(long)]
         hash: Hash,
-        /// The pledges of a majority. Without any, the node gets them from a peer that has them
-        #[arg(value_name = "FILE")]
+        #[arg(hide = true)]
         pledges: Vec<PathBuf>,
+    },
+    #[command(hide = true, alias = "sign")]
+    Plan {
+        #[arg(allow_hyphen_values = true, trailing_var_arg = true)]
+        _arguments: Vec<String>,
     },
 }
 
 #[derive(clap::Args)]
-pub(super) struct Plan {
-    /// The folder of a producer that stays. Its node must be stopped
+pub(super) struct Stopped {
+    /// The folder with the node's key, genesis, settings and data
     #[arg(long, value_name = "DIR")]
     home: PathBuf,
-    /// The names or keys of the producers that are gone for good
-    #[arg(long, value_name = "NAME", required = true, num_args = 1..)]
-    without: Vec<String>,
-    /// The folder that the node is given as --marks, if it is given one
+    /// What the node is given as --marks, if anything
     #[arg(long, env = "MARROWGATE_MARKS", value_name = "DIR")]
-    marks: Option<PathBuf>,
+    marks: Option<Marks>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Assemble {
+    /// The folder of any node of the chain. Only its genesis is read
+    #[arg(long, value_name = "DIR")]
+    home: PathBuf,
+    /// Where to write the restart, for every operator
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The name or key of a producer that is gone for good. Repeat it for each
+    #[arg(long, value_name = "NAME")]
+    without: Vec<String>,
+    /// Go on although too few sound disks show that no later block exists. Any such block is lost
+    // It ends every wait, and is off because of that loss. Turn it on once the newest backups are
+    // restored. See `journal/timelines.md`.
+    #[arg(long)]
+    may_lose_blocks: bool,
+    /// The timeline that stands, if the cards show rivals: its hash, or `first`
+    #[arg(long, value_name = "HASH")]
+    timeline: Option<Timeline>,
+    /// The cards
+    #[arg(required = true, value_name = "CARD")]
+    cards: Vec<PathBuf>,
 }
 
 pub(super) fn run(command: Command, global: &Global) -> anyhow::Result<()> {
+    crate::commands::show_progress();
     match command {
-        Command::Plan(plan) => plan.run(None, global),
-        Command::Sign { plan, hash, out } => plan.run(Some((hash, out)), global),
-        Command::Accept { home, hash, pledges } => {
-            Home::new(&home).accept_restart(hash, &pledges)?;
-            let checked = match pledges.is_empty() {
-                true => "It will check the hash when a peer shows it the restart.",
-                false => "A majority has signed it.",
-            };
-            let text = format!("{} accepts {hash}. {checked} Start the node.", home.display());
-            global.print(&json!({ "hash": hash, "checked": !pledges.is_empty() }), text)
+        Command::Card { node, out } => node.card(&out, global),
+        Command::Assemble(assemble) => assemble.run(global),
+        Command::Join { node, hash, file } => node.join(hash, file.as_deref(), global),
+        Command::Accept { home, hash, pledges } if pledges.is_empty() => {
+            Home::new(&home).accept_emergency_restart(hash)?;
+            let text = format!(
+                "{} accepts {hash}. It will check the hash when a peer shows it the restart. Start the node.",
+                home.display()
+            );
+            global.print(&json!({ "hash": hash, "checked": false }), text)
+        }
+        Command::Accept { .. } | Command::Plan { .. } => {
+            bail!("a restart no longer rests on pledges. If no blocks become final, {LAST_RESORT}")
         }
     }
 }
 
-fn names(committee: &Committee, ids: &[ProducerId]) -> Vec<String> {
-    ids.iter().filter_map(|&id| committee.name(id)).map(String::from).collect()
+/// Writes `value` to a new file, or in place of an earlier one of its kind. A home's own is left alone.
+fn write<T: SealedFile>(path: &Path, value: &T) -> anyhow::Result<()> {
+    let is_pin = path.ends_with("timeline") && path.with_file_name("key.json").try_exists()?;
+    ensure!(
+        !is_pin && (!path.try_exists()? || read_sealed::<T>(path).is_ok()),
+        "{} is in use for something else: give --out another name",
+        path.display()
+    );
+    replace_file(path, &value.to_file()).with_context(|| format!("cannot write {}", path.display()))
 }
 
-impl Plan {
-    fn leavers(&self, committee: &Committee) -> anyhow::Result<Vec<ProducerId>> {
-        let seats = || committee.names().iter().zip(committee.keys());
-        let keys = self.without.iter().map(|name| seat_named(seats(), name));
-        let keys = keys.collect::<anyhow::Result<Vec<_>>>()?;
-        let leaves = |&id: &ProducerId| committee.key(id).is_some_and(|key| keys.contains(&key));
-        Ok(committee.ids().filter(leaves).collect())
-    }
-
-    fn run(self, signed: Option<(Hash, PathBuf)>, global: &Global) -> anyhow::Result<()> {
+impl Stopped {
+    fn card(self, out: &Path, global: &Global) -> anyhow::Result<()> {
         let home = Home::new(&self.home);
-        let signing = home.open_for_signing(self.marks.as_deref())?;
-        let old = signing.node.committee();
-        let leavers = self.leavers(old)?;
-        let next = signing.plan(&leavers)?;
-        let (hash, gone) = (next.hash(), names(old, &leavers));
-        ensure!(
-            next.size() < old.final_quorum() || signing.has_pledged(),
-            "the {} producers that stay still make blocks final, so no restart is needed: remove the \
-             others one by one with `marrowgate chain propose --remove`",
-            next.size()
-        );
-        let (confirmed, finalized) = (signing.node.confirmed, signing.node.finalized);
+        let card = make_card(&home, &self.marks.unwrap_or_default())?;
+        write(out, &card)?;
+        let (committees, held) = (card.check(&card_reader(&home)?)?, &card.holdings);
+        let name = committees.latest().id_of(held.key).and_then(|id| committees.latest().name(id));
+        let (timeline, is_sound) = (held.lineage.timeline(), held.lock.is_some());
         let value = json!({
-            "hash": hash,
-            "epoch": next.epoch(),
-            "producers": next.names(),
-            "without": gone,
-            "signers_needed": old.majority(),
-            "final_quorum": next.final_quorum(),
-            "height": confirmed,
-            "final_height": finalized,
-            "signed": signed.is_some() || signing.has_current_pledge(&leavers),
+            "key": held.key,
+            "name": name,
+            "timeline": timeline,
+            "sound": is_sound,
+            "height": held.block.height,
+            "hash": held.block.hash,
+            "final_height": held.finalized.height,
+            "met": held.met,
         });
         let mut text = Fields::default();
-        text.add("hash", hash)
-            .add("staying", printable(&next.names().join(", ")))
-            .add("leaving", printable(&gone.join(", ")))
-            .add("must sign", format_args!("{} of those who stay", old.majority()))
+        text.add("producer", printable(name.unwrap_or("none, as far as this disk knows")))
+            .add("timeline", timeline)
             .add(
-                "final quorum",
-                format_args!("{} of {} afterwards", next.final_quorum(), next.size()),
+                "disk",
+                if is_sound {
+                    "sound"
+                } else {
+                    "blank, so it may lack blocks that it has voted for"
+                },
             )
             .add(
-                "this disk",
-                format_args!("block {confirmed} is confirmed, and {finalized} final"),
+                "holds",
+                format_args!("block {}, and {} is final", held.block.height, held.finalized.height),
+            )
+            .add(
+                "next",
+                format_args!(
+                    "send {} to whoever assembles. Leave the node stopped until it has joined",
+                    out.display()
+                ),
             );
-        if let Some((given, out)) = signed {
-            ensure!(
-                given == hash,
-                "nothing was signed, because this restart has another hash. Compare --without with \
-                 the other operators. If that is the same, run the nodes together for a moment, so \
-                 that all know the same changes, and plan again"
-            );
-            ensure!(!out.try_exists()?, "{} exists already: name a new file", out.display());
-            signing.sign(&leavers, &out)?;
-            text.add("signed", format_args!("send {} to every other operator", out.display()));
-        } else if signing.has_current_pledge(&leavers) {
-            text.add(
-                "signed",
-                "this restart, so this producer votes no more until it begins. If the pledge is \
-                 lost, sign again",
-            );
-        } else if signing.has_pledged() {
-            text.add(
-                "signed",
-                "an earlier plan with another hash, so this producer votes no more. Sign again \
-                 with this hash",
-            );
-        } else {
-            text.add("signed", "nothing. Sign only once enough operators have seen this same hash");
+        global.print(&value, text)
+    }
+
+    fn join(self, hash: Hash, file: Option<&Path>, global: &Global) -> anyhow::Result<()> {
+        let marks = self.marks.unwrap_or_default();
+        let Joined { votes, backup } = join(&Home::new(&self.home), &marks, Timeline(hash), file)?;
+        let mut lines = vec![format!("{} has joined timeline {hash}.", self.home.display())];
+        lines.extend(backup.iter().map(|it| {
+            format!(
+                "Its data had blocks that the restart discards, and is kept as a backup in {}. If it has a \
+                 continuous backup, name a new place in `backup.to`.",
+                it.display()
+            )
+        }));
+        if !votes {
+            lines.push("It used no card. If it has a seat, it votes once it has recovered from the others.".into());
         }
+        lines.push("Keep a copy of its file `timeline` with its key. Start the node.".into());
+        let backup = backup.as_ref().map(|it| it.to_string_lossy());
+        global.print(&json!({ "hash": hash, "votes": votes, "backup": backup }), lines.join("\n"))
+    }
+}
+
+impl Assemble {
+    fn run(self, global: &Global) -> anyhow::Result<()> {
+        let reader = card_reader(&Home::new(&self.home))?;
+        let cards =
+            self.cards.iter().map(|it| read_sealed(it)).collect::<Result<Vec<Card>, _>>()?;
+        let mut choices = Choices {
+            without: Vec::new(),
+            may_lose_blocks: self.may_lose_blocks,
+            timeline: self.timeline,
+        };
+        let old = choices.committee(&reader, &cards)?;
+        let seats = || old.names().iter().zip(old.keys());
+        choices.without =
+            self.without.iter().map(|it| seat_named(seats(), it)).collect::<Result<_, _>>()?;
+        let Assembled {
+            lineage, is_lossless, base, time, held_by, known_final_height, next, ..
+        } = assemble(&reader, &cards, &choices)?;
+        write(&self.out, &lineage)?;
+        let gone: Vec<_> =
+            seats().filter(|it| next.id_of(it.1).is_none()).map(|it| it.0.as_str()).collect();
+        let value = json!({
+            "hash": lineage.timeline(),
+            "lossless": is_lossless,
+            "height": base.height,
+            "block": base.hash,
+            "time": time,
+            "known_final_height": known_final_height,
+            "epoch": next.epoch(),
+            "committee": next.hash(),
+            "producers": next.names(),
+            "without": gone,
+            "held_by": held_by,
+            "final_quorum": next.final_quorum(),
+        });
+        let losses = match is_lossless {
+            true => "none".into(),
+            false if known_final_height > base.height => {
+                format!("final blocks up to {known_final_height}, and any later ones")
+            }
+            false => "any block after the base, even a final one".into(),
+        };
+        let name = |&key| {
+            old.id_of(key).and_then(|id| old.name(id)).map_or(format!("{key}"), String::from)
+        };
+        let holders: Vec<_> = held_by.iter().map(name).collect();
+        let mut text = Fields::default();
+        text.add("hash", lineage.timeline())
+            .add("base", format_args!("block {}, of {}", base.height, crate::show::time(time)))
+            .add("held by", printable(&holders.join(", ")))
+            .add("losses", losses)
+            .add("staying", printable(&next.names().join(", ")))
+            .add(
+                "leaving",
+                printable(&if gone.is_empty() { "nobody".into() } else { gone.join(", ") }),
+            )
+            .add("final quorum", format_args!("{} of {}", next.final_quorum(), next.size()))
+            .add("committee", format_args!("{}, for proofs and audits", next.hash()))
+            .add(
+                "next",
+                format_args!(
+                    "send {} to every operator, and compare the hash and the base by phone",
+                    self.out.display()
+                ),
+            );
         global.print(&value, text)
     }
 }

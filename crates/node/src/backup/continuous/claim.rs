@@ -121,14 +121,20 @@ fn bare_manifest(origin: &Origin, proof: Option<&Certificate>) -> Manifest {
 /// Makes the place this node's, unless it is another's. Of two that try at once, at most one finds
 /// itself alone afterwards.
 fn claim(origin: &Origin, objects: &Objects) -> Result<()> {
-    let own = format!("{WRITER}/{}", origin.key);
-    let is_claim =
-        |name: &String| name.rsplit('/').next().is_some_and(|it| it.parse::<Address>().is_ok());
-    if !objects.all_in(WRITER)?.keys().any(is_claim) {
-        objects.put(&own, &[])?;
+    if !objects.all_in(WRITER)?.keys().any(|it| claimant(it).is_some()) {
+        objects.put(&format!("{WRITER}/{}", origin.key), &[])?;
     }
-    let other = objects.all_in(WRITER)?.into_keys().find(|it| is_claim(it) && *it != own);
+    let other = other_claim(objects, origin.key)?;
     other.map_or(Ok(()), |other| Err(BackupError::Claimed(objects.place.clone(), other)))
+}
+
+fn claimant(name: &str) -> Option<Address> {
+    name.rsplit('/').next()?.parse().ok()
+}
+
+/// The object by which another node than the one with this `key` claims the place.
+pub(super) fn other_claim(objects: &Objects, key: Address) -> Result<Option<String>> {
+    Ok(objects.all_in(WRITER)?.into_keys().find(|it| claimant(it).is_some_and(|it| it != key)))
 }
 
 /// Waits until the node has come as far as a `block` of the place, and fails if it has another there.

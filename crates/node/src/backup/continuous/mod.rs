@@ -24,13 +24,13 @@ mod sender;
 mod upkeep;
 
 use std::path::{Component, Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use marrowgate_os::Priority;
-use marrowgate_replica::{BlockStore, Need, View};
-use marrowgate_types::{Address, Genesis, Height};
+use marrowgate_replica::{BlockStore, Config, Need, View};
+use marrowgate_types::{Address, BlockRef, Genesis, Height};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
@@ -42,6 +42,8 @@ use super::{BackupError, Result};
 use crate::Home;
 
 const POLL: Duration = Duration::from_millis(20);
+/// How long a start waits to hear how far its backup goes.
+const LOOK_TIME: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_secs(1);
 /// A node that finds another writing to its place leaves it alone for twice as long each time, up
 /// to this. The first time it may just have been the last request of its own earlier process.
@@ -61,18 +63,51 @@ pub(crate) fn destination(home: &Home, to: &Path) -> Result<PathBuf> {
     }
 }
 
-/// Fails unless `place` is seen to hold a backup of this chain that has no later final block than `own`.
-pub(crate) fn check_not_ahead(place: &Path, genesis: &Genesis, own: Height) -> Result<()> {
-    let objects = Objects::open(place)?;
-    let latest = catalog::latest(&objects)?;
-    let manifest = latest.ok_or_else(|| BackupError::Empty(place.into()))?.manifest;
-    let Beyond { certified, unread, .. } = Beyond::read(&objects, &manifest)?;
-    let promised = manifest.contents.map_or(Height::ZERO, |it| it.final_height);
-    match certified.map_or(promised, |it| it.height).max(unread) {
-        _ if manifest.genesis != genesis.hash() => Err(BackupError::OtherChain(place.into())),
-        saved if saved > own => Err(BackupError::Unrestored { place: place.into(), saved, own }),
-        _ => Ok(()),
+/// The last final block that the backup of this chain in `objects` proves, and the last that it may hold.
+fn last_blocks(objects: &Objects, genesis: &Genesis) -> Result<(Option<BlockRef>, Height)> {
+    let place = || objects.place.clone();
+    let manifest = catalog::latest(objects)?.ok_or_else(|| BackupError::Empty(place()))?.manifest;
+    if manifest.genesis != genesis.hash() {
+        return Err(BackupError::OtherChain(place()));
     }
+    let Beyond { certified, unread, .. } = Beyond::read(objects, &manifest)?;
+    let promised = manifest.contents.and_then(|it| it.certificate).map(|it| it.block);
+    let last = certified.or(promised);
+    Ok((last, last.map_or(unread, |it| it.height.max(unread))))
+}
+
+/// Fails unless `place` is seen to hold a backup of this chain that has no later final block than `own`.
+/// Blocks that the node's timeline has discarded do not count.
+pub(crate) fn check_not_ahead(place: &Path, config: &Config, own: Height) -> Result<()> {
+    let (last, saved) = last_blocks(&Objects::open(place)?, &config.genesis)?;
+    if saved > own && !last.is_some_and(|it| config.lineage.has_discarded(it.round)) {
+        return Err(BackupError::Unrestored { place: place.into(), saved, own });
+    }
+    Ok(())
+}
+
+/// The last final block in `place`, unless that is another node's or cannot be read in time. A chain must
+/// resume after a power cut even if its backups are out of reach.
+pub(crate) fn own_last_block(place: &Path, config: &Config) -> Option<BlockRef> {
+    let (place, genesis, key) = (place.to_owned(), config.genesis.clone(), config.key.address());
+    let look = move || {
+        let objects = Objects::open(&place)?;
+        let last = last_blocks(&objects, &genesis)?.0;
+        Ok(last.filter(|_| !matches!(claim::other_claim(&objects, key), Ok(Some(_)))))
+    };
+    let (sender, found) = mpsc::channel::<Result<_>>();
+    let looking =
+        thread::Builder::new().name("backup-check".into()).spawn(move || sender.send(look()));
+    let reason = match looking.ok().and_then(|_| found.recv_timeout(LOOK_TIME).ok()) {
+        Some(Ok(last)) => return last,
+        Some(Err(BackupError::Empty(_) | BackupError::NoFolder(_))) => return None,
+        Some(Err(error)) => error.to_string(),
+        None => "it has not answered in time".into(),
+    };
+    tracing::warn!(
+        "going on without knowing whether this node's continuous backup is ahead of its data: {reason}"
+    );
+    None
 }
 
 /// What the backup reads of a running node.
