@@ -15,6 +15,7 @@ RELEASES = {
     "format-2": ("MARROWGATE_FORMAT_2", "96606b1"),
     "format-3": ("MARROWGATE_FORMAT_3", "9a1b8d2"),
     "format-4": ("MARROWGATE_FORMAT_4", "e834ca3f"),
+    "format-5": ("MARROWGATE_FORMAT_5", "3d28b970"),
 }
 QUICK_BUILD = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "16"}
 

@@ -13,11 +13,13 @@ use super::Check;
 use super::report::Findings;
 use super::upgrades::Upgrade;
 
-/// The modules of 0.4.0, which a chain keeps until it changes its rules. Those of earlier releases need
+/// The modules of 0.4.0 and 0.5.0, which a chain keeps until it changes its rules. Those of earlier releases need
 /// no entry: the ledger replaces them as they are deployed, and in every state that is queried.
-const RELEASED: [(Part, &str); 2] = [
+const RELEASED: [(Part, &str); 4] = [
     (Part::Register, "a2ad6c820f7f46e3b238b08f29f858aa6becdf3a45c9c06d09c36500d38fdd6f"),
     (Part::Fund, "971dbef6d8db8c52391ede7f6ab77b70bd157ec9a4e6f97b34e59be0eb928a58"),
+    (Part::Register, "7e260ed33204f7b545a40d07bf2476258fd45d4c9d5ca4dc7ddd1f8fb48848f7"),
+    (Part::Fund, "ef240e640fa5b8fd96f13623b66222c84b455211c024d466fec4193143a74d97"),
 ];
 
 fn is_module_of(part: Part, code: Hash) -> bool {

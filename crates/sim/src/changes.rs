@@ -15,7 +15,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::check::demand;
 use crate::faults::{Fault, Repair};
 use crate::setup::{address, pick};
-use crate::{Checked, Cluster, FIRST_SEED_WITH_NEW_RULES, Report, Run, Seen, Setup};
+use crate::{
+    Checked, Cluster, FIRST_SEED_FROM_RULES_5, FIRST_SEED_WITH_NEW_RULES, Report, Run, Seen, Setup,
+};
 
 /// The faults that lose nothing which has been synced.
 pub(crate) const FAULTS: [Fault; 13] = [
@@ -110,7 +112,7 @@ impl Run {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut setup = Setup::draw_changing(&mut random, producers);
         if seed >= FIRST_SEED_WITH_NEW_RULES {
-            setup.rules = Rules::FOURTH;
+            setup.rules = if seed < FIRST_SEED_FROM_RULES_5 { Rules::FOURTH } else { Rules::FIFTH };
         }
         let mut run = Self::new(setup, random.random())?;
         let (founders, slot_ms) = (run.cluster.setup.producers, run.cluster.slot_ms());
@@ -182,8 +184,8 @@ impl Run {
             cluster.slot_ms() / if params.block_time_ms < cluster.slot_ms() { 1 } else { 2 };
         let faster = Change::Params(Box::new(Params { block_time_ms, ..params.clone() }));
         match kind {
-            0..=3 if state.rules() < Rules::FIFTH => {
-                Change::Rules { rules: Rules::FIFTH, release: "0.5.0".into() }
+            0..=3 if state.rules() < Rules::CURRENT => {
+                Change::Rules { rules: state.rules().next(), release: "later".into() }
             }
             0 => Change::Steward(address("user", cluster.random.random_range(0..3))),
             1..=3 if committee.size() > least => cluster.unseat(leaver.index()),

@@ -23,8 +23,10 @@ pub const FIRST_SEED_WITH_MEMBERS: u64 = 1_750_000;
 pub const FIRST_SEED_WITH_UPGRADE: u64 = 2_000_000;
 /// From this seed on, the operators change seats and parameters among a narrower set of faults.
 pub const FIRST_SEED_WITH_CHANGES: u64 = 3_000_000;
-/// From this seed to the next kind, such a chain begins under rules 4, and one of its changes brings rules 5.
+/// From this seed to the next kind, such a chain begins under rules 4, and its changes bring later ones.
 pub const FIRST_SEED_WITH_NEW_RULES: u64 = 3_500_000;
+/// From this seed to the next kind, it begins under rules 5.
+pub const FIRST_SEED_FROM_RULES_5: u64 = 3_750_000;
 /// From this seed on, a site is lost and the other operators restart the chain without it.
 pub const FIRST_SEED_WITH_EMERGENCY: u64 = 4_000_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a

@@ -53,6 +53,8 @@ impl Rules {
         rules 4 leave open\" in docs/upgrading.md";
     /// Those of the fifth release, and the first that a genesis can name.
     pub const FIFTH: Self = Self(5);
+    /// Those of the sixth release.
+    pub const SIXTH: Self = Self(6);
     /// A further version that only tests contain, with which they try an upgrade by approval.
     #[cfg(debug_assertions)]
     pub const TRIAL: Self = Self::CURRENT.next();
@@ -63,12 +65,13 @@ impl Rules {
         Self::THIRD,
         Self::FOURTH,
         Self::FIFTH,
+        Self::SIXTH,
         #[cfg(debug_assertions)]
         Self::TRIAL,
     ];
     /// Those on which a new chain begins. A running chain may still have earlier ones, so ask its
     /// epoch. Code that is about one version uses that version's own name.
-    pub const CURRENT: Self = Self::FIFTH;
+    pub const CURRENT: Self = Self::SIXTH;
 
     /// The version after it, which this program need not know.
     #[must_use]

@@ -5,7 +5,7 @@ use marrowgate_types::Rules;
 use crate::Result;
 use crate::engine::procedures::Procedures;
 use crate::legacy::{rules1, rules2, rules3, rules4_keys, rules4_motions};
-use crate::migrate::{migrate, to_rules_3, to_rules_4, to_rules_5};
+use crate::migrate::{migrate, to_rules_3, to_rules_4, to_rules_5, to_rules_6};
 use crate::rules::{BAD_RULES, Rulebook};
 use crate::runtime::modules::Modules;
 use crate::world::World;
@@ -23,6 +23,7 @@ pub(super) fn procedures(rules: Rules) -> Result<&'static Procedures> {
             }
         }),
         Rules::FIFTH => Ok(const { &Procedures::with(to_rules_5::SUCCESSION) }),
+        Rules::SIXTH => Ok(const { &Procedures::with(to_rules_6::SUCCESSION) }),
         #[cfg(debug_assertions)]
         Rules::TRIAL => procedures(Rules::CURRENT),
         _ => Err(BAD_RULES),

@@ -11,6 +11,7 @@ pub(crate) mod to_rules_2;
 pub(crate) mod to_rules_3;
 pub(crate) mod to_rules_4;
 pub(crate) mod to_rules_5;
+pub(crate) mod to_rules_6;
 
 use std::sync::Arc;
 

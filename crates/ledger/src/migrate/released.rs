@@ -50,8 +50,7 @@ pub(super) const FOURTH: Released = Released([
     "fd3a88fb6c9239af5adf42a39024ca160afcdbbabb15f854654cb966de9e5cc4",
 ]);
 
-/// Release 0.5.0. No later rules replace these yet.
-#[cfg(test)]
+/// Release 0.5.0.
 pub(super) const FIFTH: Released = Released([
     "7e260ed33204f7b545a40d07bf2476258fd45d4c9d5ca4dc7ddd1f8fb48848f7",
     "ef240e640fa5b8fd96f13623b66222c84b455211c024d466fec4193143a74d97",

@@ -150,10 +150,12 @@ const FIFTH: Rulebook = Rulebook {
     ..FOURTH
 };
 
+const SIXTH: Rulebook = Rulebook { rules: Rules::SIXTH, ..FIFTH };
+
 /// It raises one price, so that a node which ran a call under other rules would find another root.
 #[cfg(debug_assertions)]
 const TRIAL: Rulebook = {
-    let mut trial = Rulebook { rules: Rules::TRIAL, ..FIFTH };
+    let mut trial = Rulebook { rules: Rules::TRIAL, ..SIXTH };
     trial.prices.transfer.base.0 += marrowgate_types::FUEL_PER_UNIT;
     trial
 };
@@ -164,12 +166,13 @@ const RULEBOOKS: &[Rulebook; Rules::ALL.len()] = &[
     THIRD,
     FOURTH,
     FIFTH,
+    SIXTH,
     #[cfg(debug_assertions)]
     TRIAL,
 ];
 
 /// That of [`Rules::CURRENT`].
-pub(crate) const CURRENT: &Rulebook = &FIFTH;
+pub(crate) const CURRENT: &Rulebook = &SIXTH;
 
 impl Rulebook {
     pub(crate) fn of(rules: Rules) -> Result<&'static Self> {

@@ -1,9 +1,10 @@
 //! Runs drawn from seeds.
 
 use marrowgate_sim::{
-    FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY, FIRST_SEED_WITH_LARGE_RIVALS,
-    FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_NEW_RULES, FIRST_SEED_WITH_READ_ERRORS,
-    FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
+    FIRST_SEED_FROM_RULES_5, FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY,
+    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_NEW_RULES,
+    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_UPGRADE, Seen, Sweep,
+    simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -72,7 +73,16 @@ fn seats_and_parameters_change_among_the_faults() {
 
 #[test]
 fn chains_cross_to_rules_5_among_their_faults() {
-    let sweep = passes((FIRST_SEED_WITH_NEW_RULES..).take(40), None);
+    cross(FIRST_SEED_WITH_NEW_RULES);
+}
+
+#[test]
+fn chains_cross_to_rules_6_among_their_faults() {
+    cross(FIRST_SEED_FROM_RULES_5);
+}
+
+fn cross(first_seed: u64) {
+    let sweep = passes((first_seed..).take(40), None);
     assert!(sweep.seeds[Seen::Migration] >= 20, "too few crossed:\n{sweep}");
     for seen in [Seen::MigrationUnderComputation, Seen::MigrationUnderLine] {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());

@@ -1,4 +1,4 @@
-//! A treasury of rules 4 gets the present modules with the move to rules 5, and keeps all else.
+//! A treasury of rules 4 gets the present modules with the moves to later rules, and keeps all else.
 
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_treasury::{Decision, ImportPlan, Member, Officers, Part, Payment, Treasury};
@@ -134,7 +134,7 @@ fn a_dividend_that_is_frozen_across_any_moves_pays_every_member_exactly() {
     for mut chain in [of_release_4(&members), released(&members)] {
         let [running, waiting] =
             ["d", "e"].map(|id| chain.send(ANN, chain.treasury.dividend(id, amount, 20_000)));
-        for rules in [Rules::FOURTH, Rules::FIFTH] {
+        for rules in [Rules::FOURTH, Rules::FIFTH, Rules::SIXTH] {
             chain.sandbox.block();
             chain.sandbox.go_on_under(rules);
         }
