@@ -1,6 +1,6 @@
 """Runs a script on a released binary, and keeps the chain that it makes. See docs/internals/old-data.md.
 
-Usage: MARROWGATE=RELEASE PYTHONPATH=tests/regression python tests/regression/recording/chain.py FOLDER SCRIPT [OPTION...]
+In tests/regression: MARROWGATE=RELEASE PYTHONPATH=. python recording/chain.py FOLDER SCRIPT [OPTION...]
 """
 
 import gc

@@ -1,4 +1,4 @@
-"""The story of treasury/put_back_refunds_a_paid_request, with the refusals followed. Release 0.4.0 pays Ada and
+"""The story of put_back_refunds_a_paid_request, with the refusals followed. Release 0.4.0 pays Ada and
 Ben, and Ada's row is deleted as she leaves. After a restore and the upgrade the treasurer renames the record,
 and exports. The command offers --cancel-missing for Ada, although the record beside it lists her request as
 paid. That refunds her. With --control the new release wrote the record.
