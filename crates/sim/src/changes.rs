@@ -229,7 +229,8 @@ impl Run {
         let is_empty_majority = |it: &Committee| it.ids().filter(is_empty).count() >= it.majority();
         if committees.active().iter().any(|it| is_empty_majority(it)) {
             self.cluster.audit.counts[Seen::RestartAfterWipe] += 1;
-            let (all, before) = (Vec::from_iter(0..self.size()), self.cluster.audit.confirmed_height());
+            let (all, before) =
+                (Vec::from_iter(0..self.size()), self.cluster.audit.confirmed_height());
             let base = self.cluster.restart(&all, true)?.base.height;
             demand!(base >= before, Kept, "a restart from block {base} loses block {before}");
             self.repair_all()?;
@@ -288,8 +289,8 @@ mod tests {
 
     /// About one seed in 20,000 comes to this.
     #[test]
-    fn a_wipe_beside_a_newcomer_that_has_not_recovered_stops_the_chain_until_a_restart()
-    -> Checked {
+    fn a_wipe_beside_a_newcomer_that_has_not_recovered_stops_the_chain_until_a_restart() -> Checked
+    {
         let mut run = Run::new(Setup { seats_change: true, seeds: 3, ..Setup::new(2, 1) }, 0)?;
         let seat = run.cluster.next_seat().unwrap();
         run.await_that("the seat is given", |run| {

@@ -110,13 +110,21 @@ impl Chain {
     }
 
     /// A known block and its ancestors, without the genesis.
-    pub(super) fn lineage(&self, hash: BlockHash) -> impl Iterator<Item = (&Arc<LoggedBlock>, &Known)> {
+    pub(super) fn lineage(
+        &self,
+        hash: BlockHash,
+    ) -> impl Iterator<Item = (&Arc<LoggedBlock>, &Known)> {
         let entry = |hash| self.get(hash).and_then(|known| Some((known.block.as_ref()?, known)));
         std::iter::successors(entry(hash), move |(child, _)| entry(child.block.parent))
     }
 
     /// Takes a block that a node has confirmed on timeline `on`, after its parent.
-    pub(super) fn confirm(&mut self, block: &Arc<LoggedBlock>, on: usize, may_fork: bool) -> Checked {
+    pub(super) fn confirm(
+        &mut self,
+        block: &Arc<LoggedBlock>,
+        on: usize,
+        may_fork: bool,
+    ) -> Checked {
         let BlockRef { hash, height, .. } = block.reference;
         if let Some(known) = self.get(hash) {
             let same = known.block.as_ref().is_some_and(|it| it.outcome == block.outcome);
@@ -152,7 +160,8 @@ impl Chain {
         );
         let (open_calls, dividends) = (branch.money.open_calls(), branch.money.dividends.len());
         let (reference, block) = (block.reference, Some(block.clone()));
-        let known = Known { reference, state, block, open_calls, dividends, undone: false, timeline };
+        let known =
+            Known { reference, state, block, open_calls, dividends, undone: false, timeline };
         self.known.insert(hash, known);
         self.branches.insert(hash, branch);
         self.inherit();

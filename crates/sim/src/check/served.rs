@@ -82,7 +82,8 @@ impl Audit {
                     block.block.height
                 );
                 // A lone producer's votes reach no wire.
-                node.has_voted |= block.block.producer.index() == at && self.chain.get(block.reference.hash).is_none();
+                node.has_voted |= block.block.producer.index() == at
+                    && self.chain.get(block.reference.hash).is_none();
                 self.chain.confirm(block, node.timeline, may_fork)?;
             }
             Update::Final(block) => self.chain.finalize(*block, node.timeline, &mut self.counts)?,

@@ -47,7 +47,8 @@ impl Timeline {
 
     fn inherits(&self, block: BlockRef) -> bool {
         let is_unknown = || self.final_at(block.height).is_none();
-        block.height <= self.base.height && (self.final_at(block.height) == Some(block) || is_unknown())
+        block.height <= self.base.height
+            && (self.final_at(block.height) == Some(block) || is_unknown())
     }
 }
 
@@ -56,7 +57,11 @@ impl Chain {
     pub(super) fn place(&mut self, block: BlockRef, on: usize, may_fork: bool) -> Checked<usize> {
         let (timeline, height) = (&mut self.timelines[on], block.height);
         if height <= timeline.base.height {
-            demand!(timeline.lacks_base(), Stray, "another block {height} is confirmed below the base");
+            demand!(
+                timeline.lacks_base(),
+                Stray,
+                "another block {height} is confirmed below the base"
+            );
             return Ok(timeline.ends);
         }
         demand!(
@@ -110,7 +115,11 @@ impl Chain {
         for (at, timeline) in all() {
             if let Some(kept) = timeline.must_keep.filter(|&it| !timeline.inherits(it)) {
                 let height = kept.height;
-                demand!(false, Kept, "timeline {at} lacks final block {height}, which a running node had");
+                demand!(
+                    false,
+                    Kept,
+                    "timeline {at} lacks final block {height}, which a running node had"
+                );
             }
         }
         let claims = || all().filter(|(_, it)| it.is_lossless && it.has_made_a_block());
@@ -189,8 +198,10 @@ impl Audit {
         let timeline = &self.chain.timelines[self.chain.standing];
         let mut committees = Vec::new();
         // The base's committee has no say once the restart's has made a block.
-        let is_past = |it: &BlockRef| *it == timeline.base && it.height.0 > 0 && timeline.has_made_a_block();
-        let blocks = [timeline.finalized(), timeline.confirmed].into_iter().filter(|it| !is_past(it));
+        let is_past =
+            |it: &BlockRef| *it == timeline.base && it.height.0 > 0 && timeline.has_made_a_block();
+        let blocks =
+            [timeline.finalized(), timeline.confirmed].into_iter().filter(|it| !is_past(it));
         for known in blocks.filter_map(|it| self.chain.get(it.hash)) {
             let epoch = known.state.epoch();
             let decision = known.state.decision(epoch.number + 1).expect("memory does not fail");

@@ -39,7 +39,13 @@ impl Votes {
 
     /// Checks a message from an honest producer on timeline `on`. While `nobody_lies`, no anchor can conflict with
     /// a soft lock, so the lock holds without exception.
-    pub(super) fn check(&mut self, from: usize, on: usize, message: &Message, nobody_lies: bool) -> Checked {
+    pub(super) fn check(
+        &mut self,
+        from: usize,
+        on: usize,
+        message: &Message,
+        nobody_lies: bool,
+    ) -> Checked {
         let votes = match message {
             Message::Vote(vote) => std::slice::from_ref(vote),
             Message::Status(status) => &status.votes,
@@ -51,7 +57,13 @@ impl Votes {
         own.into_iter().try_for_each(|vote| self.check_vote(vote, on, first_hand, nobody_lies))
     }
 
-    fn check_vote(&mut self, vote: &Vote, on: usize, first_hand: bool, nobody_lies: bool) -> Checked {
+    fn check_vote(
+        &mut self,
+        vote: &Vote,
+        on: usize,
+        first_hand: bool,
+        nobody_lies: bool,
+    ) -> Checked {
         let &Vote { voter, phase, block, .. } = vote;
         let (cast, round) = (self.cast.entry((voter, on)).or_default(), block.round);
         if let Some(earlier) = cast.get(&(round, phase)) {

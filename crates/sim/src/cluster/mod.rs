@@ -15,7 +15,9 @@ use std::rc::Rc;
 use marrowgate_replica::{
     Action, Endpoint, Event, Job, JobKind, Lane, Message, Moment, Now, Refusal, Replica, View,
 };
-use marrowgate_types::{Address, Claim, Committee, Epochs, Genesis, Lineage, Timestamp, Transaction, TxId};
+use marrowgate_types::{
+    Address, Claim, Committee, Epochs, Genesis, Lineage, Timestamp, Transaction, TxId,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -58,7 +58,11 @@ impl Cluster {
     }
 
     /// Makes a restart, which then stands. Unless it was chosen that it may lose blocks, it must lose none.
-    pub fn assemble(&mut self, cards: &[Card], choices: &Choices) -> Result<Assembled, RestartError> {
+    pub fn assemble(
+        &mut self,
+        cards: &[Card],
+        choices: &Choices,
+    ) -> Result<Assembled, RestartError> {
         let assembled = restart::assemble(&self.nodes[0].config, cards, choices)?;
         let Assembled { base, lineage, old, next, is_lossless, .. } = &assembled;
         tracing::info!(%base.height, %base.round, is_lossless, seats = ?next.seats(), "assembled");

@@ -205,7 +205,9 @@ impl Cluster {
             self.audit.counts[Seen::OtherTimeline] += 1;
             self.hand(from, Event::OtherTimeline(theirs.tag()));
             self.hand(to, Event::OtherTimeline(ours.tag()));
-            return dialled.into_iter().for_each(|endpoint| self.hand(from, Event::DialFailed { endpoint }));
+            return dialled
+                .into_iter()
+                .for_each(|endpoint| self.hand(from, Event::DialFailed { endpoint }));
         }
         self.serial += 1;
         self.unlink(from, self.nodes[to].identity);

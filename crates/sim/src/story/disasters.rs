@@ -70,7 +70,8 @@ impl Story {
     fn backup_of(&self, at: usize) -> Option<Backup> {
         let (node, audit) = (&self.run.cluster.nodes[at], &self.run.cluster.audit);
         let block = node.replica.as_ref()?.view().finalized.block;
-        let backup = || Backup { disk: node.disk.snapshot(), timeline: audit.timeline_of(at), block };
+        let backup =
+            || Backup { disk: node.disk.snapshot(), timeline: audit.timeline_of(at), block };
         (block.height.0 > 0).then(backup)
     }
 
@@ -92,12 +93,15 @@ impl Story {
     /// A continuous backup is never taken back, nor moved to another branch.
     pub(super) fn fill_buckets(&mut self) {
         for at in 0..self.run.size() {
-            let Some(old) = self.run.cluster.nodes[at].bucket.as_ref().map(|it| it.block) else { continue };
+            let Some(old) = self.run.cluster.nodes[at].bucket.as_ref().map(|it| it.block) else {
+                continue;
+            };
             let Some(Backup { disk, timeline, block }) = self.backup_of(at) else { continue };
             if old.is_some_and(|it| !self.run.cluster.audit.is_final_on(timeline, it)) {
                 self.renew_bucket(at);
             } else if old.is_none_or(|it| it.height < block.height) {
-                self.run.cluster.nodes[at].bucket = Some(Bucket { disk, timeline, block: Some(block) });
+                self.run.cluster.nodes[at].bucket =
+                    Some(Bucket { disk, timeline, block: Some(block) });
             }
         }
     }
@@ -168,7 +172,8 @@ impl Story {
 
     fn draw_loss(&mut self) -> Loss {
         use Loss::{Copy, DataRollback, Home, HomeAndMarks, MachineRollback, Marks, Rollback};
-        let losses = [Home, Home, HomeAndMarks, Marks, Rollback, DataRollback, MachineRollback, Copy];
+        let losses =
+            [Home, Home, HomeAndMarks, Marks, Rollback, DataRollback, MachineRollback, Copy];
         pick(&mut self.random, &losses)
     }
 
@@ -185,7 +190,8 @@ impl Story {
         let now = self.snapshot_of(at);
         let with_card = self.snapshots[at].iter().rfind(|it| it.has_card);
         let with_card = with_card.filter(|_| self.random.random());
-        let earlier = with_card.or(self.snapshots[at].choose(&mut self.random)).unwrap_or(&now).clone();
+        let earlier =
+            with_card.or(self.snapshots[at].choose(&mut self.random)).unwrap_or(&now).clone();
         if self.random.random_ratio(1, 6) {
             self.run.cluster.nodes[at].bucket.iter_mut().for_each(|it| *it = Bucket::default());
         }
@@ -203,14 +209,17 @@ impl Story {
             Loss::Home | Loss::HomeAndMarks => return self.rebuild_home(at),
             Loss::Rollback => (earlier.data.snapshot(), earlier.timeline, Seen::RolledBackHome),
             Loss::DataRollback => (earlier.data.snapshot(), now.timeline, Seen::RolledBackData),
-            Loss::MachineRollback => (earlier.data.snapshot(), earlier.timeline, Seen::RolledBackMachine),
+            Loss::MachineRollback => {
+                (earlier.data.snapshot(), earlier.timeline, Seen::RolledBackMachine)
+            }
             Loss::Copy if self.random.random() => (now.data.copy(), now.timeline, Seen::CopiedDisk),
             Loss::Copy => (earlier.data.copy(), earlier.timeline, Seen::CopiedDisk),
         };
         let cluster = &mut self.run.cluster;
         cluster.replace_disk(at, data);
         cluster.pin(at, &cluster.lineages[timeline].clone());
-        cluster.audit.counts[Seen::RolledBackToCard] += u64::from(earlier.has_card && loss != Loss::Copy);
+        cluster.audit.counts[Seen::RolledBackToCard] +=
+            u64::from(earlier.has_card && loss != Loss::Copy);
         self.count(seen);
         if loss == Loss::DataRollback {
             self.needs_join.insert(at);

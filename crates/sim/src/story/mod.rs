@@ -84,7 +84,8 @@ struct Story {
 impl Run {
     pub(crate) fn of_story_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let founders = producers.unwrap_or_else(|| pick(&mut random, &[1, 1, 2, 3, 3, 4, 4, 4, 5, 6]));
+        let founders =
+            producers.unwrap_or_else(|| pick(&mut random, &[1, 1, 2, 3, 3, 4, 4, 4, 5, 6]));
         let mut setup = Setup::draw_changing(&mut random, Some(founders));
         // Only real signatures show whether a vote names its timeline.
         setup.signer = random.random_ratio(1, 8).then(|| crate::setup::address("client", 0));

@@ -54,7 +54,8 @@ impl Story {
     }
 
     fn dawdle(&mut self) -> Checked {
-        let most_ms = crate::setup::pick(&mut self.random, &[1, 1, 20, 3 * self.run.cluster.slot_ms()]);
+        let most_ms =
+            crate::setup::pick(&mut self.random, &[1, 1, 20, 3 * self.run.cluster.slot_ms()]);
         self.run.pass_ms(self.random.random_range(0..most_ms))
     }
 
@@ -99,7 +100,8 @@ impl Story {
             signers.push(at);
             self.dawdle()?;
         }
-        let is_sound = self.is_sound_majority(&signers) && self.run.cluster.audit.has_made_a_block();
+        let is_sound =
+            self.is_sound_majority(&signers) && self.run.cluster.audit.has_made_a_block();
         Ok((cards, is_sound))
     }
 
@@ -107,11 +109,18 @@ impl Story {
     fn may_produce(&self, at: usize) -> bool {
         let (node, audit) = (&self.run.cluster.nodes[at], &self.run.cluster.audit);
         node.replica.as_ref().is_none_or(|it| it.view().producer.is_some())
-            || audit.committees_at_work().iter().any(|it| it.id_of(node.config.key.address()).is_some())
+            || audit
+                .committees_at_work()
+                .iter()
+                .any(|it| it.id_of(node.config.key.address()).is_some())
     }
 
     /// The operators give each option only when a refusal asks for it.
-    fn assemble(&mut self, cards: &[Card], is_sound: bool) -> Checked<Option<(Assembled, Choices)>> {
+    fn assemble(
+        &mut self,
+        cards: &[Card],
+        is_sound: bool,
+    ) -> Checked<Option<(Assembled, Choices)>> {
         let mut choices = Choices::default();
         let standing = self.run.cluster.standing().timeline();
         loop {
@@ -119,7 +128,11 @@ impl Story {
             match cluster.assemble(cards, &choices) {
                 Ok(assembled) => {
                     let is_lossless = assembled.is_lossless;
-                    self.count(if is_lossless { Seen::LosslessRestart } else { Seen::LossyRestart });
+                    self.count(if is_lossless {
+                        Seen::LosslessRestart
+                    } else {
+                        Seen::LossyRestart
+                    });
                     return Ok(Some((assembled, choices)));
                 }
                 Err(RestartError::Rivals(_)) if choices.timeline.is_none() => {
@@ -128,13 +141,18 @@ impl Story {
                     self.count(Seen::RivalNamed);
                 }
                 Err(RestartError::TooFewCards { .. }) if choices.without.is_empty() => {
-                    choices.without = cluster.lacking_cards(cards, &choices).map_err(refused("assemble"))?;
+                    choices.without =
+                        cluster.lacking_cards(cards, &choices).map_err(refused("assemble"))?;
                     demand!(!choices.without.is_empty(), Runbook, "the cards of all are too few");
                 }
-                Err(RestartError::MayLoseBlocks { .. }) if !choices.may_lose_blocks && !is_sound => {
+                Err(RestartError::MayLoseBlocks { .. })
+                    if !choices.may_lose_blocks && !is_sound =>
+                {
                     choices.may_lose_blocks = true;
                 }
-                Err(RestartError::NobodyStays | RestartError::NoBlock(_)) if !self.absent.is_empty() => {
+                Err(RestartError::NobodyStays | RestartError::NoBlock(_))
+                    if !self.absent.is_empty() =>
+                {
                     return Ok(None);
                 }
                 Err(error) => return Err(refused("assemble")(error)),
@@ -146,7 +164,8 @@ impl Story {
     fn join(&mut self, at: usize, file: &Lineage) -> Checked {
         self.switch_off(at);
         let (node, audit) = (&self.run.cluster.nodes[at], &self.run.cluster.audit);
-        let (config, timeline, held) = (node.config.clone(), audit.timeline_of(at), audit.final_held_by(at));
+        let (config, timeline, held) =
+            (node.config.clone(), audit.timeline_of(at), audit.final_held_by(at));
         let mut aside = None;
         let mut join = |story: &mut Self| {
             story.run.cluster.join(at, file).map(|joined| aside = joined.aside.or(aside.take()))
@@ -158,7 +177,8 @@ impl Story {
         .map_err(refused("a join"))?;
         self.needs_join.remove(&at);
         let (Some(disk), Some(held)) = (aside, held) else { return Ok(()) };
-        let restored = restore(&config, &marrowgate_disk::MemDisk::new(), &disk).map(|it| it.final_height);
+        let restored =
+            restore(&config, &marrowgate_disk::MemDisk::new(), &disk).map(|it| it.final_height);
         demand!(
             restored.as_ref().is_ok_and(|&it| it >= held.height),
             Kept,
@@ -180,7 +200,8 @@ impl Story {
         let older = cluster.lineages[1..].iter().filter(|it| own.end_of(it.timeline()).is_none());
         let older: Vec<_> = older.filter(|&it| it != cluster.standing()).cloned().collect();
         let mut file = cluster.standing().clone();
-        if let Some(older) = older.choose(&mut self.random).filter(|_| self.slips(Slip::ReusesFile)) {
+        if let Some(older) = older.choose(&mut self.random).filter(|_| self.slips(Slip::ReusesFile))
+        {
             file = older.clone();
             self.absent.push(at);
         }

@@ -108,7 +108,12 @@ impl Story {
                 break;
             }
             let nodes = || self.run.cluster.describe();
-            demand!(self.run.cluster.now_ms() < end_ms, Stuck, "a sound majority makes no block {what}{}", nodes());
+            demand!(
+                self.run.cluster.now_ms() < end_ms,
+                Stuck,
+                "a sound majority makes no block {what}{}",
+                nodes()
+            );
             self.run.pass_slots(1)?;
         }
         Ok(())
@@ -130,7 +135,8 @@ impl Story {
         let end_ms = self.run.cluster.now_ms() + ms;
         while self.run.cluster.now_ms() < end_ms {
             self.run.pass_slots(1)?;
-            if Self::last_final_of(&self.run.cluster, &running).is_some_and(|it| it.height > before) {
+            if Self::last_final_of(&self.run.cluster, &running).is_some_and(|it| it.height > before)
+            {
                 return Ok(true);
             }
         }
@@ -149,7 +155,9 @@ impl Story {
         let committee = self.run.cluster.audit.committee_after(last);
         let producers = || running.iter().filter(|&&at| committee.has(ProducerId(at as u16)));
         self.run.await_that("the heights agree", |Run { cluster, .. }| {
-            let has_it = |&at| Self::last_final_of(cluster, &[at]).is_some_and(|it| it.height >= last.height);
+            let has_it = |&at| {
+                Self::last_final_of(cluster, &[at]).is_some_and(|it| it.height >= last.height)
+            };
             producers().all(has_it)
         })?;
         Ok(producers().next().map(|_| last))
@@ -163,7 +171,8 @@ impl Story {
             let kept = self.await_agreement()?;
             if self.restart(kept)? {
                 let has_slipped = self.has_slipped;
-                let ms = if has_slipped { self.patience_ms() } else { self.run.time_for_healing_ms() };
+                let ms =
+                    if has_slipped { self.patience_ms() } else { self.run.time_for_healing_ms() };
                 if self.finalizes_within(ms)? {
                     break;
                 }
@@ -197,6 +206,13 @@ impl Run {
         all.iter().try_for_each(|&at| cluster.audit.read_back(at, cluster.replica(at)))?;
         let (counts, trace) = (cluster.audit.counts.clone(), cluster.trace());
         let (producers, syncs_before_overload) = (cluster.setup.producers, counts[Seen::StateSync]);
-        Ok(Report { producers, counts, trace, healing_ms, syncs_before_overload, recovery_percent: None })
+        Ok(Report {
+            producers,
+            counts,
+            trace,
+            healing_ms,
+            syncs_before_overload,
+            recovery_percent: None,
+        })
     }
 }

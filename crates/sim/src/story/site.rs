@@ -26,7 +26,9 @@ impl Run {
         story.lose_site(site)?;
         for _ in 0..pick(&mut story.random, &[0, 0, 4, 20]) {
             story.run.pass_ms(story.random.random_range(0..2 * story.run.cluster.slot_ms()))?;
-            if let Some(&fault) = story.faults.choose(&mut story.random).filter(|_| story.random.random_ratio(1, 6)) {
+            if let Some(&fault) =
+                story.faults.choose(&mut story.random).filter(|_| story.random.random_ratio(1, 6))
+            {
                 story.run.inflict(fault)?;
             }
         }
@@ -95,7 +97,8 @@ impl Story {
         }
         // The site may then be alone in knowing that the change is final.
         let others = site.iter().fold(u128::MAX, |mask, at| mask & !(1 << at));
-        run.cluster.weather.lost_votes = random.random_bool(0.5).then_some((Phase::Finalize, others));
+        run.cluster.weather.lost_votes =
+            random.random_bool(0.5).then_some((Phase::Finalize, others));
         let most_ms = pick(random, &[4, 12, 40, slot_ms]);
         run.pass_ms(random.random_range(0..most_ms))?;
         run.repair(Repair::Weather)
