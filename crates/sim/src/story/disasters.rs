@@ -150,6 +150,11 @@ impl Story {
         if self.run.cluster.audit.is_handing_over() {
             self.count(Seen::DisasterInHandover);
         }
+        // Those that are spared may be out of reach, with the only copies of the last blocks.
+        if disaster == Majority && self.random.random_ratio(1, 3) {
+            self.absent = (0..size).filter(|at| !struck.contains(at)).collect();
+            self.run.cluster.partition(self.absent.clone());
+        }
         let usual = self.draw_loss();
         for at in struck {
             let loss = if self.random.random() { usual } else { self.draw_loss() };

@@ -6,8 +6,8 @@ use marrowgate_archive::backup::{
     self, Choices, Flaw, Remote, Restore, Restored, Source, Unpacker,
 };
 use marrowgate_disk::{Disk, MemDisk};
+use marrowgate_replica::Message;
 use marrowgate_replica::{Lookup, Seal};
-use marrowgate_sim::Cluster;
 use marrowgate_store::CheckpointList;
 use marrowgate_types::{Amount, Height, Ranges, encode};
 
@@ -96,19 +96,16 @@ fn restore(net: &Net, at: usize, backups: &[&MemDisk], choices: Choices) -> Resu
     Restore::plan(&shared(&node.disk), &node.config.backup_setup(), sources, choices)?.run()
 }
 
-/// Every node is stopped, and every producer has an empty disk that it is told to trust.
+/// Every node is stopped, and every producer has an empty disk.
 fn lose_producers(net: &mut Net) {
     net.kill(FOLLOWER);
-    for at in 0..FOLLOWER {
-        net.replace_disk(at, MemDisk::new());
-        net.nodes[at].config.trust_disk = true;
-    }
+    (0..FOLLOWER).for_each(|at| net.replace_disk(at, MemDisk::new()));
 }
 
-/// Starts the producers, and demands a chain that goes on and has every block up to `last` on any two.
+/// Restarts the chain, and demands a chain that goes on and has every block up to `last` on any two.
 /// The simulator's checkers hold each block and its receipts against the true ones.
 fn assert_chain_goes_on(net: &mut Net, paid: u128, last: u64) {
-    (0..FOLLOWER).for_each(|at| net.start(at));
+    net.restart_chain(0..FOLLOWER);
     net.until_paid(ALICE, paid);
     net.pay(0, ALICE, 1);
     net.until_paid(ALICE, paid + 1);
@@ -145,6 +142,7 @@ fn a_restore_leaves_the_window_in_the_log_and_a_producer_keeps_only_its_piece_in
     (0..FOLLOWER).for_each(|at| _ = restore(&net, at, &[&backup], Choices::default()).unwrap());
     (0..FOLLOWER).for_each(|at| net.start(at));
     assert!(net.replica(2).block_log().held().covers(last - 23..=last));
+    net.restart_chain(0..FOLLOWER);
     net.until("the wholes have gone", 60_000, |net| net.files(2, "whole-000000000").is_empty());
     assert_eq!(net.files(2, "piece-000000000"), ["piece-000000000-2"]);
 }
@@ -164,7 +162,7 @@ fn three_lost_disks_are_restored_beside_a_survivor_that_has_later_blocks() {
 }
 
 #[test]
-fn producers_wait_beside_a_follower_whose_blocks_they_would_skip_until_its_log_is_merged_in() {
+fn the_log_of_a_follower_is_merged_with_an_older_backup() {
     let mut net = chain(40);
     let old = back_up(&mut net, 0);
     net.pay(0, ALICE, 5);
@@ -172,11 +170,6 @@ fn producers_wait_beside_a_follower_whose_blocks_they_would_skip_until_its_log_i
     net.mid_slot();
     let last = net.final_height(FOLLOWER);
     lose_producers(&mut net);
-    (0..=FOLLOWER).rev().for_each(|at| net.start(at));
-    net.run_ms(120_000);
-    assert!((0..FOLLOWER).all(|at| net.final_height(at) == 0));
-
-    (0..=FOLLOWER).for_each(|at| net.kill(at));
     let recent = net.nodes[FOLLOWER].disk.copy();
     assert!(matches!(restore(&net, 0, &[&recent], Choices::default()), Err(Flaw::Lacks(_))));
     for at in 0..2 {
@@ -190,27 +183,23 @@ fn producers_wait_beside_a_follower_whose_blocks_they_would_skip_until_its_log_i
 }
 
 #[test]
-fn a_follower_that_withholds_its_blocks_holds_nothing_up_once_it_is_ignored() {
+fn a_follower_that_withholds_its_blocks_holds_up_no_restart() {
     let mut net = chain(4);
     let backup = back_up(&mut net, 0);
     let last = last_of(&net, &backup);
     net.run_slots(40);
     lose_producers(&mut net);
     (0..FOLLOWER).for_each(|at| _ = restore(&net, at, &[&backup], Choices::default()).unwrap());
+    net.tamper = Some(Box::new(|from, _, message| {
+        (from != FOLLOWER || !matches!(message, Message::Reply { .. })).then_some(message)
+    }));
     (0..=FOLLOWER).rev().for_each(|at| net.start(at));
     net.run_ms(60_000);
     assert!((0..FOLLOWER).all(|at| !net.view(at).voting && net.final_height(at) == last));
-    for at in 0..FOLLOWER {
-        net.kill(at);
-        net.nodes[at].config.ignore_followers = true;
-        net.start(at);
-    }
-    // The checkers know the blocks that are given up, and object to the first vote against them.
-    let limit_ms = net.now_ms() + 60_000;
-    while Cluster::run_ms(&mut net, 20).is_ok() {
-        assert!(net.now_ms() < limit_ms, "the producers still wait");
-    }
-    assert!((0..FOLLOWER).any(|at| net.view(at).ready));
+    assert!(net.restart(&[0, 1, 2, 3], false).is_err());
+    assert_eq!(net.restart(&[0, 1, 2, 3], true).unwrap().base.height.0, last);
+    (0..FOLLOWER).for_each(|at| net.start(at));
+    net.until("they have gone on", 60_000, |net| net.final_height(0) > last + 2);
 }
 
 #[test]
@@ -239,7 +228,7 @@ fn a_damaged_segment_is_named_and_comes_from_another_backup_or_costs_no_other_se
     lose_producers(&mut net);
     assert!(lacks(restore(&net, 0, &[&other], Choices::default()).unwrap_err()));
     assert_eq!(restore(&net, 0, &[&other], PARTIAL).unwrap().lacking, Ranges::from(25..=32));
-    (0..FOLLOWER).for_each(|at| net.start(at));
+    net.restart_chain(0..FOLLOWER);
     let lacks_only_that = |net: &Net| net.view(3).history.missing == Ranges::from(25..=32);
     net.until("the rest is shared", 120_000, |net| {
         lacks_only_that(net) && net.view(3).history.lacking_segments == 1

@@ -5,27 +5,15 @@ use std::sync::Arc;
 
 use marrowgate_disk::MemDisk;
 use marrowgate_replica::Hindrance;
-use marrowgate_replica::trust::{FIRST_START_MS, MarkPlace};
+use marrowgate_replica::trust::FIRST_START_MS;
 use marrowgate_types::Height;
 
 use crate::ALICE;
 use crate::net::Net;
 
-/// Gives a node an empty folder of marks on a second volume.
-fn give_new_marks(net: &mut Net, at: usize) {
-    let (disk, name) = (Arc::new(MemDisk::new()), "mark".into());
-    net.nodes[at].config.marks =
-        vec![MarkPlace { disk, name, earlier_names: vec![], is_outside_home: true }];
-}
-
 /// A running network whose producers each mark their votes.
 fn with_marks(producers: usize, followers: usize) -> Net {
-    let mut net = Net::new(producers, followers);
-    for at in 0..producers {
-        give_new_marks(&mut net, at);
-        net.kill(at);
-        net.start(at);
-    }
+    let mut net = Net::set_up(producers, followers, |setup| setup.has_marks = true);
     net.run_slots(8);
     net
 }
@@ -82,7 +70,7 @@ fn roll_back_without_marks(producers: usize, followers: usize, rolled_back: usiz
     (0..producers).for_each(|at| net.kill(at));
     for (at, snapshot) in snapshots.into_iter().enumerate() {
         net.replace_disk(at, snapshot);
-        give_new_marks(&mut net, at);
+        net.lose_marks(at);
         net.start(at);
     }
     net.run_slots(100);
@@ -96,7 +84,7 @@ fn snapshots_that_have_lost_their_marks_replace_no_block_that_another_producer_h
         let mut net = roll_back_without_marks(producers, 0, rolled_back);
         (rolled_back..producers).for_each(|at| net.start(at));
         net.run_slots(20);
-        trust_disks(&mut net, rolled_back);
+        net.restart_chain(0..producers);
         net.until_paid(ALICE, 50);
     }
 }
@@ -105,35 +93,24 @@ fn snapshots_that_have_lost_their_marks_replace_no_block_that_another_producer_h
 fn snapshots_of_all_that_have_lost_their_marks_replace_no_block_that_a_follower_holds() {
     for producers in [1, 4] {
         let mut net = roll_back_without_marks(producers, 1, producers);
-        trust_disks(&mut net, producers);
+        net.restart_chain(0..producers);
         net.until_paid(ALICE, 50);
     }
 }
 
-fn trust_disks(net: &mut Net, producers: usize) {
-    for at in 0..producers {
-        net.kill(at);
-        net.nodes[at].config.trust_disk = true;
-        net.start(at);
-    }
-}
-
 #[test]
-fn sound_disks_that_have_lost_their_marks_go_on_by_themselves() {
-    let sizes = [(1, 1, 0), (2, 1, 0), (2, 2, 0), (3, 3, 0), (4, 4, 0), (4, 1, 1), (7, 2, 1)];
-    for ((producers, restarted, down), followers) in
-        sizes.into_iter().flat_map(|it| [(it, 0), (it, 1)])
-    {
-        let mut net = with_marks(producers, followers);
+fn a_minority_that_has_lost_its_marks_recovers_by_itself() {
+    for (producers, restarted, down) in [(2, 1, 0), (4, 1, 1), (4, 2, 0), (7, 2, 1)] {
+        let mut net = with_marks(producers, 1);
         (producers - down..producers).for_each(|at| net.kill(at));
         for wait_ms in (0..12).map(|turn| turn * 37) {
             net.run_ms(wait_ms);
             let before = net.final_height(0);
-            (0..restarted).for_each(|at| net.crash(at));
             for at in 0..restarted {
-                give_new_marks(&mut net, at);
-                net.start(at);
+                net.crash(at);
+                net.lose_marks(at);
             }
+            (0..restarted).for_each(|at| net.start(at));
             net.until("they have gone on", 30_000, |net| {
                 net.final_height(0) > before + 1 && (0..restarted).all(|at| net.view(at).voting)
             });
@@ -141,17 +118,34 @@ fn sound_disks_that_have_lost_their_marks_go_on_by_themselves() {
     }
 }
 
+/// Their disks may be snapshots, and nobody is left to tell.
 #[test]
-fn empty_disks_begin_the_chain_again_only_on_a_word_of_its_own() {
-    for (producers, ignore_followers) in [(1, false), (1, true), (4, false)] {
-        let mut net = Net::new(producers, 0);
-        for at in 0..producers {
-            net.replace_disk(at, MemDisk::new());
-            net.nodes[at].config.ignore_followers = ignore_followers;
-        }
-        trust_disks(&mut net, producers);
+fn a_majority_that_has_lost_its_marks_waits_for_a_restart_which_keeps_every_block() {
+    for (producers, followers) in [(1, 0), (1, 1), (2, 0), (3, 0), (4, 1)] {
+        let mut net = with_marks(producers, followers);
+        (0..producers).for_each(|at| net.lose_marks(at));
+        (0..producers).for_each(|at| net.start(at));
+        let before = net.audit.confirmed_height();
         net.run_slots(100);
-        assert_eq!((net.confirmed_height(0), hindrance(&net, 0)), (0, Some(Hindrance::NoBlocks)));
+        assert_eq!(net.audit.confirmed_height(), before);
+        assert!(matches!(hindrance(&net, 0), Some(Hindrance::TooManyRestored { .. })));
+        assert!(net.restart_chain(0..producers).base.height >= before);
+        net.pay_when_ready(0);
+    }
+}
+
+#[test]
+fn empty_disks_begin_the_chain_again_only_by_a_restart_that_may_lose_blocks() {
+    for producers in [1, 4] {
+        let (mut net, all) = (Net::new(producers, 0), Vec::from_iter(0..producers));
+        net.run_slots(4);
+        (0..producers).for_each(|at| net.replace_disk(at, MemDisk::new()));
+        (0..producers).for_each(|at| net.start(at));
+        net.run_slots(100);
+        assert_eq!(net.confirmed_height(0), 0);
+        assert!(net.restart(&all, false).unwrap_err().detail.contains("--may-lose-blocks"));
+        assert_eq!(net.restart_chain(all).base.height, Height::ZERO);
+        net.pay_when_ready(0);
     }
 }
 
@@ -209,18 +203,15 @@ fn three_of_four_need_no_operator_when_one_can_get_its_lost_blocks_from_the_othe
 }
 
 #[test]
-fn trusted_producers_that_have_all_lost_their_last_blocks_do_not_replace_a_followers() {
+fn producers_that_have_all_lost_their_last_blocks_get_them_back_from_a_follower() {
     let (mut net, last) = lose_last_blocks(4, 1, 4);
     let hash = |net: &Net, at: usize| {
         net.replica(at).block_log().reference(Height(last)).unwrap().map(|(block, _)| block.hash)
     };
     let was = hash(&net, 4);
-    for at in 0..4 {
-        net.nodes[at].config.trust_disk = true;
-        net.start(at);
-    }
-    net.run_slots(100);
-    assert!(was.is_some() && hash(&net, 0).is_none_or(|now| Some(now) == was));
+    (0..4).for_each(|at| net.start(at));
+    net.until("they have gone on", 60_000, |net| net.final_height(0) > last);
+    assert!(was.is_some() && hash(&net, 0) == was);
 }
 
 #[test]
@@ -230,7 +221,7 @@ fn an_empty_disk_and_lost_marks_need_no_operator_while_they_are_no_majority() {
         let before = net.final_height(0);
         (0..producers).for_each(|at| net.kill(at));
         net.replace_disk(0, MemDisk::new());
-        (1..=unmarked).for_each(|at| give_new_marks(&mut net, at));
+        (1..=unmarked).for_each(|at| net.lose_marks(at));
         (0..producers).for_each(|at| net.start(at));
         net.until("all vote", 60_000, |net| {
             net.final_height(0) > before + 2 && net.views().all(|it| it.voting)

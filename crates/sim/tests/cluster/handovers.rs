@@ -245,11 +245,8 @@ fn emptied_producers_take_a_followers_blocks_though_half_the_founders_have_left(
     net.until_paid(ALICE, 1);
     net.mid_slot();
     (0..4).for_each(|at| net.kill(at));
-    for at in 0..2 {
-        net.replace_disk(at, MemDisk::new());
-        net.nodes[at].config.trust_disk = true;
-        net.start(at);
-    }
+    (0..2).for_each(|at| net.replace_disk(at, MemDisk::new()));
+    net.restart_chain(0..2);
     net.until("they vote", 120_000, |net| (0..2).all(|at| net.view(at).voting));
     net.pay(0, ALICE, 1);
     net.until_paid(ALICE, 2);

@@ -218,14 +218,12 @@ fn start_follower_on_an_archives_copy(lost: std::ops::Range<usize>) {
     net.mid_slot();
     let (last, copy) = (net.final_height(FOLLOWER), net.nodes[FOLLOWER].disk.copy());
     (0..FOLLOWER).for_each(|at| net.kill(at));
-    for at in lost {
-        net.replace_disk(at, MemDisk::new());
-        net.nodes[at].config.trust_disk = true;
-    }
+    lost.for_each(|at| net.replace_disk(at, MemDisk::new()));
     copy.replace(COPY_MARK, &[]).unwrap();
     net.replace_disk(FOLLOWER, copy);
     net.nodes[FOLLOWER].config.settings.archive = Some(false);
-    (0..=FOLLOWER).rev().for_each(|at| net.start(at));
+    net.start(FOLLOWER);
+    net.restart_chain(0..FOLLOWER);
     net.until_paid(ALICE, 50);
     net.kill(FOLLOWER);
     net.start(FOLLOWER);

@@ -8,6 +8,7 @@ mod catch_up;
 mod chain;
 mod damage;
 mod disks;
+mod distant_followers;
 mod doubtful_disks;
 mod floods;
 mod followers;
@@ -25,7 +26,6 @@ mod restored_archives;
 mod restored_followers;
 mod restores;
 mod seeds;
-mod seekers;
 mod unreadable;
 
 use marrowgate_types::Address;

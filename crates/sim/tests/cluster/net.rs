@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use marrowgate_disk::Disk;
+use marrowgate_replica::restart::Assembled;
 use marrowgate_replica::{Event, Halt, Message, Peer, Refusal, Settings, Update, View};
 use marrowgate_sim::{Checker, Cluster, Setup};
 pub(crate) use marrowgate_sim::{FUNDS, key};
@@ -63,6 +64,35 @@ impl Net {
     pub(crate) fn crash(&mut self, at: usize) {
         self.kill(at);
         self.cut_power(at);
+    }
+
+    /// Follows the runbook: runs the `producers` until they have the last final block of any running node, and
+    /// restarts the chain with them. Every running node joins, and is started again.
+    #[track_caller]
+    pub(crate) fn restart_chain(
+        &mut self,
+        producers: impl IntoIterator<Item = usize>,
+    ) -> Assembled {
+        let producers = Vec::from_iter(producers);
+        for &at in &producers {
+            if self.nodes[at].replica.is_none() {
+                self.start(at);
+            }
+        }
+        self.until("the heights agree", 120_000, |net| {
+            let last = net.views().map(|view| view.finalized.block.height.0).max();
+            producers.iter().all(|&at| Some(net.final_height(at)) == last)
+        });
+        let running =
+            Vec::from_iter((0..self.nodes.len()).filter(|&at| self.nodes[at].replica.is_some()));
+        let assembled = self.restart(&producers, true).unwrap();
+        for at in running {
+            if !producers.contains(&at) {
+                self.join(at, &assembled.lineage).unwrap();
+            }
+            self.start(at);
+        }
+        assembled
     }
 
     /// Hands the node a message as if from its first peer.
@@ -156,6 +186,15 @@ impl Net {
         let paid =
             |view: View| view.ready && view.finalized.state.balance(address).unwrap().0 == balance;
         self.until("the payment is final everywhere", 60_000, |net| net.views().all(paid));
+    }
+
+    /// Pays `ALICE` once node `at` is ready, and runs until it is final everywhere.
+    #[track_caller]
+    pub(crate) fn pay_when_ready(&mut self, at: usize) {
+        self.until("it is ready", 60_000, |net| net.view(at).ready);
+        let before = self.view(at).confirmed.state.balance(crate::ALICE).unwrap().0;
+        self.pay(at, crate::ALICE, 1);
+        self.until_paid(crate::ALICE, before + 1);
     }
 
     /// Runs until a node stops for a reason that no fault within the model explains.

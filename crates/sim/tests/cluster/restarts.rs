@@ -1,30 +1,46 @@
-//! What may follow a pledge: a second emergency restart, or an ordinary change that frees it.
+//! Restarts: what each step refuses, and nodes of a lost branch beside the timeline that stands.
 
-use marrowgate_replica::{BadPledges, CannotPledge, RivalAccepted, SignedPledge};
-use marrowgate_types::{Address, Change, Hash};
+use marrowgate_disk::MemDisk;
+use marrowgate_replica::Hindrance;
+use marrowgate_replica::restart::{Card, Choices, RestartError};
+use marrowgate_sim::Seen;
+use marrowgate_types::{Address, Change, Lineage};
 
 use crate::ALICE;
 use crate::net::Net;
 
+const MAY_LOSE: Choices = Choices { without: Vec::new(), may_lose_blocks: true, timeline: None };
+
 fn net(producers: usize, followers: usize) -> Net {
     let mut net = Net::set_up(producers, followers, |setup| {
-        (setup.seats_change, setup.seeds) = (true, producers);
+        (setup.seats_change, setup.has_marks) = (true, true);
+        setup.seeds = producers + followers;
     });
     net.run_slots(4);
     net
 }
 
-fn pledge(net: &mut Net, at: usize, gone: &[usize]) -> Result<(Hash, SignedPledge), CannotPledge> {
-    let (old, pledge) = net.pledge(at, gone).unwrap();
-    pledge.map(|it| (old.without(&it.leavers).unwrap().hash(), it))
+fn cards(net: &mut Net, nodes: impl IntoIterator<Item = usize>) -> Vec<Card> {
+    nodes.into_iter().map(|at| net.card(at).unwrap()).collect()
 }
 
-/// Has the producers below those who are `gone` pledge and accept a restart, and leaves them stopped.
-fn agree_on_restart(net: &mut Net, gone: &[usize]) -> Hash {
-    let (hashes, pledges): (Vec<_>, Vec<_>) =
-        (0..gone[0]).map(|at| pledge(net, at, gone).unwrap()).unzip();
-    (0..gone[0]).for_each(|at| net.accept(at, hashes[0], &pledges));
-    hashes[0]
+fn without(net: &Net, gone: &[usize]) -> Choices {
+    let without = gone.iter().map(|&at| net.nodes[at].config.key.address()).collect();
+    Choices { without, ..Choices::default() }
+}
+
+/// Says whether the node can vote at once.
+fn join_and_start(net: &mut Net, at: usize, file: &Lineage) -> bool {
+    let votes = net.join(at, file).unwrap().votes;
+    net.start(at);
+    votes
+}
+
+fn make_change(net: &mut Net, change: &Change, via: usize) {
+    let epoch = net.final_state().epoch().number;
+    net.approve(change, via);
+    net.until("the change", 60_000, |net| net.final_state().epoch().number > epoch);
+    net.run_slots(8);
 }
 
 /// Loses producers, and has the rest confirm the payment that makes `balance`, which they cannot make final.
@@ -38,83 +54,205 @@ fn lose(net: &mut Net, gone: &[usize], balance: u128) {
 }
 
 #[test]
-fn a_second_restart_needs_a_block_since_the_first_and_keeps_what_was_confirmed_before_each() {
+fn two_restarts_in_a_row_keep_what_was_confirmed_before_each() {
     let mut net = net(9, 1);
     net.kill(9);
     lose(&mut net, &[5, 6, 7, 8], 1);
-    let first = agree_on_restart(&mut net, &[5, 6, 7, 8]);
-    assert_eq!(pledge(&mut net, 0, &[3, 4]), Err(CannotPledge::NoBlockYet));
-    (0..5).for_each(|at| net.start(at));
+    assert!(net.restart_chain(0..5).is_lossless);
     net.until_paid(ALICE, 1);
-
     lose(&mut net, &[3, 4], 2);
-    let second = agree_on_restart(&mut net, &[3, 4]);
-    (0..3).for_each(|at| net.start(at));
+    let second = net.restart_chain(0..3);
     net.until_paid(ALICE, 2);
-    assert_eq!(net.final_state().epoch().committee.size(), 3);
+    assert!(second.is_lossless && net.final_state().epoch().committee.size() == 3);
 
-    // A follower that has slept through both needs only their hashes, and a wiped producer recovers.
-    [first, second].into_iter().for_each(|hash| net.accept(9, hash, &[]));
-    net.replace_disk(2, marrowgate_disk::MemDisk::new());
-    [2, 9].into_iter().for_each(|at| net.start(at));
+    // A follower that has slept through both needs only the last file, and a wiped producer recovers.
+    net.replace_disk(2, MemDisk::new());
+    assert_eq!([2, 9].map(|at| join_and_start(&mut net, at, &second.lineage)), [false; 2]);
     net.until("both are back", 60_000, |net| net.view(2).voting && net.view(9).ready);
-    net.pay(9, ALICE, 1);
-    net.until_paid(ALICE, 3);
+    net.pay_when_ready(9);
 }
 
 #[test]
-fn an_ordinary_change_frees_a_pledge_that_led_to_no_restart() {
+fn a_timeline_that_has_made_no_block_cannot_vouch_for_the_one_before() {
     let mut net = net(5, 0);
-    pledge(&mut net, 0, &[1, 2]).unwrap();
-    assert_eq!(pledge(&mut net, 0, &[3, 4]), Err(CannotPledge::AlreadyPledged));
-    net.start(0);
-    assert!(!net.run_until(20_000, |cluster| cluster.view(0).voting).unwrap());
+    assert!(net.restart(&[0, 1, 2], false).unwrap().is_lossless);
+    let cards = cards(&mut net, 0..3);
+    let choices = without(&net, &[3, 4]);
+    assert!(matches!(net.assemble(&cards, &choices), Err(RestartError::MayLoseBlocks { .. })));
+}
 
-    net.approve(&Change::Steward(Address([7; 32])), 1);
-    net.until("it votes with no restart of its node", 30_000, |net| net.view(0).voting);
-    assert_eq!(net.final_state().epoch().number, 1);
-    // No block is final without its vote now.
-    net.crash(4);
-    net.pay(0, ALICE, 1);
-    net.until_paid(ALICE, 1);
-
-    lose(&mut net, &[3], 2);
-    agree_on_restart(&mut net, &[3, 4]);
+#[test]
+fn cards_bind_nobody() {
+    let mut net = net(5, 0);
+    let (cards, wrong) = (cards(&mut net, 0..3), without(&net, &[3, 4]));
+    net.assemble(&cards, &wrong).unwrap();
     (0..3).for_each(|at| net.start(at));
-    net.until_paid(ALICE, 2);
+    let before = net.final_height(3);
+    net.until("the old timeline goes on", 60_000, |net| net.final_height(0) > before + 3);
+    assert!(net.restart_chain(0..5).is_lossless);
+    net.pay_when_ready(0);
 }
 
 #[test]
-fn a_pledge_with_one_wrong_name_leaves_a_restart_that_all_can_sign() {
-    for producers in [5, 7, 9] {
-        let (mut net, stayers) = (net(producers, 0), producers / 2 + 1);
-        let gone: Vec<_> = (stayers..producers).collect();
-        lose(&mut net, &gone, 1);
-        pledge(&mut net, 0, &[&[stayers - 1], &gone[1..]].concat()).unwrap();
-        (1..stayers).for_each(|at| _ = pledge(&mut net, at, &gone).unwrap());
-        let is_refused = pledge(&mut net, 0, &gone) == Err(CannotPledge::AlreadyPledged);
-        assert_eq!(is_refused, stayers % 2 == 1);
-        let without = &gone[usize::from(is_refused)..];
-        let (hashes, pledges): (Vec<_>, Vec<_>) =
-            (0..stayers).map(|at| pledge(&mut net, at, without).unwrap()).unzip();
-        for at in 0..stayers {
-            net.accept(at, hashes[0], &pledges);
-            net.start(at);
-        }
-        net.until_paid(ALICE, 1);
-    }
-}
-
-#[test]
-fn a_node_accepts_only_one_of_two_restarts_that_have_their_pledges() {
+fn a_committee_that_could_make_no_block_final_is_refused() {
     let mut net = net(5, 0);
-    let [first, second] = [&[3, 4][..], &[4]].map(|gone| -> (Vec<_>, Vec<_>) {
-        (0..3).map(|at| pledge(&mut net, at, gone).unwrap()).unzip()
-    });
-    net.accept(0, first.0[0], &first.1);
-    for pledges in [&second.1[..], &[]] {
-        let again = net.nodes[0].config.accept_restart(second.0[0], pledges);
-        assert_eq!(again, Err(BadPledges::Rival(RivalAccepted)));
+    let cards = cards(&mut net, 0..3);
+    for gone in [&[][..], &[0]] {
+        let choices = without(&net, gone);
+        let refusal = net.assemble(&cards, &choices);
+        assert!(matches!(refusal, Err(RestartError::TooFewCards { .. })), "{refusal:?}");
     }
-    net.accept(0, first.0[0], &[]);
+}
+
+/// Two of the three would be a majority of the new committee, while the third goes on with those left out.
+#[test]
+fn a_lossless_restart_makes_no_block_until_a_majority_of_the_old_committee_has_joined() {
+    let mut net = net(5, 0);
+    let (cards, choices) = (cards(&mut net, 0..3), without(&net, &[3, 4]));
+    let restart = net.assemble(&cards, &choices).unwrap();
+    net.start(2);
+    assert!((0..2).all(|at| join_and_start(&mut net, at, &restart.lineage)));
+    net.run_slots(40);
+    assert!(net.confirmed_height(2) > restart.base.height.0 + 10);
+    assert_eq!(net.view(0).hindrance, Some(Hindrance::Unopened { joined: 2, needed: 3 }));
+    // Its start has voided its card.
+    assert!(!join_and_start(&mut net, 2, &restart.lineage));
+    net.run_slots(40);
+    assert_eq!(net.audit.confirmed_height(), restart.base.height);
+}
+
+#[test]
+fn a_card_gives_one_vote_though_its_home_is_put_back_and_joins_again() {
+    for (is_copy, keeps_marks) in [(false, true), (true, true), (true, false), (false, false)] {
+        let mut net = net(1, 0);
+        let cards = cards(&mut net, [0]);
+        let disk = if is_copy { net.nodes[0].disk.copy() } else { net.nodes[0].disk.snapshot() };
+        let file = net.assemble(&cards, &Choices::default()).unwrap().lineage;
+        assert!(join_and_start(&mut net, 0, &file));
+        net.pay_when_ready(0);
+        net.replace_disk(0, disk);
+        net.pin(0, &Lineage::default());
+        if !keeps_marks {
+            net.lose_marks(0);
+        }
+        match net.join(0, &file) {
+            Ok(joined) => assert!(!joined.votes),
+            Err(refusal) => assert!(matches!(refusal, RestartError::MarkGone) && !is_copy),
+        }
+    }
+}
+
+#[test]
+fn of_two_files_from_the_same_cards_a_node_can_vote_in_one() {
+    let mut net = net(5, 0);
+    let cards = cards(&mut net, 0..5);
+    let [first, second] = [&[3, 4][..], &[4]].map(|gone| {
+        let choices = without(&net, gone);
+        net.assemble(&cards, &choices).unwrap().lineage
+    });
+    assert!(net.join(0, &first).unwrap().votes && !net.join(0, &second).unwrap().votes);
+    assert!(!net.join(0, &first).unwrap().votes);
+}
+
+#[test]
+fn a_lone_producer_that_is_rolled_back_with_its_mark_waits_if_its_backup_is_ahead() {
+    let mut net = Net::new(1, 0);
+    net.run_slots(4);
+    let snapshot = net.nodes[0].disk.snapshot();
+    net.pay_when_ready(0);
+    net.run_slots(4);
+    net.nodes[0].config.backed_up = Some(net.view(0).finalized.block);
+    net.replace_disk(0, snapshot);
+    net.start(0);
+    net.run_slots(40);
+    assert!(matches!(net.view(0).hindrance, Some(Hindrance::TooManyRestored { .. })));
+}
+
+/// Four founders seat node 4 and remove node 0, and are then restored to before that. They restart without
+/// nodes 4 and 5, which hold the lost branch and are stopped. Also gives a backup of that branch.
+fn lose_a_branch() -> (Net, Lineage, MemDisk) {
+    let mut net = net(4, 2);
+    let copies = Vec::from_iter((0..4).map(|at| net.nodes[at].disk.copy()));
+    for change in [net.next_seat().unwrap(), net.unseat(0)] {
+        make_change(&mut net, &change, 1);
+    }
+    net.pay(1, Address([9; 32]), 1);
+    net.until_paid(Address([9; 32]), 1);
+    net.run_slots(60);
+    [4, 5].into_iter().for_each(|at| net.kill(at));
+    copies.into_iter().enumerate().for_each(|(at, copy)| net.replace_disk(at, copy));
+    let restart = net.restart_chain(0..4);
+    net.pay_when_ready(0);
+    let lost = net.nodes[5].disk.copy();
+    (net, restart.lineage, lost)
+}
+
+#[test]
+fn nodes_of_a_lost_branch_move_no_producer_whether_it_is_halted_rebuilt_or_behind() {
+    let (mut net, file, _) = lose_a_branch();
+    (0..4).for_each(|at| net.kill(at));
+    net.replace_disk(3, MemDisk::new());
+    [4, 5, 0, 3].into_iter().for_each(|at| net.start(at));
+    net.run_ms(60_000);
+    assert!(net.audit.counts[Seen::OtherTimeline] > 0);
+    let before = net.audit.confirmed_height().0;
+    [1, 2].into_iter().for_each(|at| net.start(at));
+    net.until("all four vote", 60_000, |net| {
+        (0..4).all(|at| net.view(at).voting && net.final_height(at) > before)
+    });
+    for at in [4, 5] {
+        assert!(net.join(at, &file).unwrap().aside.is_some());
+        net.start(at);
+    }
+    net.pay_when_ready(4);
+    assert_eq!(net.view(4).producer, None);
+}
+
+#[test]
+fn a_backup_of_a_lost_branch_is_restored_only_up_to_the_base() {
+    let (mut net, file, lost) = lose_a_branch();
+    net.replace_disk(1, MemDisk::new());
+    let restored = net.restore(1, &lost).unwrap();
+    assert!(restored.final_height <= file.restart().unwrap().base.height);
+    net.start(1);
+    net.until("it votes", 60_000, |net| net.view(1).voting);
+}
+
+#[test]
+fn producers_on_an_abandoned_backup_are_asked_about_the_timeline_of_a_follower_that_they_have_met()
+{
+    let (mut net, file, lost) = lose_a_branch();
+    join_and_start(&mut net, 5, &file);
+    net.until_paid(ALICE, 1);
+    for at in 0..4 {
+        net.replace_disk(at, MemDisk::new());
+        net.pin(at, &Lineage::default());
+        net.restore(at, &lost).unwrap();
+    }
+    (0..5).for_each(|at| net.start(at));
+    net.run_ms(30_000);
+    let cards = cards(&mut net, 1..5);
+    assert!(matches!(net.assemble(&cards, &MAY_LOSE), Err(RestartError::Rivals(_))));
+}
+
+#[test]
+fn a_producer_that_slept_since_a_restart_believes_the_newcomers_and_completes_their_majority() {
+    let mut net = Net::set_up(3, 2, |setup| {
+        (setup.seats_change, setup.seeds, setup.segment_blocks) = (true, 3, 4);
+        (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(1), 4);
+    });
+    net.run_slots(4);
+    net.restart_chain(0..3);
+    net.pay_when_ready(0);
+    net.kill(0);
+    for at in [3, 4] {
+        let seat = net.next_seat().unwrap();
+        make_change(&mut net, &seat, 1);
+        net.until("it votes", 60_000, |net| net.view(at).voting);
+    }
+    net.run_slots(60);
+    [1, 2].into_iter().for_each(|at| net.crash(at));
+    let before = net.audit.confirmed_height();
+    net.start(0);
+    net.until("three of five confirm", 60_000, |net| net.audit.confirmed_height().0 > before.0 + 3);
 }

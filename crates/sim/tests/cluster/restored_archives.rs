@@ -26,9 +26,8 @@ fn blocks_in_the_last_sound_producers_log_outlive_the_restoring_of_the_rest() {
     net.run_slots(40);
     for (at, copy) in (1..4).zip(copies) {
         net.replace_disk(at, copy);
-        net.nodes[at].config.trust_disk = true;
     }
-    (1..4).for_each(|at| net.start(at));
+    net.restart_chain(0..4);
     net.until("all vote", 120_000, |net| net.views().all(|view| view.voting));
     net.run_slots(60);
     let intact = net.replica(0).block_store().block(Height(height));

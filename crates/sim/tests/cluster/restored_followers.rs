@@ -8,10 +8,7 @@ use crate::archive::{recall_all, until_settled};
 use crate::net::Net;
 
 fn lose_producers(net: &mut Net, producers: usize) {
-    for at in 0..producers {
-        net.replace_disk(at, MemDisk::new());
-        net.nodes[at].config.trust_disk = true;
-    }
+    (0..producers).for_each(|at| net.replace_disk(at, MemDisk::new()));
 }
 
 /// Every producer loses its disk, or all but the start of it, while an archive follows the chain.
@@ -34,7 +31,7 @@ fn restore_from_follower(producers: usize, keep_blocks: Option<u64>, has_old_cop
     net.start(producers);
     // By now the follower dials as seldom as it ever does.
     net.run_ms(30_000);
-    (0..producers).for_each(|at| net.start(at));
+    net.restart_chain(0..producers);
     net.until_paid(ALICE, 50);
     net.pay(0, ALICE, 1);
     net.until_paid(ALICE, 51);
@@ -74,7 +71,6 @@ fn a_lone_producer_that_lost_its_last_blocks_to_damage_goes_on_from_a_followers(
     net.kill(0);
     let file = net.files(0, "blocks-").pop().unwrap();
     (0..512).for_each(|offset| net.nodes[0].disk.spoil(&file, offset));
-    net.nodes[0].config.trust_disk = true;
     net.start(0);
     net.until("it has gone on", 60_000, |net| net.final_height(0) > last.0);
     assert_eq!(hash(&net, 0), Some(was));
@@ -91,10 +87,7 @@ fn three_of_four_go_on_though_one_lost_its_last_blocks_to_damage() {
     (0..4).for_each(|at| net.kill(at));
     let file = net.files(0, "blocks-").pop().unwrap();
     (0..512).for_each(|offset| net.nodes[0].disk.spoil(&file, offset));
-    for at in 0..3 {
-        net.nodes[at].config.trust_disk = true;
-        net.start(at);
-    }
+    net.restart_chain(0..3);
     net.until("they have gone on", 60_000, |net| net.final_height(1) > last + 2);
 }
 
@@ -108,6 +101,6 @@ fn a_follower_finds_the_restored_producers_among_many_seeds_that_are_gone() {
     net.nodes[4].config.seeds = (100..160).chain([2]).map(|it| it.to_string()).collect();
     net.start(4);
     net.run_ms(30_000);
-    (0..4).for_each(|at| net.start(at));
+    net.restart_chain(0..4);
     net.until_paid(ALICE, 50);
 }

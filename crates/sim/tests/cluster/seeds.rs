@@ -17,7 +17,6 @@ fn a_follower_that_reaches_a_producer_without_blocks_still_dials_every_seed_in_e
         |net: &Net, to| net.view(follower).peers.iter().any(|it| it.peer == net.peer(to));
     assert!(is_linked(&net, 0));
     net.replace_disk(1, MemDisk::new());
-    net.nodes[1].config.trust_disk = true;
     net.start(1);
     net.until("it has dialled the restored one", 4_000, |net| is_linked(net, 1));
 }
