@@ -185,6 +185,10 @@ impl Restart {
         some.iter().filter(|&id| is_heard(id)).count()
     }
 
+    pub(crate) fn assume_sure(&mut self) {
+        (self.state, self.has_begun) = (State::Trusting, true);
+    }
+
     /// Whether another process votes with its key.
     pub(crate) fn has_twin(&self) -> bool {
         matches!(self.state, State::Halted)

@@ -17,6 +17,13 @@ impl Consensus {
         self.standing() == Standing::Voting && self.restart.is_sure()
     }
 
+    /// Skips the recovery with which a thin committee starts. Only the model check calls this, since its
+    /// search begins where nothing can have been forgotten.
+    #[doc(hidden)]
+    pub fn assume_sure(&mut self) {
+        self.restart.assume_sure();
+    }
+
     /// Whether its disk is empty, old or unproven, and it has yet to recover.
     pub fn is_behind(&self) -> bool {
         self.record.behind || self.record.unproven

@@ -151,13 +151,15 @@ fn hindrance(sim: &Sim, index: usize) -> Option<Hindrance> {
 }
 
 #[test]
-fn a_majority_of_copies_waits_for_the_operator_and_then_keeps_what_any_producer_holds() {
+fn a_majority_of_copies_waits_and_goes_on_once_its_own_disks_are_back() {
     for (producers, restored) in [(1, 1), (2, 2), (3, 2), (4, 3), (7, 5), (7, 7)] {
         let mut sim = Sim::running(producers, SLOT_MS, 9);
         let copies: Vec<_> = (0..restored).map(|index| copy_of(&sim, index)).collect();
         if restored < producers {
             confirm_more(&mut sim, 3, 4 * SLOT_MS);
         }
+        (0..restored).for_each(|index| sim.stop(index));
+        let own: Vec<_> = sim.nodes[..restored].iter().map(|node| node.disk.clone()).collect();
         copies.into_iter().enumerate().for_each(|(index, copy)| sim.restart_on(index, copy));
         sim.run(SLOT_MS);
         let confirmed = sim.watch.confirmed;
@@ -167,17 +169,14 @@ fn a_majority_of_copies_waits_for_the_operator_and_then_keeps_what_any_producer_
             let stranded = Hindrance::TooManyRestored { restored, producers };
             assert_eq!(hindrance(&sim, index), Some(stranded));
         }
-        for index in 0..restored {
-            sim.nodes[index].trust_disk = true;
-            sim.restart(index);
-        }
+        own.into_iter().enumerate().for_each(|(index, disk)| sim.restart_on(index, disk));
         sim.heal_and_demand_progress();
     }
 }
 
 #[test]
-fn the_operators_word_ends_the_wait_of_a_copy_whose_witnesses_have_restarted_too() {
-    for (producers, all_are_trusted) in [(4, false), (4, true), (6, false), (10, true)] {
+fn a_copy_whose_witnesses_have_restarted_too_waits_for_one_more_producer() {
+    for producers in [4, 6, 10] {
         let mut sim = Sim::running(producers, SLOT_MS, 14);
         let (copy, majority) = (copy_of(&sim, 0), producers / 2 + 1);
         confirm_more(&mut sim, 3, 4 * SLOT_MS);
@@ -186,10 +185,7 @@ fn the_operators_word_ends_the_wait_of_a_copy_whose_witnesses_have_restarted_too
         (0..majority).for_each(|index| sim.restart(index));
         sim.run(20 * SLOT_MS);
         assert_eq!(sim.standing(0), Some(Standing::Recovering));
-        for index in 0..if all_are_trusted { majority } else { 1 } {
-            sim.nodes[index].trust_disk = true;
-            sim.restart(index);
-        }
+        sim.restart(majority);
         confirm_more(&mut sim, 3, 20 * SLOT_MS);
         sim.heal_and_demand_progress();
     }
@@ -202,23 +198,20 @@ fn unproven(sim: &Sim, index: usize) -> Disk {
 }
 
 #[test]
-fn unproven_disks_go_on_by_themselves_once_all_are_up_or_on_the_operators_word() {
-    for (producers, trusted) in
-        [(1, false), (2, false), (3, false), (4, false), (7, false), (4, true)]
-    {
+fn unproven_disks_go_on_by_themselves_once_all_are_up() {
+    for producers in [1, 2, 3, 4, 7] {
         let mut sim = Sim::running(producers, SLOT_MS, 12);
         let last = producers - 1;
         let disks: Vec<_> = (0..producers).map(|index| unproven(&sim, index)).collect();
         (0..producers).for_each(|index| sim.stop(index));
         for (index, disk) in disks[..last].iter().enumerate() {
-            sim.nodes[index].trust_disk = trusted;
             sim.restart_on(index, disk.clone());
         }
         sim.run(SLOT_MS);
         let confirmed = sim.watch.confirmed;
         sim.run(20 * SLOT_MS);
-        assert_eq!(sim.watch.confirmed != confirmed, trusted);
-        let waits = (!trusted).then_some(Hindrance::Unproven { missing: 1 });
+        assert_eq!(sim.watch.confirmed, confirmed);
+        let waits = Some(Hindrance::Unproven { missing: 1 });
         assert!((0..last).all(|index| hindrance(&sim, index) == waits));
         sim.restart_on(last, disks[last].clone());
         sim.heal_and_demand_progress();
@@ -253,10 +246,10 @@ fn an_unproven_disk_joins_a_running_chain_though_another_producer_is_down() {
 }
 
 #[test]
-fn the_operators_word_gives_no_minority_a_vote() {
+fn copies_that_are_cut_off_get_no_vote() {
     let mut sim = Sim::running(5, SLOT_MS, 10);
     for index in 0..2 {
-        (sim.nodes[index].side, sim.nodes[index].trust_disk) = (1, true);
+        sim.nodes[index].side = 1;
         sim.restart_on(index, copy_of(&sim, index));
     }
     sim.run(20 * SLOT_MS);
@@ -265,20 +258,16 @@ fn the_operators_word_gives_no_minority_a_vote() {
 }
 
 #[test]
-fn two_of_three_restart_and_make_blocks_but_finality_waits_for_the_third_or_the_operator() {
-    for trusted in [false, true] {
-        let mut sim = Sim::running(3, SLOT_MS, 11);
-        sim.run(SLOT_MS / 2);
-        sim.stop(2);
-        sim.nodes[1].trust_disk = trusted;
-        sim.restart(1);
-        let finalized = sim.nodes[0].finalized;
-        confirm_more(&mut sim, 10, 11 * SLOT_MS);
-        assert_eq!(sim.nodes[0].finalized > finalized, trusted);
-        let unsure = Hindrance::Unsure { answered: 1, needed: 2 };
-        assert_eq!(hindrance(&sim, 1), (!trusted).then_some(unsure));
-        sim.heal_and_demand_progress();
-    }
+fn two_of_three_restart_and_make_blocks_but_finality_waits_for_the_third() {
+    let mut sim = Sim::running(3, SLOT_MS, 11);
+    sim.run(SLOT_MS / 2);
+    sim.stop(2);
+    sim.restart(1);
+    let finalized = sim.nodes[0].finalized;
+    confirm_more(&mut sim, 10, 11 * SLOT_MS);
+    assert_eq!(sim.nodes[0].finalized, finalized);
+    assert_eq!(hindrance(&sim, 1), Some(Hindrance::Unsure { answered: 1, needed: 2 }));
+    sim.heal_and_demand_progress();
 }
 
 #[test]

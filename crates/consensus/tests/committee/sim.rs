@@ -50,7 +50,6 @@ pub(crate) struct Node {
     pub(crate) side: u8,
     pub(crate) skew_ms: i64,
     pub(crate) execute_ms: u64,
-    pub(crate) trust_disk: bool,
     /// Whether to lose a message from this node to another.
     pub(crate) withholds: fn(&Message, usize) -> bool,
     /// Whether it always asks for the very next round, to keep the others from skipping any.
@@ -160,7 +159,6 @@ impl Sim {
             side: 0,
             skew_ms: 0,
             execute_ms: 5,
-            trust_disk: false,
             withholds: |_, _| false,
             drags: false,
             confirmed: Height::ZERO,
@@ -215,7 +213,6 @@ impl Sim {
         self.serial += 1;
         let (now, node) = (self.clock(index), &mut self.nodes[index]);
         let mut config = self.setup.config(node.id, node.disk.record.clone(), self.serial);
-        config.trust_disk = node.trust_disk;
         if self.signed {
             config.signer = Signer::Key(key(node.id));
         }
@@ -443,7 +440,6 @@ impl Sim {
                 assert!(self.watch.liars.contains(&proof.first.voter), "{proof:?}");
                 self.nodes[index].convicted.push(proof.first.voter);
             }
-            Action::Trusted(_) => assert!(self.nodes[index].trust_disk),
             Action::Halt(why) => assert!(self.watch.liars.contains(&id), "{id}: {why}"),
         }
     }

@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use marrowgate_consensus::{Ask, Entry, Message, Proposal, Record, leader};
-use marrowgate_types::{
-    BlockRef, Certificate, Committee, Handover, Phase, Pledges, ProducerId, Round, Signature,
-};
+use marrowgate_consensus::{Ask, Entry, Message, Proposal, leader};
+use marrowgate_types::{BlockRef, Certificate, Committee, Phase, ProducerId, Round, Signature};
 
 use crate::producer::{Input, Output, World};
 
@@ -21,8 +19,6 @@ pub(crate) struct Adversary {
     proposals: Vec<Arc<Proposal>>,
     /// The last epoch whose handover it can show.
     decided: usize,
-    /// Every emergency restart that it can put together.
-    restarts: Vec<Arc<Handover>>,
     target: ProducerId,
 }
 
@@ -47,17 +43,12 @@ impl Adversary {
         let mut votes = BTreeMap::<_, BTreeSet<_>>::new();
         let mut backers = BTreeMap::<_, usize>::new();
         let (mut asks, mut proposals) = (Vec::new(), Vec::new());
-        // A liar pledges too, and hides its locks.
-        let lies = liars().filter_map(|liar| world.pledge(liar, Some(&Record::first())));
-        let mut pledges: Vec<_> = lies.map(|(_, pledges)| pledges).collect();
         for output in held {
             match output {
                 Output::Vote(vote) => {
                     votes.entry((vote.block, vote.phase)).or_default().insert(vote.voter);
                 }
                 Output::Backing(_, block) => *backers.entry(*block).or_default() += 1,
-                Output::Pledge(pledge) => pledges.push(pledge.clone()),
-                Output::Accepted(_) => {}
                 Output::Ask(ask) => asks.push(*ask),
                 Output::Proposal(proposal) => proposals.push(proposal.clone()),
             }
@@ -89,12 +80,15 @@ impl Adversary {
         let anchors = certificates.iter().filter(is_anchor).map(|it| it.block).collect();
 
         // The genesis has decided on the first change, and any final block on the one after its own.
+        let first_epoch = world.setup.first_epoch() as u64;
         let finals = certificates.iter().filter(|it| it.phase == Phase::Finalize);
         let settled = finals.map(|it| it.block.round.epoch() as usize).max().unwrap_or(0);
-        let last = world.bounds.handovers();
+        let last = world.bounds.changes.len();
         let decided = if world.bounds.hasty { last } else { last.min(settled + 1) };
 
-        let mut asked = BTreeMap::from([(Round(1), Entry::Genesis)]);
+        let first = if first_epoch == 0 { Entry::Genesis } else { Entry::Restart(first_epoch) };
+        let first_round = first.round();
+        let mut asked = BTreeMap::from([(first_round, first)]);
         for &Ask { from, to, .. } in &asks {
             let allows = |ask: &&Ask| ask.from == from && ask.to >= to;
             let askers = asks.iter().filter(allows).map(|ask| ask.asker).collect();
@@ -106,7 +100,8 @@ impl Adversary {
             }
         }
         if world.bounds.forged_asks {
-            let can_open = |round: &&u64| **round > 1 && Round(**round).epoch() <= decided as u64;
+            let can_open =
+                |round: &&u64| **round > first_round.0 && Round(**round).epoch() <= decided as u64;
             for &round in world.bounds.rounds.iter().filter(can_open) {
                 let (from, to) = (Round(round - 1), Round(round));
                 let committee = world.setup.voters(from);
@@ -114,11 +109,7 @@ impl Adversary {
                 asked.insert(to, Entry::Asked(Arc::new(committee.ids().map(ask).collect())));
             }
         }
-        let restarts = restarts(world, &pledges);
-        if let Some(epoch) = restarts.first().map(|it| it.epoch()) {
-            asked.insert(Round::first_of(epoch), Entry::Restart(epoch));
-        }
-        Self { certificates, anchors, asked, proposals, decided, restarts, target }
+        Self { certificates, anchors, asked, proposals, decided, target }
     }
 
     /// Every step that it can make its target take, apart from those of a restart.
@@ -134,10 +125,6 @@ impl Adversary {
             |anchor: &Arc<Certificate>| Input::Receive(other, Message::Anchor(anchor.clone()));
         let anchors = self.anchors(world).filter(|it| setup.voters(it.block.round).is_thin());
         let mut steps: Vec<_> = anchors.map(|anchor| vec![show(&anchor)]).collect();
-        if world.bounds.leavers().is_some_and(|leavers| !leavers.contains(&self.target)) {
-            steps.push(vec![Input::Pledge]);
-            steps.extend(self.restarts.iter().map(|it| vec![Input::Accept(it.clone())]));
-        }
         let mut proposals = self.proposals.clone();
         for entry in &entries {
             let (round, enter) = (entry.round(), proofs(Some(entry.clone()), Vec::new()));
@@ -206,23 +193,6 @@ impl Adversary {
         let mut pairs = blocks.clone().flat_map(|left| blocks.clone().map(move |it| (left, it)));
         pairs.find(|(left, right)| world.tree.conflict(left, right))
     }
-}
-
-/// One restart for each pair of locks that passes the checks, with any of the `pledges`.
-fn restarts(world: &World, pledges: &[Pledges]) -> Vec<Arc<Handover>> {
-    let Some(leavers) = world.bounds.leavers() else { return Vec::new() };
-    let (known, mut found) = (&world.setup.known[world.bounds.handovers()], BTreeMap::new());
-    for some in crate::emergency::subsets(pledges) {
-        let Some(joined) = some.into_iter().reduce(Pledges::and) else { continue };
-        for locks in [joined.locks.clone(), Default::default()] {
-            let rounds = locks.rounds();
-            let handover = Pledges { locks, ..joined.clone() }.into_handover(leavers.clone());
-            if handover.claims(known).is_ok() {
-                found.insert(rounds, Arc::new(handover));
-            }
-        }
-    }
-    found.into_values().collect()
 }
 
 type Proof = Option<Arc<Certificate>>;

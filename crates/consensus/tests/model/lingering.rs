@@ -5,7 +5,7 @@
 use marrowgate_types::Round;
 
 use crate::producer::Disk;
-use crate::support::Seat::{Join, Leave, Restart};
+use crate::support::Seat::{Join, Leave};
 use crate::{Bounds, UNANIMOUS, search};
 
 const SECOND: u64 = Round::first_of(1).0;
@@ -85,11 +85,4 @@ fn large_three_linger_over_three_rounds() {
 fn large_an_old_disk_while_lingering_undoes_no_final_block() {
     let bounds = Bounds { restarts: &[Disk::Old], restarter: Some(0), ..OF_THREE };
     check(bounds, &[CRASH, "confirmed fork"]);
-}
-
-#[test]
-#[ignore = "a larger search"]
-fn large_an_emergency_while_lingering_undoes_nothing() {
-    let bounds = Bounds { changes: &[Restart(&[2])], rounds: &[1, 2, SECOND], ..OF_THREE };
-    check(bounds, &["a pledge in lingering", "final after a change"]);
 }

@@ -7,7 +7,6 @@
 //! The ignored tests are the larger searches. `plant.sh` shows that the search finds planted bugs.
 
 mod adversary;
-mod emergency;
 mod handover;
 mod lingering;
 mod memo;
@@ -15,10 +14,12 @@ mod producer;
 mod search;
 #[path = "../support/mod.rs"]
 mod support;
+mod timelines;
 
-use marrowgate_types::{Phase, ProducerId};
+use marrowgate_types::Phase;
 use producer::Disk;
 use support::Seat;
+use timelines::Lossless;
 
 /// The bounds of one search.
 #[derive(Debug, Clone, Copy)]
@@ -27,8 +28,6 @@ struct Bounds {
     final_quorum: Option<u16>,
     /// Whether slots are so short that producers linger.
     short_slots: bool,
-    /// Those whom an emergency restart leaves out only stand in for honest producers, at less cost.
-    /// They can do no more than those, if they lead no round and their epoch has one round with blocks.
     liars: &'static [u16],
     /// The change that starts each further epoch.
     changes: &'static [Seat],
@@ -50,18 +49,14 @@ struct Bounds {
     late_answers: bool,
     /// The search goes no further once this many things have been signed.
     most_signed: usize,
+    lossless: Lossless,
 }
 
 impl Bounds {
-    /// Those whom the last change leaves out, if that is an emergency restart.
-    fn leavers(&self) -> Option<Vec<ProducerId>> {
-        let Seat::Restart(ids) = self.changes.last()? else { return None };
-        Some(ids.iter().copied().map(ProducerId).collect())
-    }
-
-    /// How many of the changes are no restart.
-    fn handovers(&self) -> usize {
-        self.changes.len() - usize::from(self.leavers().is_some())
+    /// How many restarts are on this kind of disk. An unproven one counts as old.
+    fn count(&self, kind: Disk) -> usize {
+        let is_old = |disk| kind == Disk::Old && disk == Disk::Unproven;
+        self.restarts.iter().filter(|&&disk| disk == kind || is_old(disk)).count()
     }
 }
 
@@ -79,6 +74,7 @@ const THREE: Bounds = Bounds {
     backup_before: (1, Phase::Prepare),
     late_answers: false,
     most_signed: usize::MAX,
+    lossless: Lossless::ByTheRule,
 };
 const PACED: Bounds = Bounds { forged_asks: false, ..THREE };
 /// The smallest committee in which final needs more votes than confirmed.
@@ -129,7 +125,7 @@ fn of_two_an_old_disk_with_no_sign_undoes_no_confirmed_block() {
 }
 
 #[test]
-fn an_unproven_disk_undoes_no_final_block_whenever_its_wait_for_blocks_ends() {
+fn an_unproven_disk_undoes_no_final_block() {
     let bounds = Bounds { restarts: &[Disk::Unproven], rounds: &[1], late_answers: true, ..THREE };
     search::check(bounds, &["final"]);
     search::check(Bounds { producers: 2, rounds: &[1, 2], ..bounds }, &["final"]);
@@ -138,21 +134,6 @@ fn an_unproven_disk_undoes_no_final_block_whenever_its_wait_for_blocks_ends() {
 #[test]
 fn a_copy_votes_only_once_it_has_recovered() {
     search::check(Bounds { restarts: &[Disk::Copy], rounds: &[3], ..PACED }, &["recovery"]);
-}
-
-#[test]
-fn a_trusted_copy_that_has_a_horizon_never_votes_twice() {
-    let bounds = Bounds { restarts: &[Disk::TrustedCopy], rounds: &[3], ..PACED };
-    search::check(bounds, &["final", "the operator's word"]);
-}
-
-#[test]
-#[ignore = "a larger search"]
-fn large_a_trusted_copy_that_has_a_horizon_undoes_no_block_in_a_later_round() {
-    let bounds =
-        Bounds { restarts: &[Disk::TrustedCopy], restarter: Some(0), rounds: &[1, 3], ..PACED };
-    search::check(Bounds { producers: 2, ..bounds }, &["final", "the operator's word"]);
-    search::check(Bounds { most_signed: 13, ..bounds }, &["final", "the operator's word"]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use marrowgate_types::{BlockRef, Hash, ProducerId, encode};
 
 use crate::adversary::Adversary;
 use crate::producer::{Input, Output, Producer, World};
+use crate::timelines::Card;
 
 pub(crate) type ProducerState = u32;
 pub(crate) type StepId = u32;
@@ -68,14 +69,13 @@ impl Memo {
     pub(crate) fn wants_answers(&self, state: ProducerState) -> bool {
         match self.producers.get(state).machine.standing() {
             Standing::Voting => self.world.bounds.late_answers && !self.is_sure(state),
-            // It has pledged, and can be answered once it has accepted.
             Standing::Halted => false,
             Standing::Challenging | Standing::Recovering => true,
         }
     }
 
-    pub(crate) fn has_horizon(&self, state: ProducerState) -> bool {
-        self.producers.get(state).machine.standing() == Standing::Recovering
+    pub(crate) fn card(&self, state: ProducerState) -> Card {
+        Card::of(self.producers.get(state).record.as_ref())
     }
 
     pub(crate) fn is_sure(&self, state: ProducerState) -> bool {
@@ -130,7 +130,7 @@ impl Memo {
         }
         let mut producer = self.producers.get(from).clone();
         let outputs = producer.step(&mut self.world, self.steps.get(step));
-        let halted = producer.machine.standing() == Standing::Halted && producer.pledged.is_none();
+        let halted = producer.machine.standing() == Standing::Halted;
         assert!(!halted, "counterexample: producer {} halts although it has no twin", producer.id);
         let is_kept = anyway || !outputs.is_empty() || producer.put_off(&self.world).is_some();
         let result = is_kept.then(|| self.intern(producer, outputs));

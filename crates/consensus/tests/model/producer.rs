@@ -6,12 +6,11 @@
 use std::sync::Arc;
 
 use marrowgate_consensus::{
-    Action, Ask, Chain, Config, Consensus, Holding, Message, Pledged, Pledger, Proposal, Readiness,
-    Record, Signer, Status, Summary, leader,
+    Action, Ask, Chain, Consensus, Holding, Message, Proposal, Readiness, Record, Status,
+    Summary, leader,
 };
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Committees, Handover, Phase, Pledges, ProducerId, Round, Timestamp,
-    Vote, encode,
+    Block, BlockHash, BlockRef, Committees, Phase, ProducerId, Round, Timestamp, Vote, encode,
 };
 
 use crate::Bounds;
@@ -29,13 +28,10 @@ pub(crate) enum Disk {
     Good,
     /// Rolled back to its backup, with no sign of that.
     Old,
-    /// The same, but its mark is gone.
+    /// The same, but its record cannot show that it is no copy.
     Unproven,
     /// Rolled back to its backup, and known to be a copy.
     Copy,
-    /// The same, and started on the operator's word. That word ends only the wait for votes above
-    /// the horizon here, since without witnesses nothing is promised.
-    TrustedCopy,
     Empty,
 }
 
@@ -52,14 +48,6 @@ pub(crate) enum Input {
     Restart(Disk),
     /// It is shown the handover to this epoch.
     Learn(usize),
-    /// It has waited for as long as the operator's word asks it to, and nobody else can lead.
-    LastCall,
-    /// An unproven producer's wait for followers is over.
-    NoFollower,
-    /// Its operator stops it, pledges for the emergency restart if that is allowed, and starts it.
-    Pledge,
-    /// It takes the emergency restart.
-    Accept(Arc<Handover>),
 }
 
 /// What a producer signs or proposes, which the adversary then holds for ever.
@@ -69,9 +57,6 @@ pub(crate) enum Output {
     Backing(ProducerId, BlockRef),
     Ask(Ask),
     Proposal(Arc<Proposal>),
-    Pledge(Pledges),
-    /// Nothing is signed by this, but the search keeps only the steps that have an output.
-    Accepted(ProducerId),
 }
 
 impl Output {
@@ -81,8 +66,6 @@ impl Output {
             Self::Vote(vote) => encode(vote),
             Self::Backing(backer, block) => encode(&(backer, block)),
             Self::Ask(ask) => encode(ask),
-            Self::Pledge(pledges) => encode(&pledges.signed),
-            Self::Accepted(id) => encode(id),
             Self::Proposal(it) => encode(&(&it.block, it.anchor.as_ref().map(|it| it.block))),
         }
     }
@@ -93,24 +76,9 @@ pub(crate) struct World {
     pub(crate) bounds: Bounds,
     pub(crate) setup: Setup,
     pub(crate) tree: Tree,
-    /// Whether any producer has gone on on the operator's word.
-    pub(crate) has_overruled: bool,
 }
 
 impl World {
-    /// The pledge that producer `me` would give from this record.
-    pub(crate) fn pledge(
-        &self,
-        me: ProducerId,
-        record: Option<&Record>,
-    ) -> Option<(Pledged, Pledges)> {
-        let committees = &self.setup.known[self.bounds.handovers()];
-        let previous = crate::emergency::previous(&self.setup, committees);
-        let pledger =
-            Pledger { committees, previous: previous.as_ref(), me, record, pledged: None };
-        pledger.sign(&self.bounds.leavers()?, &Signer::Blank).ok()
-    }
-
     pub(crate) fn block(&mut self, round: Round, parent: BlockRef, content: u64) -> Arc<Block> {
         let time = self.setup.epochs.current().slots.next_start(self.tree.0[&parent.hash].time);
         let block = self.setup.block(round, parent, time, content);
@@ -134,26 +102,25 @@ impl Chain for Tree {
 pub(crate) struct Producer {
     pub(crate) id: ProducerId,
     pub(crate) machine: Consensus,
-    record: Option<Record>,
+    pub(crate) record: Option<Record>,
     /// The last record saved before its first vote from `Bounds::backup_before` on.
     backup: Record,
     now: Timestamp,
     pub(crate) starts: u64,
     /// The last epoch that it knows of.
     known: usize,
-    /// These two are kept with its key, and outlast its disk.
-    pub(crate) pledged: Option<Pledged>,
-    accepted: Option<Committees>,
 }
 
 impl Producer {
     pub(crate) fn new(world: &World, id: ProducerId) -> Self {
-        let record = Some(Record::first());
-        // Nothing can have been forgotten yet, so the search begins with every producer sure.
-        let config = Config { trust_disk: true, ..world.setup.config(id, record.clone(), 0) };
-        let (machine, known) = (Consensus::new(config, START), world.setup.joins(id));
-        let (backup, pledged, accepted) = (Record::first(), None, None);
-        Self { id, machine, record, backup, now: START, starts: 0, known, pledged, accepted }
+        let backup = match world.setup.first_epoch() {
+            0 => Record::first(),
+            epoch => Record::joining(epoch as u64),
+        };
+        let (record, known) = (Some(backup.clone()), world.setup.joins(id));
+        let mut machine = Consensus::new(world.setup.config(id, record.clone(), 0), START);
+        machine.assume_sure();
+        Self { id, machine, record, backup, now: START, starts: 0, known }
     }
 
     pub(crate) fn challenge(&self, world: &World) -> Message {
@@ -200,16 +167,9 @@ impl Producer {
                     let needed = world.setup.known.iter().position(checks);
                     let needed = needed.expect("the message is well formed");
                     self.learn(world, needed);
-                    if needed <= self.known || self.accepted.is_some() {
+                    if needed <= self.known {
                         self.machine.receive(self.now, *from, message.clone());
                     }
-                }
-                Input::Pledge => outputs.extend(self.pledge(world).map(Output::Pledge)),
-                Input::Accept(_) if self.accepted.is_some() => {}
-                Input::Accept(handover) => {
-                    let committees = world.setup.known[world.bounds.handovers()].after(handover);
-                    self.machine.set_committees(self.accepted.insert(committees).clone());
-                    outputs.push(Output::Accepted(self.id));
                 }
                 Input::Learn(epoch) => self.learn(world, *epoch),
                 Input::TimeOut { skip } => {
@@ -226,21 +186,10 @@ impl Producer {
                         Disk::Good => {}
                         Disk::Old => self.record = Some(self.backup.clone()),
                         Disk::Unproven => self.record = Some(self.backup.clone().unproven()),
-                        Disk::Copy | Disk::TrustedCopy => {
-                            self.record = Some(self.backup.clone().copied())
-                        }
+                        Disk::Copy => self.record = Some(self.backup.clone().copied()),
                         Disk::Empty => self.record = None,
                     }
-                    let trust_disk = *disk == Disk::TrustedCopy;
-                    self.start(world, trust_disk);
-                    self.machine.set_awaiting_blocks(trust_disk || *disk == Disk::Unproven);
-                }
-                Input::NoFollower => self.machine.set_awaiting_blocks(false),
-                Input::LastCall => {
-                    self.machine.committee().ids().for_each(|peer| self.machine.lost(peer));
-                    self.settle(world, &mut outputs);
-                    self.now = self.now.after_ms(LONG_MS);
-                    self.machine.set_awaiting_blocks(false);
+                    self.start(world);
                 }
             }
         }
@@ -248,39 +197,19 @@ impl Producer {
         // A recovery counts on this, but only a search too large to finish would show the fork.
         let has_voted = outputs.iter().any(|it| matches!(it, Output::Vote(_)));
         assert!(!(has_retired && has_voted), "a vote by a producer that has retired");
-        if outputs.iter().any(|it| matches!(it, Output::Ask(ask) if ask.to.epoch() > 0)) {
-            crate::emergency::assert_cannot_end_first_epoch(
-                &world.setup,
-                self.id,
-                self.record.as_ref(),
-            );
-        }
         outputs
     }
 
-    fn start(&mut self, world: &World, trust_disk: bool) {
+    fn start(&mut self, world: &World) {
         (self.starts, self.now) = (self.starts + 1, START);
         // Even a good disk may lack a handover that its record rests on.
         self.known = world.setup.joins(self.id);
         let config = world.setup.config(self.id, self.record.clone(), self.starts);
-        let committees = self.accepted.clone().unwrap_or(config.committees);
-        let config = Config { committees, pledged: self.pledged.clone(), trust_disk, ..config };
         self.machine = Consensus::new(config, self.now);
     }
 
-    fn pledge(&mut self, world: &World) -> Option<Pledges> {
-        if self.pledged.is_some() || self.accepted.is_some() {
-            return None;
-        }
-        let (pledged, pledges) = world.pledge(self.id, self.record.as_ref())?;
-        self.pledged = Some(pledged);
-        // This spares the search a thin committee's recovery, as at the first start.
-        self.start(world, true);
-        Some(pledges)
-    }
-
     pub(crate) fn learn(&mut self, world: &World, epoch: usize) {
-        self.known = self.known.max(epoch.min(world.bounds.handovers()));
+        self.known = self.known.max(epoch.min(world.bounds.changes.len()));
         self.machine.set_committees(world.setup.known[self.known].clone());
     }
 
@@ -325,7 +254,6 @@ impl Producer {
                         self.machine.built(world.block(round, parent, self.starts));
                         again = true;
                     }
-                    Action::Trusted(_) => world.has_overruled = true,
                     Action::Broadcast(Message::Vote(vote)) => outputs.push(Output::Vote(vote)),
                     Action::Broadcast(Message::Backing(block)) => {
                         outputs.push(Output::Backing(self.id, block));

@@ -12,11 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_types::{Params, Phase, ProducerId, Round};
 
-use crate::Bounds;
 use crate::adversary::Adversary;
 use crate::memo::{Memo, OutputId, ProducerState, StepId};
 use crate::producer::{Disk, Input, Output, Producer, World};
 use crate::support::{Setup, Tree};
+use crate::{Bounds, timelines};
 
 const SHORT_SLOT_MS: u64 = 300;
 
@@ -57,12 +57,7 @@ pub(crate) fn check(bounds: Bounds, expected: &[&str]) {
     bounds.changes.iter().for_each(|&seat| setup.plan(seat));
     let mut search = Search {
         honest: setup.everyone().filter(|id| !bounds.liars.contains(&id.0)).collect(),
-        memo: Memo::new(World {
-            bounds,
-            tree: Tree::new(setup.genesis),
-            setup,
-            has_overruled: false,
-        }),
+        memo: Memo::new(World { bounds, tree: Tree::new(setup.genesis), setup }),
         queue: BTreeMap::new(),
         origins: Vec::new(),
         seen: BTreeSet::new(),
@@ -75,7 +70,6 @@ pub(crate) fn check(bounds: Bounds, expected: &[&str]) {
         }
         stages += 1;
     }
-    search.seen.extend(search.memo.world.has_overruled.then_some("the operator's word"));
     let states = search.memo.states();
     println!("{bounds:?}: {stages} stages, {states} producer states, saw {:?}", search.seen);
     assert!(expected.iter().all(|thing| search.seen.contains(thing)), "expected {expected:?}");
@@ -145,6 +139,7 @@ impl Search {
                 }
             }
         }
+        self.check_restarts(stage, reached)?;
         for ((place, outputs, restarts), (step, states)) in moves {
             let (id, mut next) = (self.honest[place], stage.clone());
             if restarts {
@@ -173,6 +168,17 @@ impl Search {
         Ok(())
     }
 
+    fn check_restarts(&mut self, stage: &Stage, reached: &Reached) -> Result<(), String> {
+        let memo = &self.memo;
+        let signed: Vec<_> = stage.signed.iter().map(|&id| memo.output(id)).collect();
+        let adversary = Adversary::new(&memo.world, &signed, self.honest[0]);
+        let cards =
+            reached.states.iter().map(|states| states.iter().map(|&it| memo.card(it)).collect());
+        let cards: Vec<_> = self.honest.iter().copied().zip(cards).collect();
+        self.seen.extend(timelines::check_restarts(&memo.world, &adversary, &cards)?);
+        Ok(())
+    }
+
     /// Notes what a step has done to a producer, if that was lingering.
     fn note_end_of_lingering(
         &mut self,
@@ -196,7 +202,6 @@ impl Search {
             ("lingering runs out", prepares && matches!(last, Some(Input::Wait))),
             ("a time-out in lingering", prepares && matches!(last, Some(Input::TimeOut { .. }))),
             ("a crash in lingering", matches!(last, Some(Input::Restart(_)))),
-            ("a pledge in lingering", !outputs.is_empty() && matches!(last, Some(Input::Pledge))),
             ("a handover in lingering", memo.epoch(to) > memo.epoch(from)),
             ("lingering across a change", block.round.epoch() > parent.round.epoch()),
         ];
@@ -204,7 +209,7 @@ impl Search {
     }
 
     /// Every answer that a producer in `state` could get to its challenge, if it needs any.
-    /// The operator's word counts as one, and so does the first handover.
+    /// The first handover counts as one.
     fn answers(&mut self, state: ProducerState, reached: &Reached) -> BTreeSet<StepId> {
         if !self.memo.wants_answers(state) {
             return BTreeSet::new();
@@ -212,15 +217,9 @@ impl Search {
         let others = reached.states.iter().filter(|states| !states.contains(&state)).flatten();
         let mut steps: BTreeSet<_> =
             others.filter_map(|&other| self.memo.answer(other, state)).collect();
-        if self.memo.world.bounds.handovers() > 0 {
-            steps.insert(self.memo.step(vec![Input::Learn(1)]));
-        }
-        let restarts = self.memo.world.bounds.restarts;
-        if restarts.contains(&Disk::TrustedCopy) && self.memo.has_horizon(state) {
-            steps.insert(self.memo.step(vec![Input::LastCall]));
-        }
-        if restarts.contains(&Disk::Unproven) {
-            steps.insert(self.memo.step(vec![Input::NoFollower]));
+        let first = self.memo.world.setup.first_epoch();
+        if self.memo.world.bounds.changes.len() > first {
+            steps.insert(self.memo.step(vec![Input::Learn(first + 1)]));
         }
         steps
     }
@@ -241,7 +240,8 @@ impl Search {
         }
         for proof in adversary.certificates.iter().filter(|it| it.phase == Phase::Finalize) {
             let things = ["final", "final after a change", "final after two changes"];
-            self.seen.insert(things[proof.block.round.epoch() as usize]);
+            self.seen
+                .insert(things[proof.block.round.epoch() as usize - world.setup.first_epoch()]);
         }
         Ok(self.memo.steps_of(adversary))
     }
@@ -260,28 +260,19 @@ impl Search {
 }
 
 /// The fewest producers that two quorums have in common, of one committee or of two in a row.
-/// Across a restart, the second quorum is those who pledge.
 fn least_overlap(world: &World, phase: Phase) -> usize {
-    let all: Vec<_> = world.setup.known.iter().map(|it| it.latest()).collect();
-    let pairs = all.iter().zip(&all).chain(all.iter().zip(&all[1..]));
-    let overlaps = pairs.map(|(a, b)| match b.is_restart() && a != b {
-        true => a.quorum(phase) + a.majority() - a.size(),
-        false => a.quorum(phase) + b.quorum(phase) - a.size().max(b.size()),
-    });
+    let pairs = world.setup.neighbours().into_iter();
+    let overlaps = pairs.map(|(a, b)| a.quorum(phase) + b.quorum(phase) - a.size().max(b.size()));
     overlaps.min().expect("there is a committee")
 }
 
 /// A level forks only if its quorums overlap in nothing but liars. An old disk with no sign counts as one, but
-/// alone it never forks a final block. A copy or an empty disk does not count. A trusted copy
-/// that has a horizon counts as an old disk, except that it never votes twice.
+/// alone it never forks a final block. A copy or an empty disk does not count.
 fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), String> {
     let bounds = world.bounds;
-    let count = |kind| bounds.restarts.iter().filter(|&&disk| disk == kind).count();
-    let old_disks = count(Disk::Old) + count(Disk::Unproven) + count(Disk::TrustedCopy);
-    let stand_ins = bounds.leavers().unwrap_or_default();
-    let liars = bounds.liars.iter().filter(|&&id| !stand_ins.contains(&ProducerId(id))).count();
+    let old_disks = bounds.count(Disk::Old);
     for phase in [Phase::Confirm, Phase::Finalize] {
-        let faults = liars + old_disks;
+        let faults = bounds.liars.len() + old_disks;
         let is_lone_old_disk =
             bounds.liars.is_empty() && old_disks == 1 && bounds.changes.is_empty();
         let tolerated = faults == 0
@@ -300,7 +291,7 @@ fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), 
         }
         if let Output::Vote(vote) = output
             && !cast.insert((vote.voter, vote.block.round, vote.phase))
-            && count(Disk::Old) + count(Disk::Unproven) == 0
+            && old_disks == 0
         {
             return Err(format!("a double vote: {vote:?}"));
         }

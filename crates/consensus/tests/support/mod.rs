@@ -6,7 +6,7 @@ use std::sync::Arc;
 use marrowgate_consensus::{Config, Record, Signer, leader};
 use marrowgate_types::{
     Address, BatchHash, Block, BlockHash, BlockRef, Change, Committee, Committees, Epochs, Genesis,
-    Hash, Height, Params, Producer, ProducerId, Round, Rules, SecretKey, Timestamp,
+    Hash, Height, Params, Producer, ProducerId, Restart, Round, Rules, SecretKey, Timestamp,
 };
 
 pub(crate) fn key(id: ProducerId) -> SecretKey {
@@ -18,9 +18,9 @@ pub(crate) fn key(id: ProducerId) -> SecretKey {
 pub(crate) enum Seat {
     Join,
     Leave(u16),
-    /// An emergency restart without these.
+    /// A lossless restart from the genesis, which everyone has joined. It comes before any other change.
     #[allow(dead_code, reason = "only the model check has restarts")]
-    Restart(&'static [u16]),
+    Restart,
 }
 
 fn producer(id: ProducerId) -> Producer {
@@ -58,9 +58,26 @@ impl Setup {
         let change = match seat {
             Seat::Join => Change::AddProducer(producer(ProducerId(self.everyone().count() as u16))),
             Seat::Leave(id) => Change::RemoveProducer(key(ProducerId(id)).address()),
-            Seat::Restart(ids) => Change::Restart(ids.iter().copied().map(ProducerId).collect()),
+            Seat::Restart => return self.plan_restart(),
         };
         self.known.push(self.committees().then(&change));
+    }
+
+    fn plan_restart(&mut self) {
+        let restart = Restart {
+            base: self.genesis,
+            time: Timestamp::ZERO,
+            parent: self.committee.hash(),
+            leavers: Vec::new(),
+            cards: self.committee.keys().map(|key| (key, Hash::ZERO)).collect(),
+            sound: self.committee.ids().collect(),
+        };
+        self.known.push(self.committees().after(&restart.into_handover()));
+    }
+
+    /// The epoch with which the timeline begins.
+    pub(crate) fn first_epoch(&self) -> usize {
+        usize::from(self.committees().restart().is_some())
     }
 
     /// Those of every epoch.
@@ -72,6 +89,13 @@ impl Setup {
         self.committees().of(round).expect("the epoch was planned")
     }
 
+    /// Each committee with itself, and with the next.
+    #[allow(dead_code, reason = "only the model check counts overlaps")]
+    pub(crate) fn neighbours(&self) -> Vec<(&Committee, &Committee)> {
+        let all = || self.known.iter().map(|it| &**it.latest());
+        all().zip(all()).chain(all().zip(all().skip(1))).collect()
+    }
+
     /// All who have a seat in any epoch.
     pub(crate) fn everyone(&self) -> impl Iterator<Item = ProducerId> + Clone + use<> {
         (0..).map(ProducerId).take(self.committees().latest().roster().len())
@@ -79,15 +103,15 @@ impl Setup {
 
     /// The first epoch in which `id` has a seat. It is no producer until it knows of that.
     pub(crate) fn joins(&self, id: ProducerId) -> usize {
-        self.known.iter().position(|it| it.latest().has(id)).expect("it has a seat")
+        let seated = self.known.iter().position(|it| it.latest().has(id));
+        seated.expect("it has a seat").max(self.first_epoch())
     }
 
     /// `start` must differ from one start of a producer to the next.
     pub(crate) fn config(&self, me: ProducerId, record: Option<Record>, start: u64) -> Config {
         let (committees, genesis) = (self.known[self.joins(me)].clone(), self.genesis);
         let (challenge, slots) = (Hash::of(&start.to_le_bytes()).0, self.epochs.current().slots);
-        let (signer, pledged, trust_disk) = (Signer::Blank, None, false);
-        Config { committees, slots, genesis, me, signer, record, pledged, challenge, trust_disk }
+        Config { committees, slots, genesis, me, signer: Signer::Blank, record, challenge }
     }
 
     /// Blocks that differ only in `content` are different blocks.

@@ -235,7 +235,7 @@ impl<'a> Rules<'a> {
     fn guards(&self, base: Id) -> impl Iterator<Item = Set> + use<> {
         let state = self.state;
         let others = [Some(state.next_committee(base)), state.outgoing_committee(base)];
-        let counts_others = !self.is(Weakening::OnlyTheBasesCommitteeCounts);
+        let counts_others = self.case.counts_both_committees;
         let others = others.into_iter().flatten().filter(move |_| counts_others);
         others.chain([state.committee(base)])
     }

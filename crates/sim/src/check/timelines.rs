@@ -2,9 +2,9 @@
 //!
 //! The operators tell the checkers this. Nothing here asks a node which timeline it is on.
 
-use marrowgate_types::{BlockHash, BlockRef, Committee, Height};
+use marrowgate_types::{BlockHash, BlockRef, Committee, Epoch, Height};
 
-use super::chain::Chain;
+use super::chain::{Chain, Known};
 use super::{Audit, Checked, demand};
 
 /// One history, begun by the genesis or by a restart.
@@ -188,26 +188,26 @@ impl Audit {
         self.chain.timelines[timeline].final_at(block.height) == Some(block)
     }
 
-    /// The committee of the children of a known block.
-    pub(crate) fn committee_after(&self, block: BlockRef) -> Committee {
-        self.chain.get(block.hash).expect("it is known").state.epoch().committee.clone()
+    /// The committee of a known block's children, and the next one if that block has decided on it.
+    pub(crate) fn committees_after(&self, block: BlockRef) -> Vec<Committee> {
+        let Some(Known { state, .. }) = self.chain.get(block.hash) else { return Vec::new() };
+        let Epoch { number, committee, .. } = state.epoch();
+        let decision = state.decision(number + 1).expect("memory does not fail");
+        decision
+            .map(|it| committee.after(&it.change))
+            .into_iter()
+            .chain([committee.clone()])
+            .collect()
     }
 
     /// The committees that may still vote on the standing timeline, or soon will.
     pub(crate) fn committees_at_work(&self) -> Vec<Committee> {
         let timeline = &self.chain.timelines[self.chain.standing];
-        let mut committees = Vec::new();
         // The base's committee has no say once the restart's has made a block.
-        let is_past =
-            |it: &BlockRef| *it == timeline.base && it.height.0 > 0 && timeline.has_made_a_block();
-        let blocks =
-            [timeline.finalized(), timeline.confirmed].into_iter().filter(|it| !is_past(it));
-        for known in blocks.filter_map(|it| self.chain.get(it.hash)) {
-            let epoch = known.state.epoch();
-            let decision = known.state.decision(epoch.number + 1).expect("memory does not fail");
-            committees.extend(decision.map(|it| epoch.committee.after(&it.change)));
-            committees.push(epoch.committee.clone());
-        }
-        committees
+        let is_past = |it: &BlockRef| {
+            *it == timeline.base && self.chain.standing > 0 && timeline.has_made_a_block()
+        };
+        let blocks = [timeline.finalized(), timeline.confirmed].into_iter();
+        blocks.filter(|it| !is_past(it)).flat_map(|it| self.committees_after(it)).collect()
     }
 }

@@ -260,7 +260,9 @@ impl Cluster {
             let identity = self.identity(peer);
             let Some(&Link { to, .. }) = self.nodes[from].links.get(&identity) else { continue };
             self.nodes[from].sent_bytes += packet.bytes.len() as u64;
-            if !is_checked && self.nodes[to].replica.is_some() {
+            // The far end of a link that has yet to break may have joined another timeline.
+            let is_alike = self.nodes[from].timeline == self.nodes[to].timeline;
+            if !is_checked && is_alike && self.nodes[to].replica.is_some() {
                 is_checked = self.claims(from, to, &message)?.is_some();
                 if !is_checked {
                     self.check_as_meant(from, to, &message)?;

@@ -152,10 +152,13 @@ impl Story {
         let running = self.running();
         let last = Self::last_final_of(&self.run.cluster, &running);
         let Some(last) = last.filter(|_| !self.slips(Slip::Hurries)) else { return Ok(None) };
-        let committee = self.run.cluster.audit.committee_after(last);
+        let committees = self.run.cluster.audit.committees_after(last);
         // A follower that is behind catches up only once blocks are made again.
         let leavers = self.run.cluster.standing().restart().map(|it| it.leavers.clone());
-        let stays = |id| committee.has(id) && leavers.as_ref().is_none_or(|it| !it.contains(&id));
+        let stays = |id| {
+            committees.iter().all(|it| it.has(id))
+                && leavers.as_ref().is_none_or(|it| !it.contains(&id))
+        };
         let producers = || running.iter().filter(|&&at| stays(ProducerId(at as u16)));
         self.run.await_that("the heights agree", |Run { cluster, .. }| {
             let has_it = |&at| {

@@ -208,6 +208,16 @@ fn a_follower_on_a_snapshot_shows_nothing_until_it_has_caught_up_though_the_halt
 }
 
 #[test]
+fn a_follower_that_starts_alone_shows_its_disk_on_its_operators_word() {
+    let mut net = Net::new(4, 1);
+    net.run_slots(10);
+    (0..5).for_each(|at| net.kill(at));
+    net.nodes[4].config.serves_stale = true;
+    net.start(4);
+    net.until("it is readable", 10_000, |net| net.view(4).is_readable());
+}
+
+#[test]
 fn a_cancel_that_one_other_producer_holds_wins_though_its_own_is_dead_or_out_of_reach() {
     let mut lost = Vec::new();
     for (slots, dies) in (0..4).flat_map(|slots| [(slots, true), (slots, false)]) {

@@ -1,0 +1,175 @@
+//! Restarts of the chain, against the real machine's rounds, locks and handovers.
+//!
+//! A producer that gives a card and joins signs nothing more on its timeline. Any stage of any search can
+//! therefore end in a restart, and every search checks that each one which would be called lossless is so.
+//! The searches here weaken that rule, and run the machine on the timeline that a restart begins.
+
+use std::collections::BTreeSet;
+
+use marrowgate_consensus::Record;
+use marrowgate_types::{BlockRef, Phase, ProducerId, Round};
+
+use crate::adversary::Adversary;
+use crate::producer::{Disk, World};
+use crate::support::Seat::{Join, Leave, Restart};
+use crate::{Bounds, PACED, THREE, UNANIMOUS, search};
+
+/// When a restart is called lossless.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lossless {
+    /// A majority of the base's committee has sound disks, and the base covers their locks.
+    ByTheRule,
+    WithOneCardTooFew,
+    WithBlankDisks,
+    WithoutSoftLocks,
+    /// The rule, held to one more Byzantine producer than it can survive.
+    BeyondItsLimit,
+}
+
+/// What a producer's card shows of its record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Card {
+    is_sound: bool,
+    soft_lock: Round,
+    hard_lock: Option<BlockRef>,
+}
+
+impl Card {
+    pub(crate) fn of(record: Option<&Record>) -> Self {
+        Self {
+            is_sound: record.is_some_and(|it| !it.is_behind() && !it.is_unproven()),
+            soft_lock: record.and_then(Record::soft_lock).map_or(Round::ZERO, |it| it.block.round),
+            hard_lock: record.and_then(Record::hard_lock).map(|it| it.block),
+        }
+    }
+
+    /// The base's own card shows that it descends from a `finalized` block.
+    fn vouches_for(&self, world: &World, base: &BlockRef, finalized: Round) -> bool {
+        let rule = world.bounds.lossless;
+        (self.is_sound || rule == Lossless::WithBlankDisks)
+            && (self.soft_lock <= base.round || rule == Lossless::WithoutSoftLocks)
+            && self
+                .hard_lock
+                .is_none_or(|it| it.round < finalized || world.tree.descends(base, &it))
+    }
+}
+
+/// The fewest producers that a majority has in common with a quorum of the same committee or of a neighbour.
+fn least_overlap(world: &World, phase: Phase) -> usize {
+    let pairs = world.setup.neighbours().into_iter().flat_map(|(a, b)| [(a, b), (b, a)]);
+    let overlaps = pairs.map(|(a, b)| a.majority() + b.quorum(phase) - a.size().max(b.size()));
+    overlaps.min().expect("there is a committee")
+}
+
+/// Tries every certified block as a base, with the best of the `cards` that each honest producer can give.
+/// It gives what it has seen, or the block that a lossless restart would lose.
+pub(crate) fn check_restarts(
+    world: &World,
+    adversary: &Adversary,
+    cards: &[(ProducerId, BTreeSet<Card>)],
+) -> Result<Vec<&'static str>, String> {
+    let (bounds, mut seen) = (world.bounds, Vec::new());
+    let certified = |phase| {
+        adversary.certificates.iter().filter(move |it| it.phase == phase).map(|it| it.block)
+    };
+    let faults = bounds.liars.len() + bounds.count(Disk::Old);
+    let faults = faults - usize::from(bounds.lossless == Lossless::BeyondItsLimit);
+    // A timeline that has made no block gives no lossless restart.
+    let first = Some(world.setup.genesis).filter(|_| world.setup.first_epoch() == 0);
+    for base in certified(Phase::Prepare).chain(first) {
+        let finals = certified(Phase::Finalize).filter(|it| world.tree.descends(&base, it));
+        let finalized = finals.map(|it| it.round).max().unwrap_or(Round::ZERO);
+        let vouches = |id: &ProducerId| {
+            let honest = cards.iter().find(|it| it.0 == *id);
+            honest
+                .is_none_or(|it| it.1.iter().any(|card| card.vouches_for(world, &base, finalized)))
+        };
+        let committee = world.setup.voters(base.round);
+        let spared = usize::from(bounds.lossless == Lossless::WithOneCardTooFew);
+        if committee.ids().filter(vouches).count() + spared < committee.majority() {
+            continue;
+        }
+        for phase in [Phase::Confirm, Phase::Finalize] {
+            let lost = certified(phase).find(|it| !world.tree.descends(&base, it));
+            if let Some(lost) = lost.filter(|_| faults < least_overlap(world, phase)) {
+                return Err(format!(
+                    "a lossless restart loses a block: {phase:?} {lost:?}, base {base:?}"
+                ));
+            }
+        }
+        let is_only_prepared = base.height.0 > 0 && certified(Phase::Confirm).all(|it| it != base);
+        let is_half_done =
+            certified(Phase::Prepare).any(|it| it.round.epoch() > base.round.epoch());
+        seen.extend(is_only_prepared.then_some("a base that is only prepared"));
+        seen.extend(is_half_done.then_some("a restart in a handover"));
+    }
+    Ok(seen)
+}
+
+const SECOND: u64 = Round::first_of(1).0;
+const THIRD: u64 = Round::first_of(2).0;
+
+#[test]
+fn a_lossless_restart_at_any_moment_of_a_handover_loses_no_block() {
+    for changes in [&[Join], &[Leave(0)]] {
+        let bounds = Bounds { final_quorum: None, changes, rounds: &[1, SECOND], ..THREE };
+        search::check(bounds, &["a base that is only prepared", "a restart in a handover"]);
+    }
+}
+
+#[test]
+#[should_panic = "a lossless restart loses a block: Confirm"]
+fn one_card_too_few_would_lose_a_block() {
+    search::check(Bounds { lossless: Lossless::WithOneCardTooFew, ..THREE }, &[]);
+}
+
+#[test]
+#[should_panic = "a lossless restart loses a block: Confirm"]
+fn the_card_of_a_blank_disk_would_hide_a_block() {
+    search::check(
+        Bounds { lossless: Lossless::WithBlankDisks, restarts: &[Disk::Copy], ..PACED },
+        &[],
+    );
+}
+
+#[test]
+#[should_panic = "a lossless restart loses a block: Confirm"]
+fn a_base_that_covered_only_the_hard_locks_would_lose_a_block() {
+    search::check(Bounds { lossless: Lossless::WithoutSoftLocks, ..UNANIMOUS }, &[]);
+}
+
+/// A majority of five and a final quorum of the four who stay have only one in common.
+#[test]
+#[should_panic = "a lossless restart loses a block: Finalize"]
+fn one_byzantine_card_can_hide_a_final_block_while_a_fifth_leaves() {
+    let bounds = Bounds { producers: 5, final_quorum: None, changes: &[Leave(4)], ..THREE };
+    let bounds = Bounds { liars: &[0], rounds: &[SECOND + 1], ..bounds };
+    search::check(Bounds { lossless: Lossless::BeyondItsLimit, ..bounds }, &[]);
+}
+
+/// Every producer has joined a lossless restart.
+const LATER: Bounds = Bounds { changes: &[Restart], rounds: &[SECOND, SECOND + 1], ..THREE };
+
+#[test]
+fn a_later_timeline_survives_a_crash_and_a_byzantine_producer() {
+    let seen = &["final", "prepared fork"];
+    search::check(Bounds { restarts: &[Disk::Good], ..LATER }, seen);
+    search::check(Bounds { producers: 4, final_quorum: Some(3), liars: &[1], ..LATER }, seen);
+}
+
+#[test]
+fn a_disk_that_is_lost_on_a_later_timeline_recovers_and_never_votes_twice() {
+    for restarts in [&[Disk::Empty], &[Disk::Copy]] {
+        let bounds = Bounds { restarts, forged_asks: false, ..LATER };
+        search::check(Bounds { rounds: &[SECOND], ..bounds }, &["final"]);
+        search::check(Bounds { rounds: &[SECOND + 2], ..bounds }, &["final", "recovery"]);
+    }
+}
+
+#[test]
+fn a_handover_on_a_later_timeline_undoes_no_block() {
+    for changes in [&[Restart, Join], &[Restart, Leave(0)]] {
+        let bounds = Bounds { final_quorum: None, changes, rounds: &[SECOND, THIRD], ..THREE };
+        search::check(bounds, &["final", "final after a change"]);
+    }
+}
