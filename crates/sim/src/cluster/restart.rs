@@ -66,6 +66,7 @@ impl Cluster {
         let assembled = restart::assemble(&self.nodes[0].config, cards, choices)?;
         let Assembled { base, lineage, old, next, is_lossless, .. } = &assembled;
         tracing::info!(%base.height, %base.round, is_lossless, seats = ?next.seats(), "assembled");
+        self.setup.seats_change |= next.size() < old.size();
         if self.lineages.iter().all(|it| it != lineage) {
             let is_claimed = *is_lossless || !choices.may_lose_blocks;
             self.audit.begin_timeline(*base, self.number_of(old.timeline()), is_claimed);

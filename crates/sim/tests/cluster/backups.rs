@@ -328,7 +328,7 @@ fn receipts_that_cannot_be_computed_again_are_restored_and_shared_with_their_mar
     assert!(restored.lacking == Ranges::from(1..=8) && restored.unverified.covers(9..=40));
     let saved = CheckpointList::load(&backup, &net.nodes[0].config.genesis).unwrap().unwrap();
     assert_eq!(restored.unverified.last(), Some(saved.finals[0].block.height.0));
-    (0..FOLLOWER).for_each(|at| net.start(at));
+    net.restart_chain(0..FOLLOWER);
     net.until("they are shared", 120_000, |net| net.view(3).history.shared.covers(9..=40));
     assert!([0, 3].iter().all(|&at| (9..=40).all(|it| is_unverified(&mut net, at, it))));
 }
