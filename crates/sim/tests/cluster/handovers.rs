@@ -3,7 +3,7 @@
 use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
 use marrowgate_replica::{Activity, ArchiveMessage, Event, Message, Relation, Status, Supply};
-use marrowgate_types::{Address, Change, Params};
+use marrowgate_types::{Address, Change, Params, Rules};
 
 use crate::ALICE;
 use crate::archive::recall_all;
@@ -199,9 +199,16 @@ fn a_newcomer_gets_its_seat_however_long_blocks_take() {
     }
 }
 
+/// Only a chain that 0.5.0 may have run can have two branches on one timeline.
+fn of_an_earlier_release() -> Net {
+    Net::set_up(4, 1, |setup| {
+        (setup.seats_change, setup.seeds, setup.rules) = (true, 4, Rules::FIFTH);
+    })
+}
+
 /// What a node would show whose chain has the same genesis, but has had a change after 40 blocks.
 fn change_of_another_branch() -> Message {
-    let mut net = Net::set_up(4, 1, |setup| (setup.seats_change, setup.seeds) = (true, 4));
+    let mut net = of_an_earlier_release();
     net.run_slots(40);
     net.approve(&Change::Steward(Address([7; 32])), 1);
     net.until("the change", 60_000, |net| net.final_state().epoch().number == 1);
@@ -214,7 +221,7 @@ fn producers_that_make_blocks_final_take_no_change_of_another_branch() {
     let lost = change_of_another_branch();
     // From a producer, before and after its height, and from a follower to a producer that has just started.
     for (from, slots) in [(3, 4), (3, 60), (4, 4)] {
-        let mut net = Net::set_up(4, 1, |setup| (setup.seats_change, setup.seeds) = (true, 4));
+        let mut net = of_an_earlier_release();
         net.pay(0, ALICE, 1);
         net.run_slots(slots);
         if from == 4 {
@@ -254,10 +261,8 @@ fn emptied_producers_take_a_followers_blocks_though_half_the_founders_have_left(
 
 #[test]
 fn a_follower_shows_no_change_to_a_producer_of_another_branch_and_does_not_stop_for_it() {
-    // One that seeks the chain is shown them all the same, or it could check no offer.
     for (is_other, seeks_chain) in [(false, false), (true, false), (true, true)] {
-        let chain = || Net::set_up(4, 1, |setup| (setup.seats_change, setup.seeds) = (true, 4));
-        let (mut net, mut other) = (chain(), chain());
+        let (mut net, mut other) = (of_an_earlier_release(), of_an_earlier_release());
         if is_other {
             other.pay(0, ALICE, 1);
         }
@@ -286,6 +291,6 @@ fn a_follower_shows_no_change_to_a_producer_of_another_branch_and_does_not_stop_
         }));
         net.deliver(from, 4, Message::Consensus(proofs));
         net.run_slots(8);
-        assert_eq!(is_shown.get(), !is_other || seeks_chain);
+        assert_eq!(is_shown.get(), !is_other);
     }
 }

@@ -38,6 +38,9 @@ fn join_and_start(net: &mut Net, at: usize, file: &Lineage) -> bool {
 
 fn make_change(net: &mut Net, change: &Change, via: usize) {
     let epoch = net.final_state().epoch().number;
+    // Further approvals of a seat count only once the newcomer has answered the first.
+    net.approve(change, via);
+    net.run_slots(8);
     net.approve(change, via);
     net.until("the change", 60_000, |net| net.final_state().epoch().number > epoch);
     net.run_slots(8);
