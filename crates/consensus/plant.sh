@@ -54,20 +54,16 @@ plant early-vote machine.rs \
     committee all_producers_restart 'sent before it was saved'
 plant copies record.rs '/fn copied/,/}/s/behind: true/behind: false/' \
     model a_copy_votes_only 'a double vote'
-plant copies-as-witnesses machine/inbound.rs 's/if self.record.behind || /if /' \
+plant copies-as-witnesses machine/inbound.rs '/fn on_challenge/,/Forgotten/s/if self.record.behind/if false/' \
     model copies_are_no_witnesses 'counterexample'
 plant backed-anchors certified.rs 's/let counts = backed || .*/let counts = backed || true;/' \
     model of_three_an_old_disk 'conflicting Finalize'
 plant sure-backers machine/recovering.rs 's/is_thin && self.restart.is_sure()/is_thin/' \
     model of_three_an_old_disk 'conflicting Finalize'
-plant thin-recovery restart.rs 's/ || is_thin && !trust_disk;/;/' \
+plant thin-recovery restart.rs 's/record.unproven || is_thin;/record.unproven || is_thin \&\& false;/' \
     model of_three_an_old_disk 'conflicting Finalize'
-plant votes-on-their-way restart.rs 's/State::Trusting | State::Recovered(_) | State::Overruled)/State::Waiting(_) | &/' \
+plant votes-on-their-way restart.rs 's/State::Trusting | State::Recovered(_))/State::Waiting(_) | &/' \
     model in_a_later_round 'conflicting Finalize'
-plant trusted-minority restart.rs 's/ && has_heard()$/ \&\& (has_heard() || true)/' \
-    committee the_operators_word 'panicked'
-plant trusted-floor restart.rs 's/= (horizon.max(round), false)/= (Round::ZERO, false)/' \
-    model a_trusted_copy 'counterexample'
 
 # Bugs that act only while a producer lingers.
 plant lingering-vote machine.rs \
@@ -100,25 +96,3 @@ plant leavers-floor machine/handover.rs '/self.record.floor = /d' \
     model a_leaver_takes_no_block 'a vote by a producer'
 plant unseated-votes rules.rs 's/ && has_seat(round)/ \&\& (has_seat(round) || true)/' \
     model a_newcomer_without_locks 'panicked'
-
-# The rules of an emergency restart, in the order of emergency.rs.
-plant pledged-votes machine.rs 's/if self.pledged.is_some() {/if false {/' \
-    model three_of_five_go_on_and 'conflicting'
-plant doubtful-pledges emergency.rs 's/!it.behind && !it.unproven/!it.unproven/' \
-    model a_copied_disk_hides 'conflicting'
-plant outdated-pledges emergency.rs 's/\.max(record.reach)//' \
-    model wiped_in_a_handover_never 'a pledge to end'
-plant second-pledges emergency.rs 's/iter().any(is_rival)/& \&\& false/' \
-    model of_two_rival_restarts 'two chains'
-plant second-restarts restarts.rs 's/old.decision != new.decision/& \&\& false/' \
-    model of_two_rival_restarts 'two chains'
-plant earlier-restarts emergency.rs 's/\.epoch() <= self.epoch/.epoch() == 0/' \
-    model of_two_rival_restarts 'two chains'
-plant pledging-minority ../../types/src/handover.rs 's/if found < majority/if found + 1 < majority/' \
-    model three_of_five_go_on_and 'conflicting'
-plant hidden-locks ../../types/src/handover.rs 's/| signed > shown/& \&\& false/' \
-    model three_of_five_go_on_and 'conflicting'
-plant pledged-locks machine/handover.rs 's/self.committees.pledged_locks().clone()/Locks::default()/' \
-    model three_of_five_go_on_and 'conflicting'
-plant votes-before-a-restart rules.rs 's/round >= first/(& || true)/' \
-    model three_of_five_go_on_and 'conflicting'

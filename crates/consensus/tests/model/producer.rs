@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use marrowgate_consensus::{
-    Action, Ask, Chain, Consensus, Holding, Message, Proposal, Readiness, Record, Status,
-    Summary, leader,
+    Action, Ask, Chain, Consensus, Holding, Message, Proposal, Readiness, Record, Status, Summary,
+    leader,
 };
 use marrowgate_types::{
     Block, BlockHash, BlockRef, Committees, Phase, ProducerId, Round, Timestamp, Vote, encode,

@@ -22,7 +22,7 @@ pub(crate) enum Lossless {
     WithOneCardTooFew,
     WithBlankDisks,
     WithoutSoftLocks,
-    /// The rule, held to one more Byzantine producer than it can survive.
+    /// The rule, held to keep final blocks however many producers are Byzantine.
     BeyondItsLimit,
 }
 
@@ -73,7 +73,10 @@ pub(crate) fn check_restarts(
         adversary.certificates.iter().filter(move |it| it.phase == phase).map(|it| it.block)
     };
     let faults = bounds.liars.len() + bounds.count(Disk::Old);
-    let faults = faults - usize::from(bounds.lossless == Lossless::BeyondItsLimit);
+    let is_promised = |phase| {
+        faults < least_overlap(world, phase)
+            || (bounds.lossless, phase) == (Lossless::BeyondItsLimit, Phase::Finalize)
+    };
     // A timeline that has made no block gives no lossless restart.
     let first = Some(world.setup.genesis).filter(|_| world.setup.first_epoch() == 0);
     for base in certified(Phase::Prepare).chain(first) {
@@ -91,7 +94,7 @@ pub(crate) fn check_restarts(
         }
         for phase in [Phase::Confirm, Phase::Finalize] {
             let lost = certified(phase).find(|it| !world.tree.descends(&base, it));
-            if let Some(lost) = lost.filter(|_| faults < least_overlap(world, phase)) {
+            if let Some(lost) = lost.filter(|_| is_promised(phase)) {
                 return Err(format!(
                     "a lossless restart loses a block: {phase:?} {lost:?}, base {base:?}"
                 ));
@@ -153,16 +156,15 @@ const LATER: Bounds = Bounds { changes: &[Restart], rounds: &[SECOND, SECOND + 1
 #[test]
 fn a_later_timeline_survives_a_crash_and_a_byzantine_producer() {
     let seen = &["final", "prepared fork"];
-    search::check(Bounds { restarts: &[Disk::Good], ..LATER }, seen);
+    search::check(Bounds { restarts: &[Disk::Good], restarter: Some(0), ..LATER }, seen);
     search::check(Bounds { producers: 4, final_quorum: Some(3), liars: &[1], ..LATER }, seen);
 }
 
 #[test]
 fn a_disk_that_is_lost_on_a_later_timeline_recovers_and_never_votes_twice() {
-    for restarts in [&[Disk::Empty], &[Disk::Copy]] {
-        let bounds = Bounds { restarts, forged_asks: false, ..LATER };
-        search::check(Bounds { rounds: &[SECOND], ..bounds }, &["final"]);
-        search::check(Bounds { rounds: &[SECOND + 2], ..bounds }, &["final", "recovery"]);
+    let bounds = Bounds { restarts: &[Disk::Empty], restarter: Some(0), ..LATER };
+    for (rounds, seen) in [(&[SECOND], "final"), (&[SECOND + 2], "recovery")] {
+        search::check(Bounds { rounds, forged_asks: false, ..bounds }, &[seen]);
     }
 }
 

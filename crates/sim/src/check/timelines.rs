@@ -191,7 +191,7 @@ impl Audit {
     /// The committee of a known block's children, and the next one if that block has decided on it.
     pub(crate) fn committees_after(&self, block: BlockRef) -> Vec<Committee> {
         let Some(Known { state, .. }) = self.chain.get(block.hash) else { return Vec::new() };
-        let Epoch { number, committee, .. } = state.epoch();
+        let Epoch { number, committee, .. } = &**state.epoch();
         let decision = state.decision(number + 1).expect("memory does not fail");
         decision
             .map(|it| committee.after(&it.change))
