@@ -76,6 +76,8 @@ export interface Status {
   /** Says that the chain's time is in doubt, so that blocks may be dated early or late. */
   time_warning: string | null;
   chain: Hex;
+  /** `first`, or the hash of the restart that the node has joined. */
+  timeline: string;
   version: string;
   producer: number | null;
   confirmed_height: number;
@@ -180,8 +182,8 @@ export interface FinalDecision {
   proof: Hex;
 }
 
-/** A change that was made final, or an emergency restart without the producers with these ids. */
-export type HandoverProof = FinalDecision | { leavers: number[] };
+/** A change that was made final, or a restart without the producers with these ids. */
+export type HandoverProof = FinalDecision | { leavers: number[]; timeline?: Hex };
 
 export type ChainChange =
   | { add_producer: { name: string; key: Address } }
@@ -202,7 +204,9 @@ export interface ChainInfo {
   final_quorum: number;
   /** Its hash, which a light client can take as its starting point. */
   committee: Hex;
-  /** For an emergency restart, `proposal` is the hash by which it is accepted. */
+  /** `first`, or the hash of the last restart. */
+  timeline: string;
+  /** For a restart, `proposal` is the hash of its committee. */
   changes: { proposal: Hex; epoch: number; change: ChainChange; first_height: number | null }[];
   proposals: {
     proposal: Hex;

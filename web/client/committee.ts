@@ -24,6 +24,8 @@ interface Committee {
   /** By id. One that has left leaves a gap. */
   keys: (Address | null)[];
   chosenQuorum: number | null | undefined;
+  /** The hash of the restart that began its timeline, unless that is the first. */
+  timeline?: Hex | undefined;
 }
 
 const first = ({ producers, params }: Genesis): Committee => ({
@@ -71,14 +73,16 @@ function after(committee: Committee, { certificate, proof }: FinalDecision): Com
   }
 }
 
-function without({ keys }: Committee, leavers: number[]): Committee {
-  return { keys: keys.map((key, id) => (leavers.includes(id) ? null : key)), chosenQuorum: null };
+function afterRestart(old: Committee, leavers: number[], timeline: Hex | undefined): Committee {
+  const keys = old.keys.map((key, id) => (leavers.includes(id) ? null : key));
+  return { keys, chosenQuorum: leavers.length ? null : old.chosenQuorum, timeline };
 }
 
-function hashOf({ keys, chosenQuorum }: Committee, epoch: number, chain: Hex): Hex {
+function hashOf({ keys, chosenQuorum, timeline }: Committee, epoch: number, chain: Hex): Hex {
   const u16 = (value: number) => integer("u16", value);
   const seats = keys.flatMap((key, id) => (key ? [concatBytes(u16(id), addressBytes(key))] : []));
   const terms = [list(seats, (seat) => seat), u16(keys.length), option(chosenQuorum, u16)];
+  if (timeline) terms.push(fromHex(timeline, 32));
   return bytesToHex(digest("cmte", fromHex(chain), integer("u64", epoch), ...terms));
 }
 
@@ -99,7 +103,9 @@ function signers(certificate: Certificate, committees: Committee[], genesis: Gen
     fromHex(block.hash, 32),
     fromHex(block.state_root, 32),
   );
-  const message = statement("marrowgate.vote", digest("sign", fromHex(chainId(genesis)), vote));
+  // On a later timeline, the first half of its hash takes the place of the chain's id.
+  const signedAs = fromHex(committee.timeline ?? chainId(genesis)).subarray(0, 16);
+  const message = statement("marrowgate.vote", digest("sign", signedAs, vote));
   let previous = -1;
   for (const [voter, signature] of signatures) {
     const key = Number.isInteger(voter) && voter > previous && committee.keys[voter];
@@ -118,8 +124,8 @@ function signers(certificate: Certificate, committees: Committee[], genesis: Gen
  * Throws unless the certificate makes its block final on the chain that starts with `genesis`.
  * One from after a change of the chain needs the `handovers` that lead to its epoch.
  *
- * With the hash of a `trusted` committee, it must be of that committee or a later one. After an
- * emergency restart, no certificate holds without such a hash.
+ * With the hash of a `trusted` committee, it must be of that committee or a later one. After a
+ * restart, no certificate holds without such a hash.
  */
 export function verifyCertificate(
   certificate: Certificate,
@@ -131,7 +137,7 @@ export function verifyCertificate(
   const committees = [latest];
   for (const handover of handovers) {
     if ("leavers" in handover) {
-      latest = without(latest, handover.leavers);
+      latest = afterRestart(latest, handover.leavers, handover.timeline);
       if (committees.length <= epochOf(certificate)) restarted = committees.length;
     } else if (epochOf(handover.certificate) + 1 < committees.length) continue;
     else latest = after(signers(handover.certificate, committees, genesis), handover);

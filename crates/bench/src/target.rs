@@ -54,7 +54,7 @@ impl Target<'_> {
                 };
                 // A prepared folder may be a copy, which a producer would take for a restored disk.
                 let is_prepared = scenario.prepared_dir().is_some();
-                let start = if is_prepared { Node::start_trusting_disk } else { Node::start };
+                let start = if is_prepared { Node::start_as_original } else { Node::start };
                 let count = scenario.at_start(devnet.nodes().len());
                 let (producers, followers) = devnet.nodes()[..count].split_at(plan.producers);
                 producers.iter().try_for_each(start)?;

@@ -20,6 +20,7 @@ async fn a_node_that_is_cut_off_gives_only_last_known_parameters() {
         producers: Vec::new(),
         final_quorum: 1,
         committee: Hash::ZERO,
+        timeline: Default::default(),
         changes: Vec::new(),
         proposals: Vec::new(),
     };

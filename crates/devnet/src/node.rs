@@ -104,6 +104,14 @@ impl Node {
         self.spawn(&["--trust-disk"])
     }
 
+    /// Starts it on a home that may be a whole copy of a stopped one, as if that were the original.
+    pub fn start_as_original(&self) -> Result<()> {
+        let mut settings = self.home.settings()?;
+        settings.chain.recognise_copies = false;
+        self.home.save_settings(&settings)?;
+        self.spawn(&["--marks", "none"])
+    }
+
     /// Starts a process that will crash at `point`, in a block that holds a step.
     pub fn start_to_crash(&self, point: CrashPoint) -> Result<()> {
         self.spawn(&["--crash-at", point.name()])

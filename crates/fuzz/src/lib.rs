@@ -6,7 +6,7 @@
 mod backup;
 mod chain;
 mod collections;
-mod pledges;
+mod restarts;
 mod storage;
 mod wire;
 
@@ -22,9 +22,10 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 13] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
-    Target { name: "pledges", seeds: pledges::seeds, check: pledges::check },
+    Target { name: "card", seeds: restarts::cards, check: restarts::check_card },
+    Target { name: "restart", seeds: restarts::restarts, check: restarts::check_restart },
     Target { name: "interface", seeds: wire::interfaces, check: wire::check_interface },
     Target { name: "transactions", seeds: chain::transactions, check: chain::check_transactions },
     Target { name: "module", seeds: chain::modules, check: chain::check_module },

@@ -7,12 +7,12 @@ use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_replica::{
-    Abridged, Config, Header, HeldBatch, Message, Peer, Place, Replica, Request, Response,
-    SignedPledge, Status, Verifier,
+    Abridged, Config, Header, HeldBatch, Message, Peer, Place, Replica, Request, Response, Status,
+    Verifier,
 };
 use marrowgate_types::{
     Batch, BatchKind, Block, Certificate, Change, Decision, Genesis, Handover, Hash, Height, Phase,
-    ProducerId, Round, Rules, SecretKey, Signature, encode,
+    Pledges, ProducerId, Round, Rules, SecretKey, Signature, encode,
 };
 
 use crate::canonical;
@@ -53,8 +53,8 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
     let decision = Decision { change: Change::Steward(genesis.fee_account), run: None };
     let proof = encode(&Sandbox::new().state().prove_balance(genesis.fee_account).unwrap());
     let handover = Handover::new(decision, (*certificate).clone(), proof);
-    let SignedPledge { leavers, pledges, .. } = crate::pledges::sample().1.remove(0);
-    let restart = pledges.into_handover(leavers);
+    let (signed, locks) = Default::default();
+    let restart = Pledges { epoch: 0, signed, locks, previous: None }.into_handover(vec![producer]);
     let reply = |response| Message::Reply { id: 1, response };
     let (anchor, parent) = ((Phase::Finalize, subject), Some((Phase::Prepare, subject)));
     let messages = [

@@ -210,6 +210,10 @@ pub(crate) fn restart_alone(home: &Home, marks: &Marks) -> Result<(), CannotRest
     let seats: Vec<_> = voters.ids().filter(stays).filter_map(|id| voters.key(id)).collect();
     let refuse_if =
         |is_so: bool, why| if is_so { Err(CannotRestart::NotAlone(why)) } else { Ok(()) };
+    refuse_if(
+        !seats.contains(&held.key),
+        "this data gives this node no seat (a follower shows what its disk has with --serve-stale)",
+    )?;
     refuse_if(seats != [held.key], "this data shows other producers")?;
     let is_whole =
         held.known_final_height <= held.block.height && held.lineage == node.config.lineage;

@@ -35,6 +35,11 @@ pub struct Config {
     pub advertise: Option<Endpoint>,
     /// The operator's choices.
     pub settings: Settings,
+    /// Whether a follower that reaches no producer shows what its disk has, as stale.
+    ///
+    /// It lets a halted chain or a backup be read. It is off because the disk may be older than what the node
+    /// has already shown. Turn it on where no producer will come. See `journal/old-disks.md`.
+    pub serves_stale: bool,
     /// The timeline that the operator has [joined](crate::restart).
     pub lineage: Lineage,
     /// The last final block in this node's own continuous backup, if that can be read.
@@ -131,6 +136,7 @@ impl Config {
             remembered: vec![],
             advertise: None,
             settings,
+            serves_stale: false,
             lineage: Lineage::default(),
             backed_up: None,
             restarts: Restarts::default(),

@@ -17,8 +17,8 @@ pub(crate) struct Args {
     /// Your own copy of the genesis. Without it the node's is trusted
     #[arg(long, env = "MARROWGATE_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
-    /// The hash of a recent committee, from `chain show` on a node that you trust. It is needed after an
-    /// emergency restart, and keeps retired keys from forging the chain
+    /// The hash of a recent committee, from `chain show` on a node that you trust. It is needed after a
+    /// restart, and keeps retired keys from forging the chain
     #[arg(long, env = "MARROWGATE_COMMITTEE", value_name = "HASH")]
     committee: Option<Hash>,
     /// Where to keep the replayed state meanwhile [default: the temporary folder]

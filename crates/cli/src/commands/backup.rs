@@ -124,16 +124,15 @@ fn verify(
 
 /// Says whose keys a chain needs that is restored with this `committee`, and adds them to the JSON.
 pub(super) fn keys_needed(committee: &Committee, json: &mut Value) -> String {
-    let (quorum, majority) = (committee.final_quorum(), committee.majority());
+    let quorum = committee.final_quorum();
     let seats = committee.names().iter().zip(committee.keys());
     json["producers"] = seats.map(|(name, key)| json!({ "name": name, "key": key })).collect();
     json["final_quorum"] = quorum.into();
-    let restart = format!(", or go on by `marrowgate chain restart` if {majority} are left");
     format!(
         "Its producers are {}. A chain that goes on from it is never final unless {quorum} of them still \
-         have their keys. If too many have left since, use a later backup{}.",
+         have their keys. If too many have left since, use a later backup, or leave them out \
+         by `marrowgate chain restart`.",
         printable(&committee.names().join(", ")),
-        if majority < quorum { &restart } else { "" },
     )
 }
 

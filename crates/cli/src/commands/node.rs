@@ -32,6 +32,10 @@ pub(crate) struct Args {
     // for it. See `journal/timelines.md`.
     #[arg(long)]
     trust_disk: bool,
+    /// Let a follower that reaches no producer show what its disk has, as stale
+    // It is off because that disk may be an old one. `Config::serves_stale` says when to turn it on.
+    #[arg(long)]
+    serve_stale: bool,
     #[arg(long, hide = true, alias = "from-genesis")]
     ignore_followers: bool,
     /// Where a producer marks its votes, to notice when its home is rolled back. Choose another
@@ -74,7 +78,9 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }));
     let home = Home::new(args.home);
     crate::memory::suit_to_node(home.chain_data())?;
-    let Args { trust_disk, ignore_followers, marks, stop_with_stdin, crash_at, .. } = args;
+    let Args {
+        trust_disk, serve_stale, ignore_followers, marks, stop_with_stdin, crash_at, ..
+    } = args;
     if ignore_followers {
         tracing::error!(
             "--ignore-followers and --from-genesis are gone. If no blocks are made, {LAST_RESORT}"
@@ -83,7 +89,7 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         std::process::exit(NEEDS_OPERATOR);
     }
     let (marks, finish_log) = (marks.unwrap_or_default(), Some(log::finish as fn()));
-    let options = Options { trust_disk, marks, stop_with_stdin, crash_at, finish_log };
+    let options = Options { trust_disk, serve_stale, marks, stop_with_stdin, crash_at, finish_log };
     let Err(error) = marrowgate_node::run(&home, options) else {
         log::finish();
         return Ok(());

@@ -4,8 +4,8 @@ use marrowgate_client::api::{BalanceProof, Bytes, HandoverProof};
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_types::{
     Action, Amount, BlockHash, BlockRef, Certificate, ChainId, Change, ChangeStep, Committees,
-    Genesis, Handover, Hash, Locks, Params, Phase, Pledges, Producer, ProducerId, Round, Vote,
-    encode,
+    Genesis, Handover, Hash, Locks, Params, Phase, Pledges, Producer, ProducerId, Restart, Round,
+    Vote, encode,
 };
 
 use crate::make::key;
@@ -74,6 +74,33 @@ fn claim(
     }
 }
 
+/// The same across a restart that begins a timeline, and keeps every seat and the chosen quorum.
+fn across_timelines(genesis: &Genesis) -> Vec<(String, BalanceProof, Option<Hash>, bool)> {
+    let (id, mut chain) = (genesis.chain(), founded());
+    let choose = Change::Params(Params { final_quorum: Some(4), ..Params::default() }.into());
+    let before = Committees::new(genesis).then(&choose);
+    let chosen = &make(id, &mut chain, choose, &[0, 1, 2]);
+    let (base, parent) = (certify(id, &chain, &[]).block, before.latest().hash());
+    let (time, leavers, cards, sound) = Default::default();
+    let restart = Restart { base, time, parent, leavers, cards, sound }.into_handover();
+    let next = before.after(&restart).latest().clone();
+    let shown = [chosen, &carry(&mut chain, restart)];
+    let [whole, short] =
+        [4, 3].map(|it| claim(next.signs_as(), &chain, &[0, 1, 2, 3][..it], &shown));
+    let of_old = claim(id, &chain, &[0, 1, 2, 3], &shown);
+    let disguise = &HandoverProof::Restart { leavers: vec![], timeline: None };
+    let disguised = claim(id, &chain, &[0, 1, 2, 3], &[chosen, disguise]);
+    let cases = [
+        ("a timeline that is trusted", &whole, Some(next.hash()), true),
+        ("a timeline that nobody vouches for", &whole, None, false),
+        ("a timeline after the trusted committee", &whole, Some(parent), false),
+        ("fewer votes than the quorum that a restart has kept", &short, Some(next.hash()), false),
+        ("votes of the timeline before", &of_old, Some(next.hash()), false),
+        ("a restart that hides its timeline", &disguised, Some(next.hash()), false),
+    ];
+    cases.map(|(name, claim, hash, valid)| (name.into(), claim.clone(), hash, valid)).into()
+}
+
 /// Proofs across an emergency restart, each with the committee that its reader trusts.
 pub(crate) fn trusting(genesis: &Genesis) -> Vec<(String, BalanceProof, Option<Hash>, bool)> {
     let (id, mut chain) = (genesis.chain(), founded());
@@ -88,7 +115,7 @@ pub(crate) fn trusting(genesis: &Genesis) -> Vec<(String, BalanceProof, Option<H
     let restarted = &carry(&mut chain, pledges.into_handover(leavers));
     let after = claim(id, &chain, &[0, 3], &[chosen, restarted]);
     let by_leaver = claim(id, &chain, &[0, 1], &[chosen, restarted]);
-    let rival = &HandoverProof::Restart { leavers: vec![ProducerId(2)] };
+    let rival = &HandoverProof::Restart { leavers: vec![ProducerId(2)], timeline: None };
     let of_rival = claim(id, &chain, &[0, 1], &[chosen, rival]);
     let outdated = BalanceProof { handovers: after.handovers.clone(), ..before.clone() };
     let added = &make(id, &mut chain, add, &[0, 2]);
@@ -105,7 +132,8 @@ pub(crate) fn trusting(genesis: &Genesis) -> Vec<(String, BalanceProof, Option<H
         ("a change after a trusted restart", &later, third, true),
         ("a trusted committee after a restart", &later, fourth, true),
     ];
-    cases.map(|(name, claim, hash, valid)| (name.into(), claim.clone(), hash, valid)).into()
+    let cases = cases.map(|(name, claim, hash, valid)| (name.into(), claim.clone(), hash, valid));
+    cases.into_iter().chain(across_timelines(genesis)).collect()
 }
 
 pub(crate) fn proofs(id: ChainId) -> Vec<(String, BalanceProof, bool)> {

@@ -90,6 +90,8 @@ const NOT_HANDED_OVER: &str =
 pub struct Options {
     /// Restart the chain from this disk, if this is its lone producer and cannot vote otherwise.
     pub trust_disk: bool,
+    /// As a follower that reaches no producer, show what the disk has.
+    pub serve_stale: bool,
     /// Where a producer marks its votes.
     pub marks: Marks,
     /// Stop when standard input ends, as it does when the process that holds its other end dies.

@@ -66,6 +66,7 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
     {
         config.backed_up = continuous::own_last_block(place, &config);
     }
+    config.serves_stale = options.serve_stale;
     config.marks = home.mark_places(&options.marks, &genesis, key.address())?;
     keep_marks_synced(config.marks.clone())?;
     Ok((config, settings))

@@ -57,6 +57,8 @@ pub(crate) struct Readiness {
     never_caught_up: bool,
     /// Whether this is a follower that has not been seen to be level since it started.
     may_be_rolled_back: bool,
+    /// Whether its operator has said to show what the disk has, whatever its past.
+    serves_stale: bool,
 }
 
 impl Readiness {
@@ -69,7 +71,9 @@ impl Readiness {
         let is_doubted = me.producer().is_none();
         let never_caught_up =
             is_doubted && judge_follower(disk, &config.start(now))? != Trust::Sound;
-        Ok(Self { ready: false, goal: None, never_caught_up, may_be_rolled_back: is_doubted })
+        let serves_stale = config.serves_stale;
+        let may_be_rolled_back = is_doubted && !serves_stale;
+        Ok(Self { ready: false, goal: None, never_caught_up, may_be_rolled_back, serves_stale })
     }
 
     pub(crate) fn is_ready(&self) -> bool {
@@ -135,7 +139,8 @@ impl Readiness {
         let height = around.chain.confirmed().block.height;
         let far = height.0 + around.far_blocks();
         let is_old = around.peers.links.values().any(|link| link.status.confirmed.0 > far);
-        let is_restored = around.has_old_disk || self.never_caught_up || self.may_be_rolled_back;
+        let is_copy = self.never_caught_up && !self.serves_stale;
+        let is_restored = around.has_old_disk || is_copy || self.may_be_rolled_back;
         !is_restored && (self.ready || height > Height::ZERO && !is_old)
     }
 

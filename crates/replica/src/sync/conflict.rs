@@ -25,7 +25,7 @@ pub(super) struct Conflict {
     lookups: usize,
     /// A final block of this node's from which, by some peer's word, the chain does not go on.
     disputed: Option<BlockHash>,
-    reminder_ms: u64,
+    reminder_ms: Option<u64>,
 }
 
 impl Syncer {
@@ -104,12 +104,15 @@ impl Syncer {
         }
         let is_disputed = self.conflict.disputed == Some(hash);
         if is_shown || !is_disputed && !around.has_gone_back {
+            self.conflict.reminder_ms = None;
             return self.aim_at(around, target);
         }
-        if around.io.uptime_ms < self.conflict.reminder_ms {
+        self.consult_history(around, target);
+        let now_ms = around.io.uptime_ms;
+        if now_ms < *self.conflict.reminder_ms.get_or_insert(now_ms + REMINDER_GAP_MS) {
             return;
         }
-        self.conflict.reminder_ms = around.io.uptime_ms + REMINDER_GAP_MS;
+        self.conflict.reminder_ms = None;
         match is_disputed {
             true => tracing::error!(
                 "this node stays at final block {height} ({hash}), since a peer says that its chain \
@@ -121,6 +124,28 @@ impl Syncer {
                  producers are making blocks, move this node's data folder aside and restart it"
             ),
         }
+    }
+
+    /// Looks for the child of this node's last final block in the sealed history, which settles the matter.
+    fn consult_history(&mut self, around: &mut Around<'_>, target: Target) {
+        if self.conflict.lookups == MAX_LOOKUPS {
+            return;
+        }
+        self.conflict.lookups += 1;
+        let (ours, store) = (around.chain.last_final(), around.archive.store().clone());
+        let look_up = move || Ok(store.archived(ours.height.next()).map(|it| it.block.parent));
+        around.run(JobKind::Recall, look_up, move |syncer, around, parent| {
+            syncer.conflict.lookups -= 1;
+            match parent {
+                Ok(theirs) if theirs != ours.hash => syncer.conflicts(around, ours.height, theirs),
+                Ok(_) if syncer.conflict.disputed != Some(ours.hash) => {
+                    syncer.aim_at(around, target)
+                }
+                Ok(_) => {}
+                // The next offer finds it nearer.
+                Err(needs) => around.archive.recall(needs, around.io.uptime_ms),
+            }
+        });
     }
 
     /// A plain follower does not stop at a block that it is only shown, since its own branch may be the one

@@ -31,7 +31,8 @@ struct Machine {
     other: MemDisk,
     now: Timestamp,
     has_started: bool,
-    trust_disk: bool,
+    timeline: Timeline,
+    is_behind_backup: bool,
     recognise_copies: bool,
 }
 
@@ -53,7 +54,8 @@ impl Machine {
             other,
             now,
             has_started: false,
-            trust_disk: false,
+            timeline: Timeline::FIRST,
+            is_behind_backup: false,
             recognise_copies: true,
         }
     }
@@ -83,7 +85,8 @@ impl Machine {
                 is_outside_home: true,
             }],
             has_started: self.has_started,
-            trust_disk: self.trust_disk,
+            timeline: self.timeline,
+            is_behind_backup: self.is_behind_backup,
             recognise_copies: self.recognise_copies,
         })
     }
@@ -101,6 +104,25 @@ impl Machine {
 
     fn trust(&self) -> Trust {
         self.start().trust
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        Arc::new(self.data.clone())
+    }
+
+    fn draw_card(&self, number: u8) -> Hash {
+        self.starting(|start| draw_card(&self.disk(), start, Hash([number; 32]))).unwrap()
+    }
+
+    fn card(&self) -> SavedCard {
+        self.starting(|start| saved_card(&self.disk(), start)).unwrap()
+    }
+
+    /// The same machine once it has joined a timeline.
+    fn on(&self, timeline: u8, has_card: bool) -> Self {
+        let joined = Self { timeline: Timeline(Hash([timeline; 32])), ..self.clone() };
+        joined.starting(|start| begin_timeline(&self.disk(), start, 1, has_card)).unwrap();
+        joined
     }
 
     fn followers_trust(&self) -> Trust {
@@ -228,16 +250,15 @@ fn a_chain_that_goes_on_from_an_earlier_round_is_not_doubted_again() {
 }
 
 #[test]
-fn the_operators_word_also_voids_a_mark_that_its_start_did_not_see() {
+fn a_join_also_voids_a_mark_that_it_did_not_see() {
     let service = Machine::joined();
     service.start().votes.save(&voted(1)).unwrap();
     let snapshot = service.data.snapshot();
     service.start().votes.save(&voted(500)).unwrap();
     for hour in 1..3 {
         let (restored, now) = (service.with(snapshot.snapshot()), Timestamp(hour * 3_600_000));
-        let by_hand = Machine { other: MemDisk::new(), trust_disk: true, now, ..restored.clone() };
-        by_hand.start().votes.save(&voted(2)).unwrap();
-        let mut judged = restored.start();
+        let by_hand = Machine { other: MemDisk::new(), now, ..restored.clone() }.on(1, true);
+        let mut judged = Machine { timeline: by_hand.timeline, ..restored }.start();
         assert_eq!(judged.trust, Trust::Sound);
         judged.votes.save(&voted(500)).unwrap();
     }
@@ -268,21 +289,59 @@ fn a_mark_that_cannot_be_written_stops_nothing_and_is_tried_again() {
 }
 
 #[test]
-fn data_whose_mark_is_gone_or_unreadable_is_unproven_until_it_is_saved_as_proven() {
+fn data_whose_mark_is_gone_or_unreadable_is_blank_until_it_has_recovered() {
     let machine = Machine::joined();
     machine.start().votes.save(&voted(1)).unwrap();
     let anew = Machine { other: MemDisk::new(), ..machine.clone() };
-    assert_eq!(anew.trust(), Trust::Unproven);
-    assert_eq!(Machine { trust_disk: true, ..anew.clone() }.trust(), Trust::Old(Sign::Unproven));
+    assert_eq!(anew.trust(), Trust::Old(Sign::MarkGone));
     assert_eq!(machine.trust(), Trust::Sound, "a look with the wrong folder changes nothing");
     machine.other.fail_reads("mark", 0..4_096);
-    assert_eq!(machine.trust(), Trust::Unproven);
+    assert_eq!(machine.trust(), Trust::Old(Sign::MarkGone));
 
     let mut judged = anew.start();
     judged.votes.save(&judged.record.unwrap()).unwrap();
-    assert_eq!(anew.trust(), Trust::Unproven, "its new mark proves nothing");
+    assert_eq!(anew.trust(), Trust::Old(Sign::Remembered));
     anew.start().votes.save(&voted(2)).unwrap();
     assert_eq!(anew.trust(), Trust::Sound);
+}
+
+#[test]
+fn data_that_is_behind_its_backup_stays_blank_when_that_is_out_of_reach() {
+    let machine = Machine::joined();
+    machine.start().votes.save(&voted(1)).unwrap();
+    let behind = Machine { is_behind_backup: true, ..machine.clone() };
+    assert_eq!(behind.trust(), Trust::Old(Sign::BehindBackup));
+    assert_eq!(machine.trust(), Trust::Old(Sign::Remembered));
+}
+
+#[test]
+fn a_card_is_live_once_and_on_one_disk_whether_that_was_sound_or_empty() {
+    let sound = Machine::joined();
+    sound.start().votes.save(&voted(1)).unwrap();
+    for machine in [sound, Machine::empty()] {
+        let number = machine.draw_card(1);
+        assert_eq!((machine.draw_card(2), machine.card()), (number, SavedCard::Live(number)));
+        assert_eq!(machine.with(machine.data.copy()).card(), SavedCard::None);
+        let snapshot = machine.with(machine.data.snapshot());
+        let joined = machine.on(1, true);
+        assert_eq!((joined.card(), joined.trust()), (SavedCard::None, Trust::Sound));
+        assert_eq!(snapshot.card(), SavedCard::None);
+        assert_eq!(
+            Machine { other: MemDisk::new(), ..snapshot }.card(),
+            SavedCard::Unmarked(number)
+        );
+    }
+}
+
+#[test]
+fn votes_count_only_on_their_timeline_and_a_second_join_keeps_them() {
+    let machine = Machine::joined().on(1, true);
+    machine.start().votes.save(&voted(7)).unwrap();
+    assert_eq!(machine.on(1, true).start().record, Some(voted(7)));
+    assert_eq!(machine.on(1, false).start().record, Some(voted(7)));
+    let unpinned = Machine { timeline: Timeline::FIRST, ..machine.with(machine.data.snapshot()) };
+    assert_eq!(unpinned.start().record, Some(Record::first().copied()));
+    assert_eq!(machine.on(2, false).trust(), Trust::Old(Sign::Remembered));
 }
 
 #[test]

@@ -162,6 +162,7 @@ impl Display for Report<'_> {
             writeln!(f, "warning      {}", Rules::FAULTS_OF_FOURTH)?;
         }
         writeln!(f, "steward      {steward}\ncommittee    {}", chain.committee)?;
+        writeln!(f, "timeline     {}", chain.timeline)?;
         for it in chain.changes.iter().filter(|it| matches!(it.change, Change::Restart(_))) {
             writeln!(f, "restart      {}, which began epoch {}", it.proposal, it.epoch)?;
         }
