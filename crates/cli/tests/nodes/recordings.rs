@@ -23,7 +23,20 @@ use crate::support::{Running, block_on, client, json, until};
 
 const CHAINS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-4-chains");
 const FIFTH_CHAINS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/rules-5-chains");
-const YEAR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-4-year");
+const DATA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
+
+/// A cooperative's year that a release backed up amid a dividend. The paths are under `DATA`.
+struct Year {
+    backups: &'static str,
+    /// Its recording, less the extension.
+    chain: &'static str,
+    rules: Rules,
+}
+
+const FOURTH_YEAR: Year =
+    Year { backups: "format-4-year", chain: "format-4-chains/year", rules: Rules::FOURTH };
+const FIFTH_YEAR: Year =
+    Year { backups: "rules-5-year", chain: "rules-5-chains/backed-up-year", rules: Rules::FIFTH };
 
 /// What must come of the calls that were open when the year was backed up.
 #[derive(Deserialize)]
@@ -82,46 +95,58 @@ fn so_does_every_chain_that_began_on_rules_5_or_moved_to_them() {
 
 #[test]
 fn a_single_backup_of_format_4_restores_a_chain_that_ends_its_dividend_under_rules_5() {
-    carry_on("backup");
+    carry_on(&FOURTH_YEAR, "backup");
 }
 
 #[test]
 fn so_does_a_continuous_backup_of_format_4() {
-    carry_on("continuous");
+    carry_on(&FOURTH_YEAR, "continuous");
 }
 
-fn carry_on(backup: &str) {
+#[test]
+fn a_single_backup_of_rules_5_restores_a_chain_that_ends_its_dividend_under_rules_6() {
+    carry_on(&FIFTH_YEAR, "backup");
+}
+
+#[test]
+fn so_does_a_continuous_backup_of_rules_5() {
+    carry_on(&FIFTH_YEAR, "continuous");
+}
+
+fn carry_on(year: &Year, backup: &str) {
+    let [backups, chain] = [year.backups, year.chain].map(|it| format!("{DATA}/{it}"));
+    let next = year.rules.next();
     let (scratch, mut claims) = (tempfile::tempdir().unwrap(), Ports::default());
     let (dir, ports) = (scratch.path(), claims.claim_many(None, 3).unwrap());
-    let genesis = format!("{CHAINS}/year.json");
+    let genesis = format!("{chain}.json");
     let hash = read_json::<Genesis>(genesis.as_ref()).hash();
     json(dir, "init --home home");
-    fs::copy(format!("{YEAR}/producer.json"), dir.join("home/key.json")).unwrap();
+    fs::copy(format!("{backups}/producer.json"), dir.join("home/key.json")).unwrap();
     fs::set_permissions(dir.join("home/key.json"), fs::Permissions::from_mode(0o600)).unwrap();
     fs::remove_file(dir.join("home/card.json")).unwrap();
     let [api, peers, founder] = [0, 1, 2].map(|at| format!("127.0.0.1:{}", ports[at]));
     let settings =
         format!("--seeds {founder} --setting api.listen={api} --setting peers.listen={peers}");
     json(dir, &format!("genesis join {genesis} --home home --hash {hash} {settings}"));
-    json(dir, &format!("backup verify {YEAR}/{backup}"));
-    json(dir, &format!("restore --home home {YEAR}/{backup}"));
+    json(dir, &format!("backup verify {backups}/{backup}"));
+    json(dir, &format!("restore --home home {backups}/{backup}"));
     let node = Running::start(dir, "node --home home --trust-disk");
     let api = format!("http://{api}");
     until("the node", || block_on(client(&api).status()).ok().filter(|it| it.ready));
-    json(dir, &format!("chain propose --rules 5 --key home/key.json --api {api}"));
+    json(dir, &format!("chain propose --rules {next} --key home/key.json --api {api}"));
 
-    let story: Story = read_json(format!("{YEAR}/story.json").as_ref());
+    let story: Story = read_json(format!("{backups}/story.json").as_ref());
     block_on(async {
         let client = client(&api);
         for id in story.calls {
             let call = client.wait(id, Wait::FINAL, |_| ()).await.unwrap();
             let last = client.raw_block(call.ended_height.unwrap()).await.unwrap().block;
-            assert_eq!((call.status, last.rules), (TxStatus::Succeeded, Rules::FIFTH));
+            assert_eq!((call.status, last.rules), (TxStatus::Succeeded, next));
         }
         let (addresses, due): (Vec<_>, Vec<_>) = story.balances.into_iter().unzip();
         assert_eq!(client.balances(&addresses).await.unwrap().balances, due);
         // The recording went on for a moment after the backups were made.
-        let recorded = packed_blocks(format!("{CHAINS}/year.packed").as_ref());
+        let recorded = packed_blocks(format!("{chain}.packed").as_ref());
         for (height, packed) in (1..).map(Height).zip(&recorded[..recorded.len() - 2]) {
             assert!(client.packed_block(height).await.unwrap() == *packed, "block {height}");
         }
