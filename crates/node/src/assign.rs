@@ -112,25 +112,36 @@ where
     T: Serialize + DeserializeOwned,
 {
     let (name, text) = assignment.split_once('=').ok_or("write NAME=VALUE")?;
+    let (path, text) = (Vec::from_iter(name.trim().split('.')), text.trim());
     let mut tree = serde_json::to_value(base).map_err(|error| error.to_string())?;
-    let mut field = &mut tree;
-    for part in name.trim().split('.') {
+    let as_toml = || {
+        let value = text.parse::<toml::Value>().map_err(|error| error.message().to_owned())?;
+        serde_json::to_value(value).map_err(|error| error.to_string())
+    };
+    let present = field(&mut tree, &path)?.clone();
+    let mut with = |value| {
+        *field(&mut tree, &path)? = value;
+        T::deserialize(&tree).map_err(|error| error.to_string())
+    };
+    match present {
+        Value::String(_) => with(as_toml().ok().filter(Value::is_string).unwrap_or(text.into())),
+        // TOML has no way to unset an option.
+        _ if text == "default" => with(Value::Null),
+        // An option that is unset does not show its type, which may be text.
+        Value::Null => match as_toml() {
+            Ok(value) => with(value).or_else(|error| with(text.into()).map_err(|_| error)),
+            Err(_) => with(text.into()),
+        },
+        _ => with(as_toml()?),
+    }
+}
+
+fn field<'a>(tree: &'a mut Value, path: &[&str]) -> Result<&'a mut Value, String> {
+    path.iter().try_fold(tree, |field, &part| {
         let fields = field.as_object_mut().ok_or("there is no such name")?;
         let names = fields.keys().cloned().collect::<Vec<_>>().join(", ");
-        field = fields.get_mut(part).ok_or_else(|| format!("the names are {names}"))?;
-    }
-    *field = match field {
-        Value::String(_) => text.trim().into(),
-        // TOML has no way to unset an option.
-        _ if text.trim() == "default" => Value::Null,
-        // An option that is unset does not show its type. Of those, only an endpoint is text.
-        Value::Null if text.contains(':') => text.trim().into(),
-        _ => {
-            let value = text.trim().parse::<toml::Value>().map_err(|e| e.message().to_owned())?;
-            serde_json::to_value(value).map_err(|error| error.to_string())?
-        }
-    };
-    serde_json::from_value(tree).map_err(|error| error.to_string())
+        fields.get_mut(part).ok_or_else(|| format!("the names are {names}"))
+    })
 }
 
 #[cfg(test)]
@@ -181,6 +192,19 @@ mod tests {
         let set = with(200, &["unit_price=7", "final_quorum=3", "block_units=1_000_000"]).unwrap();
         assert_eq!((set.unit_price, set.final_quorum), (Amount(7), Some(3)));
         assert_eq!(set.block_units, Units(1_000_000));
+    }
+
+    #[test]
+    fn a_setting_that_is_text_needs_no_quotes_and_may_have_them() {
+        let set = |line: String| assign(&crate::Settings::default(), &[line]);
+        for place in ["/mnt/backups/a b", "../saved", "2027", "2027-01-09", "s3://bucket/node-a"] {
+            for written in [place.to_owned(), format!("{place:?}")] {
+                let settings = set(format!("backup.to={written}")).unwrap();
+                assert_eq!(settings.backup.to, Some(place.into()), "{written}");
+            }
+        }
+        assert_eq!(set("process.threads=3".into()).unwrap().process.threads(), 3);
+        assert!(set("process.threads=many".into()).is_err());
     }
 
     #[test]
