@@ -9,6 +9,7 @@ mod brief;
 mod chain;
 mod changes;
 mod contract;
+mod event_id;
 mod freshness;
 pub mod limits;
 mod members;
@@ -35,6 +36,7 @@ pub use contract::{
     ContractInfo, Contracts, FunctionCost, LandedEvent, LineSummary, Lines, ReplacedCode,
     Simulation, UpgradeApproval, Upgraders, View,
 };
+pub use event_id::{BadEventId, EventId};
 pub use freshness::{Beat, Demand, Health, header};
 pub use members::{
     AccountKeys, Claimed, Denial, Guardian, InvitationBatch, Invitations, MotionCount, MotionFate,

@@ -2,7 +2,7 @@
 //!
 //! Every final height comes once and in order, however often the connection breaks or the client
 //! moves: the stream resumes after the last one, and holds a block's outcomes back until they are
-//! complete.
+//! complete. If the chain has since discarded that last block, the stream gives an error instead.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use eventsource_stream::Eventsource;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use marrowgate_api::{Beat, ErrorCode, Event, Level, Problem};
+use marrowgate_api::{Beat, ErrorCode, Event, EventId, Level, Problem};
 use marrowgate_types::{Address, Height};
 use reqwest::Response;
 use tokio::time::{sleep, timeout};
@@ -54,7 +54,7 @@ impl Client {
 
     fn follow(&self, after: Height, filter: String) -> Events {
         let (client, held, due) = (self.clone(), Vec::new(), VecDeque::new());
-        let backoff = self.backoff();
+        let (after, backoff) = (after.into(), self.backoff());
         let follower = Follower { client, filter, after, connection: None, held, due, backoff };
         let events = stream::unfold(follower, |mut follower| async move {
             Some((follower.next().await, follower))
@@ -66,8 +66,8 @@ impl Client {
 struct Follower {
     client: Client,
     filter: String,
-    /// The last final height that was received.
-    after: Height,
+    /// The last final block that was received.
+    after: EventId,
     connection: Option<Connection>,
     /// Outcomes whose block's final event has not come yet.
     held: Vec<Event>,
@@ -107,8 +107,9 @@ impl Follower {
     }
 
     async fn connect(&mut self) -> Result<Connection> {
-        let (client, after) = (&self.client, self.after);
-        let route = &format!("/v1/events?after={after}&beat=true{}", self.filter);
+        let (client, id, filter) = (&self.client, self.after, &self.filter);
+        // A node of 0.5.0 reads only `after`.
+        let route = &format!("/v1/events?after={}&resume={id}&beat=true{filter}", id.height);
         let open = |node: usize| async move {
             let request = client.nodes.http.get(client.nodes.endpoints[node].join(route));
             let response = timeout(OPENING, client.open(node, request)).await;
@@ -157,7 +158,7 @@ impl Follower {
             }
             event @ Event::Final(block) => {
                 self.client.nodes.seen.note_block(Level::Final, block.height);
-                (self.after, self.backoff) = (block.height, self.client.backoff());
+                (self.after, self.backoff) = (block.into(), self.client.backoff());
                 self.due.extend(self.held.drain(..).chain([event]));
             }
         }

@@ -1,7 +1,8 @@
 //! The stream of blocks and outcomes, as server-sent events.
 //!
 //! A stream is only a position in the chain. Each event is fetched when the client is ready for it,
-//! so a slow client falls behind without holding memory, and any stream resumes from a height.
+//! so a slow client falls behind without holding memory, and any stream resumes from an event's
+//! id. That names its block, so a client that has read blocks which a restart has discarded is refused.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use marrowgate_api::limits::{BEAT_MS, HEARTBEAT_SECONDS, STREAM_ADDRESSES};
-use marrowgate_api::{Beat, BlockSummary, Event, Level};
+use marrowgate_api::{Beat, BlockSummary, Event, EventId, Level};
 use marrowgate_index::{Latest, Snapshot};
 use marrowgate_replica::Lap;
 use marrowgate_types::{Address, Height};
@@ -48,10 +49,12 @@ enum Only {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Selection {
-    /// The last final height that the client has. By default, the latest. The `Last-Event-ID`
-    /// header overrides it.
+    /// The last final height that the client has. By default, the latest.
     #[param(value_type = Option<u64>)]
     after: Option<Height>,
+    /// The id of the last `final` event that the client has. It overrides `after`, and the
+    /// `Last-Event-ID` header overrides both.
+    resume: Option<String>,
     /// `blocks` leaves the outcomes out.
     #[param(inline)]
     only: Option<Only>,
@@ -97,16 +100,17 @@ pub(super) async fn events(
     if one_shot.is_some() {
         return Err(crowded("fill of streams and other connections").into());
     }
-    let resumed = headers.get(LAST_EVENT_ID).map(|id| {
-        let height = id.to_str().ok().and_then(|id| id.parse().ok());
-        height.ok_or_else(|| Refused::bad_request("Last-Event-ID must be a block's height"))
-    });
+    let header = headers.get(LAST_EVENT_ID).map(|id| id.to_str().unwrap_or_default());
+    let resumed = header.or(query.resume.as_deref()).map(str::parse::<EventId>);
+    let resumed = resumed.transpose().map_err(Refused::bad_request)?;
     let snapshot = api.snapshot()?;
-    let after = resumed.transpose()?.or(query.after).unwrap_or(snapshot.height(Level::Final));
+    let after = resumed.map(|it| it.height).or(query.after);
+    let after = after.unwrap_or(snapshot.height(Level::Final));
     let mut position = Position {
         latest: api.history.watch(),
         api: api.0.clone(),
         filter: query.filter(&api.feed)?,
+        unchecked: resumed.filter(|it| it.names_block()),
         sent_final: after,
         sent_records: Some(0),
         sent_confirmed: None,
@@ -159,6 +163,8 @@ struct Position {
     api: Arc<Api>,
     latest: watch::Receiver<Latest>,
     filter: Filter,
+    /// The id that the client has resumed from, until this node has seen its block to be final.
+    unchecked: Option<EventId>,
     sent_final: Height,
     /// How far the next final block's outcomes have been sent, or `None` if all have.
     sent_records: Option<usize>,
@@ -187,6 +193,7 @@ impl Position {
     }
 
     async fn due(&mut self, snapshot: Arc<Snapshot>) -> Reply<Option<Bytes>> {
+        self.check_resumed(&snapshot).await?;
         if self.sent_final >= snapshot.height(Level::Final) {
             let block = self.next_confirmed(&snapshot);
             return Ok(block.map(|block| message(&Event::Confirmed(block), None)));
@@ -205,18 +212,30 @@ impl Position {
                 return Ok(Some(text));
             }
         }
-        let block = match snapshot.recent(height) {
-            Some(block) => block,
-            None => {
-                let read = move |api: &Api, snapshot: &Snapshot| blocks::old(api, snapshot, height);
-                api.read_block(snapshot, height, read).await?
-            }
-        };
+        let block = final_block(api, snapshot, height).await?;
         if api.feed.announced.fetch_max(height.0, Ordering::Relaxed) < height.0 {
             api.node.timed(Lap::Announced(height));
         }
         (self.sent_final, self.sent_records) = (height, Some(0));
-        Ok(Some(message(&Event::Final(block), Some(height))))
+        Ok(Some(message(&Event::Final(block), Some(block.into()))))
+    }
+
+    /// Refuses a client whose last block is not this chain's.
+    async fn check_resumed(&mut self, snapshot: &Arc<Snapshot>) -> Reply<()> {
+        let Some(id) = self.unchecked else { return Ok(()) };
+        let height = id.height.min(snapshot.height(Level::Final));
+        if height > Height::ZERO
+            && id.conflicts_with(final_block(&self.api, snapshot.clone(), height).await?)
+        {
+            return Err(Refused::bad_request(format!(
+                "block {} of that event is not in this chain, which has gone back to an earlier \
+                 block. Read the stream anew from an earlier height, and compare it with what you \
+                 have booked",
+                id.height
+            )));
+        }
+        self.unchecked = Some(id).filter(|_| height < id.height);
+        Ok(())
     }
 
     /// After a fork switch it starts again above the final block.
@@ -229,4 +248,16 @@ impl Position {
         self.sent_confirmed = Some(block);
         Some(block)
     }
+}
+
+async fn final_block(
+    api: &Arc<Api>,
+    snapshot: Arc<Snapshot>,
+    height: Height,
+) -> Reply<BlockSummary> {
+    if let Some(block) = snapshot.recent(height) {
+        return Ok(block);
+    }
+    let read = move |api: &Api, snapshot: &Snapshot| blocks::old(api, snapshot, height);
+    api.read_block(snapshot, height, read).await
 }

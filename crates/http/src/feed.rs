@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
-use marrowgate_api::{BlockOutcomes, Event, Level};
+use marrowgate_api::{BlockOutcomes, Event, EventId, Level};
 use marrowgate_index::Snapshot;
 use marrowgate_ledger::Status;
 use marrowgate_replica::{Branch, Summary};
@@ -78,7 +78,7 @@ pub(super) struct Feed {
 }
 
 /// A server-sent event.
-pub(super) fn message(event: &impl Serialize, id: Option<Height>) -> Bytes {
+pub(super) fn message(event: &impl Serialize, id: Option<EventId>) -> Bytes {
     let mut text = id.map_or_else(Vec::new, |id| format!("id: {id}\n").into_bytes());
     text.extend(b"data: ");
     serde_json::to_writer(&mut text, event).expect("the API's types have only text keys");

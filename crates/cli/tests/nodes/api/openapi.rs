@@ -106,10 +106,10 @@ async fn check_other(net: &Network, document: &Value, path: &str, content: &Valu
     assert!(response.status().is_success() && documented.is_object(), "{path}: {media_type}");
     if media_type == "text/event-stream" {
         let mut text = String::new();
-        while !text.contains("id: 3\n") {
+        while !text.contains("id: 3.") {
             text.push_str(str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap());
         }
-        let whole = &text[..text.find("id: 3\n").unwrap()];
+        let whole = &text[..text.find("id: 3.").unwrap()];
         for event in whole.lines().filter_map(|line| line.strip_prefix("data: ")) {
             assert_conforms(document, documented, &event.parse().unwrap());
         }
