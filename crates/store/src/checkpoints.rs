@@ -93,9 +93,17 @@ impl CheckpointList {
 
     /// Adds a final checkpoint, and drops those that it makes needless.
     pub fn add_final(&mut self, checkpoint: Checkpoint) {
+        self.add_final_keeping(checkpoint, &[]);
+    }
+
+    /// The same, but for each of `heights` it also keeps the last checkpoint that is no higher.
+    pub fn add_final_keeping(&mut self, checkpoint: Checkpoint, heights: &[Height]) {
         self.confirmed.take_if(|confirmed| confirmed.block.height <= checkpoint.block.height);
         self.finals.retain(|older| older.block.height < checkpoint.block.height);
         self.finals.push(checkpoint);
-        self.finals.drain(..self.finals.len().saturating_sub(FINAL_KEPT));
+        let all = Vec::from_iter(self.finals.iter().map(|it| it.block.height));
+        let wanted = heights.iter().filter_map(|most| all.iter().rfind(|&it| it <= most));
+        let kept = Vec::from_iter(all.iter().rev().take(FINAL_KEPT).chain(wanted));
+        self.finals.retain(|it| kept.contains(&&it.block.height));
     }
 }

@@ -43,8 +43,6 @@ pub(super) struct Inventory {
     pub(super) unverified: Ranges,
     /// Those whose receipts a seal vouches for, or the node that is being restored.
     pub(super) proved: Ranges,
-    /// Those whose receipts some source's node vouches for, and no other source or seal tells against.
-    pub(super) undisputed: Ranges,
     /// The complete segments.
     pub(super) segments: Vec<SegmentHash>,
     /// The packed size of each segment's blocks.
@@ -228,10 +226,6 @@ impl Merged {
             for height in heights.clone().map(Height) {
                 let copies = self.copies(height)?;
                 link.check(self, height, &copies)?;
-                let mut verified = copies.iter().map(|it| &it.packed).filter(|it| it.is_verified);
-                let is_agreed =
-                    verified.next().is_some_and(|one| verified.all(|it| it.bytes == one.bytes));
-                inventory.undisputed.set(height.0, is_agreed);
                 let Some(Found { packed, source, .. }) = self.best(copies) else { continue };
                 inventory.blocks.set(height.0, true);
                 inventory.unverified.set(height.0, !packed.is_verified);
@@ -242,11 +236,9 @@ impl Merged {
             if inventory.blocks.covers(self.layout().heights_of(segment)) {
                 let hashes = stripes.finish();
                 if let Some(seal) = self.seal(segment).filter(|it| it.signed == Assurance::Receipts)
+                    && seal.table.stripes.iter().map(|it| &it.hash).eq(&hashes)
                 {
-                    match seal.table.stripes.iter().map(|it| &it.hash).eq(&hashes) {
-                        true => inventory.proved.extend([heights.clone()]),
-                        false => inventory.undisputed.remove(heights.clone()),
-                    }
+                    inventory.proved.extend([heights.clone()]);
                 }
                 let (first_height, hash) = (Height(*heights.start()), Hash::of(&encode(&hashes)));
                 inventory.segments.push(SegmentHash { first_height, hash });

@@ -74,6 +74,19 @@ impl BlockStore {
         Ok(store.heights_in(&forget::load(&*store.disk)?.without(&store.shared())))
     }
 
+    /// The heights at or before which a node at `height` should keep a state, for the sake of its backups.
+    ///
+    /// A restore proves the receipts that have no seal yet by running their blocks. It can do that
+    /// from the genesis, unless blocks have been given up.
+    pub fn states_for_backups(&self, height: Height) -> Result<Vec<Height>, LogError> {
+        if self.is_tight() || self.given_up()?.is_empty() {
+            return Ok(Vec::new());
+        }
+        let length = self.segment_store.segment_blocks;
+        let last_end = height.0 / length * length;
+        Ok(vec![Height(last_end.saturating_sub(length)), Height(last_end)])
+    }
+
     /// Whether the block at `height` is the last of its segment.
     pub fn ends_segment(&self, height: Height) -> bool {
         height.0.is_multiple_of(self.segment_store.segment_blocks)

@@ -5,8 +5,6 @@
 //!
 //! A backup may be anyone's. Its blocks and states are proved by hashes and certificates. Its receipts
 //! are proved by a seal or by running their blocks again, and any that are left are marked as unverified.
-//! After blocks that were given up, no node could ever prove those. So there a receipt is taken on the word of
-//! the backup's node, if that has computed it and nothing tells against it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -133,14 +131,6 @@ impl Restore {
     /// The blocks that have been given up, and that no source has.
     pub fn given_up(&self) -> Ranges {
         self.merged.layout().heights_in(&self.forgotten).without(&self.inventory.blocks)
-    }
-
-    /// The blocks whose receipts count as verified even if they are not run.
-    fn vouched_for(&self) -> Ranges {
-        let Inventory { proved, undisputed, .. } = &self.inventory;
-        let after_gap: Ranges =
-            self.given_up().first().map(|gap| gap..=self.merged.last().0).into_iter().collect();
-        after_gap.within(undisputed).with(proved)
     }
 
     /// Finds the latest certified block that some whole state leads to, and makes it the tip.
@@ -372,7 +362,6 @@ impl Restore {
             },
             kept_roots: states.roots(),
             window: self.window(),
-            vouched_for: self.vouched_for(),
             plan: &self,
             replay: None,
             unfinalized: None,
@@ -399,7 +388,6 @@ struct Writer<'a> {
     starts: BTreeMap<Height, Start>,
     replay: Option<Replay>,
     window: Ranges,
-    vouched_for: Ranges,
     /// The latest final certificate of a block that has been logged, until it is logged itself.
     unfinalized: Option<Arc<Certificate>>,
     /// Whether the last logged block is proved final only by a descendant.
@@ -506,7 +494,7 @@ impl Writer<'_> {
                 Err(error) => return Err(error),
             }
         }
-        let is_verified = self.vouched_for.contains(height.0);
+        let is_verified = self.plan.inventory.proved.contains(height.0);
         Ok(Some((
             LoggedBlock { is_unverified: !is_verified, ..block },
             Packed { is_verified, ..packed },

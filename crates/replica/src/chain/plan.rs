@@ -45,7 +45,8 @@ impl Plan {
             })
         };
         if let Some(tip) = finalized {
-            manifest.add_final(describe(tip)?);
+            let for_backups = blocks.states_for_backups(tip.block.height)?;
+            manifest.add_final_keeping(describe(tip)?, &for_backups);
         }
         if let Some(tip) = confirmed {
             manifest.confirmed = Some(describe(tip)?);
