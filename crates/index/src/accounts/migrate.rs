@@ -19,16 +19,19 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::{EventLog, Ledger};
 use marrowgate_replica::Summary;
 use marrowgate_state::{Store, Tree, Value};
-use marrowgate_types::{Address, BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode};
+use marrowgate_types::{
+    Address, Amount, BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode,
+};
 
 use super::entries::Moved;
 use super::events::{self, Row};
 use super::flaws::{Flaws, start_of};
+use super::folder::Folder;
 use super::keys::{Rows, TIP, decoded, payment_key, place_of};
 use super::replay::{DIRTY_BYTES, MAX_ADVANCE_TIME};
 use super::{lines, payouts, stamps};
 use crate::IndexError;
-use crate::index::Location;
+use crate::index::{Hints, Index, Key, Location};
 
 /// The index of 0.3.0 has only the rows of payments.
 const THIRD_TIP: &[u8] = b"tip 2";
@@ -46,6 +49,9 @@ pub(super) struct Migration {
     tip_time: Timestamp,
     has_events: bool,
     lines: Arc<dyn Disk>,
+    hints: Hints,
+    /// The heights at which some call has a row.
+    called_at: Ranges,
     /// Every contract, by what the old keys of its events begin with.
     contracts: HashMap<[u8; 32], Address>,
     /// The calls whose receipts had no room for their memo: by packed place, the contract and that memo.
@@ -106,12 +112,9 @@ pub(super) fn lines_in(old: &Tree, heights: &Ranges) -> Result<Tree, IndexError>
 }
 
 impl Migration {
-    /// Nothing, unless the last index that was saved in `store` is of one of those releases.
-    pub(super) fn begin(
-        store: Store,
-        lines: Arc<dyn Disk>,
-        genesis: &Genesis,
-    ) -> Result<Option<Self>, IndexError> {
+    /// Nothing, unless the last index that was saved in `folder` is of one of those releases.
+    pub(super) fn begin(folder: &Folder, genesis: &Genesis) -> Result<Option<Self>, IndexError> {
+        let store = folder.store()?;
         let Some((old, tip)) = old_index(&store)? else { return Ok(None) };
         let ledger = Ledger::new(genesis, store.clone());
         let state = ledger.open_state(tip.state_root)?;
@@ -120,7 +123,8 @@ impl Migration {
         kept.retain(|&it| it == old.root() || ledger.open_state(it).is_ok());
         store.retain(&kept);
         let contracts = state.contracts(None, usize::MAX)?;
-        Self::of(old, (tip, state.time()), &contracts, lines).map(Some)
+        let hints = Index::open(folder.hints()?, genesis.chain())?.0.snapshot();
+        Self::of(old, (tip, state.time()), &contracts, folder.lines()?, hints).map(Some)
     }
 
     fn of(
@@ -128,6 +132,7 @@ impl Migration {
         (tip, tip_time): (BlockRef, Timestamp),
         contracts: &[Address],
         lines: Arc<dyn Disk>,
+        hints: Hints,
     ) -> Result<Self, IndexError> {
         Ok(Self {
             has_events: old.get(FOURTH_TIP)?.is_some(),
@@ -141,6 +146,8 @@ impl Migration {
             tip,
             tip_time,
             lines,
+            hints,
+            called_at: Ranges::default(),
         })
     }
 
@@ -159,6 +166,9 @@ impl Migration {
             Stage::Rows(from) => {
                 let (slice, next) = self.slice(from)?;
                 for (key, value) in slice {
+                    if let Some(place) = place_of(&key).filter(|_| !self.has_events) {
+                        self.called_at.set(place.height.0, true);
+                    }
                     self.convert(&key, value, &mut rows)?;
                     // One old row may give thousands.
                     if rows.len() >= SLICE_ROWS {
@@ -170,11 +180,7 @@ impl Migration {
             &Stage::Blocks(mut height) if height <= self.tip.height => {
                 let start = Instant::now();
                 let is_other = |it: Summary| it.reference.hash != self.tip.hash;
-                // The index of 0.3.0 has no lines either, so nothing would show where it parts.
-                if height == Height(1)
-                    && self.has_events
-                    && read(self.tip.height)?.is_some_and(is_other)
-                {
+                if height == Height(1) && read(self.tip.height)?.is_some_and(is_other) {
                     self.course = Course::Parting;
                 }
                 while height <= self.tip.height
@@ -233,7 +239,7 @@ impl Migration {
         let is_tip = height == self.tip.height;
         if self.course == Course::Parting
             && let Some(block) = &block
-            && (is_tip || !lines::may_be_of(&*self.lines, &self.new, block)?)
+            && (is_tip || !self.may_have_indexed(block)?)
         {
             self.course = Course::Parted;
         }
@@ -260,6 +266,24 @@ impl Migration {
             None => self.flaws.events.set(height.0, true),
         }
         Ok(())
+    }
+
+    /// Whether the old index agrees with a block of the chain. That of 0.3.0 has no lines to compare.
+    fn may_have_indexed(&self, block: &Summary) -> Result<bool, IndexError> {
+        if self.has_events {
+            return lines::may_be_of(&*self.lines, &self.new, block);
+        }
+        let (height, mut has_call) = (block.reference.height, false);
+        for (ordinal, receipt) in
+            block.outcome.receipts.iter().enumerate().filter(|it| it.1.ended())
+        {
+            let (place, payer) = (Location { height, ordinal }, Key::Account(receipt.payer()));
+            if receipt.fee > Amount::ZERO && !self.hints.from(payer, place, 1)?.contains(&place) {
+                return Ok(false);
+            }
+            has_call |= receipt.call().is_some();
+        }
+        Ok(block.block.time <= self.tip_time && (has_call || !self.called_at.contains(height.0)))
     }
 
     /// An old key's length tells its kind, except that payments and events share one.

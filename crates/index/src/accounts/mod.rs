@@ -216,7 +216,7 @@ impl AccountIndex {
         disk: &FsDisk,
     ) -> Result<(), IndexError> {
         let folder = self.folder.clone();
-        let begin = move || Migration::begin(folder.store()?, folder.lines()?, &genesis);
+        let begin = move || Migration::begin(&folder, &genesis);
         let Some(migration) = blocking(begin).await? else { return Ok(()) };
         let tip = migration.tip;
         let has_reached = |view: &View| view.finalized.block.height >= tip.height;

@@ -76,7 +76,7 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
         snapshot::copy_index(from, &home.data())?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
-    if !given_up.is_empty()
+    if !(given_up.is_empty() && restored.lacking.is_empty())
         && snapshot::has_index(&home.data())?
         && let Err(error) = keep_way_back(home, disk, &setup, restored.final_height)
     {

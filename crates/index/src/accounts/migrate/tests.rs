@@ -1,13 +1,12 @@
 //! The conversion of a made-up tree with every kind of row that 0.4.0 wrote.
 
 use marrowgate_ledger::Event;
-use marrowgate_types::{Amount, TxId};
+use marrowgate_types::{ChainId, TxId};
 
 use borsh::BorshDeserialize;
 use itertools::Itertools;
 
 use super::*;
-use crate::accounts::folder::Folder;
 
 const OUTER: Address = Address([1; 32]);
 const CALLEE: Address = Address([2; 32]);
@@ -50,7 +49,8 @@ fn every_row_is_converted_and_no_memo_is_guessed() {
     old.update(rows.iter().map(|[key, bytes, ..]| (key, Some(Value::new(&bytes[..]))))).unwrap();
     old.insert(FOURTH_TIP, encode(&tip)).unwrap();
     let (time, lines) = (Timestamp(5), folder.lines().unwrap());
-    let mut left = Some(Migration::of(old, (tip, time), &[OUTER, CALLEE], lines).unwrap());
+    let hints = Index::open(folder.hints().unwrap(), ChainId([0; 16])).unwrap().0.snapshot();
+    let mut left = Some(Migration::of(old, (tip, time), &[OUTER, CALLEE], lines, hints).unwrap());
     while let Some(migration) = left {
         left = migration.advance(|_| Ok(None)).unwrap();
     }
