@@ -61,6 +61,16 @@ tests:
         eval_time: 65m
         exp_samples: [{ labels: '{alertname="MarrowgateLackingHistory",instance="slow"}', value: 1 }]
 
+  - name: a backup that has not been read back for a month opens a ticket, and one of a week does not
+    interval: 1m
+    input_series:
+      - { series: 'marrowgate_backup_check_age_seconds{instance="large"}', values: 2600000+60x70 }
+      - { series: 'marrowgate_backup_check_age_seconds{instance="small"}', values: 600000+60x70 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{ labels: '{alertname="MarrowgateBackupUnchecked",instance="large"}', value: 1 }]
+
   - name: a backup that stays behind pages, and a short outage does not
     interval: 1m
     input_series:

@@ -154,6 +154,13 @@ groups:
         annotations:
           summary: The continuous backup lacks recent final blocks. The node's log says why.
 
+      - alert: MarrowgateBackupUnchecked
+        expr: marrowgate_backup_check_age_seconds > 30 * 86400
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: Some of the continuous backup has not been read back for 30 days. Run `backup verify`, and raise `backup.daily_check_bytes`.
+
       - alert: MarrowgateMissingBlocks
         expr: marrowgate_missing_blocks > 0
         for: 2m

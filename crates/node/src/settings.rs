@@ -56,11 +56,13 @@ pub struct BackupSettings {
     pub to: Option<PathBuf>,
     /// The blocks from one state that is sent to the next.
     pub state_blocks: u64,
+    /// How much of the backup is read back in a day. The default depends on the kind of place.
+    pub daily_check_bytes: Option<u64>,
 }
 
 impl Default for BackupSettings {
     fn default() -> Self {
-        Self { to: None, state_blocks: 1_024 }
+        Self { to: None, state_blocks: 1_024, daily_check_bytes: None }
     }
 }
 

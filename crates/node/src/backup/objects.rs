@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use super::continuous::catalog::{MANIFESTS, is_content};
+use super::place::GENESIS;
 use super::{BackupError, Result, at, bucket};
 
 /// A request has failed once nothing has come for this long.
@@ -193,7 +194,42 @@ impl Objects {
         self.persist(|_| self.get_once(name))
     }
 
+    /// Some services deny the request for an object that does not exist, so a listing has the last word.
     fn get_once(&self, name: &str) -> Attempt<Option<Vec<u8>>> {
+        match self.download(name) {
+            Err(denial) if denial.is_denial() && matches!(self.is_listed(name), Ok(false)) => {
+                Ok(None)
+            }
+            reply => reply,
+        }
+    }
+
+    fn is_listed(&self, name: &str) -> Attempt<bool> {
+        let (_inside, path) = (self.runtime.enter(), name.into());
+        let Some((folder, _)) = name.rsplit_once('/') else {
+            let top = self.within(SILENCE, self.store.list_with_delimiter(None))?;
+            return Ok(top.objects.iter().any(|it| it.location == path));
+        };
+        let mut before = name.to_owned();
+        before.pop();
+        let mut later = self.store.list_with_offset(Some(&folder.into()), &before.into());
+        while let Some(object) = self.within(SILENCE, later.try_next())? {
+            if object.location >= path {
+                return Ok(object.location == path);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Succeeds if the place gives a reply to some request for an object. A key that may only list gets none.
+    fn probe(&self) -> Attempt<()> {
+        match self.download(ABSENT) {
+            Err(denial) if denial.is_denial() => self.download(GENESIS).map(drop),
+            reply => reply.map(drop),
+        }
+    }
+
+    fn download(&self, name: &str) -> Attempt<Option<Vec<u8>>> {
         let Some(found) = if_found(self.within(SILENCE, self.store.get(&name.into())))? else {
             return Ok(None);
         };
@@ -212,7 +248,7 @@ impl Objects {
     /// An object, unless it is missing or cannot be read. It fails if the fault is the whole place's.
     pub(super) fn get_readable(&self, name: &str) -> Result<Option<Vec<u8>>> {
         let error = match self.get(name) {
-            Err(error) if self.get(ABSENT).is_ok() => error,
+            Err(error) if self.persist(|_| self.probe()).is_ok() => error,
             read => return read,
         };
         // The place answers now, but an outage may just have ended.
@@ -221,7 +257,7 @@ impl Objects {
             if let Ok(found) = self.get_once(name) {
                 return Ok(found);
             }
-            lone_failures = if self.get_once(ABSENT).is_ok() { lone_failures + 1 } else { 0 };
+            lone_failures = if self.probe().is_ok() { lone_failures + 1 } else { 0 };
             if lone_failures == LONE_FAILURES {
                 tracing::warn!("{name} cannot be read, and counts as damaged: {error}");
                 return Ok(None);

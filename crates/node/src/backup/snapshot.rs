@@ -126,20 +126,26 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
         return Ok(());
     }
     create_folder(to).map_err(at(to))?;
-    let copy =
-        |name: &str| open(&from.join(name))?.map_or(Ok(()), |it| copy_file(it, from, to, name));
-    copy(VOTES)?;
+    each_file(from, |name, file| copy_file(file, from, to, name))?;
+    sync_name(&to.join(VOTES)).map_err(at(to))
+}
+
+/// Has `take` read the files of a folder, in an order that gives a sound copy.
+pub(super) fn each_file(from: &Path, mut take: impl FnMut(&str, File) -> Result<()>) -> Result<()> {
+    open(&from.join(VOTES))?.map_or(Ok(()), |file| take(VOTES, file))?;
     let (held, mut others) = open_recent(from)?;
     let mut seen: BTreeSet<_> = others.iter().cloned().collect();
     for (name, file) in held {
-        copy_file(file, from, to, &name)?;
+        take(&name, file)?;
     }
     while !others.is_empty() {
-        others.iter().try_for_each(|name| copy(name))?;
+        for name in &others {
+            open(&from.join(name))?.map_or(Ok(()), |file| take(name, file))?;
+        }
         others = names(from)?;
         others.retain(|it| !is_listed(it) && !is_of(it, &LOG) && seen.insert(it.clone()));
     }
-    sync_name(&to.join(VOTES)).map_err(at(to))
+    Ok(())
 }
 
 /// Copies as much as the file holds by now.

@@ -310,6 +310,7 @@ impl Parts<'_> {
             recall: Box::new(move |needs| drop(inputs.send(recall(needs).into()))),
             key: self.config.key.address(),
             state_blocks: self.settings.backup.state_blocks,
+            daily_check_bytes: self.settings.backup.daily_check_bytes,
         }
     }
 

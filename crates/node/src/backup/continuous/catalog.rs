@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `blocks/N/FIRST_LAST_TAG` | a parcel with those blocks |
 //! | `state/FILE_OFFSET_TAG` | a part of one of the state's files |
+//! | `state/accounts.GAP.PART.FILE_OFFSET_TAG` | the same for the index by account, which is sent once after a gap that ends at that height |
 //! | `lists/blocks_TAG` | a manifest of older parcels, and of the list before it |
 //! | `lists/state_TAG` | a manifest of a state's parts |
 //! | `manifests/NUMBER_TAG` | a manifest of `genesis.json`, the latest list of each kind, and the later parcels |
@@ -14,6 +15,7 @@
 //! arrives late overwrites nothing, and an object that has left the backup can be deleted at leisure.
 
 use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -22,6 +24,7 @@ use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
 use marrowgate_types::{BlockRef, Certificate, Genesis, Height};
 
 use crate::backup::objects::{Listing, Objects};
+use crate::backup::snapshot::{INDEX, INDEX_PARTS};
 use crate::backup::{BackupError, Result};
 
 pub(super) const FOLDERS: [&str; 4] = ["blocks", "state", "lists", MANIFESTS];
@@ -101,6 +104,33 @@ pub(super) fn part(name: &str) -> Option<(&str, u64)> {
     Some((file, offset.parse().ok()?)).filter(|_| is_of_state(file))
 }
 
+/// What stands for a file of the index by account in the stem of a part. `folder` is such as `accounts/lines`.
+pub(super) fn index_file(gap: u64, folder: &str, file: &str) -> String {
+    format!("{}.{file}", folder.replacen('/', &format!(".{gap}."), 1))
+}
+
+/// A part of the index by account.
+pub(super) struct IndexPart {
+    /// The last height of the gaps that the index had passed.
+    pub(super) gap: u64,
+    /// Its file, within `data`.
+    pub(super) path: PathBuf,
+    pub(super) offset: u64,
+}
+
+pub(super) fn index_part(name: &str) -> Option<IndexPart> {
+    let (file, offset) = stem(name).strip_prefix("state/accounts.")?.rsplit_once('_')?;
+    let (gap, file) = file.split_once('.')?;
+    let (folder, file) = file.split_once('.')?;
+    let folder = format!("{INDEX}/{folder}");
+    let is_plain = !file.is_empty() && !file.starts_with('.') && !file.contains('/');
+    (is_plain && INDEX_PARTS.contains(&&*folder)).then_some(IndexPart {
+        gap: gap.parse().ok()?,
+        path: Path::new(&folder).join(file),
+        offset: offset.parse().ok()?,
+    })
+}
+
 /// Whether a node's file of this name belongs to its saved states.
 pub(super) fn is_of_state(file: &str) -> bool {
     file == "checkpoints" || file.starts_with("state-") && !file.contains('/')
@@ -117,7 +147,7 @@ pub(super) fn is_tagged(name: &str) -> bool {
 
 /// Whether this is the name of a parcel, a state's part or a list.
 pub(in crate::backup) fn is_content(name: &str) -> bool {
-    is_list(name) || heights(name).is_some() || part(name).is_some()
+    is_list(name) || heights(name).is_some() || holds_state(name)
 }
 
 pub(super) fn manifest_stem(number: u64) -> String {
@@ -219,7 +249,7 @@ impl Beyond {
 
 /// Whether an object of this name belongs to a state.
 pub(super) fn holds_state(name: &str) -> bool {
-    stem(name) == STATE_LIST || part(name).is_some()
+    stem(name) == STATE_LIST || part(name).is_some() || index_part(name).is_some()
 }
 
 /// The end of the last hole, unless the state is from after that. No state leads across a hole.
@@ -257,5 +287,24 @@ impl Catalog {
         }
         catalog.files.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(catalog)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_of_the_index_names_its_file_and_no_other() {
+        let name = |folder, file| part_stem(&index_file(128, folder, file), 4096) + "_tag.1";
+        let own = name("accounts/state", "state-000001.pack");
+        let IndexPart { gap, path, offset } = index_part(&own).unwrap();
+        assert_eq!((gap, path, offset), (128, "accounts/state/state-000001.pack".into(), 4096));
+        assert!(part(&own).is_none() && holds_state(&own) && is_tagged(&own));
+        for (folder, file) in
+            [("accounts/aside", "a"), ("accounts/lines", ".."), ("accounts/lines", "a/b")]
+        {
+            assert!(index_part(&name(folder, file)).is_none(), "{folder} {file}");
+        }
     }
 }

@@ -13,7 +13,7 @@ use marrowgate_store::{FileHash, Manifest};
 use marrowgate_types::Ranges;
 use parking_lot::Mutex;
 
-use super::catalog::{self, Catalog, heights};
+use super::catalog::{self, Catalog, IndexPart, heights};
 use crate::backup::objects::Objects;
 use crate::backup::{BackupError, Result, at};
 
@@ -45,11 +45,12 @@ impl Fetch<'_> {
         let parcels = self.parcels(&names, parcels.into_keys(), &mut damaged)?;
         let chain = self.scratch.join("chain");
         let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
-        for (name, (file, offset)) in names.iter().filter_map(|it| Some((it, catalog::part(it)?))) {
-            let file =
-                File::options().write(true).create(true).truncate(false).open(chain.join(file));
-            let bytes = self.take(name)?;
-            file.and_then(|file| file.write_all_at(&bytes, offset)).map_err(self.failed())?;
+        for name in &names {
+            if let Some((file, offset)) = catalog::part(name) {
+                self.write_part(name, &chain.join(file), offset)?;
+            } else if let Some(IndexPart { path, offset, .. }) = catalog::index_part(name) {
+                self.write_part(name, &self.scratch.join(path), offset)?;
+            }
         }
         let held: Ranges = parcels.iter().filter_map(|name| heights(name)).collect();
         let contents = manifest.and_then(|it| it.contents.as_ref());
@@ -103,6 +104,16 @@ impl Fetch<'_> {
         }
         parcels.sort();
         Ok(parcels.into_iter().map(|(_, name)| name).collect())
+    }
+
+    fn write_part(&self, name: &str, file: &Path, offset: u64) -> Result<()> {
+        let bytes = self.take(name)?;
+        let write = || {
+            fs::create_dir_all(file.parent().expect("it lies in the scratch folder"))?;
+            let file = File::options().write(true).create(true).truncate(false).open(file)?;
+            file.write_all_at(&bytes, offset)
+        };
+        write().map_err(self.failed())
     }
 
     fn path(&self, name: &str) -> std::path::PathBuf {

@@ -11,12 +11,14 @@
 //! | `sender` | sends blocks, and then a manifest |
 //! | `upkeep` | sends states, and deletes what has been replaced |
 //! | `scrubber` | checks what has been sent, and mends it |
+//! | `lap` | how far the scrubber has come |
 //! | `progress` | the metrics and the log |
 //! | `fetch` | turns the backup into files that can be verified and restored |
 
 pub(super) mod catalog;
 mod claim;
 pub(super) mod fetch;
+mod lap;
 mod packer;
 mod progress;
 mod scrubber;
@@ -35,6 +37,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
 use self::catalog::Beyond;
+use self::lap::Lap;
 use self::progress::Progress;
 use self::sender::Sender;
 use super::objects::{Objects, is_url};
@@ -88,6 +91,8 @@ pub(crate) struct Origin {
     pub(crate) recall: Box<dyn Fn(Vec<Need>) + Send + Sync>,
     /// The blocks from one state that is sent to the next.
     pub(crate) state_blocks: u64,
+    /// How many bytes are read back in a day, unless that is left to the kind of place.
+    pub(crate) daily_check_bytes: Option<u64>,
 }
 
 impl Origin {
@@ -98,7 +103,8 @@ impl Origin {
 
 /// Backs up `origin` to `place` for as long as the process lives.
 pub(crate) fn start(origin: Origin, place: PathBuf, registry: &mut Registry) -> io::Result<()> {
-    let progress = Progress::new(place.clone());
+    let lap = Lap::load(&origin.chain_data, &place, origin.genesis.time);
+    let progress = Progress::new(place.clone(), lap);
     registry.register_collector(Box::new(progress.clone()));
     let work = move || {
         Priority::Background.assume();

@@ -14,6 +14,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::gauge::ConstGauge;
 
+use super::lap::Lap;
 use crate::backup::BackupError;
 
 /// A trouble that lasts is logged this often.
@@ -31,6 +32,7 @@ struct Standing {
     is_whole: bool,
     /// The objects that it did not have.
     damaged: BTreeSet<String>,
+    lap: Lap,
     /// The backup has every block that was final on this node at this moment.
     current_at: Instant,
     /// When each kind of trouble was last logged, since then.
@@ -38,10 +40,10 @@ struct Standing {
 }
 
 impl Progress {
-    pub(super) fn new(place: PathBuf) -> Self {
+    pub(super) fn new(place: PathBuf, lap: Lap) -> Self {
         let (height, is_whole, damaged, warned_at) = Default::default();
-        let standing =
-            Standing { place, height, is_whole, damaged, current_at: Instant::now(), warned_at };
+        let current_at = Instant::now();
+        let standing = Standing { place, height, is_whole, damaged, lap, current_at, warned_at };
         Self(Arc::new(Mutex::new(standing)))
     }
 
@@ -56,6 +58,14 @@ impl Progress {
     pub(super) fn checked(&self, is_whole: bool, damaged: BTreeSet<String>) {
         let mut standing = self.0.lock();
         (standing.is_whole, standing.damaged) = (is_whole, damaged);
+    }
+
+    pub(super) fn lap(&self) -> Lap {
+        self.0.lock().lap.clone()
+    }
+
+    pub(super) fn has_read_back(&self, lap: Lap) {
+        self.0.lock().lap = lap;
     }
 
     pub(super) fn is_whole(&self) -> bool {
@@ -96,6 +106,10 @@ impl Collector for Progress {
         let height = if is_whole { height } else { Height::ZERO };
         let help = "The last block that the continuous backup can restore";
         figures::write(&mut encoder, "backup_height", help, ConstGauge::new(height.0 as i64))?;
+        let help = "How long ago the last whole reading back of the continuous backup began";
+        let age = Duration::from_millis(crate::now().0.saturating_sub(self.lap().checked_at.0));
+        let age = ConstGauge::new(age.as_secs_f64());
+        figures::write(&mut encoder, "backup_check_age_seconds", help, age)?;
         let help = "How long ago the continuous backup last had all of this node's final blocks";
         let lag = ConstGauge::new(current_at.elapsed().as_secs_f64());
         figures::write(&mut encoder, "backup_lag_seconds", help, lag)

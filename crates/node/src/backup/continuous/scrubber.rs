@@ -14,13 +14,13 @@ use std::time::{Duration, Instant};
 
 use marrowgate_os::Priority;
 use marrowgate_store::{BadManifest, Contents, FileHash, Manifest};
-use marrowgate_types::{Hash, Height, Ranges};
+use marrowgate_types::{Height, Ranges};
 use tokio::sync::watch;
 
 use super::catalog::{self, BLOCK_LIST, Catalog, Names, heights, stem};
 use super::packer::Packer;
 use super::{Origin, POLL, Progress, RETRY};
-use crate::backup::objects::{Objects, hash, is_url};
+use crate::backup::objects::{Objects, is_url};
 use crate::backup::place::GENESIS;
 use crate::backup::{BackupError, Result};
 
@@ -32,6 +32,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
 /// How many bytes are read back in a round. A bucket charges for them.
 const BUCKET_BYTES: i64 = 1 << 20;
 const FOLDER_BYTES: i64 = 32 << 20;
+const ROUNDS_A_DAY: u64 = 86_400 / PAUSE.as_secs();
 /// The first round reads this much more, since nothing has watched the place while the node was down.
 const FIRST_BYTES: i64 = 7 << 20;
 
@@ -75,8 +76,6 @@ pub(super) struct Scrubber<'a> {
     names: &'a Names,
     committed: watch::Receiver<Committed>,
     repairs: mpsc::Sender<Repair>,
-    /// Objects are read back in the order of their hashes, from a random one, so that restarts starve none.
-    cursor: Hash,
     /// The bytes that may still be read back. A large object leaves a debt.
     allowance: i64,
     /// The pause that the size of the place calls for.
@@ -93,16 +92,13 @@ impl<'a> Scrubber<'a> {
         committed: watch::Receiver<Committed>,
         repairs: mpsc::Sender<Repair>,
     ) -> Result<Self> {
-        let (objects, cursor) =
-            (Objects::open(&progress.place())?, hash(names.tagged("").as_bytes()));
         Ok(Self {
             origin,
-            objects,
+            objects: Objects::open(&progress.place())?,
             progress,
             names,
             committed,
             repairs,
-            cursor,
             allowance: FIRST_BYTES,
             rest: Duration::ZERO,
             backoff: RETRY,
@@ -172,20 +168,24 @@ impl<'a> Scrubber<'a> {
     }
 
     fn check(&mut self, files: Vec<FileHash>, contents: &Contents) -> Result<Damage> {
-        let began = Instant::now();
+        let (began, time, mut lap) = (Instant::now(), crate::now(), self.progress.lap());
         let Catalog { mut files, damaged } = Catalog::read(&self.objects, files)?;
         let mut listing = self.objects.all_in("blocks")?;
         listing.extend(self.objects.all_in("state")?);
         self.rest = IDLE_FACTOR * began.elapsed();
 
-        let share = if is_url(&self.objects.place) { BUCKET_BYTES } else { FOLDER_BYTES };
+        let usual = if is_url(&self.objects.place) { BUCKET_BYTES } else { FOLDER_BYTES };
+        let share = self.origin.daily_check_bytes.map_or(usual, |it| (it / ROUNDS_A_DAY) as i64);
         self.allowance += share * (1 + self.rest.as_secs() / PAUSE.as_secs()) as i64;
         let (mut damaged, known) = (BTreeSet::from_iter(damaged), self.progress.damaged());
-        files.sort_by_key(|it| (it.hash <= self.cursor, it.hash));
-        for file in files.iter().filter(|it| !catalog::is_list(&it.name)) {
+        // The lists have just been read.
+        files.retain(|it| !catalog::is_list(&it.name));
+        files.sort_by_key(|it| (it.hash <= lap.cursor, it.hash));
+        let mut read = 0;
+        for file in &files {
             let has_turn = self.allowance > 0;
             if has_turn {
-                (self.cursor, self.allowance) = (file.hash, self.allowance - file.bytes as i64);
+                (read, self.allowance) = (read + 1, self.allowance - file.bytes as i64);
             }
             let is_suspect =
                 listing.get(&file.name) != Some(&file.bytes) || known.contains(&file.name);
@@ -194,6 +194,9 @@ impl<'a> Scrubber<'a> {
             }
         }
         self.allowance = self.allowance.min(0);
+        lap.advance(&Vec::from_iter(files.iter().map(|it| it.hash)), read, time);
+        lap.save(&self.origin.chain_data);
+        self.progress.has_read_back(lap);
         // What has left the backup during the round may have been deleted with good reason.
         if !damaged.is_empty() {
             let latest = self.committed.borrow().manifest.files.clone();
