@@ -87,7 +87,7 @@ pub(crate) fn restore_locked(
         snapshot::copy_index(from, &home.data())?;
     }
     let restored = plan.run().map_err(BackupError::Interrupted)?;
-    if !given_up.is_empty()
+    if !(given_up.is_empty() && restored.lacking.is_empty())
         && snapshot::has_index(&home.data())?
         && let Err(error) = keep_way_back(home, disk, &setup, restored.final_height)
     {
