@@ -42,6 +42,7 @@ macro_rules! seen {
 
             /// Those that a run which loses a site reaches, and none of a lower seed needs to.
             pub const OF_EMERGENCIES: [Self; 10] = [
+                Self::RestartAfterLies,
                 Self::Restart,
                 Self::RestartUnderComputation,
                 Self::RestartDropsDecision,
@@ -50,12 +51,12 @@ macro_rules! seen {
                 Self::LostSite,
                 Self::DisasterInHandover,
                 Self::SoundMajority,
-                Self::Resumed,
                 Self::WipedAfterRestart,
             ];
 
             /// Those that a story reaches, beside those.
-            pub const OF_STORIES: [Self; 17] = [
+            pub const OF_STORIES: [Self; 18] = [
+                Self::Resumed,
                 Self::LossyRestart,
                 Self::SetAside,
                 Self::RivalNamed,
@@ -161,6 +162,7 @@ seen! {
     Restart: "restart made final",
     RestartUnderComputation: "restart with a computation live",
     RestartDropsDecision: "restart in place of a decided change",
+    RestartAfterLies: "restart without a Byzantine producer",
     SetAside: "data set aside by a join",
     OtherTimeline: "link refused to a node of another timeline",
     RivalNamed: "assemble that asked which timeline stands",

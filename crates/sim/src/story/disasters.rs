@@ -209,6 +209,7 @@ impl Story {
             self.run.cluster.lose_marks(at);
             self.count(Seen::LostMarks);
         }
+        self.has_lost_data |= loss != Loss::Marks;
         let (data, timeline, seen) = match loss {
             Loss::Marks => return Ok(()),
             Loss::Home | Loss::HomeAndMarks => return self.rebuild_home(at),

@@ -71,6 +71,7 @@ struct Story {
     /// The slips that these operators are prone to.
     slips: Vec<(Slip, Seen)>,
     has_slipped: bool,
+    has_lost_data: bool,
     /// Every backup that was made by hand, and the buckets that are no longer written.
     shelf: Vec<Backup>,
     /// By machine, snapshots of its volumes.
@@ -102,6 +103,9 @@ impl Run {
             story.live()?;
             story.strike()?;
             story.recover()?;
+            if story.run.cluster.audit.counts[Seen::LossyRestart] > 0 || story.has_lost_data {
+                story.forfeit_history();
+            }
         }
         story.live()?;
         story.tidy_up()?;
@@ -117,6 +121,7 @@ impl Story {
             faults: FAULTS.sample(&mut random, kinds).copied().collect(),
             slips: Vec::new(),
             has_slipped: false,
+            has_lost_data: false,
             shelf: Vec::new(),
             snapshots: vec![Vec::new(); run.size()],
             absent: Vec::new(),

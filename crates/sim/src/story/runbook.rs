@@ -50,6 +50,15 @@ impl Story {
         self.restart_until_it_runs()
     }
 
+    /// Excuses the history so far, of which lost disks and producers may have held too many pieces. Whatever
+    /// of it a node still gives must be true.
+    pub(super) fn forfeit_history(&mut self) {
+        let cluster = &mut self.run.cluster;
+        cluster
+            .forfeits
+            .extend(0..=cluster.audit.confirmed_height().0 / cluster.setup.segment_blocks);
+    }
+
     /// At the end every machine is within reach, and the operators make no more slips.
     pub(super) fn tidy_up(&mut self) -> Checked {
         (self.absent, self.slips) = Default::default();
@@ -161,10 +170,9 @@ impl Story {
         };
         let producers = || running.iter().filter(|&&at| stays(ProducerId(at as u16)));
         self.run.await_that("the heights agree", |Run { cluster, .. }| {
-            let has_it = |&at| {
-                Self::last_final_of(cluster, &[at]).is_some_and(|it| it.height >= last.height)
-            };
-            producers().all(has_it)
+            let view = |at: usize| Some(cluster.nodes[at].replica.as_ref()?.view());
+            producers()
+                .all(|&at| view(at).is_some_and(|it| it.confirmed.block.height >= last.height))
         })?;
         Ok(producers().next().map(|_| last))
     }
@@ -201,15 +209,17 @@ impl Story {
 }
 
 impl Run {
-    /// The end of a story. History that only lost disks held may be gone, so it is not demanded.
+    /// The end of a story.
     pub(super) fn heal_story(mut self) -> Checked<Report> {
         let (start_ms, all) = (self.cluster.now_ms(), Vec::from_iter(0..self.size()));
         self.traffic_ms = None;
         self.probe(&all)?;
         let healing_ms = self.cluster.now_ms() - start_ms;
-        self.settle(&all)?;
+        let height = self.settle(&all)?;
         let cluster = &mut self.cluster;
         all.iter().try_for_each(|&at| cluster.audit.read_back(at, cluster.replica(at)))?;
+        self.check_history(&all, height)?;
+        let cluster = &self.cluster;
         let (counts, trace) = (cluster.audit.counts.clone(), cluster.trace());
         let (producers, syncs_before_overload) = (cluster.setup.producers, counts[Seen::StateSync]);
         Ok(Report {

@@ -2,6 +2,7 @@
 //!
 //! In the seeds from `FIRST_SEED_WITH_EMERGENCY` that is the whole story. A bare majority is left on sound
 //! disks, so every confirmed block must outlast its restart, and the run ends with all the usual checks.
+//! One of the site's producers may be Byzantine.
 
 use marrowgate_disk::MemDisk;
 use marrowgate_types::{Change, Phase};
@@ -13,7 +14,7 @@ use super::Story;
 use crate::check::demand;
 use crate::faults::Repair;
 use crate::setup::{address, pick};
-use crate::{Checked, Cluster, Report, Run, Seen, Setup};
+use crate::{Checked, Cluster, Lie, Report, Run, Seen, Setup};
 
 impl Run {
     pub(crate) fn of_emergency_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
@@ -22,6 +23,11 @@ impl Run {
         let founders = producers.unwrap_or_else(|| random.random_range(5..=8)).max(5);
         let site = (0..founders).sample(&mut random, (founders - 1) / 2);
         let mut story = Story::new(Setup::draw_changing(&mut random, Some(founders)), random)?;
+        let has_byzantine = story.random.random_ratio(1, 3);
+        if has_byzantine {
+            story.run.lie(site[0], pick(&mut story.random, &Lie::ALL));
+            story.count(Seen::RestartAfterLies);
+        }
         story.run.pass_ms(story.random.random_range(0..12 * story.run.cluster.slot_ms()))?;
         story.lose_site(site)?;
         for _ in 0..pick(&mut story.random, &[0, 0, 4, 20]) {
@@ -35,7 +41,9 @@ impl Run {
         story.end_faults()?;
         story.start_all()?;
         story.demand_resumption()?;
-        let confirmed = story.run.cluster.audit.confirmed_height();
+        let audit = &story.run.cluster.audit;
+        let confirmed =
+            if has_byzantine { audit.finalized().height } else { audit.confirmed_height() };
         story.restart_until_it_runs()?;
         let base = story.run.cluster.standing().restart().expect("there has been one").base.height;
         demand!(base >= confirmed, Kept, "a restart from block {base} loses block {confirmed}");
@@ -44,6 +52,7 @@ impl Run {
             story.run.cluster.replace_disk(at, MemDisk::new());
             story.count(Seen::WipedAfterRestart);
         }
+        story.run.stop_lying();
         story.tidy_up()?;
         story.run.heal()
     }
