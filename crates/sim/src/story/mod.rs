@@ -72,6 +72,8 @@ struct Story {
     slips: Vec<(Slip, Seen)>,
     has_slipped: bool,
     has_lost_data: bool,
+    /// Whether followers give cards too, since the base once had none of the signers as a producer.
+    asks_everyone: bool,
     /// Every backup that was made by hand, and the buckets that are no longer written.
     shelf: Vec<Backup>,
     /// By machine, snapshots of its volumes.
@@ -122,6 +124,7 @@ impl Story {
             slips: Vec::new(),
             has_slipped: false,
             has_lost_data: false,
+            asks_everyone: false,
             shelf: Vec::new(),
             snapshots: vec![Vec::new(); run.size()],
             absent: Vec::new(),

@@ -80,7 +80,8 @@ impl Story {
     fn gather_cards(&mut self, running: &[usize]) -> Checked<(Vec<Card>, bool)> {
         let (mut order, mut cards) = (running.to_vec(), Vec::new());
         order.shuffle(&mut self.random);
-        let (asks_followers, mut signers) = (self.random.random_ratio(1, 4), Vec::new());
+        let (asks_followers, mut signers) =
+            (self.asks_everyone || self.random.random_ratio(1, 4), Vec::new());
         // A follower may get a seat while the others are being stopped.
         while let Some(next) = order.iter().position(|&at| asks_followers || self.may_produce(at)) {
             let at = order.remove(next);
@@ -122,7 +123,7 @@ impl Story {
         is_sound: bool,
     ) -> Checked<Option<(Assembled, Choices)>> {
         let mut choices = Choices::default();
-        let standing = self.run.cluster.standing().timeline();
+        let (standing, size) = (self.run.cluster.standing().timeline(), self.run.size());
         loop {
             let cluster = &mut self.run.cluster;
             match cluster.assemble(cards, &choices) {
@@ -150,9 +151,8 @@ impl Story {
                 {
                     choices.may_lose_blocks = true;
                 }
-                Err(RestartError::NobodyStays | RestartError::NoBlock(_))
-                    if !self.absent.is_empty() =>
-                {
+                Err(RestartError::NobodyStays | RestartError::NoBlock(_)) if cards.len() < size => {
+                    self.asks_everyone = true;
                     return Ok(None);
                 }
                 Err(error) => return Err(refused("assemble")(error)),
