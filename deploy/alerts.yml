@@ -147,6 +147,12 @@ groups:
         annotations:
           summary: A producer has voted twice. The API has the proof.
 
+      - alert: MarrowgateOtherTimeline
+        expr: marrowgate_other_timelines > 0
+        labels: { severity: page }
+        annotations:
+          summary: A peer is on another timeline, so one of the two has yet to join a restart. The log says which.
+
       - alert: MarrowgateBackupLag
         expr: marrowgate_backup_lag_seconds > 60
         for: 2m

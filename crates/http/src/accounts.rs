@@ -116,8 +116,8 @@ pub(super) async fn balances(
             Refused::new(ErrorCode::HistoryUnavailable, message)
         })?;
         let pin = || match addresses.len() >= HOLDING_ADDRESSES {
-            true if height == snapshot.height(at) => api.pins.hold(snapshot.branch, at, &state),
-            true => api.pins.renew(snapshot.branch, at, height),
+            true if height == snapshot.height(at) => api.pins.hold(at, &state),
+            true => api.pins.renew(at, height),
             false => {}
         };
         pin();

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use marrowgate_api::{BlockOutcomes, Event, EventId, Level};
 use marrowgate_index::Snapshot;
 use marrowgate_ledger::Status;
-use marrowgate_replica::{Branch, Summary};
+use marrowgate_replica::Summary;
 use marrowgate_types::{Address, Height};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -54,8 +54,8 @@ impl Piece {
 #[derive(Clone)]
 struct ByLength;
 
-impl Weighter<(Branch, Height, usize), Piece> for ByLength {
-    fn weight(&self, _: &(Branch, Height, usize), piece: &Piece) -> u64 {
+impl Weighter<(Height, usize), Piece> for ByLength {
+    fn weight(&self, _: &(Height, usize), piece: &Piece) -> u64 {
         piece.text.len() as u64
     }
 }
@@ -69,8 +69,8 @@ struct Indexed {
 }
 
 pub(super) struct Feed {
-    pieces: Cache<(Branch, Height, usize), Piece, ByLength>,
-    indexes: Cache<(Branch, Height), Arc<Indexed>>,
+    pieces: Cache<(Height, usize), Piece, ByLength>,
+    indexes: Cache<Height, Arc<Indexed>>,
     readers: Arc<()>,
     turns: Semaphore,
     /// The highest final block that any stream has been given.
@@ -111,12 +111,11 @@ impl Feed {
             let wanted = Piece::of(&block, start);
             let later = successors(wanted.next, |&start| Some(start + RECORDS_PER_EVENT));
             for start in later.take_while(|&it| it < blocks::records(&block)).take(PIECES_AHEAD) {
-                api.feed.pieces.insert((snapshot.branch, height, start), Piece::of(&block, start));
+                api.feed.pieces.insert((height, start), Piece::of(&block, start));
             }
             Ok(wanted)
         });
-        let piece =
-            self.pieces.get_or_insert_async(&(snapshot.branch, height, start), encode).await?;
+        let piece = self.pieces.get_or_insert_async(&(height, start), encode).await?;
         if Arc::strong_count(&self.readers) > FEW_READERS {
             let _turn = self.turns.acquire().await;
             tokio::task::yield_now().await;
@@ -141,7 +140,7 @@ impl Feed {
         let index = api.read_block(snapshot.clone(), height, move |api, snapshot| {
             Indexed::read(api, snapshot, height).map(Arc::new)
         });
-        let index = self.indexes.get_or_insert_async(&(snapshot.branch, height), index).await?;
+        let index = self.indexes.get_or_insert_async(&height, index).await?;
         let Some(chosen) = index.choose(start, addresses) else { return Ok(None) };
         if let Some(block) = &index.block {
             return Ok(Some(chosen.piece(block)));

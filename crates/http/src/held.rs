@@ -81,13 +81,12 @@ pub(super) async fn ring<Never>(api: &Arc<Api>, level: Level) -> Never {
     let mut last = None;
     loop {
         let snapshot = latest.borrow_and_update().clone();
-        let now = snapshot.as_ref().map(|it| (it.branch, it.height(level)));
+        let now = snapshot.as_ref().map(|it| it.height(level));
         let before = std::mem::replace(&mut last, now);
         if before != now && !bells.lock().is_empty() {
             let named = match (before, snapshot) {
-                (Some((branch, after)), Some(snapshot))
-                    if branch == snapshot.branch
-                        && (after.0..=after.0 + MAX_BLOCKS).contains(&snapshot.height(level).0) =>
+                (Some(after), Some(snapshot))
+                    if (after.0..=after.0 + MAX_BLOCKS).contains(&snapshot.height(level).0) =>
                 {
                     let read = move |_: &Api, it: &Snapshot| named_after(it, after, level);
                     api.read_from(snapshot, read).await.ok()

@@ -118,8 +118,8 @@ async fn final_index(api: &Api) -> Reply<Arc<Statements>> {
         let message = "this node has no index by account: ask one that has `chain.archive = true`";
         return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
     }
-    let (branch, target) = api.snapshot().map(|it| (it.branch, it.height(Level::Final)))?;
-    let statements = api.accounts.reaching(branch, target, PATIENCE).await.map_err(|height| {
+    let target = api.snapshot()?.height(Level::Final);
+    let statements = api.accounts.reaching(target, PATIENCE).await.map_err(|height| {
         freshness::not_ready(&format!("{} {height} of {target}", marrowgate_api::INDEX_LAGS))
     })?;
     Ok(statements)

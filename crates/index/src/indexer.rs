@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Kind, Outcome, Receipt, State};
-use marrowgate_replica::{Branch, Summary, Tip};
+use marrowgate_replica::{Summary, Tip};
 use marrowgate_types::{BlockRef, ChainId, Height, Nonce, Ranges, TxId};
 
 use super::index::{Index, Key, Keys};
@@ -37,7 +37,6 @@ pub(super) enum Progress {
 }
 
 pub(super) struct Indexer {
-    pub(super) branch: Branch,
     index: Index,
     shared: Arc<Shared>,
     /// Every block up to here is indexed.
@@ -63,16 +62,10 @@ impl Indexer {
     pub(super) fn open(
         disk: Arc<dyn Disk>,
         chain: ChainId,
-        branch: Branch,
         blocks: Arc<dyn Blocks>,
     ) -> Result<Self, IndexError> {
-        // An index that was saved under another id is made again.
-        let id = branch
-            .0
-            .map_or(chain, |jump| ChainId(*jump.0.first_chunk().expect("a hash is longer")));
-        let (index, settled, gaps) = Index::open(disk, id)?;
+        let (index, settled, gaps) = Index::open(disk, chain)?;
         Ok(Self {
-            branch,
             index,
             shared: Arc::new(Shared::new(blocks)),
             top: settled,
@@ -116,7 +109,6 @@ impl Indexer {
         Ok(Progress::Reached(Arc::new(Snapshot {
             confirmed: confirmed.clone(),
             finalized: finalized.clone(),
-            branch: self.branch,
             recent: self.recent.clone(),
             gaps: self.gaps.clone(),
             hints: self.index.snapshot(),

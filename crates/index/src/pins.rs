@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use marrowgate_api::Level;
 use marrowgate_ledger::State;
-use marrowgate_replica::Branch;
 use marrowgate_state::Hold;
 use marrowgate_types::Height;
 use parking_lot::Mutex;
@@ -31,7 +30,6 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 struct Pin {
-    branch: Branch,
     level: Level,
     state: State,
     /// Whether its block has been seen to be final. The node may not keep that block for long.
@@ -42,8 +40,8 @@ struct Pin {
 }
 
 impl Pin {
-    fn is(&self, branch: Branch, level: Level, height: Height) -> bool {
-        (self.branch, self.level, self.state.height()) == (branch, level, height)
+    fn is(&self, level: Level, height: Height) -> bool {
+        (self.level, self.state.height()) == (level, height)
     }
 }
 
@@ -63,7 +61,7 @@ impl PinnedStates {
             return Ok(Some(snapshot.tip(level).state.clone()));
         }
         self.note_final(snapshot);
-        let held = self.0.lock().iter().find(|pin| pin.is(snapshot.branch, level, height)).cloned();
+        let held = self.0.lock().iter().find(|pin| pin.is(level, height)).cloned();
         let Some(Pin { state, is_final, .. }) = held else { return Ok(None) };
         let stands = is_final
             || snapshot.block(height)?.is_some_and(|it| it.reference.state_root == state.root());
@@ -78,21 +76,21 @@ impl PinnedStates {
     }
 
     /// Keeps `state`, which is the latest at its level, readable because a client has just read it.
-    pub fn hold(&self, branch: Branch, level: Level, state: &State) {
+    pub fn hold(&self, level: Level, state: &State) {
         let (mut pins, height, now) = (self.0.lock(), state.height(), Instant::now());
-        pins.retain(|pin| !pin.is(branch, level, height));
+        pins.retain(|pin| !pin.is(level, height));
         if pins.len() == PINNED_STATES {
             pins.pop_front();
         }
         let is_final = level == Level::Final || height == Height::ZERO;
         let (hold, state) = (Hold::new(state.tree().clone()), state.clone());
-        pins.push_back(Pin { branch, level, state, is_final, hold, began: now, used: now });
+        pins.push_back(Pin { level, state, is_final, hold, began: now, used: now });
     }
 
     /// The same for an older state. A pin that has ended stays so, even if it was being read then.
-    pub fn renew(&self, branch: Branch, level: Level, height: Height) {
+    pub fn renew(&self, level: Level, height: Height) {
         let mut pins = self.0.lock();
-        let at = pins.iter().position(|pin| pin.is(branch, level, height));
+        let at = pins.iter().position(|pin| pin.is(level, height));
         if let Some(pin) = at.and_then(|at| pins.remove(at)) {
             pins.push_back(Pin { used: Instant::now(), ..pin });
         }

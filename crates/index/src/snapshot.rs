@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use marrowgate_api::{BlockSummary, Level};
 use marrowgate_ledger::{Module, Receipt, Repeat};
-use marrowgate_replica::{Branch, Summary, Tip};
+use marrowgate_replica::{Summary, Tip};
 use marrowgate_types::{Address, Height, Nonce, Ranges, TxId};
 use parking_lot::RwLock;
 
@@ -64,8 +64,6 @@ pub struct Snapshot {
     pub confirmed: Tip,
     /// The last final block, with its state.
     pub finalized: Tip,
-    /// Which history they belong to. A cache that outlasts a snapshot must be keyed by this.
-    pub branch: Branch,
     pub(super) recent: Recent,
     /// The final blocks that the index lacks: skipped by a state sync, damaged, or dropped as too old.
     pub(super) gaps: Ranges,

@@ -7,7 +7,7 @@ use marrowgate_api::Level;
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_ledger::{Kind, Outcome, Repeat, State, Status};
-use marrowgate_replica::{Branch, Tip};
+use marrowgate_replica::Tip;
 use marrowgate_types::{
     Action, Address, Amount, Block, Body, Call, Conditions, Nonce, ProducerId, Round, Rules,
     Signature, Transaction, TxId, Units,
@@ -67,7 +67,6 @@ struct World {
     rounds: u64,
     sent: Vec<Transaction>,
     log: Arc<Log>,
-    branch: Branch,
     disk: MemDisk,
     indexer: Option<Indexer>,
 }
@@ -83,7 +82,6 @@ impl World {
             rounds: 0,
             sent: Vec::new(),
             log: Arc::new(Log(Mutex::new((BTreeMap::new(), 1)))),
-            branch: Branch::default(),
             disk: MemDisk::new(),
             indexer: None,
         };
@@ -201,9 +199,7 @@ impl World {
     }
 
     fn snapshot(&mut self) -> Option<Arc<Snapshot>> {
-        let open = || {
-            Indexer::open(Arc::new(self.disk.clone()), ChainId::ZERO, self.branch, self.log.clone())
-        };
+        let open = || Indexer::open(Arc::new(self.disk.clone()), ChainId::ZERO, self.log.clone());
         let indexer = self.indexer.get_or_insert_with(|| open().unwrap());
         let (confirmed, finalized) =
             (&self.chain.last().unwrap().0, &self.chain[self.last_final].0);
@@ -402,7 +398,7 @@ fn a_pinned_state_is_served_until_a_fork_undoes_its_block() {
         let (mut world, pins) = (World::new(0), PinnedStates::default());
         for _ in 2..=3 {
             world.busy_block();
-            pins.hold(world.branch, Level::Confirmed, &world.tip().state);
+            pins.hold(Level::Confirmed, &world.tip().state);
         }
         world.busy_block();
         let served = |world: &mut World| {
@@ -422,29 +418,6 @@ fn a_pinned_state_is_served_until_a_fork_undoes_its_block() {
 }
 
 #[test]
-fn nothing_of_a_lost_branch_is_served_after_a_jump_with_no_proof() {
-    let (mut world, pins) = (World::new(0), PinnedStates::default());
-    let pay = |world: &mut World, amount| {
-        let paid = world.sign(Nonce(1), Action::Transfer { to: FAUCET, amount: Amount(amount) });
-        world.block(std::slice::from_ref(&paid));
-        (0..1_100).for_each(|_| world.block(&[]));
-        world.last_final = world.chain.len() - 1;
-        paid.id()
-    };
-    let lost = pay(&mut world, 1);
-    pins.hold(world.branch, Level::Final, &world.chain[2].0.state);
-    assert!(matches!(world.snapshot().unwrap().find(lost), Ok(Found::Ended { .. })));
-
-    world.abandon_above(1);
-    let kept = pay(&mut world, 2);
-    (world.indexer, world.branch) = (None, Branch(Some(world.tip().block.hash)));
-    let snapshot = world.snapshot().unwrap();
-    assert!(matches!(snapshot.find(kept), Ok(Found::Ended { height: Height(2), .. })));
-    assert_eq!(snapshot.find(lost).unwrap(), Found::Nothing);
-    assert!(pins.find(&snapshot, Level::Final, Height(2)).unwrap().is_none());
-}
-
-#[test]
 fn damage_to_the_index_is_reported_and_cured_by_rebuilding() {
     let mut world = World::new(0);
     (0..1_100).for_each(|_| world.block(&[]));
@@ -453,8 +426,7 @@ fn damage_to_the_index_is_reported_and_cured_by_rebuilding() {
     world.indexer = None;
     let run = world.disk.list().unwrap().pop().unwrap();
     world.disk.spoil(&run, 24);
-    let open =
-        Indexer::open(Arc::new(world.disk.clone()), ChainId::ZERO, world.branch, world.log.clone());
+    let open = Indexer::open(Arc::new(world.disk.clone()), ChainId::ZERO, world.log.clone());
     assert!(open.is_err_and(|error| error.invalidates_receipts()));
     Index::discard(&world.disk).unwrap();
     let found = world.snapshot().unwrap().find(world.sent[0].id()).unwrap();
@@ -489,7 +461,7 @@ fn a_block_that_cannot_be_read_is_a_gap_until_it_is_mended() {
 fn a_pinned_state_outlasts_its_block_in_the_log() {
     let (mut world, pins) = (World::new(0), PinnedStates::default());
     world.busy_block();
-    pins.hold(world.branch, Level::Confirmed, &world.tip().state);
+    pins.hold(Level::Confirmed, &world.tip().state);
     for blocks in [20, 1_000] {
         (0..blocks).for_each(|_| world.block(&[]));
         world.last_final = world.chain.len() - 1;
@@ -504,13 +476,13 @@ fn a_pinned_state_outlasts_its_block_in_the_log() {
 async fn no_use_keeps_a_pinned_state_for_over_ten_minutes() {
     let (mut world, pins) = (World::new(0), PinnedStates::default());
     world.busy_block();
-    pins.hold(world.branch, Level::Confirmed, &world.tip().state);
+    pins.hold(Level::Confirmed, &world.tip().state);
     world.block(&[]);
     let snapshot = world.snapshot().unwrap();
     for seconds in (20..700).step_by(20) {
         tokio::time::advance(std::time::Duration::from_secs(20)).await;
         pins.drop_expired();
-        pins.renew(world.branch, Level::Confirmed, Height(2));
+        pins.renew(Level::Confirmed, Height(2));
         let found = pins.find(&snapshot, Level::Confirmed, Height(2)).unwrap();
         assert_eq!(found.is_some(), seconds < 600);
     }

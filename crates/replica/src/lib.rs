@@ -62,8 +62,7 @@ pub use marrowgate_archive::{
 };
 pub use marrowgate_consensus::{Hindrance, LAST_RESORT};
 pub use marrowgate_store::{
-    BlockLog, Branch, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary,
-    create_producer, trust,
+    BlockLog, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary, create_producer, trust,
 };
 pub use marrowgate_types::{Allowance, Peer};
 pub use pool::inbox::{Pool, has_unreadable_inbox};

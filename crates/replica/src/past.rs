@@ -8,7 +8,7 @@ use marrowgate_disk::Disk;
 use marrowgate_store::has_gone_back;
 use marrowgate_types::Rules;
 
-use crate::{Config, Halt};
+use crate::{Config, Halt, Tip};
 
 /// What a node knows of lost branches on its timeline.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,6 +27,16 @@ impl Past {
             return Ok(Self::Single);
         }
         Ok(if has_gone_back(disk)? { Self::GoneBack } else { Self::Unknown })
+    }
+
+    /// The same for the blocks up to a node's `own` last final one. A restart ends the doubt about those
+    /// only once the node has passed the base.
+    pub(crate) fn of_blocks(self, config: &Config, own: &Tip) -> Self {
+        let is_first = own.state.epoch().committee.timeline().is_first();
+        match self {
+            Self::Single if is_first && config.rules <= Rules::FIFTH => Self::Unknown,
+            past => past,
+        }
     }
 }
 

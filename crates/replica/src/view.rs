@@ -7,7 +7,7 @@ use marrowgate_consensus::Hindrance;
 use marrowgate_ledger::State;
 use marrowgate_types::{BlockRef, Certificate, Epoch, Height, ProducerId, Round, Timeline, Vote};
 
-use crate::{AsOf, Branch, Endpoint, LoggedBlock, Peer, StageTimes, WaitStage};
+use crate::{AsOf, Endpoint, LoggedBlock, Peer, StageTimes, WaitStage};
 
 /// A block with the state that it leads to.
 #[derive(Debug, Clone)]
@@ -63,11 +63,9 @@ pub struct View {
     pub finalized: Tip,
     /// The first block of the log's unbroken range, as of the last checkpoint.
     pub log_start: Height,
-    /// Which history those belong to. What was derived from the blocks of another is void.
-    pub branch: Branch,
     /// The timeline that it has joined.
     pub timeline: Timeline,
-    /// How many other timelines it has met since it started.
+    /// How many other timelines it has met in the last few minutes.
     pub other_timelines: usize,
     /// What its followers may show already. It passes a block on before it has run and saved it.
     pub passed_on: PassedOn,

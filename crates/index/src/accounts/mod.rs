@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 
 use marrowgate_disk::{Disk, DiskError, FsDisk};
 use marrowgate_ledger::Fault;
-use marrowgate_replica::{BlockStore, Branch, Lookup, Summary, View};
+use marrowgate_replica::{BlockStore, Lookup, Summary, View};
 use marrowgate_state::{StateError, Store};
 use marrowgate_types::{Genesis, Hash, Height};
 use tokio::sync::{Notify, watch};
@@ -64,7 +64,7 @@ impl From<StateError> for IndexError {
 /// The index by account, which publishes its [`Statements`] as it advances.
 pub struct AccountIndex {
     folder: Folder,
-    latest: watch::Sender<Option<(Branch, Arc<Statements>)>>,
+    latest: watch::Sender<Option<Arc<Statements>>>,
     wanted: Notify,
     /// Whether a read has met damage in it.
     is_damaged: AtomicBool,
@@ -104,19 +104,17 @@ impl AccountIndex {
         Folder(folder).set_aside()
     }
 
-    /// The index once it has reached `height` on `branch`, or how far it is when `patience` has passed.
+    /// The index once it has reached `height`, or how far it is when `patience` has passed.
     pub async fn reaching(
         &self,
-        branch: Branch,
         height: Height,
         patience: Duration,
     ) -> Result<Arc<Statements>, Height> {
         self.wanted.notify_one();
         let mut latest = self.latest.subscribe();
-        let reached = latest
-            .wait_for(|it| it.as_ref().is_some_and(|it| it.0 == branch && it.1.height >= height));
+        let reached = latest.wait_for(|it| it.as_ref().is_some_and(|it| it.height >= height));
         let _ = tokio::time::timeout(patience, reached).await;
-        match self.latest.borrow().clone().filter(|it| it.0 == branch).map(|it| it.1) {
+        match self.latest.borrow().clone() {
             Some(statements) if statements.height >= height => Ok(statements),
             behind => Err(behind.map_or(Height::ZERO, |it| it.height)),
         }
@@ -152,11 +150,11 @@ impl AccountIndex {
         }
     }
 
-    /// Ends without an error if the node has left its branch, or the index has been deleted for a better one.
+    /// Ends without an error if the index has been deleted for a better one.
     async fn index(&self, genesis: &Genesis, reader: &BlockReader) -> Result<(), IndexError> {
         let (folder, genesis, mut views) =
             (self.folder.clone(), genesis.clone(), reader.views.clone());
-        let (disk, branch) = (folder.disk("")?, views.borrow().branch);
+        let disk = folder.disk("")?;
         await_room(&disk, NAME).await;
         folder.note_if_new()?;
         self.migrate(genesis.clone(), reader, &disk).await?;
@@ -166,9 +164,6 @@ impl AccountIndex {
         loop {
             await_room(&disk, NAME).await;
             let (view, blocks) = (views.borrow_and_update().clone(), reader.store.clone());
-            if view.branch != branch {
-                return Ok(self.folder.refuse_old_cursors()?);
-            }
             let last = view.finalized.clone();
             drop(view);
             let is_flawed =
@@ -192,7 +187,7 @@ impl AccountIndex {
             if moved {
                 let statements =
                     replayer.statements().map(|it| Statements { takes_old_cursors, ..it });
-                self.latest.send_replace(statements.map(|it| (branch, Arc::new(it))));
+                self.latest.send_replace(statements.map(Arc::new));
             }
             let is_whole = !is_flawed && replayer.tip.height == target && views.borrow().ready;
             if is_whole && !std::mem::replace(&mut has_caught_up, true) {

@@ -62,7 +62,7 @@ impl Gauges {
             ("tree_depth", "Links from a producer to this follower, or 0", view.depth as u64),
             (
                 "other_timelines",
-                "Other timelines of this chain that peers have been on",
+                "Other timelines of this chain that peers were on in the last 5 minutes",
                 view.other_timelines as u64,
             ),
             ("double_voters", "Producers seen to vote twice", view.double_votes.len() as u64),

@@ -121,7 +121,7 @@ pub enum NodeError {
     #[error("`backup.to` in the settings does not work: {0}")]
     Backup(crate::BackupError),
     #[error(transparent)]
-    Restart(#[from] crate::restart::CannotRestart),
+    Restart(#[from] Box<crate::restart::CannotRestart>),
     #[error("only a node of a devnet can be told to crash")]
     NotADevnet,
     #[error("the HTTP API has failed")]

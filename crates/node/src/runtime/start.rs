@@ -20,7 +20,7 @@ pub(super) fn open(
     options: &Options,
 ) -> Result<(Config, Settings, Replica), NodeError> {
     if options.trust_disk {
-        restart_alone(home, &options.marks)?;
+        restart_alone(home, &options.marks).map_err(Box::new)?;
     }
     let (config, settings) = configure(home, options)?;
     let replica = Replica::open(config.clone(), home.open_disk()?, clocks());

@@ -31,6 +31,8 @@ pub(crate) struct Around<'a> {
     pub(crate) knows_its_inbox: bool,
     /// Whether this is a producer that may have forgotten blocks that it helped to confirm.
     pub(crate) has_old_disk: bool,
+    /// The block that its timeline goes on from, which may have no certificate that a peer would show.
+    pub(crate) base: Option<BlockRef>,
 }
 
 impl Around<'_> {
@@ -121,6 +123,7 @@ impl Readiness {
         self.goal
             .is_some_and(|it| reached(confirmed, it.confirmed) && reached(finalized, it.finalized))
             && behind <= blocks_in(around.params, 500, 1)
+            && reached(confirmed, around.base)
             && around.knows_its_inbox
             && !around.has_old_disk
     }

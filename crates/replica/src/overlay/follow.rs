@@ -262,9 +262,9 @@ impl Follower {
     fn leave(&mut self, around: &mut Around<'_>, peer: Peer) {
         let Some(link) = around.peers.links.get_mut(&peer) else { return };
         link.gets = Place::None;
-        // Either end may have handovers or blocks for the other, even in a halt.
+        // A peer that is ahead may have handovers to show, even in a halt.
         let is_ahead = link.status.path.is_empty() && link.status.confirmed > around.known;
-        if link.gives == Place::None && !link.status.seeks_chain && !is_ahead {
+        if link.gives == Place::None && !is_ahead {
             around.disconnect(peer, "it has no place to give that this node needs");
         } else {
             around.io.send(vec![peer], &Message::Join(Place::None));

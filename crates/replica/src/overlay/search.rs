@@ -120,7 +120,7 @@ impl Leads {
     }
 
     /// The seeds that it has no link to. A few remembered producers count too, since all the others may be down.
-    pub(super) fn unlinked_seeds(&self, around: &mut Around<'_>) -> BTreeSet<Endpoint> {
+    fn unlinked_seeds(&self, around: &mut Around<'_>) -> BTreeSet<Endpoint> {
         let remembered = around.config.remembered.sample(around.random, MORE_SEEDS);
         let seeds = around.config.seeds.iter().chain(&self.more_seeds).chain(remembered);
         let linked = around.peers.endpoints(|_, _| true);

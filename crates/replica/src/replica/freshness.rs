@@ -65,6 +65,7 @@ impl Replica {
             chain: &self.chain,
             is_fetching_state: self.syncer.is_fetching_state(),
             knows_its_inbox: self.mempool.knows_its_inbox(),
+            base: self.port.committees.restart().map(|it| it.base),
             has_old_disk: self.has_old_disk(),
         }
     }

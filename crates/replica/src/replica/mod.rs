@@ -131,10 +131,10 @@ impl Replica {
             succession,
             past,
             uses_followers: false,
-            met: timelines::Met { lately: Vec::new(), rivals: load_met(&*disk)? },
+            met: timelines::Met::new(load_met(&*disk)?),
             conflict: None,
             damage: None,
-            syncer: Syncer::open(&*disk, &chain, lost)?,
+            syncer: Syncer::new(&chain, lost),
             health,
             verifier: Verifier {
                 epochs,

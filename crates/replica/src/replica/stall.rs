@@ -1,7 +1,7 @@
 //! How a producer gets blocks that only followers hold, as after most producers were restored.
 //!
 //! A producer whose committee makes no blocks *seeks the chain*, and says so in its status. A follower that
-//! is linked to it then keeps that link and shows its last certificates, and the producer fetches from it
+//! has later blocks then keeps its link and shows its last certificates, and the producer fetches from it
 //! as from any peer. Producers dial no followers, but in a halt every follower keeps dialling its seeds.
 
 use std::sync::Arc;
@@ -37,10 +37,13 @@ impl Replica {
     pub(super) fn help_producer(&mut self, to: Peer) {
         let is_due = to.producer().is_some() && !self.role.is_producer();
         let Some(link) = self.peers.links.get_mut(&to).filter(|_| is_due) else { return };
-        let seeks_chain = link.status.seeks_chain;
-        link.gives = if seeks_chain { Place::Spare } else { Place::None };
+        // One that is mending may have chunks of a later state than it can use.
+        let has_more =
+            link.status.confirmed < self.chain.confirmed().block.height || self.syncer.is_mending();
+        let is_needed = link.status.seeks_chain && has_more;
+        link.gives = if is_needed { Place::Spare } else { Place::None };
         let own = [self.chain.finalized(), self.chain.confirmed()].map(|it| it.certificate.clone());
-        for certificate in own.into_iter().flatten().filter(|_| seeks_chain) {
+        for certificate in own.into_iter().flatten().filter(|_| is_needed) {
             self.port.io().send(vec![to], &Message::Certified { certificate, block: None });
         }
     }

@@ -16,7 +16,7 @@ impl Replica {
     ) -> T {
         let mut around = Around {
             seeks_chain: self.seeks_chain(),
-            has_gone_back: self.role.is_producer() && self.past == crate::past::Past::GoneBack,
+            past: self.past.of_blocks(&self.config, self.chain.finalized()),
             fan_out: self.fan_out(),
             io: self.port.io(),
             config: &self.config,

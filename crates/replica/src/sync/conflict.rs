@@ -11,13 +11,13 @@ use std::sync::Arc;
 use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Phase};
 
 use super::{Around, Syncer};
-use crate::past::GONE_BACK;
+use crate::past::{GONE_BACK, Past};
 use crate::sync::Target;
 use crate::{Halt, Header, JobKind, Peer, Request};
 
 /// The most earlier blocks that are looked up at once.
 const MAX_LOOKUPS: usize = 256;
-/// A node that refuses the states which it is offered says so this often.
+/// A node that refuses the states which it is offered says so after this long, and again as often.
 const REMINDER_GAP_MS: u64 = 20_000;
 
 #[derive(Default)]
@@ -89,6 +89,9 @@ impl Syncer {
     /// Aims at a state that `peer` offers, unless a peer says that its chain does not go on from this node's
     /// last final block, and this one does not say that it does. `base` is its block at that height. A word
     /// is enough to wait, but only a proof stops the node.
+    ///
+    /// Where its blocks may be of a [lost branch](crate::past), somebody must show that they are not. Only a
+    /// producer does without that in the end, since a majority may need it.
     pub(super) fn vet_offer(
         &mut self,
         around: &mut Around<'_>,
@@ -103,27 +106,30 @@ impl Syncer {
             self.ask(around, peer, Request::Confirmed { from: height.next() });
         }
         let is_disputed = self.conflict.disputed == Some(hash);
-        if is_shown || !is_disputed && !around.has_gone_back {
+        if is_shown || !is_disputed && around.past == Past::Single {
             self.conflict.reminder_ms = None;
             return self.aim_at(around, target);
         }
-        self.consult_history(around, target);
+        self.consult_history(around, target.clone());
         let now_ms = around.io.uptime_ms;
         if now_ms < *self.conflict.reminder_ms.get_or_insert(now_ms + REMINDER_GAP_MS) {
             return;
         }
         self.conflict.reminder_ms = None;
-        match is_disputed {
-            true => tracing::error!(
-                "this node stays at final block {height} ({hash}), since a peer says that its chain \
-                 does not go on from it, and none shows that it does. If the producers were restored \
-                 from copies, move this node's data folder aside and restart it: it then follows them"
-            ),
-            false => tracing::error!(
-                "this producer stays at final block {height} ({hash}): {GONE_BACK}. If the other \
-                 producers are making blocks, move this node's data folder aside and restart it"
-            ),
-        }
+        let reason = match around.past {
+            _ if is_disputed => {
+                "a peer says that its chain does not go on from it, and none shows that it does"
+            }
+            Past::GoneBack => GONE_BACK,
+            _ if around.io.is_producer() => return self.aim_at(around, target),
+            _ => {
+                "nobody shows that the chain goes on from it, and an earlier release may have lost it"
+            }
+        };
+        tracing::error!(
+            "this node stays at final block {height} ({hash}), since {reason}. If the other nodes are \
+             making blocks, move this node's data folder aside and restart it: it then follows them"
+        );
     }
 
     /// Looks for the child of this node's last final block in the sealed history, which settles the matter.

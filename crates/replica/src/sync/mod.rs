@@ -39,15 +39,15 @@ use self::target::Target;
 use crate::chain::Chain;
 use crate::chain::batches::Batches;
 use crate::io::Io;
+use crate::past::Past;
 use crate::peers::Peers;
-use crate::{Action, Activity, Branch, Config, Counters, Halt, Job, JobKind, Peer};
+use crate::{Action, Activity, Config, Counters, Halt, Job, JobKind, Peer};
 
 pub(crate) struct Syncer {
     fetcher: fetch::Fetcher,
     progress: jump::Progress,
     conflict: conflict::Conflict,
     service: serve::Service,
-    branch: Branch,
     /// The checkpoint that is being mended.
     mended: Option<Checkpoint>,
 }
@@ -67,8 +67,8 @@ pub(crate) struct Around<'a> {
     pub(crate) ready: bool,
     /// Whether it is a producer that looks for later blocks among the followers.
     pub(crate) seeks_chain: bool,
-    /// Whether it is a producer that has [lost a branch](crate::past).
-    pub(crate) has_gone_back: bool,
+    /// Whether its last final block, or a peer's, may be of a lost branch.
+    pub(crate) past: Past,
     /// How many followers it feeds at most.
     pub(crate) fan_out: usize,
     /// The reasons to stop that have been found.
@@ -96,20 +96,11 @@ impl Around<'_> {
 }
 
 impl Syncer {
-    pub(crate) fn open(
-        disk: &dyn Disk,
-        chain: &Chain,
-        lost: Option<Checkpoint>,
-    ) -> Result<Self, Halt> {
+    pub(crate) fn new(chain: &Chain, lost: Option<Checkpoint>) -> Self {
         let (fetcher, progress, conflict, service) = Default::default();
-        let branch = Branch::load(disk)?;
-        let mut syncer = Self { fetcher, progress, conflict, service, branch, mended: None };
+        let mut syncer = Self { fetcher, progress, conflict, service, mended: None };
         lost.into_iter().for_each(|lost| syncer.begin_mending(chain, lost));
-        Ok(syncer)
-    }
-
-    pub(crate) fn branch(&self) -> Branch {
-        self.branch
+        syncer
     }
 
     pub(crate) fn is_fetching_state(&self) -> bool {

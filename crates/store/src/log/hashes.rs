@@ -9,7 +9,6 @@ use marrowgate_disk::{Format, RecordReader, RecordWriter, Scanned};
 use marrowgate_types::{BlockHash, Height, encode};
 use parking_lot::Mutex;
 
-use super::LogError;
 use crate::segments::Numbered;
 
 const FORMAT: Format = Format { magic: *b"MGBH", version: 1 };
@@ -50,10 +49,5 @@ impl Hashes {
         };
         RecordReader::find(&*files.disk, &name, FORMAT).ok()??.scan_framed(search).ok()?;
         found.map(|(_, hash)| hash)
-    }
-
-    pub(super) fn set_aside(&self) -> Result<(), LogError> {
-        let files = self.0.lock();
-        files.list()?.into_iter().try_for_each(|number| files.set_aside(number))
     }
 }

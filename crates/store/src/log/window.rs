@@ -8,7 +8,6 @@ use std::ops::RangeInclusive;
 
 use marrowgate_types::{BlockHash, Height};
 
-use super::index::Index;
 use super::listing::{Listing, Mark};
 use super::{BlockLog, Entry, LogError};
 
@@ -155,18 +154,6 @@ impl BlockLog {
     /// Saves the hashes of final blocks that never pass through the log.
     pub fn keep_hashes_of(&self, blocks: impl Iterator<Item = (Height, BlockHash)>) {
         self.0.hashes.keep(blocks);
-    }
-
-    /// Puts every block so far out of use, and deletes none.
-    pub fn set_aside(&self) -> Result<(), LogError> {
-        self.roll()?;
-        let mut files = self.0.files.lock();
-        *self.0.index.write() = Index::default();
-        self.0.hashes.set_aside()?;
-        std::mem::take(&mut *files).into_keys().rev().try_for_each(|segment| {
-            self.0.segments.files.set_aside(segment)?;
-            self.0.listings.remove(segment)
-        })
     }
 }
 
