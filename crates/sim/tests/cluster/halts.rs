@@ -212,7 +212,7 @@ fn a_follower_that_starts_alone_shows_its_disk_on_its_operators_word() {
     let mut net = Net::new(4, 1);
     net.run_slots(10);
     (0..5).for_each(|at| net.kill(at));
-    net.nodes[4].config.trust_disk = true;
+    net.nodes[4].config.serves_stale = true;
     net.start(4);
     net.until("it is readable", 10_000, |net| net.view(4).is_readable());
 }
