@@ -130,20 +130,17 @@ fn rejoin(lost: &str) -> (Net, Height) {
 fn any_one_peer_can_show_that_the_chain_goes_on_from_a_block_that_it_has_deleted() {
     let (net, _) = rejoin("nothing");
     assert_eq!(net.files(5, "aside-"), [""; 0]);
-    assert_eq!(net.view(5).branch.0, None);
 }
 
 #[test]
-fn where_nobody_can_show_that_a_node_jumps_and_sets_aside_what_no_peer_shares() {
+fn where_nobody_can_show_that_a_node_fetches_a_state_and_keeps_its_blocks() {
     let (mut net, last) = rejoin("hashes-");
-    assert!(!net.files(5, "aside-blocks-").is_empty());
-    assert!(!net.replica(5).block_store().holds(last));
-    assert!(!net.files(5, "piece-000000000").is_empty(), "it has the same table as its peers");
-    let branch = net.view(5).branch;
+    assert_eq!(net.files(5, "aside-"), [""; 0]);
+    assert!(net.replica(5).block_log().hash(last).is_some());
+    assert!(!net.files(5, "piece-000000000").is_empty());
     net.tamper = None;
     net.crash(5);
     (2..6).for_each(|node| net.start(node));
-    assert!(branch.0.is_some() && net.view(5).branch == branch, "its indexes must be made again");
     net.pay(0, ALICE, 1);
     net.until_paid(ALICE, 1);
     net.until("it has its share", 600_000, |net| net.view(5).history.lacking_segments == 0);
