@@ -18,4 +18,4 @@ So a node passes over a final block that fails its check, if it knows of no fina
 
 **Cost.** A follower checks one more certificate for each link to a producer.
 
-**Test.** [`recovery/idle_newcomer_stops_restored_producers`](../../tests/regression/cases/recovery/idle_newcomer_stops_restored_producers.py).
+**Test.** [`recovery/jumped_newcomer_stops_restored_producers`](../../tests/regression/cases/recovery/jumped_newcomer_stops_restored_producers.py).

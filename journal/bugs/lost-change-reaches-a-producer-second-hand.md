@@ -10,4 +10,4 @@
 
 **Cost.** A producer that has slept through the replacement of all its colleagues learns of them from a follower only once that has caught up.
 
-**Test.** [`recovery/lost_change_reaches_a_producer_second_hand`](../../tests/regression/cases/recovery/lost_change_reaches_a_producer_second_hand.py).
+**Test.** [`recovery/follower_unseats_a_rebuilt_producer`](../../tests/regression/cases/recovery/follower_unseats_a_rebuilt_producer.py).

@@ -8,7 +8,7 @@
 
 **Fix.** A producer also ignores one while its committee is making blocks, since that committee tells it of every real change.
 
-**Test.** The case `recovery/new_disk_forgets_going_back`. It is a race, which showed the bug in 4 of 5 runs before the fix.
+**Test.** The case `recovery/follower_unseats_a_rebuilt_producer`. It is a race, which showed the bug in 4 of 5 runs before the fix.
 
 **Left.** Such a producer still believes the follower while it is recovering, or while its chain stands still, as at a restart of all.
 Never believing followers would strand a producer that has slept through the replacement of all the others.

@@ -8,6 +8,6 @@
 
 **Fix.** With `--trust-disk` every node checks its backup, but for a producer whose disk is sound. The guards of a start are now together in `runtime/start.rs`.
 
-**Test.** The case `backup/newcomer_ignores_its_backup`, which fails on 0.4.0.
+**Test.** The case `recovery/newcomer_ignores_its_own_backup`, which fails on 0.4.0.
 
 **Cost.** A follower with `backup.to` and `--trust-disk` now needs its backup to be readable.

@@ -4,7 +4,7 @@
 
 **How it showed.** A producer that joined a restored chain on an empty disk gives up its final blocks for the lost branch.
 
-As in recovery/restored_producers_jump_to_a_lost_branch, but the fourth producer comes later, and recovers with
+As in recovery/restored_leaver_jumps_to_a_lost_branch, but the fourth producer comes later, and recovers with
 no --trust-disk, so nothing says that its chain has gone back. While two others restart, it believes the lost
 newcomer, which is in nobody's seeds, and jumps to its state. With --control the newcomer stays off.
 

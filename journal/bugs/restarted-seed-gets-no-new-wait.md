@@ -15,4 +15,4 @@ With --control its first start is left out, so that it starts at the same late m
 
 **Fix.** The wait counts from the youngest link to a producer.
 
-**Test.** [`recovery/restarted_seed_gets_no_new_wait`](../../tests/regression/cases/recovery/restarted_seed_gets_no_new_wait.py).
+**Test.** [`recovery/staggered_restore_misses_a_follower`](../../tests/regression/cases/recovery/staggered_restore_misses_a_follower.py).

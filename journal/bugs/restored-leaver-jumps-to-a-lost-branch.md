@@ -4,7 +4,7 @@
 
 **How it showed.** A restored producer still gives up its final blocks for a lost branch, if that branch had removed it.
 
-As in recovery/restored_producers_jump_to_a_lost_branch with --seed, but the newcomer has replaced the first
+As in recovery/restored_leaver_jumps_to_a_lost_branch with --seed, but the newcomer has replaced the first
 producer. That one believes both changes, and so becomes a follower, to which the rule against a jump without
 proof does not apply. It sets its final blocks aside, and takes the lost branch's state. With --control the
 lost branch has removed nobody.

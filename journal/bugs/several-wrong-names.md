@@ -11,4 +11,4 @@ The signer's home is the same in both stories. That is why `sign` demands the ha
 
 **Checked** by an independent, model-run reading. The argument holds once the pledge is signed. But `sign` could first demand a majority's revocable intents, so this is a fix that was declined, and not an impossible one.
 
-**Test.** [`recovery/several_wrong_names`](../../tests/regression/cases/recovery/several_wrong_names.py).
+**Test.** [`recovery/rival_pledges_end_the_chain`](../../tests/regression/cases/recovery/rival_pledges_end_the_chain.py).

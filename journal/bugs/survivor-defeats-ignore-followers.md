@@ -11,4 +11,4 @@ advise, but the chain stays down. With --control the follower stops before it ha
 
 **Fix.** Consensus hears of a follower's certificate only once the block is held. See [offers](../offers.md).
 
-**Test.** [`recovery/survivor_defeats_ignore_followers`](../../tests/regression/cases/recovery/survivor_defeats_ignore_followers.py).
+**Test.** [`recovery/survivor_keeps_a_given_up_change`](../../tests/regression/cases/recovery/survivor_keeps_a_given_up_change.py).

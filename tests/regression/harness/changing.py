@@ -6,6 +6,7 @@ from typing import Any
 
 from harness.case import wait_for
 from harness.operators import Operators
+from harness.runbook import assemble, card, join
 
 
 class Changing(Operators):
@@ -27,19 +28,12 @@ class Changing(Operators):
         wait_for(lambda: self.chain(via).get("epoch", 0) > before["epoch"], 60, "the change")
         return True
 
-    def restart_without(self, stayers: list[int], *gone: int) -> str:
-        """Steps 2 to 5 of an emergency restart, but for starting the nodes. Gives its hash."""
-        without = ["--without", *(f"node{i}" for i in gone)]
-        hash = str(self.json("chain", "restart", "plan", "--home", self.home(stayers[0]), *without)["hash"])
-        pledges = [self.dir / f"{hash[:8]}-{i}.pledge" for i in stayers]
-        for i, file in zip(stayers, pledges, strict=True):
-            file.unlink(missing_ok=True)
-            self.json(
-                "chain", "restart", "sign", "--home", self.home(i), *without, "--hash", hash, "--out", file
-            )
+    def restart_without(self, stayers: list[int], *gone: int) -> Any:
+        """A lossless restart by stopped producers, but for starting them."""
+        made = assemble(self, [card(self, i) for i in stayers], without=gone)
         for i in stayers:
-            self.json("chain", "restart", "accept", "--home", self.home(i), "--hash", hash, *pledges)
-        return hash
+            join(self, i, made["hash"])
+        return made
 
     def lose_power_in_a_change(self, blocks_later: bool) -> None:
         """Changes the price, and kills every producer once that is final, or once the epoch has a block."""

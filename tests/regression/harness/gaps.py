@@ -1,9 +1,10 @@
-"""A chain that has lost old blocks in the way that docs/tasks/backups.md, section 5, describes."""
+"""A chain that has lost old blocks in the way that docs/tasks/backups.md describes."""
 
 import shutil
 
 from harness.case import wait_for
 from harness.changing import Changing
+from harness.runbook import restart
 
 
 def lose_three_disks(keeps_pieces: bool) -> Changing:
@@ -15,7 +16,6 @@ def lose_three_disks(keeps_pieces: bool) -> Changing:
         shutil.rmtree(net.home(i) / "data")
     for file in [] if keeps_pieces else net.files(0, "piece-*"):
         file.unlink()
-    for i in range(4):
-        net.start(i, trust_disk=i > 0)
+    restart(net, range(4))
     wait_for(lambda: all(net.metrics(i).get("voting") for i in range(4)))
     return net

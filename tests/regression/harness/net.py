@@ -41,6 +41,9 @@ class Net:
         self.producers, self.count = producers, producers + followers
         self.port, self.key = free_ports(2 * self.count + 12), self.dir / "key.json"
         self.nodes: dict[int, subprocess.Popen[Any]] = {}
+        # What each node was last started with, and the folders of marks that are not the usual one.
+        self.wrappers: dict[int, tuple[object, ...]] = {}
+        self.marks: dict[int, object] = {}
         self.make_homes([f"--block-time={block_time}", *(f"--set={it}" for it in sets)], settings)
         if "REGRESSION_REPLACED" in os.environ and binary == BINARY:
             replace_genesis(self)
@@ -76,8 +79,14 @@ class Net:
 
     def start(self, i: int, *wrapper: object, trust_disk: bool = False, home: Path | None = None) -> None:
         words = ["node", "--home", home or self.home(i), *["--trust-disk"] * trust_disk, *self.options]
+        words += ["--marks", self.marks[i]] if i in self.marks else []
+        self.wrappers[i] = wrapper
         with open(self.dir / f"node{i}.log", "w") as log:
             self.nodes[i] = spawn(*wrapper, self.binary, *words, stderr=log)
+
+    def stopped(self, i: int) -> list[object]:
+        """The options by which a step of a restart names a node."""
+        return ["--home", self.home(i), *(["--marks", self.marks[i]] if i in self.marks else [])]
 
     def up(self) -> None:
         for i in range(self.count):
@@ -132,6 +141,10 @@ class Net:
 
     def alive(self, i: int) -> bool:
         return self.nodes[i].poll() is None
+
+    def runs(self, i: int) -> bool:
+        """The same for a node that may never have been started."""
+        return i in self.nodes and self.alive(i)
 
     def ready(self, i: int, seconds: float = 30) -> str:
         """Waits for "ready", and otherwise says what the node is."""

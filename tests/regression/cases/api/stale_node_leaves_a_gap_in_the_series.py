@@ -12,6 +12,7 @@ import signal
 from harness.case import CONTROL, WORK, spawn, verdict, wait_for
 from harness.operating import lose_disks
 from harness.operators import Operators
+from harness.runbook import restart
 from harness.signing import COIN
 
 net = Operators(2)
@@ -21,7 +22,7 @@ net.json("transfer", payee, 10)
 lose_disks(net)
 for i in 0, 1:
     net.restore(i, WORK / "backup")
-    net.start(i, trust_disk=True)
+restart(net, (0, 1))
 assert net.ready(0, 60) == "ready" and net.reach(net.height() + 2) and net.balance(payee) == 1
 if not CONTROL:
     net.signal(signal.SIGSTOP, 1)

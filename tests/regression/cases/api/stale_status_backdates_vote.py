@@ -27,7 +27,8 @@ time.sleep(12)
 held = net.run(*ballot(treasury, "vote", "agm", "yes", "--timeout", "3s"), key=key, api=link.api_that_cuts())
 assert "is unknown" in held.stderr, "the follower must hold the vote"
 # Only so does a follower with no link show what its disk has.
-net.start(2, trust_disk=True)
+net.options = ["--serve-stale"]
+net.start(2)
 wait_for(lambda: net.get("/v1/status", 2).get("confirmed"))
 say("the nodes are", net.states())
 api = balancer(f"127.0.0.1:{net.port + 2 * i}" for i in ([0] if CONTROL else [0, 2]))

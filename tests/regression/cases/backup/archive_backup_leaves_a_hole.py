@@ -17,6 +17,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.load import bulk
 from harness.operators import Operators
+from harness.runbook import gather, restart
 
 net = Operators(4, 1, "150ms", settings=["chain.archive=true", "chain.keep_blocks=64"], start=False)
 # Any checkpoint that the amount of data brings about will do. This setting only makes it take less.
@@ -34,14 +35,11 @@ for i in range(5):
     shutil.rmtree(net.home(i) / "data")
 shutil.copytree(WORK / "backup", net.home(3 if CONTROL else 4) / "data")
 net.start(4)
-for i in range(4):
-    net.start(i, trust_disk=True)
-if not until(lambda: net.get("/v1/status").get("ready"), 30):
-    say("they wait, since a jump would skip blocks", net.log(0, 3))
+if not gather(net, range(5), 30):
     assert any("`restore`" in net.whole_log(i) for i in range(4)), "no producer says how to go on"
     net.stop(0)
     net.restore(0, WORK / "backup")
-    net.start(0, trust_disk=True)
+restart(net, range(4), followers=[4])
 wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(4)), 90)
 until(lambda: all(net.metrics(i).get("lacking_segments") == 0 for i in range(4)), 90)
 say(net.states(), "lacking:", [net.metrics(i).get("lacking_segments") for i in range(5)], net.log(0))

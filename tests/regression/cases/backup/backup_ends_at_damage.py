@@ -16,6 +16,7 @@ import sys
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import restart
 
 net, payee = Operators(4, block_time="400ms"), someone("payee")
 assert net.reach(80)
@@ -35,8 +36,7 @@ net.kill(0, 1, 2, 3)
 for i in range(4):
     shutil.rmtree(net.home(i) / "data")
 shutil.copytree(WORK / "backup", net.home(0) / "data")
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 assert net.ready(0, 60) == "ready"
 say("after the restore the payee has", net.get(f"/v1/accounts/{payee}").get("balance"))
 verdict(

@@ -13,6 +13,7 @@ import shutil
 from harness.case import CONTROL, say, verdict
 from harness.load import Load
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, block_time="100ms")
 load = Load(net, rate=100)
@@ -31,8 +32,7 @@ net.kill(0, 1, 2, 3)
 for i in range(4):
     shutil.rmtree(net.home(i) / "data")
 shutil.copytree(net.dir / "backup", net.home(0) / "data")
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 say("the chain goes on:", net.reach(260, seconds=40), "| producer 0 has its share:", net.whole(0, 20))
 lost = next((height for height in range(1, 130) if net.block(height)[0] != 200), None)
 say(net.states(), lost and [net.block(lost, i) for i in (0, 1)], net.log(0, 3), net.log(1, 2))

@@ -18,6 +18,7 @@ from harness.case import CONTROL, WORK, say, verdict, wait_for
 from harness.faults import as_group, nft
 from harness.loopback import http
 from harness.operators import Operators
+from harness.runbook import restart
 
 net, payee = Operators(4, 1, "100ms"), someone("payee")
 i = 3 if "--wiped" in sys.argv else 4
@@ -46,8 +47,7 @@ net.kill(*range(net.count))
 for n in range(net.count):
     shutil.rmtree(net.home(n) / "data")
 shutil.copytree(WORK / "backup", net.home(0) / "data")
-for n in range(net.producers):
-    net.start(n, trust_disk=True)
+restart(net, range(net.producers))
 assert net.ready(0, 90) == "ready"
 time.sleep(1)
 say("restored from that backup, the payee has", balance := net.balance(payee))

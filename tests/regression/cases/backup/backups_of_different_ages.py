@@ -15,11 +15,11 @@ chain never goes on.
 """
 
 import shutil
-import time
 
 from harness.case import CONTROL, say, verdict
 from harness.load import Load
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, block_time="100ms", settings=[] if CONTROL else ["chain.keep_blocks=100"])
 load = Load(net, rate=50)
@@ -39,21 +39,9 @@ net.stop()
 for i in range(4):
     shutil.rmtree(net.home(i) / "data")
     shutil.copytree(net.dir / f"backup{i}", net.home(i) / "data")
-    net.start(i)
-time.sleep(8)
-net.stop()
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 goes_on = net.reach(newest + 30, seconds=60)
 say(net.states(), net.log(0, 3), net.log(1, 3))
-if not goes_on:
-    say("doing what the log says: producers 1 to 3 start with no data, and --trust-disk")
-    net.stop(1, 2, 3)
-    for i in (1, 2, 3):
-        (net.home(i) / "data").rename(net.home(i) / "aside")
-        net.start(i, trust_disk=True)
-    net.reach(newest + 30, seconds=40)
-    say(net.states())
 missing = [height for height in (150, 200) if net.block(height)[0] != 200]
 say("final blocks that producer 0 cannot give, of 150 and 200:", missing)
 verdict(

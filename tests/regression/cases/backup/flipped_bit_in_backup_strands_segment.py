@@ -13,6 +13,7 @@ import struct
 from harness.addresses import someone
 from harness.case import BINARY, CONTROL, WORK, first_release, say, until, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, 0, "100ms", binary=first_release())
 paid = net.json("transfer", someone("payee"), 5)
@@ -34,8 +35,7 @@ assert net.run("backup", "--home", net.home(0), WORK / "backup").returncode == 0
 for i in range(4):
     shutil.rmtree(net.home(i) / "data")
 shutil.copytree(WORK / "backup", net.home(0) / "data")
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(4)), 90)
 until(lambda: net.block(1, 1)[0] == 200, 60)
 say("lacking:", [net.metrics(i).get("lacking_segments") for i in range(4)], net.log(1))

@@ -13,6 +13,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, say, until, verdict
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, 1, "100ms", settings=["chain.archive=true"])
 net.json("transfer", payee := someone("payee"), 5)
@@ -23,8 +24,7 @@ for i in range(5):
     shutil.rmtree(net.home(i) / "data")
 shutil.copytree(net.dir / "backup", net.home(0 if CONTROL else 4) / "data")
 net.start(4)
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4), followers=[4])
 assert net.reach(130) and until(lambda: net.ready(0) == "ready", 30)
 time.sleep(3)
 say(net.states(), "| the payee has", balance := net.balance(payee), net.log(0, 3), net.log(4))

@@ -16,6 +16,7 @@ from pathlib import Path
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import restart
 
 FOLLOWER, IS_PRODUCERS = 4, "--producers" in sys.argv and not CONTROL
 net = Operators(4, 1, "50ms", settings=["chain.keep_blocks=64"])
@@ -49,8 +50,7 @@ before = wholes()
 net.start(FOLLOWER)
 wait_for(lambda: "not ready" in net.whole_log(FOLLOWER))
 say(f"of the backup's {before} wholes the follower has {wholes()} left", net.log(FOLLOWER, 5))
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4), followers=[4])
 wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(5)), 90)
 until(lambda: all(net.metrics(i).get("lacking_segments") == 0 for i in range(4)), 60)
 say("lacking:", [net.metrics(i).get("lacking_segments") for i in range(5)])

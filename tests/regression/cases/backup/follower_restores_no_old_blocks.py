@@ -13,6 +13,7 @@ import time
 
 from harness.case import CONTROL, say, until, verdict
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, 1, "50ms", settings=["chain.keep_blocks=16"])
 assert net.reach(400, 4)
@@ -25,8 +26,7 @@ shutil.copytree(net.dir / "backup", net.home(0 if CONTROL else 4) / "data")
 if partial:
     net.restore(0, "--partial", net.dir / "backup")
 net.start(4)
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4), followers=[4])
 assert net.reach(450) and net.ready(1, 120) == "ready"
 is_given = until(lambda: net.block(1, 1)[0] == 200, 30)
 if "--restart" not in sys.argv:

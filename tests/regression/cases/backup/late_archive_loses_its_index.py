@@ -12,6 +12,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.loopback import http
 from harness.net import Net
+from harness.runbook import follow
 
 net = Net(1, 1, block_time="30ms", settings=["chain.archive=true", "chain.keep_blocks=16"])
 history = f"{net.api(1)}/v1/accounts/{someone('ann')}/history"
@@ -38,11 +39,11 @@ for i in 0, 1:
     net.restore(i, WORK / "backup")
 net.start(0, trust_disk=True)
 if CONTROL:
-    net.start(1)
+    follow(net, 1)
 assert net.ready(0, 60) == "ready"
 assert net.reach(net.json("transfer", someone("ann"), 7)["height"] + 200)
 if not CONTROL:
-    net.start(1)
+    follow(net, 1)
 assert net.ready(1, 60) == "ready"
 is_whole = until(lambda: amounts() == [5, 7], 15)
 say(http(history), net.log(1, 4))

@@ -13,6 +13,7 @@ import sys
 
 from harness.case import CONTROL, say, until, verdict
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, 1, "50ms", settings=["chain.keep_blocks=16"])
 assert net.reach(400, 4)
@@ -29,8 +30,7 @@ if not CONTROL:
     file.write_bytes(content)
     say("damaged", file.name)
 net.start(4)
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4), followers=[4])
 assert net.reach(450)
 is_given = until(lambda: net.block(height)[0] == 200, 75)
 say(

@@ -8,6 +8,7 @@ the ends of segments, so that the open one has no unverified receipt.
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.operating import lose_disks, name_place
 from harness.operators import Operators
+from harness.runbook import follow
 
 settings = ["chain.keep_blocks=64", f"chain.checkpoint_blocks={64 if CONTROL else 16}"]
 net = Operators(1, 1, "30ms", settings=settings)
@@ -18,6 +19,7 @@ lose_disks(net, 0)
 net.json("backup", "--partial", "--home", net.home(1), WORK / "newer")
 net.restore(0, "--partial", WORK / "old", WORK / "newer")
 net.start(0, trust_disk=True)
+follow(net, 1)
 net.forget_missing(0, 1)
 assert net.reach(8 * 64, 1)
 

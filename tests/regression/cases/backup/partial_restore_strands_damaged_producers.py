@@ -9,6 +9,7 @@ asking for the `--trust-disk` that it has been given. With --control no state is
 from harness.addresses import decode, someone
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.net import Net
+from harness.runbook import restart
 from harness.signing import Account, transfer
 
 net = Net(4, block_time="50ms", settings=["chain.keep_blocks=16"])
@@ -32,8 +33,7 @@ for i in [] if CONTROL else nodes:
 for i in nodes:
     if net.run("restore", "--home", net.home(i), WORK / "backup").returncode:
         net.restore(i, WORK / "backup", "--partial")
-for i in nodes:
-    net.start(i, trust_disk=True)
+restart(net, nodes)
 is_kept = until(lambda: net.get(f"/v1/accounts/{someone('ann')}").get("balance") == "5000000", 30)
 say(f"the payment is in block {paid}:", net.states(), net.log(0, 2))
 verdict(not is_kept, "the restored producers do not get back to their final payment", "the payment stands")

@@ -8,6 +8,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.operating import lose_disks
 from harness.operators import Operators
+from harness.runbook import restart
 
 SETTINGS = ["chain.archive=true", "chain.keep_blocks=16", "chain.checkpoint_blocks=4"]
 net = Operators(4, 0, "100ms", settings=SETTINGS)
@@ -18,8 +19,7 @@ net.json("backup", "--home", net.home(0), WORK / "backup")
 lose_disks(net, 0, 1, 2, 3)
 for i in range(4 if CONTROL else 1):
     net.restore(i, WORK / "backup")
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 assert net.reach(paid["height"] + 70, 3, seconds=90)
 path = f"/v1/transactions/{paid['id']}"
 assert until(lambda: net.get(path, 3).get("fee"), 90)

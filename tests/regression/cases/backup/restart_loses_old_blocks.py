@@ -25,7 +25,7 @@ if not CONTROL:
     net.start(1)
 wait_for(lambda: net.metrics(1).get("voting"))
 net.stop(*stayers)
-hash = net.restart_without(stayers, 2, 3)
+net.restart_without(stayers, 2, 3)
 for i in stayers:
     net.start(i)
 assert net.ready(0) == "ready" and net.reach(net.height() + 10)

@@ -12,6 +12,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.loopback import http
 from harness.net import Net
+from harness.runbook import restart
 from harness.signing import Account, transfer
 
 settings = ["chain.archive=true", "chain.keep_blocks=16", "chain.checkpoint_bytes=4096"]
@@ -36,8 +37,7 @@ net.kill(*nodes)
 for i in nodes:
     shutil.rmtree(net.home(i) / "data")
     net.restore(i, WORK / "backup")
-for i in nodes:
-    net.start(i, trust_disk=True)
+restart(net, nodes)
 assert all(net.ready(i, 60) == "ready" for i in nodes) and net.reach(net.height() + 140)
 path = f"/v1/transactions/{paid['id']}"
 is_served = until(lambda: any(http(net.api(i) + path)[0] == 200 for i in nodes), 30)

@@ -14,6 +14,7 @@ import sys
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import restart
 
 FOLLOWER = 4
 net = Operators(4, 1, "50ms", settings=["chain.keep_blocks=64"])
@@ -40,8 +41,7 @@ def lacking() -> list[float | None]:
 net.start(FOLLOWER)
 wait_for(lambda: "not ready" in net.whole_log(FOLLOWER))
 say("the follower has", wholes(), "wholes")
-for i in range(4):
-    net.start(i, trust_disk=i in lost)
+restart(net, range(4), followers=[FOLLOWER])
 assert net.ready(FOLLOWER, 90) == "ready"
 until(lambda: lacking()[:4] == [0] * 4, 90)
 say(net.states(), "lacking:", lacking(), "and the follower has", wholes(), "wholes", net.log(1, 2))

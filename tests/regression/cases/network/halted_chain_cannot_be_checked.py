@@ -26,7 +26,8 @@ is_audited = audit.returncode == 0 and json.loads(audit.stdout)["height"] >= hei
 net.kill(*[] if CONTROL else [0, 1])
 shutil.rmtree(net.home(4) / "data")
 net.json("restore", "--home", net.home(4), WORK / "backup")
-net.start(4, trust_disk=True)
+net.options = ["--serve-stale"]
+net.start(4)
 is_read = until(lambda: net.get(f"/v1/accounts/{payee}", 4).get("balance") == "5000000", 20, 0.5)
 say("the follower on the backup answers", answer := net.get(f"/v1/accounts/{payee}", 4))
 assert CONTROL or not is_read or answer["stale"]

@@ -10,6 +10,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, say, until, verdict
 from harness.disks import Disk
 from harness.operators import Operators
+from harness.runbook import restart
 
 net, payee = Operators(4, 0, "50ms", settings=["chain.keep_blocks=16"]), someone("payee")
 volume, disk = Disk("backups"), Disk("new")
@@ -33,21 +34,17 @@ for i in range(4):
     shutil.rmtree(net.home(i) / "data")
 home = disk.path / "home"
 shutil.move(net.home(0), home)
+net.home(0).symlink_to(home)
 disk.sync()
 step(disk, "restore", "--home", home, volume.path)
 
 
-def start() -> None:
-    for i in range(4):
-        net.start(i, trust_disk=True, home=None if i else home)
-
-
-start()
+restart(net, range(4))
 assert net.ready(0, 60) == "ready"
 if not CONTROL:
     net.kill(0, 1, 2, 3)
     disk.cut()
-    start()
+    net.up()
 is_whole = all(net.whole(i) for i in range(4))
 net.kill(0)
 is_given = until(lambda: net.block(first, 1)[0] == 200, 20)

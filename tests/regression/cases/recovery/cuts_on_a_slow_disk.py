@@ -17,7 +17,7 @@ settings = ["chain.cache_bytes=4000000", "chain.checkpoint_bytes=2000000", "chai
 net, disk = Net(block_time="500ms", settings=settings, start=False), Disk("disk", megabytes=1_200)
 disk.prove()
 sh("mv", net.home(0), home := disk.path / "home")
-net.start(0, trust_disk=True, home=home)
+net.start(0, home=home)
 assert net.ready(0) == "ready", net.log(0, 5)
 load = 'rate = 5_000, accounts = 400_000, open_accounts = true, keys = "uniform", request_size = 50'
 bench, megabytes, packs = Bench(net, f'duration = "60s"\nload = {{ {load} }}'), 0, 0

@@ -11,9 +11,10 @@ import shutil
 import time
 
 from harness.addresses import someone
-from harness.case import CONTROL, WORK, say, verdict
+from harness.case import CONTROL, WORK, say, until, verdict
 from harness.loopback import http
 from harness.net import Net
+from harness.runbook import follow, restart
 
 net, payee = Net(5, 1), someone("payee")
 assert net.reach(5, 5)
@@ -26,7 +27,7 @@ net.kill(0, 1, 2, 5)
 for i in range(3):
     shutil.rmtree(net.home(i) / "data")
     net.restore(i, WORK / "backup")
-    net.start(i, trust_disk=True)
+restart(net, range(3), without=(3, 4))
 assert net.ready(0) == "ready"
 time.sleep(4)
 net.start(5)
@@ -37,4 +38,6 @@ path = f"/v1/accounts/{payee}?at=confirmed&max_age_ms=0"
 say("a producer:", true)
 say("the follower:", status, shown, "and its health is", http(net.api(5) + "/v1/health?at=confirmed")[0])
 is_wrong = status == 200 and shown["balance"] != true["balance"]
+follow(net, 5)
+assert until(lambda: http(net.api(5) + path)[1].get("balance") == true["balance"], 30), net.log(5, 3)
 verdict(is_wrong, "with max_age_ms=0 it lacks a payment that was confirmed 6 s ago", "it misleads nobody")

@@ -21,6 +21,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, say, verdict
 from harness.loopback import http
 from harness.operators import Operators
+from harness.runbook import restart
 
 producers = next((int(it) for it in sys.argv[1:] if it.isdigit()), 4)
 net, follower = Operators(producers, 1, "100ms", start=False), producers
@@ -40,7 +41,7 @@ net.stop(*range(producers))
 for i in range(producers):
     shutil.rmtree(net.home(i) / "data")
     shutil.copytree(net.dir / f"backup{i}", net.home(i) / "data")
-    net.start(i, trust_disk=True)
+restart(net, range(producers))
 assert net.ready(0) == "ready"
 net.json("transfer", real, 700)
 net.signal(signal.SIGCONT, follower)

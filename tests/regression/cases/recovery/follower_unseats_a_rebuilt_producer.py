@@ -9,9 +9,10 @@ follower stays off.
 
 import sys
 
-from harness.case import CONTROL, WORK, say, until, verdict
+from harness.case import CONTROL, WORK, say, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import follow, meet, restart
 
 net, restored, rebuilt, follower = Changing(4, 2, "100ms"), (0, 1, 2), 3, 5
 assert net.reach(10)
@@ -20,30 +21,21 @@ seats = ("--remove", "node3") if "--leaver" in sys.argv else ("--add", net.home(
 assert net.reach(200) and net.change(*seats) and net.reach(net.height() + 5, follower)
 net.kill(*range(6))
 lose_disks(net, *range(4))
-net.options = ["--ignore-followers"]
 for i in restored:
     net.json("restore", "--home", net.home(i), WORK / "backup")
-    net.start(i, trust_disk=True)
+restart(net, restored)
 assert all(net.whole(i) for i in restored)
-net.options = []
-net.start(rebuilt)
+follow(net, rebuilt)
 assert net.whole(rebuilt) and net.reach(net.height() + 5, rebuilt)
 height = net.height() + 10
 net.kill(*range(4))
 net.start(rebuilt)
 if not CONTROL:
-    net.start(follower)
-    until(lambda: "a change of the chain is final" in net.whole_log(rebuilt), 15)
+    meet(net, follower)
     say(net.states(), net.log(rebuilt, 3), net.log(follower))
     net.kill(follower)
 net.start(0)
 net.start(1)
 goes_on = net.reach(height, seconds=25)
 say(net.states(), net.log(rebuilt, 4), net.log(0, 2))
-if not goes_on:
-    net.kill(rebuilt)
-    net.start(rebuilt)
-    say("after a restart of the fourth:", net.reach(height, seconds=10), net.states(), net.log(rebuilt, 2))
-    net.start(2)
-    say("with all four:", net.reach(height, seconds=10), net.whole(rebuilt, 10), net.states(), net.log(3, 2))
 verdict(not goes_on, "three of four producers run, and make no block final", "the restored chain goes on")

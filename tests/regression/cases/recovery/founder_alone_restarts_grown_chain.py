@@ -8,11 +8,11 @@ four are in the genesis.
 """
 
 import shutil
-import time
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
 from harness.changing import Changing
+from harness.runbook import restart
 
 net, ann = Changing(4, 0) if CONTROL else Changing(1, 3), someone("ann")
 for i in range(net.producers, 4):
@@ -28,13 +28,11 @@ for i in range(4):
 net.restore(1, WORK / "backup")
 
 net.start(0, trust_disk=True)
-time.sleep(15)
-alone = net.state(0)
+alone = net.ready(0, 15)
 say("alone, the founder is", alone, net.log(0, 3))
 if alone.startswith("ready"):
     net.run("balance", ann, "--genesis", net.genesis)
-for i in (1, 2, 3):
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 together = [net.ready(i, 20) for i in (1, 0)]
 say("with the others:", net.states(), net.log(1))
 verdict(

@@ -1,13 +1,14 @@
 """Two founders that are restored from a backup of before the chain grew replace its final blocks.
 
 They are given --trust-disk while the newcomers, which have those blocks, are out of reach. Their marks show
-that they have voted since. With --ignore-followers they must go on. With --control they get no --trust-disk.
+that they have voted since. Only --may-lose-blocks lets them go on. With --control they get no --trust-disk.
 """
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import card, restart, try_assemble
 
 net, founders = Changing(2, 2), (0, 1)
 assert net.reach(5)
@@ -23,8 +24,7 @@ for i in founders:
 goes_on = net.reach(height, seconds=25)
 say(net.states(), net.log(0, 4))
 net.kill(*founders)
-net.options = ["--ignore-followers"]
-for i in founders:
-    net.start(i, trust_disk=True)
+goes_on |= try_assemble(net, [card(net, i) for i in founders]).returncode == 0
+restart(net, founders)
 assert net.reach(height)
 verdict(goes_on, "a final block was replaced", "the founders wait")

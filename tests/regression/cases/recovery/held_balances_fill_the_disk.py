@@ -19,7 +19,7 @@ from harness.net import Net
 DISK = 1100
 net = Net(1, 0, "500ms", ["max_live=75", "step_gap_blocks=3"], ["chain.archive=false"], start=False)
 move_to_small_disk(net.home(0), f"size={DISK}m")
-net.start(0, trust_disk=True)
+net.start(0)
 assert net.ready(0) == "ready"
 churn(net, 75)
 addresses, most = [someone("anyone")] * (10_000 - CONTROL), 0

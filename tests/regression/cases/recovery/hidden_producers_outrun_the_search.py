@@ -15,6 +15,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.changing import Changing
 from harness.faults import as_group, nft
+from harness.runbook import restart
 
 DEPTH = 8
 net, payee = Changing(4, DEPTH, start=False), someone("payee")
@@ -39,8 +40,7 @@ if not CONTROL:
 for i in followers:
     net.start(i, *as_group(5))
 time.sleep(10)
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4), followers=followers)
 went_on = until(lambda: net.height() > paid + 8, 40)
 say(net.states(), net.log(0, 3), net.log(1, 3))
 lost = went_on and not net.balance(payee)

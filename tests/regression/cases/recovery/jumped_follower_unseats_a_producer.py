@@ -4,9 +4,10 @@ As in recovery/follower_unseats_a_rebuilt_producer, but the follower joined late
 producer's height and finds no conflict. With --control it has run every block.
 """
 
-from harness.case import CONTROL, WORK, say, until, verdict
+from harness.case import CONTROL, WORK, say, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import follow, meet, restart
 
 net, restored, rebuilt, follower = Changing(4, 2, "50ms"), (0, 1, 2), 3, 5
 assert net.reach(10)
@@ -20,19 +21,16 @@ assert net.reach(net.height() + 5, follower)
 say(net.get("/v1/holdings", follower))
 net.kill(*range(6))
 lose_disks(net, *range(4))
-net.options = ["--ignore-followers"]
 for i in restored:
     net.json("restore", "--home", net.home(i), WORK / "backup")
-    net.start(i, trust_disk=True)
+restart(net, restored)
 assert all(net.whole(i) for i in restored)
-net.options = []
-net.start(rebuilt)
+follow(net, rebuilt)
 assert net.whole(rebuilt) and net.reach(net.height() + 5, rebuilt)
 height = net.height() + 20
 net.kill(*range(4))
 net.start(rebuilt)
-net.start(follower)
-until(lambda: "a change of the chain is final" in net.whole_log(rebuilt), 15)
+meet(net, follower)
 say(net.states(), net.log(rebuilt, 3), net.log(follower))
 net.kill(follower)
 net.start(0)

@@ -1,6 +1,6 @@
 """A newcomer that joined by a state sync, and whose seat a restore has lost, stops the restored producers.
 
-As in recovery/idle_newcomer_stops_restored_producers, but the newcomer's node was set up after the backup,
+Four producers seat a fifth, and three go on from an earlier backup. Its node was set up after the backup,
 as is usual. It is shown the producers' final block, has no hash at that height, and stays linked. At the next
 short stall they believe its change, and vote no more, even after a restart without it. With --control it has
 run every block. With --seed they have it among their seeds.
@@ -11,6 +11,7 @@ import sys
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import meet, restart
 
 net, restored, newcomer = Changing(4, 1, "50ms"), (0, 1, 2), 4
 assert net.reach(10)
@@ -26,20 +27,17 @@ assert net.reach(net.height() + 20, newcomer)
 say(net.get("/v1/holdings", newcomer))
 net.kill(*range(5))
 lose_disks(net, *restored)
-net.options = ["--ignore-followers"]
 for i in restored:
     net.json("restore", "--home", net.home(i), WORK / "backup")
-    net.start(i, trust_disk=True)
+restart(net, restored)
 assert all(net.whole(i) for i in restored) and net.reach(net.height() + 3)
 net.stop(*restored)
-net.options = []
 for i in restored:
     if "--seed" in sys.argv:
         net.set_seeds(i, *restored, newcomer)
     net.start(i)
 assert all(net.whole(i) for i in restored) and net.reach(net.height() + 150)
-net.start(newcomer)
-wait_for(lambda: not net.alive(newcomer) or net.get("/v1/status", newcomer).get("peers") == 3)
+meet(net, newcomer)
 assert net.reach(net.height() + 5)
 height = net.height() + 40
 net.stop(2)
@@ -49,9 +47,4 @@ net.kill(newcomer)
 net.start(2)
 goes_on = net.reach(height, 2, 20)
 say(net.states(), net.log(0, 4))
-if not goes_on:
-    net.kill(*restored)
-    for i in restored:
-        net.start(i)
-    say("started again without the newcomer:", [net.ready(i, 8) for i in restored], net.log(0, 2))
 verdict(not goes_on, "the newcomer has stopped the restored chain", "the restored chain goes on")

@@ -25,9 +25,4 @@ net.set_seeds(0, 1, 2, 3)
 net.start(0)
 is_back = net.whole(0, 30)
 say(net.states(), net.log(0, 3))
-if not is_back:
-    net.stop(0)
-    net.start(0, trust_disk=True)
-    if net.reach(3, seconds=15):
-        net.run("balance", someone("ann"), "--genesis", net.genesis)
 verdict(not is_back, "the founder has not found the running chain after 30 s", "the founder votes again")

@@ -8,9 +8,10 @@ removed it. With --empty it has a new disk. With --control the follower stays of
 
 import sys
 
-from harness.case import CONTROL, WORK, say, until, verdict
+from harness.case import CONTROL, WORK, say, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import join, meet, restart
 
 net, restored, sleeper, follower = Changing(4, 2, "100ms"), (0, 1, 2), 3, 5
 assert net.reach(5)
@@ -21,18 +22,16 @@ seats = ("--remove", "node3") if "--leaver" in sys.argv else ("--add", net.home(
 assert net.reach(200) and net.change(*seats) and net.reach(net.height() + 5, follower)
 net.kill(*range(6))
 lose_disks(net, *restored, *[sleeper] * ("--empty" in sys.argv))
-net.options = ["--ignore-followers"]
 for i in restored:
     net.json("restore", "--home", net.home(i), WORK / "backup")
-    net.start(i, trust_disk=True)
+hash = restart(net, restored)["hash"]
 assert all(net.whole(i) for i in restored) and net.reach(net.height() + 10)
-net.options = []
 height = net.height() + 10
 net.kill(*restored)
+join(net, sleeper, hash)
 net.start(sleeper)
 if not CONTROL:
-    net.start(follower)
-    until(lambda: "a change of the chain is final" in net.whole_log(sleeper), 15)
+    meet(net, follower)
     say(net.states(), net.log(sleeper, 3), net.log(follower))
     net.kill(follower)
 for i in restored:

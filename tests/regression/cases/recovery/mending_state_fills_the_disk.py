@@ -18,7 +18,7 @@ from harness.signing import transfer
 DISK = 1500
 net = Net(1, 0, "500ms", ["max_live=125", "step_gap_blocks=5"], ["chain.archive=false"], start=False)
 move_to_small_disk(net.home(0), f"size={DISK}m")
-net.start(0, trust_disk=True)
+net.start(0)
 assert net.ready(0) == "ready"
 churn(net, 125).send(*[transfer(someone(str(it)), 1) for it in range(3000)])
 most = 0

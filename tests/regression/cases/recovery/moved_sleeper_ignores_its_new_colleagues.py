@@ -14,6 +14,7 @@ import sys
 
 from harness.case import CONTROL, say, until, verdict, wait_for
 from harness.changing import Changing
+from harness.runbook import restart
 
 net, sleeper = Changing(3, 2, "200ms"), 2
 is_paused = "--paused" in sys.argv
@@ -23,7 +24,7 @@ if not CONTROL:
     for i in range(3):
         data = net.home(i) / "data"
         shutil.copytree(data.rename(net.home(i) / "moved"), data)
-        net.start(i, trust_disk=True)
+    restart(net, range(3))
     assert all(net.whole(i) for i in range(3))
 assert net.reach(net.height() + 10, sleeper)
 net.signal(signal.SIGSTOP, sleeper) if is_paused else net.stop(sleeper)

@@ -11,6 +11,7 @@ import shutil
 from harness.case import CONTROL, say, until, verdict, wait_for
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import restart
 
 net, sleeper = Changing(5, 0, "600ms", settings=["chain.checkpoint_blocks=16"]), 4
 assert net.reach(3)
@@ -19,7 +20,7 @@ if not CONTROL:
     for i in range(5):
         data = net.home(i) / "data"
         shutil.copytree(data.rename(net.home(i) / "moved"), data)
-        net.start(i, trust_disk=True)
+    restart(net, range(5))
     assert all(net.whole(i) for i in range(5))
     net.stop()
     net.up()
@@ -45,10 +46,4 @@ assert net.height() < 128, "the segment is complete"
 height = confirmed() + 5
 goes_on = until(lambda: confirmed() > height, 60)
 say(net.states(), net.log(sleeper, 6), net.log(0, 2))
-if not goes_on:
-    net.stop(0, 1, sleeper)
-    net.options = ["--ignore-followers"]
-    for i in 0, 1, sleeper:
-        net.start(i, trust_disk=True)
-    say("after its advice:", until(lambda: confirmed() > height, 45), net.states(), net.log(sleeper, 3))
 verdict(not goes_on, "three of five producers run, and make no block", "the majority makes blocks")

@@ -5,23 +5,27 @@ Those two wait for the empty one's answer, and it waits for their votes. Under 0
 itself. With --control the marks are kept.
 """
 
-import os
 import shutil
 
 from harness.case import CONTROL, WORK, say, verdict
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, start=False)
 
 
-def start(trust_disk: bool = False) -> bool:
-    for i in range(4):
-        os.environ["XDG_STATE_HOME"] = str(WORK / f"state{i}")
-        net.start(i, trust_disk=trust_disk and i < 3)
-    moves = net.ready(1, 30) == "ready" and net.reach(net.height(1) + 5, 1, 10)
+def moves() -> bool:
+    goes_on = net.ready(1, 30) == "ready" and net.reach(net.height(1) + 5, 1, 10)
     say(net.states(), net.log(0, 2), net.log(1, 2))
     net.kill(0, 1, 2, 3)
-    return moves
+    return goes_on
+
+
+def start() -> bool:
+    for i in range(4):
+        net.marks[i] = WORK / f"state{i}"
+        net.start(i)
+    return moves()
 
 
 assert start()
@@ -29,5 +33,5 @@ shutil.rmtree(net.home(0) / "data")
 for i in () if CONTROL else (1, 2):
     shutil.rmtree(WORK / f"state{i}")
 goes_on = start()
-assert goes_on or start(trust_disk=True)
-verdict(not goes_on, "all four are up, and the chain waits for --trust-disk", "the chain goes on")
+assert goes_on or (restart(net, range(4)) and moves())
+verdict(not goes_on, "all four are up, and the chain waits for a restart", "the chain goes on")

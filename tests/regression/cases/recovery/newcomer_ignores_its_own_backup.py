@@ -10,8 +10,9 @@ the chain to go on without the payment. With --control both are in the genesis.
 import shutil
 
 from harness.addresses import someone
-from harness.case import CONTROL, WORK, say, verdict, wait_for
+from harness.case import CONTROL, WORK, verdict, wait_for
 from harness.changing import Changing
+from harness.runbook import restart
 
 net, ann = Changing(2, 0, start=False) if CONTROL else Changing(1, 1, start=False), someone("ann")
 net.back_up_to(1, WORK / "continuous")
@@ -25,10 +26,10 @@ net.kill(0, 1)
 for i in (0, 1):
     shutil.rmtree(net.home(i) / "data")
 net.json("restore", "--home", net.home(0), WORK / "single")
-for i in (0, 1):
-    net.start(i, trust_disk=True)
-goes_on = net.ready(0, 20) == "ready" and net.reach(paid + 3, seconds=10)
-say(f"the payment was final in block {paid}, and the nodes are", net.states(), net.log(1, 3))
-verdict(
-    goes_on and not net.balance(ann), "the chain goes on without the payment", "the payment is not given up"
-)
+refused = net.run("chain", "restart", "card", *net.stopped(1), "--out", WORK / "card")
+if refused.returncode == 0 or "marrowgate restore" not in refused.stderr:
+    verdict(True, "the chain goes on without the payment")
+net.restore(1, WORK / "continuous")
+restart(net, (0, 1))
+assert net.ready(0, 20) == "ready" and net.reach(paid + 3, seconds=10)
+verdict(not net.balance(ann), "the chain goes on without the payment", "the payment is not given up")

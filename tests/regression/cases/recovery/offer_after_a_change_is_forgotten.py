@@ -10,9 +10,10 @@ With --control there is no change, and they wait.
 import time
 
 from harness.addresses import someone
-from harness.case import CONTROL, WORK, say, until, verdict, wait_for
+from harness.case import CONTROL, WORK, say, verdict, wait_for
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import assemble, card, gather, try_assemble
 
 net, producers, lagging, current = Changing(3, 2), (0, 1, 2), 3, 4
 assert net.reach(2)
@@ -26,18 +27,19 @@ assert net.reach(paid, current)
 lose_disks(net, *producers)
 for i in producers:
     net.json("restore", "--home", net.home(i), WORK / "backup")
-net.start(0, trust_disk=True)
+net.start(0)
 wait_for(lambda: net.get("/v1/status").get("peers"))
 time.sleep(8)
 say(f"the payment is in block {paid}. Producer 0:", net.log(0, 12))
 net.stop(current, 0)
 net.start(lagging)
-for i in producers:
-    net.start(i, trust_disk=True)
-went_on = until(lambda: net.height() > paid + 10, 25)
-say(net.states(), net.log(0, 6))
+gather(net, (*producers, lagging), 15)
+net.stop(*producers)
+cards = [card(net, i) for i in producers]
+is_undeclared = try_assemble(net, cards).returncode == 0
+made = assemble(net, cards, "--may-lose-blocks")
 verdict(
-    went_on and not net.balance(someone("payee")),
+    is_undeclared or max(made["height"], made["known_final_height"]) < paid,
     f"the payment that was final in block {paid} is gone",
-    "the producers wait, or have the payment",
+    "the producers have the payment, or know of its block",
 )

@@ -3,7 +3,7 @@
 Three producers are restored from a backup that lacks no block, and run on. One is off while two more are
 seated. Then the other two founders fail, and it comes back. With the newcomers it is a majority of five,
 but it does not believe their handovers, and no block is confirmed. With --control nobody was ever restored.
-With --trust-disk it gets that option, as its log advises. With --seeds the newcomers are among its seeds,
+With --seeds the newcomers are among its seeds,
 which helps.
 """
 
@@ -12,6 +12,7 @@ import sys
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import restart
 
 net, founders, sleeper, newcomers = Changing(3, 2, "100ms"), range(3), 2, (3, 4)
 assert net.reach(10)
@@ -21,7 +22,7 @@ if not CONTROL:
     lose_disks(net, *founders)
     for i in founders:
         net.json("restore", "--home", net.home(i), WORK / "backup")
-        net.start(i, trust_disk=True)
+    restart(net, founders)
     assert all(net.whole(i) for i in founders) and net.reach(net.height() + 10)
     for i in founders:
         net.stop(i)
@@ -36,7 +37,7 @@ height = net.height() + 30
 net.kill(0, 1)
 if "--seeds" in sys.argv:
     net.set_seeds(sleeper, *range(5))
-net.start(sleeper, trust_disk="--trust-disk" in sys.argv)
+net.start(sleeper)
 goes_on = until(lambda: net.get("/v1/status", 3)["confirmed_height"] > height, 40)
 say(net.states(), net.whole_log(sleeper), net.log(3, 3))
 verdict(not goes_on, "three of five producers run, and confirm no block", "they confirm blocks")

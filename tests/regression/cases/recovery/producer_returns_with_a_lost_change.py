@@ -11,6 +11,7 @@ import sys
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import restart
 
 is_newcomer = "--newcomer" in sys.argv
 net, restored, absent = Changing(4, int(is_newcomer), "100ms"), (0, 1, 2), 4 if is_newcomer else 3
@@ -24,13 +25,11 @@ else:
 assert net.reach(net.height() + 5, absent)
 net.kill(*range(net.count))
 lose_disks(net, *restored)
-net.options = ["--ignore-followers"] if is_newcomer else []
 for i in restored:
     net.restore(i, WORK / "backup")
-    net.start(i, trust_disk=True)
+restart(net, restored)
 assert all(net.whole(i) for i in restored) and net.reach(net.height() + 3)
 net.kill(*restored)
-net.options = []
 net.start(0)
 net.start(1)
 if not CONTROL:

@@ -15,6 +15,7 @@ import time
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.changing import Changing
 from harness.faults import as_group, nft
+from harness.runbook import restart
 
 net, relay = Changing(4, 1), 4
 closed = ", ".join(str(net.port + 2 * i + 1) for i in range(4))
@@ -30,7 +31,7 @@ for i in range(5):
     net.restore(i, WORK / "backup")
 net.start(relay)
 for i in range(4):
-    net.start(i, trust_disk=True)
+    net.start(i)
 time.sleep(8)
 restored = net.height()
 say(net.states())
@@ -39,9 +40,7 @@ for i in (archive, relay) if CONTROL else (archive,):
     net.stop(i)
     shutil.rmtree(net.home(i) / "data")
     net.start(i, *as_group(i))
-net.options = ["--ignore-followers"]
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 went_on = until(lambda: net.height() > restored + 2, 30)
 say(net.states(), net.log(0, 8))
-verdict(not went_on, "the producers still wait 30 s after --ignore-followers", "the producers go on")
+verdict(not went_on, "the producers still wait 30 s after their restart", "the producers go on")

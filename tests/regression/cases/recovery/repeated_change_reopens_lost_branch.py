@@ -11,8 +11,9 @@ import shutil
 import time
 
 from harness.addresses import someone
-from harness.case import CONTROL, WORK, say, until, verdict
+from harness.case import CONTROL, WORK, say, verdict
 from harness.changing import Changing
+from harness.runbook import meet, restart
 
 net, producers, follower = Changing(4, 1), range(4), 4
 assert net.reach(10)
@@ -27,25 +28,26 @@ for i in producers:
     net.json("restore", "--home", net.home(i), WORK / "backup")
 
 
-def goes_on(trust_disk: bool) -> bool:
+def goes_on() -> bool:
+    """Stops and starts the producers, and says whether blocks become final."""
     net.stop(*producers)
     for i in producers:
-        net.start(i, trust_disk=trust_disk)
-    moves = net.ready(0, 25 if trust_disk else 15) == "ready" and net.reach(net.height() + 5, seconds=10)
-    say(f"started {'with' if trust_disk else 'without'} --trust-disk:", net.states()[:4], net.log(0, 2))
+        net.start(i)
+    moves = net.ready(0, 15) == "ready" and net.reach(net.height() + 5, seconds=10)
+    say(net.states()[:4], net.log(0, 2))
     return moves
 
 
-assert goes_on(trust_disk=True) and all(net.whole(i) for i in producers) and goes_on(trust_disk=False)
+restart(net, producers)
+assert all(net.whole(i) for i in producers) and goes_on()
 assert CONTROL or net.change("--set", "unit_price=3")
 say("the restored chain has made a payment final in block", net.json("transfer", someone("ann"), 5)["height"])
-net.start(follower)
-until(lambda: not net.alive(follower), 10)
+meet(net, follower)
 time.sleep(3)
 say("the follower is back:", net.states(), net.log(0, 2))
 net.stop(follower)
 verdict(
-    not goes_on(trust_disk=False) and not goes_on(trust_disk=True),
-    "the follower is gone, and the producers make no block, even with --trust-disk",
+    not goes_on(),
+    "the follower is gone, and the producers make no block",
     "the restored chain goes on",
 )

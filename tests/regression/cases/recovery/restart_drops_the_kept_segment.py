@@ -17,6 +17,7 @@ import time
 
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import gather, restart
 
 FOLLOWER = 4
 settings = ["chain.keep_blocks=64", "chain.checkpoint_blocks=16", "chain.sync_gap_blocks=64"]
@@ -29,20 +30,17 @@ for i in range(5):
 shutil.copytree(WORK / "backup", net.home(FOLLOWER) / "data")
 net.start(FOLLOWER)
 wait_for(lambda: "not ready" in net.whole_log(FOLLOWER))
-for i in range(4):
-    net.start(i, trust_disk=True)
-goes_on = net.reach(last + 5, FOLLOWER, 25)
-wait_for(lambda: not goes_on or not net.files(FOLLOWER, "COPY"))
+agree = gather(net, range(5), 25)
 if not CONTROL:
     net.stop(FOLLOWER)
     net.start(FOLLOWER)
-if not goes_on:
+if not agree:
     assert any("`restore`" in net.whole_log(i) for i in range(4)), "no producer says how to go on"
     time.sleep(5)
     net.json("backup", "--partial", "--home", net.home(FOLLOWER), WORK / "follower")
     net.stop(0)
     net.restore(0, WORK / "follower")
-    net.start(0, trust_disk=True)
+restart(net, range(4), followers=[FOLLOWER])
 assert all(net.reach(last + 5, i) for i in range(5))
 
 

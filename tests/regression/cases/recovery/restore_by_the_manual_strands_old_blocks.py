@@ -16,6 +16,7 @@ import sys
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, first_release, say, until, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import gather, restart
 
 net = Operators(4, 0, "50ms", binary=first_release(), start=False)
 is_pruned = "--pruned" in sys.argv
@@ -37,12 +38,9 @@ for i in range(5):
     shutil.rmtree(net.home(i) / "data")
 net.restore(3, WORK / "backup")
 if not CONTROL:
-    for i in (3, 0, 1, 2):
-        net.start(i)
-    wait_for(lambda: all("--trust-disk" in net.whole_log(i) and net.height(i) > 0 for i in range(4)))
+    assert gather(net, (3, 0, 1, 2))
     net.stop(0, 1, 2, 3)
-for i in (3, 0, 1, 2):
-    net.start(i, trust_disk=True)
+restart(net, (3, 0, 1, 2))
 wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(4)), 90)
 until(lambda: net.block(height)[0] == 200, 90)
 for name in ("lacking_segments", "forgone_segments"):

@@ -17,6 +17,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict, wait_for
 from harness.net import Net
+from harness.runbook import restart
 
 PRODUCERS = range(4)
 net, payee = Net(4, block_time="2s"), someone("payee")
@@ -40,8 +41,7 @@ net.start(4)
 for i in PRODUCERS:
     net.restore(i, WORK / "backup")
 time.sleep(20)
-for i in PRODUCERS:
-    net.start(i, trust_disk=True)
+restart(net, PRODUCERS, followers=(4, archive))
 wait_for(lambda: net.height() > paid + 2, 90, "a new final block")
 say("producer 0:", net.log(0, 4))
 say("the archive is", net.state(archive), net.log(archive))

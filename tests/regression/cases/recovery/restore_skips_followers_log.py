@@ -16,6 +16,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, 1, "20ms", start=False)
 net.set(4, "keep_blocks", 1400)
@@ -36,8 +37,7 @@ for i in range(4):
 shutil.copytree(WORK / "backup", net.home(0) / "data")
 net.start(4)
 time.sleep(10)
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4), followers=[4])
 wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(4)), 120)
 until(lambda: all(net.metrics(i).get("lacking_segments") == 0 for i in range(4)), 60)
 wait_for(lambda: net.get("/v1/status", 4)["first_height"] > height, 60)

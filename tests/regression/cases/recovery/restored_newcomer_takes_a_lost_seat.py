@@ -8,9 +8,10 @@ final blocks. It then follows nothing and answers 503 until it is restarted, and
 """
 
 from harness.addresses import someone
-from harness.case import CONTROL, WORK, say, until, verdict
+from harness.case import CONTROL, WORK, say, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import follow, meet, restart
 
 net, producers, newcomer, stray = Changing(4, 2, "100ms"), range(4), 4, 5
 assert net.reach(10)
@@ -23,18 +24,14 @@ for i in range(6):
     net.set_seeds(i, *producers, newcomer)
 for i in (*producers, newcomer):
     net.json("restore", "--home", net.home(i), WORK / "backup")
-net.options = ["--ignore-followers"]
-for i in producers:
-    net.start(i, trust_disk=True)
-net.options = []
+restart(net, producers)
 assert all(net.whole(i) for i in producers)
-net.start(newcomer, trust_disk=True)
+follow(net, newcomer)
 assert net.reach(net.json("transfer", someone("ann"), 5)["ended_height"] + 2, newcomer)
 height = net.height() + 50
 net.stop(*producers)
 if not CONTROL:
-    net.start(stray)
-    until(lambda: "now has a seat" in net.whole_log(newcomer), 15)
+    meet(net, stray)
     net.kill(stray)
 for i in producers:
     net.start(i)

@@ -13,6 +13,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict, wait_for
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import restart
 
 net, seats, follower = Changing(4, 3), (0, 1, 4, 5), 6
 assert net.reach(5)
@@ -29,8 +30,8 @@ for i in seats:
     if "--empty" not in sys.argv:
         net.json("restore", "--home", net.home(i), WORK / "backup")
     net.set_seeds(i, *seats, *[follower] * CONTROL)
-    net.start(i, trust_disk=True)
+restart(net, seats, followers=[follower])
 goes_on = net.reach(height + 15, seconds=60)
 say(net.states(), net.whole_log(0), net.log(4, 5))
 assert not goes_on or net.balance(someone("ann"))
-verdict(not goes_on, "every producer has --trust-disk, and none takes the follower's blocks", "they go on")
+verdict(not goes_on, "no producer takes the follower's blocks", "they go on")

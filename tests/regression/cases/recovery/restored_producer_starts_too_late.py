@@ -14,6 +14,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict, wait_for
 from harness.changing import Changing
 from harness.modules import SPIN, module
+from harness.runbook import restart
 
 net = Changing(4, 1, "300ms", sets=["block_units=1000000"], start=False)
 place, payee = WORK / "continuous", someone("payee")
@@ -29,8 +30,7 @@ net.kill(*range(5))
 for i in range(5):
     shutil.rmtree(net.home(i) / "data")
 net.restore(0, place)
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 assert net.ready(1, 120) == "ready" and net.reach(3, 1)
 said = net.run("balance", payee, "--genesis", net.genesis, api=net.api(1))
 until(lambda: not net.alive(0) or net.get("/v1/status").get("ready"), 90)

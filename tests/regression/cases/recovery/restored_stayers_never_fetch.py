@@ -10,6 +10,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import restart
 
 net, stayers, follower = Changing(4, 1), [0, 1, 2, 3], 4
 assert net.reach(5)
@@ -22,8 +23,8 @@ net.kill(0, 1, 2, 3)
 lose_disks(net, *stayers)
 for i in stayers:
     net.json("restore", "--home", net.home(i), WORK / "backup")
-    net.start(i, trust_disk=True)
+restart(net, stayers, followers=[follower])
 goes_on = net.reach(height + 15, seconds=45)
 say(net.states(), net.whole_log(0))
 assert not goes_on or net.balance(someone("ann"))
-verdict(not goes_on, "every producer has --trust-disk, and none takes the follower's blocks", "they go on")
+verdict(not goes_on, "no producer takes the follower's blocks", "they go on")

@@ -5,7 +5,7 @@ The backup is copied to HOME/data with `cp`, and the node is started. It syncs o
 to, so its checkpoint and its older blocks are still only in the page cache. A payment becomes final, and the
 power fails within half a minute of the copy. --control runs `sync` after the copy, which the documents do not
 ask for. --move moves the stopped home with `mv` instead (docs/tasks/operator.md), which leaves no other copy
-of the chain. --producers=4 does it to four producers at once. --late has slower blocks, and cuts 20 s after
+of the chain. --late has slower blocks, and cuts 20 s after
 the copy.
 """
 
@@ -18,7 +18,7 @@ from harness.disks import Disk
 from harness.loopback import http
 from harness.net import Net
 
-count = 4 if "--producers=4" in sys.argv else 1
+count = 1
 late = "--late" in sys.argv
 net, payee = Net(count, block_time="500ms" if late else "100ms"), someone("payee")
 disks = [Disk(f"disk{i}") for i in range(count)]

@@ -1,25 +1,36 @@
 """A new node follows a chain that only a retired key has signed, and calls its payments final.
 
-The founder hands the chain to another producer, and leaves. Its node is then restored from an earlier backup,
+The founder hands the chain to another producer, and leaves. Its whole machine is then rolled back,
 and goes on alone. A new node has the true genesis, and the founder as its seed. It cannot be given a recent
 committee to start from. With --control its seed is the present producer.
 """
 
+import os
+import shutil
+from pathlib import Path
+
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.changing import Changing
-from harness.operating import lose_disks, seat
+from harness.disks import roll_back, snapshot
+from harness.operating import seat
 
 net, founder, successor = Changing(1, 1), 0, 1
 shop = net.payee("shop")
-net.json("backup", "--home", net.home(founder), WORK / "backup")
+marks = net.marks[founder] = WORK / "marks"
+net.kill(founder)
+shutil.copytree(Path(os.environ["XDG_STATE_HOME"], "marrowgate-marks"), marks)
+shutil.copytree(marks, WORK / "marks-then")
+files, mark = snapshot(net, founder), (net.home(founder) / "last-vote").read_bytes()
+net.start(founder)
+assert net.whole(founder)
 seat(net, [founder], successor)
 assert net.change("--remove", "node0", via=successor)
-lose_disks(net, founder)
+net.kill(founder)
 net.stop(successor)
-net.restore(founder, WORK / "backup")
-net.options = ["--ignore-followers"]
-net.start(founder, trust_disk=True)
-net.options = []
+roll_back(net, founder, files)
+(net.home(founder) / "last-vote").write_bytes(mark)
+shutil.copytree(WORK / "marks-then", marks, dirs_exist_ok=True)
+net.start(founder)
 assert net.ready(founder) == "ready", net.log(founder)
 net.json("transfer", shop, 5, "--id", "never-made")
 new = net.join(net.port + 2 * (successor if CONTROL else founder) + 1)

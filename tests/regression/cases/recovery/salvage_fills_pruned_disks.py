@@ -16,6 +16,7 @@ from harness.case import BINARY, CONTROL, first_release, say, until, verdict, wa
 from harness.disks import move_to_small_disk
 from harness.load import bulk
 from harness.net import Net
+from harness.runbook import restart
 
 followers = int("--follower" in sys.argv)
 small = range(3 + followers)
@@ -41,8 +42,7 @@ def free() -> list[int]:
 
 say("MB free:", free())
 # The move has made copies of the disks.
-for i in range(net.count):
-    net.start(i, trust_disk=True)
+restart(net, range(net.count))
 is_up = until(lambda: net.height() > stopped_at + 10, 30)
 assert is_up, (net.states(), net.log(0, 5))
 say("upgraded:", net.states(), "MB free:", free())

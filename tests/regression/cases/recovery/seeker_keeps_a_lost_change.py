@@ -10,18 +10,13 @@ better after a restart. With --control the follower stays off.
 import shutil
 import sys
 
-from harness.case import CONTROL, WORK, say, until, verdict
+from harness.case import CONTROL, WORK, say, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import follow, meet, restart
 
 net, restored, rebuilt, follower = Changing(4, 2, "100ms"), (0, 1, 2), 3, 5
 is_moved, marks = "--marks" not in sys.argv, WORK / "marks"
-
-
-def start_rebuilt(trust_disk: bool = False) -> None:
-    net.options = ["--marks", str(marks)]
-    net.start(rebuilt, trust_disk=trust_disk)
-    net.options = []
 
 
 assert net.reach(10)
@@ -30,12 +25,12 @@ assert net.reach(200) and net.change("--add", net.home(4) / "card.json")
 assert net.reach(net.height() + 5, follower)
 net.kill(*range(6))
 lose_disks(net, *range(4))
-net.options = ["--ignore-followers"]
 for i in restored:
     net.json("restore", "--home", net.home(i), WORK / "backup")
-    net.start(i, trust_disk=True)
+restart(net, restored)
 assert all(net.whole(i) for i in restored)
-start_rebuilt()
+net.marks[rebuilt] = marks
+follow(net, rebuilt)
 assert net.whole(rebuilt) and net.reach(net.height() + 25, rebuilt)
 height = net.height() + 20
 net.kill(*range(4))
@@ -44,10 +39,9 @@ if is_moved:
     shutil.copytree(data.rename(WORK / "was"), data)
 else:
     shutil.rmtree(marks)
-start_rebuilt(trust_disk=is_moved)
+net.start(rebuilt)
 if not CONTROL:
-    net.start(follower)
-    until(lambda: "a change of the chain is final" in net.whole_log(rebuilt), 15)
+    meet(net, follower)
     say(net.states(), net.whole_log(rebuilt))
     net.kill(follower)
 for i in restored:
@@ -56,7 +50,7 @@ assert net.reach(height)
 was_stopped = not net.whole(rebuilt)
 say(net.states())
 net.stop(rebuilt)
-start_rebuilt()
+net.start(rebuilt)
 assert net.whole(rebuilt) and net.reach(net.height() + 10)
 height = net.height() + 20
 net.stop(2)

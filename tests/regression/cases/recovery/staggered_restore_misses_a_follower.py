@@ -14,6 +14,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict, wait_for
 from harness.net import Net
+from harness.runbook import restart
 
 net, payee = Net(4, block_time="2s"), someone("payee")
 follower = net.join(net.port + 5, "chain.archive=true")
@@ -26,12 +27,12 @@ for i in range(3):
     shutil.rmtree(net.home(i) / "data")
     net.restore(i, WORK / "backup")
 for i in () if CONTROL else (0, 1):
-    net.start(i, trust_disk=True)
+    net.start(i)
 time.sleep(15)
 for i in (0, 1, 2) if CONTROL else (2,):
-    net.start(i, trust_disk=True)
+    net.start(i)
 time.sleep(6)
-net.start(follower)
+restart(net, range(3), followers=[follower])
 wait_for(lambda: net.height() > paid + 1, 90, "a new final block")
 say("producer 2:", net.log(2, 4))
 say("the follower is", net.state(follower), net.log(follower))

@@ -8,7 +8,6 @@ it has 20 more seeds that are gone, and up to three restores are tried. With --c
 is empty too.
 """
 
-import re
 import shutil
 import time
 
@@ -16,6 +15,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, say, until, verdict, wait_for
 from harness.loopback import free_ports
 from harness.net import Net
+from harness.runbook import restart
 
 BACK, FOLLOWER, PAYEE = range(5), 9, someone("payee")
 
@@ -31,15 +31,13 @@ def loses_the_payment() -> bool:
     for i in BACK if CONTROL else BACK[1:]:
         shutil.rmtree(net.home(i) / "data")
     net.start(FOLLOWER)
-    net.start(0, trust_disk=True)
+    net.start(0)
     time.sleep(9)
-    for i in BACK[1:]:
-        net.start(i, trust_disk=True)
+    made = restart(net, BACK, followers=[FOLLOWER], without=range(5, 9))
     wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in BACK))
     path = f"/v1/accounts/{PAYEE}?at=confirmed"
     is_kept = until(lambda: net.get(path, 1).get("balance") == "5000000", 15)
-    blocks = re.findall(r"going on from block (\d+)", "".join(map(net.whole_log, BACK)))
-    say("the payment was final in block", paid, "and they go on from", blocks, net.get(path, 1))
+    say("the payment was final in block", paid, "and they go on from", made["height"], net.get(path, 1))
     say("the follower is", net.state(FOLLOWER), net.log(FOLLOWER))
     net.kill(*filter(net.alive, net.nodes))
     return not is_kept

@@ -16,6 +16,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.faults import as_group, nft
 from harness.net import Net
+from harness.runbook import restart
 
 net, payee = Net(4, 1, block_time="1s"), someone("payee")
 closed = ", ".join(str(net.port + 2 * i + 1) for i in range(3))
@@ -39,9 +40,7 @@ for i in range(3):
 if CONTROL:
     net.start(4)
 time.sleep(6)
-for i in range(3):
-    net.start(i, trust_disk=True)
-time.sleep(2)
+restart(net, range(4), followers=[archive])
 say("the archive:", net.get("/v1/status", archive))
 went_on = until(lambda: net.height() > paid + 1, 25)
 say("producer 0:", net.log(0, 3))

@@ -14,6 +14,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict, wait_for
 from harness.net import Net
+from harness.runbook import restart
 
 net, payee = Net(4, block_time="2s"), someone("payee")
 follower = net.join(net.port + (1 if CONTROL else 7), "chain.archive=true")
@@ -29,8 +30,7 @@ for i in range(3):
     shutil.rmtree(net.home(i) / "data")
     net.restore(i, WORK / "backup")
 time.sleep(15)
-for i in range(3):
-    net.start(i, trust_disk=True)
+restart(net, range(4), followers=[follower])
 wait_for(lambda: net.height() > paid + 1, 90, "a new final block")
 say("the follower is", net.state(follower), net.log(follower))
 verdict(not net.balance(payee), f"the payment that was final in block {paid} is gone", "the payment stands")

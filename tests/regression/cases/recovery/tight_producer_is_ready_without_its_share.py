@@ -20,7 +20,7 @@ settings = ["chain.keep_blocks=64", "chain.checkpoint_blocks=16", "chain.sync_ga
 net = Operators(4, 0, "50ms", settings=settings, start=False)
 for i in range(4):
     move_to_small_disk(net.home(i), f"size={900 if CONTROL else 200}m")
-    net.start(i, trust_disk=True)
+    net.start(i)
 assert net.reach(400)
 if "--mend" in sys.argv:
     net.stop(1)

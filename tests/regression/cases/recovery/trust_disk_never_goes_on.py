@@ -12,6 +12,7 @@ import time
 
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.net import Net
+from harness.runbook import restart
 
 net = Net(4, block_time="100ms", settings=["chain.archive=false"] + ["chain.keep_blocks=64"] * (not CONTROL))
 until(lambda: net.height() > 15, 30)
@@ -25,9 +26,9 @@ before = net.height()
 for i in (1, 2, 3):
     shutil.rmtree(net.home(i) / "data")
     shutil.copytree(WORK / f"backup{i}", net.home(i) / "data")
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 moved = until(lambda: net.height() > before + 20, 60)
-say(net.states(), *[it[28:200] for it in net.whole_log(1).splitlines() if "stays at" in it][:1])
+say(net.states(), net.log(1, 3))
 verdict(
     not moved,
     f"all four producers were connected, and made {net.height() - before} blocks" + " in 60 s" * (not moved),

@@ -14,6 +14,7 @@ import sys
 
 from harness.case import CONTROL, say, until, verdict
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4)
 assert all(net.reach(90, i) for i in range(4))
@@ -25,12 +26,7 @@ if "--copy" in sys.argv and not CONTROL:
 elif not CONTROL:
     with open(net.files(0, "blocks-*")[-1], "r+b") as log:
         log.write(bytes(512))
-for _ in range(2):
-    for i in range(3):
-        net.start(i, trust_disk=True)
-    goes_on = until(lambda: all(net.height(i) > height + 20 for i in range(3)), 40)
-    say(net.states(), net.log(0, 3), net.log(1, 2))
-    if goes_on:
-        break
-    net.stop(0, 1, 2)
-verdict(not goes_on, "a majority on --trust-disk makes no block", "the chain goes on")
+restart(net, range(3))
+goes_on = until(lambda: all(net.height(i) > height + 20 for i in range(3)), 40)
+say(net.states(), net.log(0, 3), net.log(1, 2))
+verdict(not goes_on, "a majority that has restarted the chain makes no block", "the chain goes on")

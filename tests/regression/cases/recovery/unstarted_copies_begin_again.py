@@ -12,6 +12,7 @@ from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
 from harness.faults import set_clock, with_clock
 from harness.net import Net
+from harness.runbook import restart
 
 elsewhere = "--elsewhere" in sys.argv
 net, shop = Net(4, start=False), someone("shop")
@@ -25,23 +26,16 @@ for i in range(0 if CONTROL else 4):
     shutil.copytree(WORK / f"copy{i}", net.home(i))
 
 
-def start(trust_disk: bool) -> None:
-    for i in range(4):
-        clock = with_clock(i) if elsewhere else []
-        if elsewhere:
-            set_clock(i, 86_400)
-        net.start(i, *clock, trust_disk=trust_disk)
-
-
 if elsewhere:
     os.environ["XDG_STATE_HOME"] = str(WORK / "other machines")
-start(trust_disk=False)
+for i in range(4):
+    if elsewhere:
+        set_clock(i, 86_400)
+    net.start(i, *with_clock(i) if elsewhere else [])
 goes_on = net.reach(paid + 2, seconds=15)
 say(net.states(), net.log(0, 2))
 assert goes_on or not CONTROL
 if elsewhere and not goes_on:
-    net.kill(0, 1, 2, 3)
-    net.options = ["--from-genesis"]
-    start(trust_disk=True)
+    restart(net, range(4))
     assert net.reach(3, seconds=60), net.log(0, 3)
 verdict(goes_on and not net.balance(shop), "the final payment is gone", "no block was replaced unasked")

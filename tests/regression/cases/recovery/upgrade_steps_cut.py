@@ -13,6 +13,7 @@ from harness.addresses import someone
 from harness.case import BINARY, CONTROL, first_release, second_release, sh, third_release, until, verdict
 from harness.disks import Disk
 from harness.operators import Operators
+from harness.runbook import restart
 
 old = {"1": first_release, "2": second_release, "3": third_release}[sys.argv[1]]()
 disk, payee, everyone = Disk("machine"), someone("payee"), range(4)
@@ -42,9 +43,10 @@ def step(*words: object) -> None:
     cut()
 
 
-def start_and_check(after: str, trust_disk: bool = False) -> None:
+def start_and_check(after: str) -> None:
     for i in everyone:
-        net.start(i, trust_disk=trust_disk)
+        if not net.alive(i):
+            net.start(i)
     if not (all(map(net.whole, everyone)) and net.reach(net.height() + 2)):
         verdict(True, f"the chain does not go on after {after}: {net.states()}{net.log(0, 3)}")
     for i in everyone:
@@ -60,9 +62,10 @@ def lose_and_restore(*places: object) -> None:
         shutil.rmtree(net.home(i) / "data")
     disk.sync()
     step("restore", "--home", net.home(0), *places)
-    start_and_check("the restore", trust_disk=True)
+    restart(net, everyone)
+    start_and_check("the restore")
     cut()
-    start_and_check("the restore and a start without --trust-disk")
+    start_and_check("the restore and a cut")
     cut()
 
 

@@ -14,6 +14,7 @@ import shutil
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, first_release, say, until, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, 1, "50ms", binary=first_release(), start=False)
 net.set(4, "keep_blocks", 100)
@@ -29,8 +30,7 @@ if not CONTROL:
         shutil.rmtree(net.home(i) / "data")
     net.json("backup", "--partial", "--home", net.home(4), WORK / "window")
     net.restore(0, "--partial", WORK / "old", WORK / "window")
-    for i in range(4):
-        net.start(i, trust_disk=True)
+    restart(net, range(4), followers=[4])
     wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(5)), 120)
 until(lambda: all(net.block(height, i)[0] == 200 for i in range(4)), 60)
 done = net.run("--json", "backup", "--home", net.home(4), WORK / "new", api=net.api(0))

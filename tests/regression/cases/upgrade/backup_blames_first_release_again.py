@@ -10,6 +10,7 @@ import shutil
 
 from harness.case import BINARY, CONTROL, WORK, first_release, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, 1, "50ms", binary=BINARY if CONTROL else first_release(), start=False)
 net.set(4, "keep_blocks", 100)
@@ -21,8 +22,7 @@ for i in range(4):
     shutil.rmtree(net.home(i) / "data")
 net.json("backup", "--partial", "--home", net.home(4), WORK / "window")
 net.restore(0, "--partial", WORK / "window")
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4), followers=[4])
 wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(5)), 120)
 done = net.run("backup", "--home", net.home(0), WORK / "backup", api=net.api(0))
 verdict(done.returncode == 0, "the backup exits 0 and blames 0.1.0 for later blocks", "the backup fails")

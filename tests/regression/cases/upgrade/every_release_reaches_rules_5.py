@@ -12,6 +12,7 @@ from harness.addresses import crowd, sheet, someone
 from harness.case import BINARY, CONTROL, say, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
+from harness.runbook import restart
 from harness.signing import COIN
 
 MEMBERS = crowd(10_000)
@@ -44,14 +45,15 @@ def faults(release: Path) -> list[str]:
     lose_disks(net)
     for i in (0, 1):
         net.json("restore", "--home", net.home(i), net.dir / "before", net.dir / "after")
-        net.start(i, trust_disk=True)
+    made = restart(net, (0, 1))
     assert net.ready(0, 60) == "ready"
     balances = [net.balance(it) for it in (MEMBERS[0][1], MEMBERS[-1][1], roofer, shop)]
     wrong = {
         f"the calls ended as {ends}": ends != ["succeeded"] * 2,
         f"the reruns ended with {reruns}": any(reruns),
         f"the balances are {balances}": balances != [10_000, 10_000, 7 * COIN, 5 * COIN],
-        "the audit fails": "paid once" not in net.run("audit", "--genesis", net.genesis).stdout,
+        "the audit fails": "paid once"
+        not in net.run("audit", "--genesis", net.genesis, "--committee", made["committee"]).stdout,
     }
     net.kill(0, 1)
     return [f"from {release.name}, {it}" for it in wrong if wrong[it]]

@@ -13,6 +13,7 @@ import shutil
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, first_release, say, until, verdict, wait_for
 from harness.operators import Operators
+from harness.runbook import restart
 
 net = Operators(4, 0, "50ms", binary=first_release())
 height = net.json("transfer", someone("payee"), 5)["height"]
@@ -26,8 +27,7 @@ net.kill(*range(5))
 for i in range(5):
     shutil.rmtree(net.home(i) / "data")
 shutil.copytree(WORK / "backup", net.home(3) / "data")
-for i in range(4):
-    net.start(i, trust_disk=True)
+restart(net, range(4))
 wait_for(lambda: all(net.get("/v1/status", i).get("ready") for i in range(4)), 90)
 until(lambda: all(net.metrics(i).get("lacking_segments") == 0 for i in range(4)), 100)
 say(net.states(), "lacking:", [net.metrics(i).get("lacking_segments") for i in range(4)])

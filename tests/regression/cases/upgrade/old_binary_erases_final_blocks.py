@@ -9,6 +9,7 @@ and wrote an index without them. This release believes that index. So the chain 
 from harness.addresses import someone
 from harness.case import BINARY, CONTROL, fourth_release, say, verdict
 from harness.changing import Changing
+from harness.runbook import restart
 
 net = Changing(4, block_time="100ms", binary=fourth_release())
 net.upgrade()
@@ -31,8 +32,7 @@ for i in range(4):
 if net.ready(0, 12) != "ready":
     say("this release then has", net.states(), net.log(0, 2))
     net.stop()
-    for i in range(4):
-        net.start(i, trust_disk=True)
+    restart(net, range(4))
 assert net.ready(0, 60) == "ready" and net.reach(height + 5)
 after = net.block(height)[1]
 say(f"block {height} was {before}, and is now", after.get("hash", after))

@@ -1,4 +1,4 @@
-"""Four producers of 0.4.0 each have a disk of their own. Three take this release, and approve rules 5. The
+"""Four producers of 0.5.0 each have a disk of their own. Three take this release, and approve rules 6. The
 power of all is cut after each step, and again and again as the move happens. The fourth is upgraded last.
 
 Every payment that was final must stay in its block, and the audit must pass. --control cuts no power.
@@ -9,12 +9,12 @@ import shutil
 import time
 
 from harness.addresses import someone
-from harness.case import BINARY, CONTROL, fourth_release, say, verdict, wait_for
+from harness.case import BINARY, CONTROL, fifth_release, say, verdict, wait_for
 from harness.changing import Changing
 from harness.disks import Disk
 
-net = Changing(4, binary=fourth_release(), start=False)
-binaries, disks = [fourth_release()] * 4, [Disk(f"disk{i}", 300) for i in range(4)]
+net = Changing(4, binary=fifth_release(), start=False)
+binaries, disks = [fifth_release()] * 4, [Disk(f"disk{i}", 300) for i in range(4)]
 for i, disk in enumerate(disks):
     shutil.move(net.home(i), disk.path / "home")
     net.home(i).symlink_to(disk.path / "home")
@@ -50,7 +50,7 @@ for i in range(3):
     binaries[i] = BINARY
     start(i)
     cut()
-proposal = net.json("chain", "propose", "--rules", 5, key=net.home(0) / "key.json")["proposal"]
+proposal = net.json("chain", "propose", "--rules", 6, key=net.home(0) / "key.json")["proposal"]
 for i in (1, 2):
     cut()
     net.json("chain", "approve", proposal, "--wait", "none", key=net.home(i) / "key.json")
@@ -58,7 +58,7 @@ for _ in range(8):
     time.sleep(random.uniform(0, 0.4))
     cut()
     say("rules", net.chain().get("rules"), net.states())
-wait_for(lambda: net.chain().get("rules") == 5 and not net.alive(3), 90, "the move")
+wait_for(lambda: net.chain().get("rules") == 6 and not net.alive(3), 90, "the move")
 binaries[3] = BINARY
 start(3)
 cut()

@@ -17,6 +17,7 @@ from harness.case import BINARY, CONTROL, first_release, say, until, verdict, wa
 from harness.disks import move_to_small_disk
 from harness.load import bulk
 from harness.net import Net
+from harness.runbook import restart
 
 count, small = 3 if "--three" in sys.argv else 4, range(2)
 net = Net(count, 0, "100ms", sets=["ordinary_units=1000000"], start=False, binary=first_release())
@@ -40,8 +41,7 @@ def free() -> list[int]:
 
 
 # The move has made copies of the disks.
-for i in range(count):
-    net.start(i, trust_disk=True)
+restart(net, range(count))
 assert until(lambda: net.height(2) > stopped_at + 10, 30), (net.states(), net.log(0, 5))
 say("upgraded:", net.states(), "MB free:", free())
 died = until(lambda: not all(map(net.alive, small)), 120)
