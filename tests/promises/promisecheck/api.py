@@ -260,6 +260,7 @@ class Handover(Struct):
     certificate: Certificate | None = None
     proof: str = ""
     leavers: tuple[int, ...] = ()
+    timeline: str = ""
 
 
 class BalanceProof(Struct):

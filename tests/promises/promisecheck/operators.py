@@ -2,17 +2,18 @@
 
 import asyncio
 import json
+import re
 from collections.abc import Awaitable, Callable
 
-from . import api, disks, machines
+from . import api
 from .client import now
 from .commands import Commands
 from .devnet import Devnet
 from .record import Changed, Trouble
+from .restart import Restart
 
 STALL_S = 5
 NOTICE_S = 90
-NEEDS_OPERATOR = 78
 
 
 class Operators:
@@ -60,49 +61,35 @@ class Operators:
         net.producers.remove(leaver)
 
     async def restart_without(self, leavers: list[int]) -> None:
-        """An emergency restart. The signers lose power after each step, and the lost come back meanwhile."""
+        """A lossless restart. The stayers lose power after each step, and the lost come back meanwhile."""
         net, before = self.net, await self.chain()
         seats = [seat for seat in before.producers if seat.key in map(net.address, leavers)]
         net.kill(leavers)
         await asyncio.sleep(STALL_S)
-        signers = net.producers = [node for node in net.producers if node not in leavers]
-        net.kill(signers)
-        confirmed = self.client.highest
-
-        async def step(node: int, *words: str) -> str:
-            output = await asyncio.to_thread(net.operate, node, "chain", "restart", *words)
-            await asyncio.to_thread(machines.cut_power, net.homes[node])
-            return output
-
-        def terms(node: int) -> list[str]:
-            return ["--without", *(seat.key for seat in seats), "--marks", str(disks.marks(net.homes[node]))]
-
-        (hash,) = {json.loads(await step(node, "plan", *terms(node)))["hash"] for node in signers}
-        pledges = [str(self.commands.folder / f"{node}.pledge") for node in signers]
-        for node, pledge in zip(signers, pledges, strict=True):
-            await step(node, "sign", *terms(node), "--hash", hash, "--out", pledge)
-        self.client.add(
-            Changed(before.epoch + 1, {"restart": [seat.id for seat in seats]}, confirmed - 1, hash)
-        )
+        stayers = net.producers = [node for node in net.producers if node not in leavers]
+        net.kill(stayers)
+        confirmed, restart = self.client.highest, Restart(net, cuts_power=True)
+        made = await restart.assemble(*(f"--without={seat.key}" for seat in seats))
+        change = {"restart": [seat.id for seat in seats]}
+        self.client.add(Changed(before.epoch + 1, change, confirmed - 1, made.committee))
         net.start(leavers)
 
-        async def accept(node: int) -> None:
-            if node not in signers:
-                await self.await_refusal(node)
-            await step(node, "accept", "--hash", hash, *pledges)
+        async def join(node: int) -> None:
+            if node not in stayers:
+                await self.await_alert(node)
+                net.kill([node])
+            await restart.join(node, made)
             net.start([node])
 
-        await asyncio.gather(*map(accept, self.client.nodes))
+        await asyncio.gather(*map(join, self.client.nodes))
         await self.chain(lambda chain: chain.epoch > before.epoch)
 
-    async def await_refusal(self, node: int) -> None:
-        """A node must stop at a restart that its operator has not accepted."""
-        process, deadline = self.net.processes[node], now() + NOTICE_S
-        while (status := process.poll()) is None and now() < deadline:
-            await asyncio.sleep(0.1)
-        if status != NEEDS_OPERATOR:
-            self.client.add(
-                Trouble(node, f"its exit status at a restart that it had not accepted is {status}")
-            )
-        process.kill()
-        self.net.processes.pop(node).wait()
+    async def await_alert(self, node: int) -> None:
+        """A node must tell of a timeline that its operator has not joined."""
+        deadline = now() + NOTICE_S
+        while now() < deadline:
+            answer = await self.client.exchange(node, "/metrics", None)
+            if answer and re.search(rb"(?m)^marrowgate_other_timelines [1-9]", answer[1]):
+                return
+            await asyncio.sleep(0.2)
+        self.client.add(Trouble(node, "it did not tell of a restart that it had not joined"))

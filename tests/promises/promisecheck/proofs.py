@@ -35,6 +35,7 @@ class Entry:
 class Committee:
     keys: tuple[bytes | None, ...]  # By id. One that has left leaves a gap.
     chosen_quorum: int | None
+    timeline: bytes = b""  # The first has no id.
 
     @classmethod
     def first(cls, genesis: api.Genesis) -> "Committee":
@@ -44,13 +45,16 @@ class Committee:
         count = sum(key is not None for key in self.keys)
         return self.chosen_quorum or (count // 2 + 1 if count < 4 else 2 * count // 3 + 1)
 
-    def without(self, leavers: Collection[int]) -> "Committee":
-        return Committee(tuple(None if id in leavers else key for id, key in enumerate(self.keys)), None)
+    def without(self, leavers: Collection[int], timeline: bytes) -> "Committee":
+        keys = tuple(None if id in leavers else key for id, key in enumerate(self.keys))
+        return Committee(keys, None, timeline or self.timeline)
 
     def hash(self, chain: bytes, epoch: int) -> str:
         seats = [struct.pack("<H", id) + key for id, key in enumerate(self.keys) if key]
         fields = [chain, u64(epoch), struct.pack("<I", len(seats)), *seats, struct.pack("<H", len(self.keys))]
-        return blake3(b"cmte" + b"".join(fields) + optional_u16(self.chosen_quorum)).hexdigest()
+        return blake3(
+            b"cmte" + b"".join(fields) + optional_u16(self.chosen_quorum) + self.timeline
+        ).hexdigest()
 
     def after(self, change: bytes) -> "Committee":
         tag, fields = change[0], change[1:]
@@ -106,7 +110,7 @@ def verify_votes(certificate: api.Certificate, committees: list[Committee], chai
     if voters != sorted(set(voters)) or voters[-1] >= len(committee.keys):
         raise Rejected(f"its voters are {voters}")
     vote = FINALIZE + u64(block.round) + u64(block.height) + bytes.fromhex(block.hash + block.state_root)
-    message = b"\x0fmarrowgate.vote" + blake3(b"sign" + chain + vote).digest()
+    message = b"\x0fmarrowgate.vote" + blake3(b"sign" + (committee.timeline[:16] or chain) + vote).digest()
     for voter, signature in certificate.signatures:
         if not (key := committee.keys[voter]):
             raise Rejected(f"producer {voter} has left")
@@ -125,7 +129,7 @@ def verify_certificate(
     committees, chain = [Committee.first(genesis)], chain_id(genesis)
     for epoch, handover in enumerate(handovers, start=1):
         if not handover.certificate:
-            committees.append(committees[-1].without(handover.leavers))
+            committees.append(committees[-1].without(handover.leavers, bytes.fromhex(handover.timeline)))
             if committees[-1].hash(chain, epoch) not in restarts:
                 raise Rejected(f"nobody has accepted its restart without {handover.leavers}")
             continue

@@ -200,7 +200,7 @@ class Changed(Struct, tag=True):
     change: Any
     undecided_height: int
     restart: str | None = None
-    """The hash that the operators compared, if this is an emergency restart."""
+    """The hash of the next committee, if this is a restart."""
 
 
 class Restored(Struct, tag=True):

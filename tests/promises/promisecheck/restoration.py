@@ -18,6 +18,7 @@ from .client import Client, now
 from .devnet import Devnet
 from .reader import Reader
 from .recorder import attempt, drain, finish, persist, until
+from .restart import Restart
 from .sender import Sender
 from .workload import HOG, HOG_TIP, SHORT, Workload
 
@@ -56,7 +57,7 @@ class Restoration:
         net.start([net.seed])
 
     async def restore(self, sender: Sender) -> int:
-        """Restores some of the producers, and leaves every other node empty. Returns the last block."""
+        """Restores some of the producers, and restarts the chain. Returns the last block."""
         net, heights = self.net, []
         net.stop()
         for home in net.homes:
@@ -65,8 +66,12 @@ class Restoration:
             output = await asyncio.to_thread(net.operate, node, "restore", self.survivor)
             heights.append(int(json.loads(output)["final_height"]))
             net.writer.add(rec.Restored(node, heights[-1], self.promised, self.shown))
-        net.start(net.producers, "--trust-disk")
-        net.start([node for node in sender.client.nodes if node not in net.producers])
+        restart = Restart(net, cuts_power=False)
+        made = await restart.assemble("--may-lose-blocks")
+        net.writer.add(rec.Changed(made.epoch, {"restart": []}, made.height - 1, made.committee))
+        for node in sender.client.nodes:
+            await restart.join(node, made)
+        net.start(list(sender.client.nodes))
         return max(heights)
 
     async def carry_on(self, reader: Reader) -> None:

@@ -37,18 +37,20 @@ def card(net: Net, i: int) -> Path:
 
 
 def try_assemble(net: Net, cards: Iterable[Path], *options: object, without: Iterable[int] = ()) -> Done:
-    """Keeps the restart under its hash, where `join` finds it."""
+    """Keeps the restart under its hash, where `join` finds it. A refusal is in `stdout`."""
     out, gone = net.dir / "restart", [f"--without=node{i}" for i in without]
     words = ("chain", "restart", "assemble", "--home", net.home(0), "--out", out, *gone, *options, *cards)
     done = net.attempt("--json", *words)
     if done.returncode == 0:
         out.rename(net.dir / json.loads(done.stdout)["hash"])
+    else:
+        done.stdout += done.stderr
     return done
 
 
 def assemble(net: Net, cards: Iterable[Path], *options: object, without: Iterable[int] = ()) -> Any:
     done = try_assemble(net, cards, *options, without=without)
-    made = broken(f"assemble: {done.stdout}{done.stderr}") if done.returncode else json.loads(done.stdout)
+    made = broken(f"assemble: {done.stdout}") if done.returncode else json.loads(done.stdout)
     say("the restart", made["hash"], "goes on from block", made["height"], "| lossless:", made["lossless"])
     return made
 

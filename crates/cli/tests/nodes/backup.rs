@@ -9,7 +9,7 @@ use marrowgate_client::Wait;
 use marrowgate_node::Manifest;
 use marrowgate_types::Height;
 
-use crate::support::{Network, block_on, json, refusal, until};
+use crate::support::{Network, block_on, json, refusal, restart_chain, until};
 
 fn has(folder: &Path, name: &str) -> bool {
     folder.join(name).try_exists().unwrap()
@@ -121,7 +121,7 @@ fn a_backup_holds_the_blocks_of_which_its_node_has_only_a_piece_or_fails() {
     assert!(refusal(dir, "restore --home node1 part").contains("missing or damaged"));
     assert!(refusal(dir, "restore --home node1 failed").contains("never finished"));
     assert_eq!(json(dir, "restore --home node1 full")["final_height"], made["final_height"]);
-    network.devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
+    restart_chain(dir, network.devnet.nodes());
     let again = until("the first block", || block_on(network.client(3).raw_block(Height(1))).ok());
     assert_eq!(again.block, first.block);
 }

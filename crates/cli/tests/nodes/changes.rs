@@ -78,11 +78,7 @@ impl Operators {
     }
 
     fn run(&mut self, node: usize, has_trial_rules: bool) {
-        self.run_with(node, "", has_trial_rules);
-    }
-
-    fn run_with(&mut self, node: usize, options: &str, has_trial_rules: bool) {
-        let mut start = command(self.dir(), format!("node --home {node} {options}").trim_end());
+        let mut start = command(self.dir(), &format!("node --home {node}"));
         start.envs(has_trial_rules.then_some(("MARROWGATE_TRIAL_RULES", "1")));
         let log = fs::File::create(self.dir().join(format!("{node}.log"))).unwrap();
         let started = start.env("MARROWGATE_LOG", "info").stdout(Stdio::null()).stderr(log).spawn();

@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use crate::bucket::Bucket;
 use crate::program::{Ran, command};
-use crate::support::{Network, block_on, until};
+use crate::support::{Network, block_on, restart_chain, until};
 
 /// A network whose last node keeps a continuous backup.
 struct BackedUp {
@@ -109,16 +109,12 @@ impl BackedUp {
         self.network.pay_through(0, Wait::FINAL);
         let saved = self.catch_up();
         self.lose_every_disk();
-        for (index, node) in self.network.devnet.nodes().iter().enumerate() {
-            if index < producers {
-                let restored = self.json(&format!("restore --home node{index}"));
-                assert!(restored["final_height"].as_u64().unwrap() >= saved);
-                assert_eq!(restored["unverified"], serde_json::json!([]));
-                node.start_trusting_disk().unwrap();
-            } else {
-                node.start().unwrap();
-            }
+        for index in 0..producers {
+            let restored = self.json(&format!("restore --home node{index}"));
+            assert!(restored["final_height"].as_u64().unwrap() >= saved);
+            assert_eq!(restored["unverified"], serde_json::json!([]));
         }
+        restart_chain(self.network.dir.path(), self.network.devnet.nodes());
         self.network.pay_through(0, Wait::FINAL);
         self.network.assert_agreement();
         block_on(self.network.client(0).raw_block(Height(1))).unwrap();

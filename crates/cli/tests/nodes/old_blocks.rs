@@ -6,7 +6,7 @@ use marrowgate_types::Height;
 
 use crate::corrections::FOLDER;
 use crate::old_data::start_copy;
-use crate::support::{Network, block_on, client, refusal, until};
+use crate::support::{Network, block_on, client, refusal, restart_chain, until};
 
 #[test]
 fn one_copy_is_enough_for_producers_that_were_started_once_before_their_operator_trusted_it() {
@@ -30,8 +30,7 @@ fn one_copy_is_enough_for_producers_that_were_started_once_before_their_operator
     for node in &nodes[1..] {
         until("its state", || node.status().filter(|it| it.height > Height(130)));
     }
-    nodes.iter().for_each(|node| node.kill().unwrap());
-    nodes.iter().for_each(|node| node.start_trusting_disk().unwrap());
+    restart_chain(nodes[0].home().parent().unwrap(), nodes);
     until("the first block", || block_on(client(nodes[1].api()).raw_block(Height(1))).ok());
 }
 

@@ -17,7 +17,7 @@ fn a_genesis_in_the_future_is_named_in_the_log_and_the_status() {
     genesis.time = Timestamp(genesis.time.0 + 8 * 3_600_000);
     fs::remove_dir_all(Home::new(node.home()).data()).unwrap();
     write_genesis(&node.home().join("genesis.json"), &genesis).unwrap();
-    node.start_trusting_disk().unwrap();
+    node.start().unwrap();
     let says_why = |text: String| text.contains("s in the future").then_some(());
     until("the log", || says_why(node.log()));
     until("the status", || says_why(node.status()?.reason?));

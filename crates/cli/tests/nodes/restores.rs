@@ -7,7 +7,7 @@ use marrowgate_devnet::Node;
 use marrowgate_node::{Home, Settings, read_genesis};
 
 use crate::old_data::{open_copy, take_for_the_original};
-use crate::support::{BLOCK_TIME, Network, PATIENCE, block_on, until};
+use crate::support::{BLOCK_TIME, Network, PATIENCE, block_on, restart_chain, until};
 
 const OLD_DATA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 const NEEDS_OPERATOR: i32 = 78;
@@ -52,7 +52,8 @@ fn a_lone_producer_on_a_copy_waits_for_its_operator_and_then_goes_on() {
         assert_eq!(network.heights(0), before);
         node.kill().unwrap();
         node.start_trusting_disk().unwrap();
-        until_logged(node, "any later block is lost");
+        let timeline = until("its status", || node.status()).timeline;
+        until_logged(node, &format!("has begun timeline {timeline}"));
         network.pay_through(0, Wait::FINAL);
         assert!(block_on(network.client(0).block(before.0)).unwrap().time <= killed);
         network.devnet.node(0).restart().unwrap();
@@ -147,30 +148,53 @@ fn a_join_that_was_cut_short_can_be_run_again() {
     assert_eq!(home.genesis().unwrap().hash(), genesis.hash());
 }
 
-/// Four producers, all down. Three have copies from before a final payment, which the first holds.
-fn three_restored_of_four() -> Network {
+/// Four producers, all down. Three go back to before a final payment, which the first holds.
+fn three_restored_of_four(go_back: fn(&Node) -> marrowgate_devnet::Result<()>) -> Network {
     let mut network = Network::launch(4, 0, |_| ());
     (1..4).for_each(|index| save_begun(&network, index));
     network.pay_through(0, Wait::FINAL);
     network.devnet.nodes().iter().for_each(|node| node.kill().unwrap());
-    (1..4).for_each(|index| network.devnet.node(index).roll_back().unwrap());
+    (1..4).for_each(|index| go_back(network.devnet.node(index)).unwrap());
     network
 }
 
 #[test]
 fn a_restored_majority_waits_and_on_the_operators_word_keeps_what_the_last_sound_disk_holds() {
-    let network = three_restored_of_four();
+    let network = three_restored_of_four(Node::roll_back);
     network.devnet.start_all().unwrap();
     network.devnet.nodes().iter().for_each(|node| until_logged(node, "3 of 4 producers"));
     network.devnet.node(1).kill().unwrap();
     network.devnet.node(1).start_trusting_disk().unwrap();
+    assert_eq!(
+        until("the exit", || network.devnet.node(1).exit_status()).code(),
+        Some(NEEDS_OPERATOR)
+    );
+    assert!(network.devnet.node(1).log_tail().contains("chain restart card"));
+    restart_chain(network.dir.path(), network.devnet.nodes());
     network.assert_agreement();
 }
 
 #[test]
+fn a_producer_with_the_blocks_that_a_restart_has_lost_stops_nobody_and_keeps_them() {
+    let network = three_restored_of_four(Node::roll_back);
+    let nodes = network.devnet.nodes();
+    let base = restart_chain(network.dir.path(), &nodes[1..])["height"].as_u64().unwrap();
+    nodes[0].start().unwrap();
+    until_logged(&nodes[0], "is on another timeline");
+    let (lost, met_at) = (nodes[0].status().unwrap(), network.heights(1).1);
+    until("more blocks", || {
+        (network.heights(1).1.0 > met_at.0.max(lost.final_height.0) + 5).then_some(())
+    });
+    assert!(lost.final_height.0 > base && network.heights(0).1 == lost.final_height);
+    assert!(
+        nodes.iter().all(|node| node.exit_status().is_none()) && !nodes[0].status().unwrap().ready
+    );
+}
+
+#[test]
 fn every_producer_stops_and_names_the_conflict_when_two_histories_meet() {
-    let network = three_restored_of_four();
-    (1..4).for_each(|index| network.devnet.node(index).start_trusting_disk().unwrap());
+    let network = three_restored_of_four(Node::roll_back_in_place);
+    (1..4).for_each(|index| network.devnet.node(index).start().unwrap());
     (1..4).for_each(|index| until_voting(&network, index));
     let second = network.heights(1).0.next();
     until("a second history", || (network.heights(1).1 > second).then_some(()));
@@ -191,8 +215,8 @@ fn follower_meets_a_second_history(keep_blocks: Option<u64>, blocks: u64) {
     network.pay_through(1, Wait::FINAL);
     let (lost, nodes) = (network.heights(1).1, network.devnet.nodes());
     nodes.iter().for_each(|node| node.kill().unwrap());
-    nodes[0].roll_back().unwrap();
-    nodes[0].start_trusting_disk().unwrap();
+    nodes[0].roll_back_in_place().unwrap();
+    nodes[0].start().unwrap();
     until("a long second history", || (network.heights(0).1.0 > lost.0 + blocks).then_some(()));
     nodes[1].start().unwrap();
     assert_eq!(until("the exit", || nodes[1].exit_status()).code(), Some(NEEDS_OPERATOR));
@@ -248,7 +272,7 @@ fn a_producer_counts_the_turns_that_passed_while_it_was_paused() {
     until("the count", || (missed() >= before + 5).then_some(()));
 }
 
-/// A follower runs on while its producer goes back to a copy from before the follower's window.
+/// A follower runs on while its producer's whole machine goes back to before the follower's window.
 fn follower_outlives_a_restore(keeps_hashes: bool) -> Network {
     let mut network = Network::launch(1, 1, |plan| {
         (plan.settings.chain.checkpoint_blocks, plan.settings.chain.keep_blocks) = (4, Some(1));
@@ -263,11 +287,10 @@ fn follower_outlives_a_restore(keeps_hashes: bool) -> Network {
     if !keeps_hashes {
         shell(&nodes[1], "rm data/chain/hashes-*");
     }
-    // If it answered, the producer would go on from the follower's blocks.
     nodes[1].pause().unwrap();
-    nodes[0].roll_back().unwrap();
-    nodes[0].start_trusting_disk().unwrap();
-    until_logged(&nodes[0], "any later block is lost");
+    nodes[0].roll_back_in_place().unwrap();
+    nodes[0].start().unwrap();
+    until_voting(&network, 0);
     nodes[1].resume().unwrap();
     network
 }

@@ -5,7 +5,7 @@ use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 use marrowgate_client::{Client, Signer, Wait};
-use marrowgate_devnet::{Devnet, Plan};
+use marrowgate_devnet::{Devnet, Node, Plan};
 use marrowgate_node::genesis_params;
 use marrowgate_types::{Action, Address, Amount, Height, SecretKey, Transaction};
 use rustix::process::{Pid, Signal, kill_process};
@@ -187,5 +187,40 @@ impl Drop for Network {
                 eprintln!("--- node {index}: {:?}\n{}", node.status(), node.log_tail());
             }
         }
+    }
+}
+
+/// The runbook's restart, by some `nodes` of the devnet in `dir`. It loses what none of them has.
+pub(crate) fn restart_chain(dir: &Path, nodes: &[Node]) -> Value {
+    nodes.iter().filter(|it| it.pid().is_none()).for_each(|it| it.start().unwrap());
+    until("heights that agree", || {
+        let heights: Option<Vec<_>> =
+            nodes.iter().map(|it| Some(it.status()?.final_height)).collect();
+        heights.filter(|all| all.iter().all(|it| *it == all[0]))
+    });
+    let name = |node: &Node| node.home().file_name().unwrap().to_str().unwrap().to_owned();
+    let step = |node: &Node, words: &str| {
+        json(dir, &format!("chain restart {words} --home {0} --marks {0}.marks", name(node)))
+    };
+    nodes.iter().for_each(|node| node.kill().unwrap());
+    nodes.iter().for_each(|node| _ = step(node, &format!("card --out {}.card", name(node))));
+    let cards: String = nodes.iter().map(|node| format!(" {}.card", name(node))).collect();
+    let made = json(
+        dir,
+        &format!("chain restart assemble --home node0 --out restart --may-lose-blocks{cards}"),
+    );
+    let hash = made["hash"].as_str().unwrap();
+    nodes.iter().for_each(|node| _ = step(node, &format!("join restart --hash {hash}")));
+    nodes.iter().for_each(|node| node.start().unwrap());
+    made
+}
+
+/// The option by which an audit at `api` follows a restart of its chain, if that has had one.
+pub(crate) fn past_restarts(api: &str) -> String {
+    let chain = block_on(client(api).chain()).unwrap();
+    if chain.timeline.is_first() {
+        String::new()
+    } else {
+        format!(" --committee {}", chain.committee)
     }
 }

@@ -154,7 +154,7 @@ fn so_do_four_that_have_lost_every_disk_and_restore_one_backup_of_format_3() {
     fs::remove_file(dir.join("backup/addresses.json")).unwrap();
     run_without_manifest(dir, "backup verify backup --genesis genesis.json");
     run_without_manifest(dir, "restore --home node0 backup");
-    devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
+    support::restart_chain(dir, devnet.nodes());
     devnet.wait_ready(PATIENCE).unwrap();
 
     let backup: Value = read_json(&dir.join("backup.json"));
@@ -174,7 +174,7 @@ fn so_do_four_that_restore_the_copies_which_formats_1_and_2_called_backups() {
         for at in 0..4 {
             run_without_manifest(dir, &format!("restore --home node{at} copy0 copy1 copy2 copy3"));
         }
-        devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
+        support::restart_chain(dir, devnet.nodes());
         devnet.wait_ready(PATIENCE).unwrap();
         // A restore takes only final blocks from a backup, so the locked one may be made anew.
         let final_blocks: Vec<Value> = read_json(&dir.join("blocks.json"));
@@ -311,7 +311,8 @@ fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
 
     assert_the_past_is_served(devnet, dir, old_blocks, balances.height);
     let later = use_the_new_features(&run, dir, api, treasury);
-    let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
+    let trusted = support::past_restarts(api);
+    let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json{trusted}"));
     let dividends = audit["dividends"].as_array().unwrap().iter();
     let dividends = dividends.map(|it| (it["amount"].clone(), it["each_paid_once"].clone()));
     let amounts = DIVIDENDS.into_iter().chain(later);

@@ -1,6 +1,6 @@
 """Release 0.4.0 makes a single and a continuous backup, across a change of price. Both must verify and
 restore. The restored node must then carry the continuous one on, and clear the manifests that 0.4.0 left.
-Since a chain may run both releases, 0.4.0 must still read it. With --control this release makes them all.
+After that restart 0.4.0 must refuse it, and say why. With --control this release makes them all.
 """
 
 from harness.addresses import someone
@@ -43,7 +43,8 @@ recover(place, paid, 1)
 is_cleared = until(lambda: not any(it.exists() for it in old if "#" not in it.name), 90)
 paid = pay()
 net.binary = maker
-assert net.json("backup", "verify", place)["final_height"] >= paid
+said = net.run("backup", "verify", place).stderr
+assert CONTROL or "use the release that made it" in said
 net.binary = BINARY
 recover(place, paid, 2)
 verdict(not is_cleared, "the earlier manifests are still there", "the backups restore, and go on growing")

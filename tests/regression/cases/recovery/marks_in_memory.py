@@ -5,6 +5,7 @@ on a disk.
 """
 
 import os
+import shutil
 from pathlib import Path
 
 from harness.case import CONTROL, WORK, say, verdict
@@ -21,6 +22,8 @@ say(net.state(0), net.log(0))
 assert is_taken or (not CONTROL and "give --marks" in net.whole_log(0))
 for folder in (WORK / "lasting", state):
     net.stop()
+    if (last := Path(os.environ["XDG_STATE_HOME"])) != folder:
+        shutil.copytree(last, folder, dirs_exist_ok=True)
     os.environ["XDG_STATE_HOME"] = str(folder)
     net.up()
     assert net.reach(net.height() + 3)

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use marrowgate_client::api::Status;
 use marrowgate_types::{Hash, Height};
+use serde_json::Value;
 
 use super::{Operators, text};
 use crate::program::{Ran, command};
-use crate::support::{block_on, client, json, refusal, until};
+use crate::support::{Running, block_on, client, json, refusal, until};
 
 impl Operators {
     fn status(&self, node: usize) -> Status {
@@ -25,37 +26,44 @@ impl Operators {
         until("finality stalls", || Some(self.status(node)).filter(lags))
     }
 
-    /// Stops the `signers` and has them sign a restart. Returns its hash and their files.
-    fn sign_restart(&mut self, signers: Range<usize>, without: &str) -> (String, String) {
-        signers.clone().for_each(|node| self.stop(node));
-        let terms = |node| format!("--home {node} --without {without}");
-        let plan = json(self.dir(), &format!("chain restart plan {}", terms(signers.start)));
-        let hash = text(&plan["hash"]);
-        let sign = |node| {
-            let terms = terms(node);
-            json(
-                self.dir(),
-                &format!("chain restart sign {terms} --hash {hash} --out {node}.pledge"),
-            );
-            format!(" {node}.pledge")
+    /// Stops the `producers`, and returns the names of their cards.
+    fn cards(&mut self, producers: Range<usize>) -> String {
+        let mut card = |node: usize| {
+            self.nodes[node].take().into_iter().for_each(Running::stop);
+            json(self.dir(), &format!("chain restart card --home {node} --out {node}.card"));
+            format!(" {node}.card")
         };
-        (hash.into(), signers.map(sign).collect())
+        producers.map(&mut card).collect()
     }
 
-    fn accept(&mut self, node: usize, hash: &str, files: &str) {
-        json(self.dir(), &format!("chain restart accept --home {node} --hash {hash}{files}"));
+    /// Has the `producers` restart the chain with those `options`, and starts them again.
+    fn restart(&mut self, producers: Range<usize>, options: &str) -> Value {
+        let cards = self.cards(producers.clone());
+        let made = json(
+            self.dir(),
+            &format!("chain restart assemble --home 0 --out restart {options}{cards}"),
+        );
+        producers.for_each(|node| self.join_restart(node, &made));
+        made
+    }
+
+    fn join_restart(&mut self, node: usize, restart: &Value) {
+        self.nodes[node].take().into_iter().for_each(Running::stop);
+        let hash = text(&restart["hash"]);
+        json(self.dir(), &format!("chain restart join --home {node} --hash {hash} restart"));
         self.run(node, false);
     }
 
-    fn until_stopped_for_a_restart(&mut self, node: usize) {
-        let exit = until("the stop", || self.nodes[node].as_mut().unwrap().0.try_wait().unwrap());
-        assert_eq!(exit.code(), Some(78));
-        assert!(self.log(node).contains("chain restart accept"));
+    fn until_told_of_a_restart(&self, node: usize) {
+        until("the log", || self.log(node).contains("is on another timeline").then_some(()));
+        assert!(self.log(node).contains("chain restart join"));
+        until("its doubt", || (!self.status(node).ready || self.status(node).stale).then_some(()));
+        assert!(self.status(node).timeline.is_first());
     }
 }
 
 #[test]
-fn four_of_seven_restart_in_mid_payout_and_everything_that_accepts_it_follows() {
+fn four_of_seven_restart_in_mid_payout_and_everything_that_joins_it_follows() {
     let mut net = Operators::start(7, 2, "200ms");
     // The import looks its transactions up by id, at times later than 8 blocks. This lasts until the restart.
     net.stop(0);
@@ -83,8 +91,9 @@ fn four_of_seven_restart_in_mid_payout_and_everything_that_accepts_it_follows() 
     let advice = net.printed(&format!("producers --api {}", net.api(0)));
     assert!(advice.contains("of 2, and of 3 with an emergency restart"), "{advice}");
     assert!(advice.contains("`marrowgate chain restart`"), "{advice}");
-    let (hash, files) = &net.sign_restart(0..4, "4 5 6");
-    (0..4).for_each(|node| net.accept(node, hash, files));
+    let restart = net.restart(0..4, "--without 4 --without 5 --without 6");
+    assert_eq!(restart["lossless"], true);
+    let hash = text(&restart["committee"]);
     let accepted = Instant::now();
     until("finality", || (net.status(3).final_height > kept.height).then_some(()));
     println!("blocks were final {:?} after the last acceptance", accepted.elapsed());
@@ -96,8 +105,8 @@ fn four_of_seven_restart_in_mid_payout_and_everything_that_accepts_it_follows() 
     net.run(6, false);
     net.join(8, 1);
     for node in 6..9 {
-        net.until_stopped_for_a_restart(node);
-        net.accept(node, hash, "");
+        net.until_told_of_a_restart(node);
+        net.join_restart(node, &restart);
         net.pay(node);
         assert_eq!(net.status(node).producer, None);
     }
@@ -106,7 +115,7 @@ fn four_of_seven_restart_in_mid_payout_and_everything_that_accepts_it_follows() 
     let against = format!("--genesis genesis.json --api {}", net.api(8));
     let [balance, audit] = [&format!("balance {treasury}"), "audit"].map(|words| {
         let said = refusal(net.dir(), &format!("{words} {against}"));
-        assert!(said.contains("emergency restart"), "{said}");
+        assert!(said.contains("restart") && said.contains("--committee"), "{said}");
         json(net.dir(), &format!("{words} {against} --committee {hash}"))
     });
     assert_eq!(balance["verified"], true);
@@ -117,31 +126,32 @@ fn four_of_seven_restart_in_mid_payout_and_everything_that_accepts_it_follows() 
 }
 
 #[test]
-fn a_pledge_that_cannot_be_written_binds_nobody_and_plan_says_who_has_signed() {
-    let mut net = Operators::start(5, 0, "200ms");
-    net.pay(0);
-    (3..5).for_each(|node| net.stop(node));
-    net.until_finality_stalls(0);
+fn a_card_binds_nobody_and_a_start_voids_it() {
+    let mut net = Operators::start(4, 0, "200ms");
     net.stop(0);
-    let plan = "chain restart plan --home 0 --without 3 4";
-    let planned = json(net.dir(), plan);
-    let hash = text(&planned["hash"]);
-    let sign = |out| format!("chain restart sign --home 0 --without 3 4 --hash {hash} --out {out}");
-
-    assert!(refusal(net.dir(), &sign("0/restarts")).contains("another name"));
-    let said = refusal(net.dir(), &sign("nodir/0.pledge"));
-    assert!(!net.dir().join("0/restarts").try_exists().unwrap(), "the producer is bound");
-    assert!(said.contains("nothing was signed") && said.contains("nodir/0.pledge"), "{said}");
-    assert_eq!(json(net.dir(), plan)["signed"], false);
-    assert!(net.printed(plan).contains("nothing. Sign only once"));
-
-    json(net.dir(), &sign("0.pledge"));
-    assert_eq!(json(net.dir(), plan)["signed"], true);
-    let said = net.printed(plan);
-    assert!(said.contains("votes no more") && !said.contains("nothing"), "{said}");
-    json(net.dir(), &sign("again.pledge"));
+    let card = |out| format!("chain restart card --home 0 --out {out}");
+    assert!(refusal(net.dir(), &card("0/key.json")).contains("another name"));
+    assert!(refusal(net.dir(), &card("0/timeline")).contains("another name"));
+    assert!(refusal(net.dir(), &card("nodir/0.card")).contains("nodir/0.card"));
+    assert_eq!(json(net.dir(), &card("again.card"))["sound"], true);
+    let cards = net.cards(0..4);
     let read = |file| fs::read(net.dir().join(file)).unwrap();
-    assert_eq!(read("again.pledge"), read("0.pledge"));
+    assert_eq!(read("again.card"), read("0.card"));
+    let made = json(net.dir(), &format!("chain restart assemble --home 0 --out restart{cards}"));
+
+    (0..4).for_each(|node| net.run(node, false));
+    net.pay(0);
+    net.stop(0);
+    let joined = json(
+        net.dir(),
+        &format!("chain restart join --home 0 --hash {} restart", text(&made["hash"])),
+    );
+    assert_eq!(joined["votes"], false);
+    let kept = json(
+        net.dir(),
+        &format!("backup verify --partial --genesis genesis.json {}", text(&joined["backup"])),
+    );
+    assert!(kept["final_height"].as_u64() > made["height"].as_u64(), "{kept}");
 }
 
 #[test]
@@ -158,39 +168,34 @@ fn a_backup_from_before_two_of_five_left_says_so_and_a_restart_carries_it_on() {
     for node in 0..3 {
         fs::remove_dir_all(net.dir().join(format!("{node}/data"))).unwrap();
         let restored = net.printed(&format!("restore --home {node} saved"));
-        assert!(
-            restored.contains(warning) && restored.contains("chain restart` if 3"),
-            "{restored}"
-        );
-        assert!(refused(&net, &format!("plan --home {node} --without 3 4")).contains("restored"));
-        net.run_with(node, "--trust-disk", false);
+        assert!(restored.contains(warning) && restored.contains("chain restart`"), "{restored}");
     }
-    (0..3).for_each(|node| _ = net.until_finality_stalls(node));
-    assert!(refused(&net, "plan --home 0 --without 3 4").contains("stop it first"));
+    net.run(0, false);
+    until("the reason", || net.log(0).contains("chain restart card").then_some(()));
+    assert!(refused(&net, "card --home 0 --out 0.card").contains("stop it first"));
 
-    let (hash, files) = &net.sign_restart(0..3, "3 4");
-    let mut damaged = fs::read(net.dir().join("2.pledge")).unwrap();
+    let cards = net.cards(0..3);
+    let mut damaged = fs::read(net.dir().join("2.card")).unwrap();
     *damaged.last_mut().unwrap() ^= 1;
     fs::write(net.dir().join("damaged"), damaged).unwrap();
-    let other = Hash([7; 32]);
+    let (other, assemble) = (Hash([7; 32]), "assemble --home 0 --out restart");
+    let right = format!("{assemble} --without 3 --without 4");
+    json(net.dir(), &format!("chain restart {right} --may-lose-blocks{cards}"));
     for (words, reason) in [
-        ("plan --home 0 --without 2 3 4".to_owned(), "needs a majority"),
-        ("plan --home 0 --without 0 4".into(), "keeps its seat"),
-        ("plan --home 0 --without nobody".into(), "no producer is called"),
-        ("plan --home 0 --without 2 4".into(), "no second one"),
-        (format!("sign --home 0 --without 3 4 --hash {other} --out x"), "another hash"),
-        (format!("accept --home 0 --hash {other}{files}"), "another restart"),
-        (format!("accept --home 0 --hash {hash} 0.pledge 1.pledge 1.pledge"), "majority of 3"),
-        (format!("accept --home 0 --hash {hash} 0.pledge 1.pledge damaged"), "is damaged"),
+        (format!("{assemble} --may-lose-blocks{cards}"), "--without"),
+        (format!("{right}{cards}"), "--may-lose-blocks"),
+        (format!("{assemble} --without nobody{cards}"), "no producer is called"),
+        (format!("{right} --may-lose-blocks 0.card 1.card 1.card"), "Get more cards"),
+        (format!("{right} --may-lose-blocks 0.card 1.card damaged"), "damaged"),
+        (format!("join --home 0 --hash {other} restart"), "Compare it"),
+        (format!("join --home 0 --hash {other}"), "name its file"),
+        ("plan --home 0 --without 3 4".into(), "chain restart card"),
+        (format!("accept --home 0 --hash {other} 0.card"), "chain restart card"),
     ] {
         let said = refused(&net, &words);
         assert!(said.contains(reason), "{words}: {said}");
     }
-    net.run(0, false);
-    until("the reason", || net.log(0).contains("has signed an emergency restart").then_some(()));
-    assert!(!net.status(0).ready);
-    net.stop(0);
-    (0..3).for_each(|node| net.accept(node, hash, files));
+    net.restart(0..3, "--without 3 --without 4 --may-lose-blocks");
     net.pay(0);
 }
 
@@ -229,10 +234,9 @@ fn one_continuous_backup_spans_a_change_a_crash_a_state_sync_and_an_emergency_re
 
     (3..5).for_each(|node| net.nodes[node] = None);
     net.until_finality_stalls(0);
-    let (hash, files) = &net.sign_restart(0..3, "3 4");
-    (0..3).for_each(|node| net.accept(node, hash, files));
-    net.until_stopped_for_a_restart(SENDER);
-    net.accept(SENDER, hash, "");
+    let restart = net.restart(0..3, "--without 3 --without 4");
+    net.until_told_of_a_restart(SENDER);
+    net.join_restart(SENDER, &restart);
     let saved = pay_and_back_up(&net);
 
     net.nodes.fill_with(|| None);
@@ -242,8 +246,9 @@ fn one_continuous_backup_spans_a_change_a_crash_a_state_sync_and_an_emergency_re
         let restored = json(net.dir(), &format!("restore --home {node} saved"));
         assert!(restored["final_height"].as_u64() >= Some(saved), "{restored}");
         assert_eq!(restored["unverified"], serde_json::json!([]));
-        net.run_with(node, "--trust-disk", false);
     }
+    let restart = net.restart(0..3, "--may-lose-blocks");
+    let hash = text(&restart["committee"]);
     net.pay(1);
     let against = format!("--genesis genesis.json --committee {hash} --api {}", net.api(1));
     assert_eq!(json(net.dir(), &format!("audit {against}"))["complete"], true);
