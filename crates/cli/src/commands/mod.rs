@@ -97,7 +97,7 @@ impl Command {
             Command::Claim(args) => block_on(account::claim(args, global)),
             Command::Account(args) => block_on(account::run(args, global)),
             Command::Producers => block_on(producers::run(global)),
-            Command::Chain(args) => block_on(chain::run(args, global)),
+            Command::Chain(args) => chain::run(args, global),
             Command::Status(args) => block_on(status::run(args, global)),
             Command::Cancel(args) => block_on(cancel::run(args, global)),
             Command::TopUp(args) => block_on(top_up::run(args, global)),

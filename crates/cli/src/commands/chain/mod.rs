@@ -77,11 +77,12 @@ struct Propose {
     wait: WaitArgs,
 }
 
-pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     match args.command {
-        Command::Show => show(global).await,
-        Command::Propose(args) => propose(args, global).await,
-        Command::Approve { proposal, wait } => approve(proposal, &wait, global).await,
+        Command::Show => super::block_on(show(global)),
+        Command::Propose(args) => super::block_on(propose(args, global)),
+        Command::Approve { proposal, wait } => super::block_on(approve(proposal, &wait, global)),
+        // It reads the continuous backup, which has a runtime of its own.
         Command::Restart(command) => restart::run(command, global),
     }
 }
