@@ -162,7 +162,7 @@ fn a_later_timeline_survives_a_crash_and_a_byzantine_producer() {
 
 #[test]
 fn a_disk_that_is_lost_on_a_later_timeline_recovers_and_never_votes_twice() {
-    let bounds = Bounds { restarts: &[Disk::Empty], restarter: Some(0), ..LATER };
+    let bounds = Bounds { restarts: &[Disk::Empty], restarter: Some(1), ..LATER };
     for (rounds, seen) in [(&[SECOND], "final"), (&[SECOND + 2], "recovery")] {
         search::check(Bounds { rounds, forged_asks: false, ..bounds }, &[seen]);
     }

@@ -334,8 +334,7 @@ fn receipts_that_cannot_be_computed_again_are_restored_and_shared_with_their_mar
 }
 
 #[test]
-fn after_blocks_were_given_up_only_receipts_that_the_backups_node_did_not_compute_stay_unverified()
-{
+fn after_blocks_were_given_up_no_receipt_is_taken_on_the_word_of_the_backups_node() {
     let mut net = chain(24);
     let backup =
         back_up_through(Node { net: &mut net, gives_seals: false, lies: true }, FOLLOWER).unwrap();
@@ -345,7 +344,8 @@ fn after_blocks_were_given_up_only_receipts_that_the_backups_node_did_not_comput
     let saved = CheckpointList::load(&backup, &net.nodes[0].config.genesis).unwrap().unwrap();
     assert!(fetched.covers(9..=16) && fetched.last() < Some(saved.finals[0].block.height.0));
     lose_producers(&mut net);
-    assert_eq!(restore(&net, 0, &[&backup], Choices::default()).unwrap().unverified, fetched);
+    let unverified = restore(&net, 0, &[&backup], Choices::default()).unwrap().unverified;
+    assert_eq!(unverified, Ranges::from(9..=saved.finals[0].block.height.0));
 }
 
 #[test]

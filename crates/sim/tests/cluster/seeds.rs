@@ -1,5 +1,8 @@
 //! A follower with no upstream, and many seeds of which few are of use.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use marrowgate_disk::MemDisk;
 
 use crate::net::Net;
@@ -17,8 +20,15 @@ fn a_follower_that_reaches_a_producer_without_blocks_still_dials_every_seed_in_e
         |net: &Net, to| net.view(follower).peers.iter().any(|it| it.peer == net.peer(to));
     assert!(is_linked(&net, 0));
     net.replace_disk(1, MemDisk::new());
+    // It leaves again at once if that has no need of it.
+    let has_spoken = Rc::new(Cell::new(false));
+    let note = has_spoken.clone();
+    net.tamper = Some(Box::new(move |from, to, message| {
+        note.set(note.get() || (from, to) == (follower, 1));
+        Some(message)
+    }));
     net.start(1);
-    net.until("it has dialled the restored one", 4_000, |net| is_linked(net, 1));
+    net.until("it has dialled the restored one", 4_000, |_| has_spoken.get());
 }
 
 #[test]
