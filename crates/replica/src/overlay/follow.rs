@@ -262,9 +262,11 @@ impl Follower {
     fn leave(&mut self, around: &mut Around<'_>, peer: Peer) {
         let Some(link) = around.peers.links.get_mut(&peer) else { return };
         link.gets = Place::None;
-        // A peer that is ahead may have handovers to show, even in a halt.
-        let is_ahead = link.status.path.is_empty() && link.status.confirmed > around.known;
-        if link.gives == Place::None && !is_ahead {
+        // In a halt, a peer that is ahead may have handovers to show, and a producer that is behind may fetch.
+        let theirs = link.status.confirmed;
+        let is_of_use = link.status.path.is_empty()
+            && (theirs > around.known || theirs < around.known && peer.producer().is_some());
+        if link.gives == Place::None && !is_of_use {
             around.disconnect(peer, "it has no place to give that this node needs");
         } else {
             around.io.send(vec![peer], &Message::Join(Place::None));

@@ -46,9 +46,8 @@ impl Replica {
         let is_halt_over = !path.is_empty() && self.heartbeat.has_sent_path();
         if self.heartbeat.beat(&mut self.port.io(), &self.peers, path, refuses_cancels) {
             self.dismiss_guests(is_halt_over);
-            let (seeks_chain, own) = (self.seeks_chain(), self.chain.confirmed().block.height);
-            let ahead = self.peers.matching(|_, link| seeks_chain && link.status.confirmed > own);
-            let is_needed = |peer| ahead.contains(&peer) || self.role.is_asking(peer);
+            let seeks_chain = self.seeks_chain();
+            let is_needed = |peer| seeks_chain || self.role.is_asking(peer);
             self.peers.expire(&mut self.port.io(), &mut self.counters, is_needed);
             self.forget_closed();
             self.send_status(self.peers.matching(|_, _| true));

@@ -1,8 +1,8 @@
 //! How a producer gets blocks that only followers hold, as after most producers were restored.
 //!
-//! A producer whose committee makes no blocks *seeks the chain*, and says so in its status. A follower that
-//! has later blocks then keeps its link and shows its last certificates, and the producer fetches from it
-//! as from any peer. Producers dial no followers, but in a halt every follower keeps dialling its seeds.
+//! A producer whose committee makes no blocks *seeks the chain* if its disk is blank or a follower is ahead, and
+//! says so in its status. A follower then keeps its link and shows its last certificates, and the producer
+//! fetches from it as from any peer. Producers dial no followers, but in a halt every follower keeps dialling.
 
 use std::sync::Arc;
 
@@ -24,10 +24,16 @@ impl Replica {
         self.role.producer().is_some_and(|it| it.is_surely_stalled(params, uptime_ms))
     }
 
+    fn has_follower_ahead(&self) -> bool {
+        let own = self.chain.confirmed().block.height;
+        let mut links = self.peers.links.iter();
+        links.any(|(peer, link)| peer.producer().is_none() && link.status.confirmed > own)
+    }
+
     pub(super) fn seeks_chain(&self) -> bool {
         self.is_stalled()
             && match self.past {
-                Past::Single => true,
+                Past::Single => self.has_old_disk() || self.has_follower_ahead(),
                 Past::Unknown => self.has_old_disk(),
                 Past::GoneBack => false,
             }
@@ -37,10 +43,7 @@ impl Replica {
     pub(super) fn help_producer(&mut self, to: Peer) {
         let is_due = to.producer().is_some() && !self.role.is_producer();
         let Some(link) = self.peers.links.get_mut(&to).filter(|_| is_due) else { return };
-        // One that is mending may have chunks of a later state than it can use.
-        let has_more =
-            link.status.confirmed < self.chain.confirmed().block.height || self.syncer.is_mending();
-        let is_needed = link.status.seeks_chain && has_more;
+        let is_needed = link.status.seeks_chain;
         link.gives = if is_needed { Place::Spare } else { Place::None };
         let own = [self.chain.finalized(), self.chain.confirmed()].map(|it| it.certificate.clone());
         for certificate in own.into_iter().flatten().filter(|_| is_needed) {
