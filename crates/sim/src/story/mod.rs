@@ -99,7 +99,7 @@ impl Run {
         let mut story = Story::new(setup, random)?;
         let slips = if story.random.random() { story.random.random_range(1..=5) } else { 0 };
         story.slips = Slip::ALL.sample(&mut story.random, slips).copied().collect();
-        tracing::info!(faults = ?story.faults, slips = ?story.slips);
+        tracing::info!(faults = ?story.faults, slips = ?story.slips, rules = %story.run.cluster.setup.rules);
         story.give_buckets();
         for _ in 0..story.random.random_range(1..=3) {
             story.live()?;

@@ -1,7 +1,7 @@
 //! What the operators do after a disaster, and what they may expect of the chain.
 
 use marrowgate_disk::MemDisk;
-use marrowgate_types::{BlockRef, Committee, ProducerId};
+use marrowgate_types::{BlockRef, Committee, ProducerId, Rules};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -169,11 +169,27 @@ impl Story {
                 && leavers.as_ref().is_none_or(|it| !it.contains(&id))
         };
         let producers = || running.iter().filter(|&&at| stays(ProducerId(at as u16)));
-        self.run.await_that("the heights agree", |Run { cluster, .. }| {
-            let view = |at: usize| Some(cluster.nodes[at].replica.as_ref()?.view());
-            producers()
-                .all(|&at| view(at).is_some_and(|it| it.confirmed.block.height >= last.height))
-        })?;
+        let has_it = |cluster: &Cluster, at: usize| {
+            let replica = cluster.nodes[at].replica.as_ref();
+            replica.is_some_and(|it| it.view().confirmed.block.height >= last.height)
+        };
+        let agree = |cluster: &Cluster| producers().all(|&at| has_it(cluster, at));
+        // On a chain that 0.5.0 may have run, a sound producer takes no follower's blocks. So the runbook has
+        // those saved, and restored into it.
+        let cluster = &self.run.cluster;
+        if cluster.setup.rules <= Rules::FIFTH && cluster.audit.standing() == 0 {
+            self.run.pass_until(self.patience_ms(), agree)?;
+            let cluster = &mut self.run.cluster;
+            if producers().all(|&at| !has_it(cluster, at))
+                && let Some(&at) = producers().next()
+                && let Some(&ahead) = running.iter().find(|&&it| has_it(cluster, it))
+            {
+                let restored = cluster.restore(at, &cluster.nodes[ahead].disk.snapshot());
+                restored.map_err(|flaw| violation!(Runbook, "a restore is refused: {flaw}"))?;
+                self.switch_on(at)?;
+            }
+        }
+        self.run.await_that("the heights agree", |run| agree(&run.cluster))?;
         Ok(producers().next().map(|_| last))
     }
 

@@ -126,11 +126,15 @@ fn a_lossless_restart_makes_no_block_until_a_majority_of_the_old_committee_has_j
 
 #[test]
 fn a_card_gives_one_vote_though_its_home_is_put_back_and_joins_again() {
-    for (is_copy, keeps_marks) in [(false, true), (true, true), (true, false), (false, false)] {
+    for bits in 0..8 {
+        let [is_copy, keeps_marks, had_no_mark] = [1, 2, 4].map(|bit| bits & bit > 0);
         let mut net = net(1, 0);
+        if had_no_mark {
+            net.lose_marks(0);
+        }
         let cards = cards(&mut net, [0]);
         let disk = if is_copy { net.nodes[0].disk.copy() } else { net.nodes[0].disk.snapshot() };
-        let file = net.assemble(&cards, &Choices::default()).unwrap().lineage;
+        let file = net.assemble(&cards, &MAY_LOSE).unwrap().lineage;
         assert!(join_and_start(&mut net, 0, &file));
         net.pay_when_ready(0);
         net.replace_disk(0, disk);
@@ -139,7 +143,7 @@ fn a_card_gives_one_vote_though_its_home_is_put_back_and_joins_again() {
             net.lose_marks(0);
         }
         match net.join(0, &file) {
-            Ok(joined) => assert!(!joined.votes),
+            Ok(joined) => assert!(!joined.votes, "{bits:03b}"),
             Err(refusal) => assert!(matches!(refusal, RestartError::MarkGone) && !is_copy),
         }
     }
