@@ -12,7 +12,8 @@ rm -rf "$scratch/crates" "$scratch/contracts"
 cp -RL "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$root/contracts" "$scratch"
 cd "$scratch"
 
-# plant NAME CHECKER FILE SED-SCRIPT
+# plant NAME CHECKER FILE SED-SCRIPT, and run `count` seeds from `first`.
+first=0 count=40000
 plant() {
     case $wanted in "  " | *" $1 "*) ;; *) return ;; esac
     cp "crates/$3" sound.rs
@@ -24,7 +25,7 @@ plant() {
     # Other checkers may see a bug far more often than the one that is named.
     for failures in 1 16 400; do
         cargo run --target-dir target -p marrowgate-sim --example sweep -- \
-            --count 40000 --failures $failures >"$1.log" 2>&1 || true
+            $first --count $count --failures $failures >"$1.log" 2>&1 || true
         if grep -q "^FAILED seed [0-9]*: $2:" "$1.log"; then break; fi
     done
     cp sound.rs "crates/$3"
@@ -63,4 +64,18 @@ plant forgotten-vote-lock VotingRules consensus/src/rules.rs \
     's/= proposed.parent.round >= soft_lock.round/= true/'
 plant low-majority Confirmed types/src/committee.rs 's|^    producers / 2 + 1|producers.div_ceil(2)|'
 plant low-final-quorum P1Agreement types/src/committee.rs 's|2 \* producers / 3 + 1|producers / 2 + 1|'
+
+# The rules of recovery, which only the stories reach.
+first=5000000 count=4000
+plant trusted-without-mark Served store/src/trust.rs 's/if !record.is_behind() && votes.marks.is_kept/if false \&\& votes.marks.is_kept/'
+plant ignored-bucket Served store/src/trust.rs 's/(start.is_behind_backup, Sign/(false, Sign/'
+plant vote-without-card Served store/src/trust/card.rs 's/let record = if has_card {/let record = if true {/'
+plant card-of-a-snapshot Served store/src/trust/card.rs 's/match drawn.marks == marks.digest() {/match true {/'
+plant blank-cards-count Lossless replica/src/restart/card.rs 's/lock: is_sound.then(/lock: (is_sound || true).then(/'
+plant no-opening-quorum Lossless consensus/src/machine/recovering.rs 's/(joined < needed).then_some/(joined > needed + 99).then_some/'
+plant any-card-as-base Kept replica/src/restart/assemble.rs 's/eligible.retain(|(it, voters)| counts(/eligible.truncate(1); &/'
+plant discarded-blocks-stay Stray replica/src/restart/join.rs 's/fits.then_some(())/(fits || true).then_some(())/; s/|| is_change && fork.is_some_and/|| false \&\& fork.is_some_and/'
+plant unheard-followers Progress replica/src/replica/stall.rs 's/Past::Single => true/Past::Single => false/'
+plant doubted-handovers Stuck replica/src/replica/succession.rs 's/_ if self.past == Past::Single => return true/_ if self.past == Past::Single => return false/'
+plant cards-of-a-minority Runbook replica/src/restart/assemble.rs 's/if found < needed {/if found < 1 {/'
 exit $missed
