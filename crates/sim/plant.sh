@@ -75,7 +75,7 @@ plant blank-cards-count Lossless replica/src/restart/card.rs 's/lock: is_sound.t
 plant no-opening-quorum Lossless consensus/src/machine/recovering.rs 's/(joined < needed).then_some/(joined > needed + 99).then_some/'
 plant any-card-as-base Kept replica/src/restart/assemble.rs 's/eligible.retain(|(it, voters)| counts(/eligible.truncate(1); &/'
 plant discarded-blocks-stay Stray replica/src/restart/join.rs 's/fits.then_some(())/(fits || true).then_some(())/; s/|| is_change && fork.is_some_and/|| false \&\& fork.is_some_and/'
-plant unheard-followers Progress replica/src/replica/stall.rs 's/Past::Single => true/Past::Single => false/'
+plant unheard-followers Progress replica/src/replica/stall.rs 's/Past::Single => self.has_old_disk() ||.*/Past::Single => false,/'
 plant doubted-handovers Stuck replica/src/replica/succession.rs 's/_ if self.past == Past::Single => return true/_ if self.past == Past::Single => return false/'
 plant cards-of-a-minority Runbook replica/src/restart/assemble.rs 's/if found < needed {/if found < 1 {/'
 exit $missed
