@@ -203,6 +203,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [binary-size](binary-size.md) | Why had the binary grown by two fifths, and what shrank it? |
 | [overflow-checks](overflow-checks.md) | How does every build keep its overflow checks? |
 | [simulator](simulator.md) | How can a meeting of faults be repeated from a seed? |
+| [recovery-models](recovery-models.md) | How are restores and restarts checked, and what did those checks find? |
 | [sweeps](sweeps.md) | What did 100,000 seeds find that 1,000 did not? |
 | [audit](audit.md) | What can a replay check from outside? |
 | [promise-check](promise-check.md) | How are the promises checked by code that shares nothing with the node? |
