@@ -12,16 +12,31 @@ rm -rf "$scratch/crates" "$scratch/contracts"
 cp -RL "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$root/contracts" "$scratch"
 cd "$scratch"
 
-# plant NAME CHECKER FILE SED-SCRIPT, and run `count` seeds from `first`.
-first=0 count=40000
-plant() {
-    case $wanted in "  " | *" $1 "*) ;; *) return ;; esac
-    cp "crates/$3" sound.rs
-    sed "$4" sound.rs >"crates/$3"
-    if cmp -s sound.rs "crates/$3"; then
-        echo "$1: crates/$3 no longer has the line to change; update this script" >&2
+# change NAME FILE SED-SCRIPT fails if the bug is not wanted. It keeps the file as it was in sound.rs.
+change() {
+    case $wanted in "  " | *" $1 "*) ;; *) return 1 ;; esac
+    cp "crates/$2" sound.rs
+    sed "$3" sound.rs >"crates/$2"
+    if cmp -s sound.rs "crates/$2"; then
+        echo "$1: crates/$2 no longer has the line to change; update this script" >&2
         exit 1
     fi
+}
+
+# report NAME CATCHER PATTERN
+report() {
+    if found=$(grep -m 1 "$3" "$1.log"); then
+        echo "$1: caught by ${found#FAILED }" | cut -c 1-150
+    else
+        echo "$1: NOT caught by $2; see $scratch/$1.log" >&2
+        missed=1
+    fi
+}
+
+# plant NAME CHECKER FILE SED-SCRIPT runs `count` seeds from `first`.
+first=0 count=40000
+plant() {
+    change "$1" "$3" "$4" || return 0
     # Other checkers may see a bug far more often than the one that is named.
     for failures in 1 16 400; do
         cargo run --target-dir target -p marrowgate-sim --example sweep -- \
@@ -29,12 +44,15 @@ plant() {
         if grep -q "^FAILED seed [0-9]*: $2:" "$1.log"; then break; fi
     done
     cp sound.rs "crates/$3"
-    if found=$(grep -m 1 "^FAILED seed [0-9]*: $2:" "$1.log"); then
-        echo "$1: caught by ${found#FAILED }" | cut -c 1-150
-    else
-        echo "$1: NOT caught by $2; see $scratch/$1.log" >&2
-        missed=1
-    fi
+    report "$1" "$2" "^FAILED seed [0-9]*: $2:"
+}
+
+# direct NAME TEST FILE SED-SCRIPT is for a bug that seeds seldom meet.
+direct() {
+    change "$1" "$3" "$4" || return 0
+    cargo test --target-dir target -p marrowgate-sim --test cluster "$2" >"$1.log" 2>&1 || true
+    cp sound.rs "crates/$3"
+    report "$1" "$2" "^test .*$2.* FAILED"
 }
 
 plant skipped-step P5Steps ledger/src/engine/steps.rs 's/live.progress.steps + 1)/live.progress.steps + 2)/'
@@ -68,14 +86,21 @@ plant low-final-quorum P1Agreement types/src/committee.rs 's|2 \* producers / 3 
 # The rules of recovery, which only the stories reach.
 first=5000000 count=4000
 plant trusted-without-mark Served store/src/trust.rs 's/if !record.is_behind() && votes.marks.is_kept/if false \&\& votes.marks.is_kept/'
-plant ignored-bucket Served store/src/trust.rs 's/(start.is_behind_backup, Sign/(false, Sign/'
 plant vote-without-card Served store/src/trust/card.rs 's/let record = if has_card {/let record = if true {/'
 plant card-of-a-snapshot Served store/src/trust/card.rs 's/match drawn.marks == marks.digest() {/match true {/'
 plant blank-cards-count Lossless replica/src/restart/card.rs 's/lock: is_sound.then(/lock: (is_sound || true).then(/'
-plant no-opening-quorum Lossless consensus/src/machine/recovering.rs 's/(joined < needed).then_some/(joined > needed + 99).then_some/'
 plant any-card-as-base Kept replica/src/restart/assemble.rs 's/eligible.retain(|(it, voters)| counts(/eligible.truncate(1); &/'
 plant discarded-blocks-stay Stray replica/src/restart/join.rs 's/fits.then_some(())/(fits || true).then_some(())/; s/|| is_change && fork.is_some_and/|| false \&\& fork.is_some_and/'
 plant unheard-followers Progress replica/src/replica/stall.rs 's/Past::Single => self.has_old_disk() ||.*/Past::Single => false,/'
 plant doubted-handovers Stuck replica/src/replica/succession.rs 's/_ if self.past == Past::Single => return true/_ if self.past == Past::Single => return false/'
 plant cards-of-a-minority Runbook replica/src/restart/assemble.rs 's/if found < needed {/if found < 1 {/'
+direct ignored-bucket waits_if_its_backup_is_ahead store/src/trust.rs 's/(start.is_behind_backup, Sign/(false, Sign/'
+direct no-opening-quorum a_lossless_restart_makes_no_block consensus/src/machine/recovering.rs \
+    's/(joined < needed).then_some/(joined < needed - 1).then_some/'
+direct card-outlives-a-start a_start_voids_a_card replica/src/replica/mod.rs '/void_card(&\*disk)?;/d'
+direct unopened-timeline-vouches cannot_vouch_for_the_one_before replica/src/restart/assemble.rs \
+    's/== \[old.timeline(); 2\]/!= [Timeline(marrowgate_types::Hash([1; 32])); 2]/'
+direct unmet-rival are_asked_about_the_timeline replica/src/restart/assemble.rs 's/if met.is_empty() && /if /'
+direct restore-past-the-base is_restored_only_up_to_the_base archive/src/backup/source.rs \
+    's/if last == self.last_known() {/if true {/'
 exit $missed

@@ -61,8 +61,9 @@ enum Loss {
 
 impl Story {
     pub(super) fn give_buckets(&mut self) {
+        let odds = if self.is_prone_to(Slip::KeepsMark) { 1.0 } else { 0.3 };
         for node in &mut self.run.cluster.nodes {
-            node.bucket = self.random.random_ratio(1, 3).then(Bucket::default);
+            node.bucket = self.random.random_bool(odds).then(Bucket::default);
         }
     }
 
@@ -179,7 +180,10 @@ impl Story {
         use Loss::{Copy, DataRollback, Home, HomeAndMarks, MachineRollback, Marks, Rollback};
         let losses =
             [Home, Home, HomeAndMarks, Marks, Rollback, DataRollback, MachineRollback, Copy];
-        pick(&mut self.random, &losses)
+        match self.is_prone_to(Slip::KeepsMark) && self.random.random() {
+            true => MachineRollback,
+            false => pick(&mut self.random, &losses),
+        }
     }
 
     /// Whether a node's bucket shows that a rollback to `snapshot` has lost blocks.

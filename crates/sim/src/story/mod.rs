@@ -139,6 +139,10 @@ impl Story {
         self.run.cluster.audit.counts[seen] += 1;
     }
 
+    fn is_prone_to(&self, slip: Slip) -> bool {
+        self.slips.iter().any(|it| it.0 == slip)
+    }
+
     /// Whether the operators make this slip now.
     fn slips(&mut self, slip: Slip) -> bool {
         let prone = self.slips.iter().find(|it| it.0 == slip).map(|it| it.1);

@@ -9,6 +9,7 @@ use super::disasters::Backup;
 use super::{Slip, Story};
 use crate::check::{demand, violation};
 use crate::cluster::restore;
+use crate::faults::Repair;
 use crate::{Checked, Seen, Violation};
 
 fn refused(step: &str) -> impl Fn(RestartError) -> Violation {
@@ -38,6 +39,11 @@ impl Story {
             if self.slips(Slip::StartsAfterCard) {
                 self.switch_on(at)?;
                 self.dawdle()?;
+            }
+            // Those who were left out may come back at any moment, and meet a node that has yet to join.
+            if self.random.random_ratio(1, 12) {
+                self.run.repair(Repair::Network)?;
+                self.absent.clone().into_iter().try_for_each(|at| self.switch_on(at))?;
             }
             let file = files.choose(&mut self.random).expect("there is one").clone();
             let is_forgotten = self.random.random_ratio(1, 3) && self.slips(Slip::ForgetsNode);

@@ -149,6 +149,16 @@ fn a_card_gives_one_vote_though_its_home_is_put_back_and_joins_again() {
     }
 }
 
+/// It may have been a witness, though it cast no vote that a mark would show.
+#[test]
+fn a_start_voids_a_card() {
+    let mut net = net(4, 0);
+    let cards = cards(&mut net, 0..4);
+    let file = net.assemble(&cards, &Choices::default()).unwrap().lineage;
+    net.start(0);
+    assert_eq!([0, 1].map(|at| net.join(at, &file).unwrap().votes), [false, true]);
+}
+
 #[test]
 fn of_two_files_from_the_same_cards_a_node_can_vote_in_one() {
     let mut net = net(5, 0);
