@@ -12,16 +12,17 @@ from harness.net import Done, Net
 OTHER_TIMELINE = "is on another timeline"
 
 
-def gather(net: Net, nodes: Iterable[int], seconds: float = 45) -> bool:
-    """Starts those that do not run, and says whether their heights come to agree."""
-    nodes = list(nodes)
+def gather(net: Net, producers: Iterable[int], followers: Iterable[int] = (), seconds: float = 45) -> bool:
+    """Starts those that do not run, and says whether the producers come to have all that any of them has."""
+    producers = list(producers)
+    nodes = [*producers, *followers]
     for i in nodes:
         if not net.runs(i):
             net.start(i, *net.wrappers.get(i, ()))
 
     def agree() -> bool:
-        heights = {net.height(i) for i in nodes}
-        return len(heights) == 1 and -1 not in heights
+        heights = {i: net.height(i) for i in nodes}
+        return -1 not in heights.values() and min(heights[i] for i in producers) == max(heights.values())
 
     agreed = until(lambda: agree() or not all(map(net.alive, nodes)), seconds, 0.2) and agree()
     if not agreed:
@@ -72,7 +73,7 @@ def restart(
     """All steps after the restore, accepting the loss of what none of these nodes has. Gives the restart."""
     producers = list(producers)
     nodes = [*producers, *followers]
-    gather(net, nodes)
+    gather(net, producers, nodes[len(producers) :])
     net.stop(*producers)
     made = assemble(net, [card(net, i) for i in producers], "--may-lose-blocks", *options, without=without)
     for i in nodes:

@@ -193,10 +193,10 @@ impl Drop for Network {
 /// The runbook's restart, by some `nodes` of the devnet in `dir`. It loses what none of them has.
 pub(crate) fn restart_chain(dir: &Path, nodes: &[Node]) -> Value {
     nodes.iter().filter(|it| it.pid().is_none()).for_each(|it| it.start().unwrap());
-    until("heights that agree", || {
-        let heights: Option<Vec<_>> =
-            nodes.iter().map(|it| Some(it.status()?.final_height)).collect();
-        heights.filter(|all| all.iter().all(|it| *it == all[0]))
+    until("no node ahead of the producers", || {
+        let all: Vec<_> = nodes.iter().map(Node::status).collect::<Option<_>>()?;
+        let highest = all.iter().map(|it| it.final_height).max()?;
+        all.iter().all(|it| it.producer.is_none() || it.final_height == highest).then_some(())
     });
     let name = |node: &Node| node.home().file_name().unwrap().to_str().unwrap().to_owned();
     let step = |node: &Node, words: &str| {

@@ -35,7 +35,7 @@ for i in range(5):
     shutil.rmtree(net.home(i) / "data")
 shutil.copytree(WORK / "backup", net.home(3 if CONTROL else 4) / "data")
 net.start(4)
-if not gather(net, range(5), 30):
+if not gather(net, range(4), [4], 30):
     assert any("`restore`" in net.whole_log(i) for i in range(4)), "no producer says how to go on"
     net.stop(0)
     net.restore(0, WORK / "backup")

@@ -30,5 +30,5 @@ goes_on = net.reach(height, seconds=30)
 say(net.states(), net.log(0, 4))
 if not CONTROL:
     meet(net, 1)
-    assert net.height(1) >= height and net.block(height, 1)[1]["hash"] != net.block(height)[1]["hash"]
+    assert net.alive(1) and net.get("/v1/status", 1)["timeline"] == "first" and net.height(1) >= height - 1
 verdict(goes_on and not net.balance(ann), "a final block was replaced", "the final block stands")

@@ -24,7 +24,7 @@ if not CONTROL:
     for i in range(3):
         data = net.home(i) / "data"
         shutil.copytree(data.rename(net.home(i) / "moved"), data)
-    restart(net, range(3))
+    restart(net, range(3), followers=(3, 4))
     assert all(net.whole(i) for i in range(3))
 assert net.reach(net.height() + 10, sleeper)
 net.signal(signal.SIGSTOP, sleeper) if is_paused else net.stop(sleeper)

@@ -33,7 +33,7 @@ time.sleep(8)
 say(f"the payment is in block {paid}. Producer 0:", net.log(0, 12))
 net.stop(current, 0)
 net.start(lagging)
-gather(net, (*producers, lagging), 15)
+gather(net, producers, [lagging], 15)
 net.stop(*producers)
 cards = [card(net, i) for i in producers]
 is_undeclared = try_assemble(net, cards).returncode == 0

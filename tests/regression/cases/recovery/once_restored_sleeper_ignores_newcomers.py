@@ -22,7 +22,7 @@ if not CONTROL:
     lose_disks(net, *founders)
     for i in founders:
         net.json("restore", "--home", net.home(i), WORK / "backup")
-    restart(net, founders)
+    restart(net, founders, followers=newcomers)
     assert all(net.whole(i) for i in founders) and net.reach(net.height() + 10)
     for i in founders:
         net.stop(i)

@@ -30,7 +30,7 @@ for i in range(5):
 shutil.copytree(WORK / "backup", net.home(FOLLOWER) / "data")
 net.start(FOLLOWER)
 wait_for(lambda: "not ready" in net.whole_log(FOLLOWER))
-agree = gather(net, range(5), 25)
+agree = gather(net, range(4), [FOLLOWER], 25)
 if not CONTROL:
     net.stop(FOLLOWER)
     net.start(FOLLOWER)

@@ -106,7 +106,7 @@ if not CONTROL:
 for i in 3, 4, KEEPER:
     net.restore(i, place)
 followers = [KEEPER, *[STRAY] * CONTROL]
-assert gather(net, (*producers, *followers))
+assert gather(net, producers, followers)
 net.stop(*producers)
 cards = [card(net, i) for i in producers]
 if "--may-lose-blocks" not in try_assemble(net, cards).stdout:

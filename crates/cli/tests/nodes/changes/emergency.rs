@@ -115,7 +115,7 @@ fn four_of_seven_restart_in_mid_payout_and_everything_that_joins_it_follows() {
     let against = format!("--genesis genesis.json --api {}", net.api(8));
     let [balance, audit] = [&format!("balance {treasury}"), "audit"].map(|words| {
         let said = refusal(net.dir(), &format!("{words} {against}"));
-        assert!(said.contains("restart") && said.contains("--committee"), "{said}");
+        assert!(said.contains("restart in epoch 1"), "{said}");
         json(net.dir(), &format!("{words} {against} --committee {hash}"))
     });
     assert_eq!(balance["verified"], true);
