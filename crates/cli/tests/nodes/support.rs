@@ -193,18 +193,21 @@ impl Drop for Network {
 /// The runbook's restart, by some `nodes` of the devnet in `dir`. It loses what none of them has.
 pub(crate) fn restart_chain(dir: &Path, nodes: &[Node]) -> Value {
     nodes.iter().filter(|it| it.pid().is_none()).for_each(|it| it.start().unwrap());
-    until("no node ahead of the producers", || {
+    let producers = until("no node ahead of the producers", || {
         let all: Vec<_> = nodes.iter().map(Node::status).collect::<Option<_>>()?;
         let highest = all.iter().map(|it| it.final_height).max()?;
-        all.iter().all(|it| it.producer.is_none() || it.final_height == highest).then_some(())
+        let seated = || nodes.iter().zip(&all).filter(|(_, it)| it.producer.is_some());
+        seated()
+            .all(|(_, it)| it.final_height == highest)
+            .then(|| Vec::from_iter(seated().map(|it| it.0)))
     });
     let name = |node: &Node| node.home().file_name().unwrap().to_str().unwrap().to_owned();
     let step = |node: &Node, words: &str| {
         json(dir, &format!("chain restart {words} --home {0} --marks {0}.marks", name(node)))
     };
     nodes.iter().for_each(|node| node.kill().unwrap());
-    nodes.iter().for_each(|node| _ = step(node, &format!("card --out {}.card", name(node))));
-    let cards: String = nodes.iter().map(|node| format!(" {}.card", name(node))).collect();
+    producers.iter().for_each(|node| _ = step(node, &format!("card --out {}.card", name(node))));
+    let cards: String = producers.iter().map(|node| format!(" {}.card", name(node))).collect();
     let made = json(
         dir,
         &format!("chain restart assemble --home node0 --out restart --may-lose-blocks{cards}"),

@@ -58,7 +58,12 @@ while status != 200 and time.time() < deadline:
         "MB",
     )
 log = net.whole_log(0).splitlines()
-say(len(log), "lines of log", *(f"\n{it[28:200]}" for it in log if "running the old chain" in it))
+say(
+    len(log),
+    "lines of log",
+    *(f"\n{it[28:200]}" for it in log if "running the old chain" in it),
+    net.log(0, 4),
+)
 net.run("transfer", someone("payee"), 6)
 if "--gone" in sys.argv:
     verdict(status == 410, "a block that can be mended is called gone", "it is not called gone")
